@@ -1,0 +1,49 @@
+//! What all calls between processes have in common.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// A request, tied to the type of its reply. Either may travel with a body of raw bytes.
+pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Tells this call from the others that the same role serves.
+    const KIND: u8;
+    const PURPOSE: Purpose;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Why bytes are moved, for the counters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Purpose {
+    Control,
+    Upload,
+    Download,
+    Copy,
+    Rebuild,
+    Scrub,
+}
+
+impl Purpose {
+    pub const ALL: [Purpose; 6] =
+        [Self::Control, Self::Upload, Self::Download, Self::Copy, Self::Rebuild, Self::Scrub];
+
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Control => "control",
+            Self::Upload => "upload",
+            Self::Download => "download",
+            Self::Copy => "copy",
+            Self::Rebuild => "rebuild",
+            Self::Scrub => "scrub",
+        }
+    }
+}
+
+/// A call that arrived and was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The same call may work later, or elsewhere.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The call is wrong, and would be wrong again.
+    #[error("{0}")]
+    Invalid(String),
+}

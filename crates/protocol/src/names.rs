@@ -1,0 +1,132 @@
+//! The names of things, each a type of its own.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+macro_rules! numbers {
+    ($($(#[$doc:meta])* $name:ident($int:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $int);
+
+        impl $name {
+            pub fn index(self) -> usize {
+                self.0 as usize
+            }
+
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )*};
+}
+
+numbers! {
+    /// The reign of one committee. It rises at each switch; 0 is before the first.
+    Epoch(u32);
+    /// A point in the ledger's history. It rises with each transaction that changes something.
+    Tick(u64);
+    /// A node, as the ledger numbered it when it first joined.
+    NodeId(u32);
+    /// A group of stripes whose shards have the same holders.
+    Volume(u16);
+    /// One of the n places in a volume. Which sliver pair it holds differs by stripe.
+    Shard(u16);
+}
+
+/// One shard of one volume: the unit that a committee assigns and a change moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slice {
+    pub volume: Volume,
+    pub shard: Shard,
+}
+
+/// A stripe's name. Numbers are dense within a volume and never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StripeId {
+    pub volume: Volume,
+    pub number: u32,
+}
+
+impl StripeId {
+    pub fn slice(self, shard: Shard) -> Slice {
+        Slice { volume: self.volume, shard }
+    }
+}
+
+impl fmt::Display for StripeId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}/{}", self.volume, self.number)
+    }
+}
+
+/// A set of stripe numbers within one volume.
+pub type StripeSet = roaring::RoaringBitmap;
+
+#[derive(Debug, thiserror::Error)]
+#[error("expected {0} hexadecimal digits")]
+pub struct BadHex(usize);
+
+/// Fixed strings of bytes, which people and JSON see as lower-case hex.
+macro_rules! digests {
+    ($($(#[$doc:meta])* $name:ident($len:literal);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $len]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = BadHex;
+
+            fn from_str(text: &str) -> Result<Self, BadHex> {
+                hex::FromHex::from_hex(text).map(Self).map_err(|_| BadHex(2 * $len))
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                if from.is_human_readable() {
+                    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    Deserialize::deserialize(from).map(Self)
+                }
+            }
+        }
+    )*};
+}
+
+digests! {
+    /// The BLAKE3 hash of a blob's bytes.
+    ContentId(32);
+    /// The top of a stripe's hash tree.
+    Root(32);
+    /// Drawn at random when a cluster is created.
+    ClusterId(16);
+    /// An Ed25519 key that checks certificates.
+    PublicKey(32);
+}

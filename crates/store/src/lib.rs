@@ -1,0 +1,1 @@
+//! Slivers on a disk.

@@ -1,0 +1,1 @@
+//! Calls between processes, as frames over TLS.
