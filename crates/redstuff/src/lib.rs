@@ -1,6 +1,47 @@
 //! Red Stuff, a two-dimensional erasure code.
+//!
+//! A stripe's payload fills a matrix of n − 2f rows by n − f columns of symbols, row by row.
+//! Reed-Solomon extends every column to n symbols, and the n rows that result are the **primary**
+//! slivers. It extends every row too, and the n columns that result are the **secondary** ones.
+//!
+//! ```text
+//!              n − f       f
+//!          ┌───────────┬───────┐
+//!   n − 2f │  payload  │       │ ← parity secondaries, read downwards
+//!          ├───────────┼╌╌╌╌╌╌╌┤
+//!       2f │           │       ┆ ← never stored, but either axis can compute it
+//!          └───────────┴╌╌╌╌╌╌╌┘
+//!                ↑ parity primaries, read across
+//! ```
+//!
+//! Both extensions are linear, so they agree where they cross. That is what makes repair cheap: the
+//! holder of any sliver can compute the one symbol that it shares with a lost sliver of the other
+//! axis ([`symbols`]), and enough such symbols decode to the lost sliver ([`rebuild`]).
+
+mod bundle;
+mod kernel;
+mod layout;
+mod line;
+mod repair;
+mod stripe;
+mod tile;
 
 use serde::{Deserialize, Serialize};
+
+pub use layout::Layout;
+pub use repair::{Rebuild, Source, rebuild, symbols};
+pub use stripe::Encoded;
+
+/// Why slivers or symbols could not be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("{missing} more slivers are needed")]
+    TooFew { missing: usize },
+    #[error("sliver {} gave {got} bytes, not {expected}", .index.0)]
+    WrongLength { index: SliverIndex, expected: usize, got: usize },
+    #[error("the code has no sliver {}", .0.0)]
+    NoSuchSliver(SliverIndex),
+}
 
 /// The two slivers of a pair: a row of the extended matrix, and a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,6 +65,12 @@ impl Axis {
 /// A sliver's position in the code, below n.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SliverIndex(pub u16);
+
+impl SliverIndex {
+    fn position(self) -> usize {
+        self.0.into()
+    }
+}
 
 /// A choice of n and f that works.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
