@@ -1,0 +1,336 @@
+//! The caller's end: the calls bound for one address, and the task that carries them there.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io::{self, ErrorKind},
+    mem,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use protocol::Purpose;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::{Notify, oneshot},
+    time::{Instant, sleep, timeout_at},
+};
+use tokio_rustls::client::TlsStream;
+
+use crate::{
+    frame::{Header, Incoming, Label, Outgoing, garbage},
+    network::Pool,
+    socket::{BEAT, Pulse, Socket},
+    tcp,
+};
+
+/// A link that nobody has used for this long is closed and forgotten.
+const UNUSED: Duration = Duration::from_secs(60);
+
+/// A peer that is down is dialled until nobody has asked about it for this long.
+const INTEREST: Duration = Duration::from_secs(5);
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LAST_BACKOFF: Duration = Duration::from_secs(1);
+
+pub struct Link {
+    pool: Arc<Pool>,
+    address: Box<str>,
+    state: Mutex<State>,
+    /// Wakes the writer.
+    queued: Notify,
+    /// Wakes whichever of `next_dial` and `watch` is waiting for something to do.
+    asked: Notify,
+}
+
+struct State {
+    /// Whether the task is running. It is whenever there are calls, a connection or a failure.
+    running: bool,
+    connection: Option<Arc<Pulse>>,
+    failure: Option<Failure>,
+    /// Somebody wants a connection, though perhaps no call needs one yet.
+    wanted: bool,
+    queue: VecDeque<Waiting>,
+    /// A call stays here until it is answered, even if its caller has gone. Otherwise callers who
+    /// hedge would never wait long enough to find out that a peer is frozen.
+    sent: BTreeMap<u32, Waiting>,
+    /// Since when `queue` or `sent` has held something.
+    waiting_since: Option<Instant>,
+    used_at: Instant,
+}
+
+struct Waiting {
+    kind: u8,
+    purpose: Purpose,
+    /// The caller owns the frame, so that it goes when the caller does.
+    frame: Weak<Outgoing>,
+    answer: oneshot::Sender<Result<Incoming, String>>,
+}
+
+struct Failure {
+    why: String,
+    /// Trying again would cost no wait, so a call may do that itself.
+    prompt: bool,
+}
+
+/// Whether the other machine said at once that nobody is there.
+fn is_prompt(error: &io::Error) -> bool {
+    use ErrorKind::*;
+    matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof)
+}
+
+impl State {
+    fn settle(&mut self) {
+        if self.queue.is_empty() && self.sent.is_empty() {
+            self.waiting_since = None;
+            self.used_at = Instant::now();
+        }
+    }
+
+    fn heard_at(&self) -> Option<Instant> {
+        self.connection.as_ref().and_then(|pulse| pulse.progress().heard_at)
+    }
+}
+
+/// What callers do.
+impl Link {
+    pub fn new(pool: Arc<Pool>, address: &str) -> Link {
+        let state = Mutex::new(State {
+            running: false,
+            connection: None,
+            failure: None,
+            wanted: false,
+            queue: VecDeque::new(),
+            sent: BTreeMap::new(),
+            waiting_since: None,
+            used_at: Instant::now(),
+        });
+        Link { pool, address: address.into(), state, queued: Notify::new(), asked: Notify::new() }
+    }
+
+    pub async fn send(
+        self: &Arc<Self>,
+        kind: u8,
+        purpose: Purpose,
+        frame: Outgoing,
+    ) -> Result<Incoming, String> {
+        let frame = Arc::new(frame);
+        let (answer, answered) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            self.ask(&mut state);
+            if let Some(Failure { why, prompt: false }) = &state.failure {
+                return Err(why.clone());
+            }
+            state.queue.push_back(Waiting { kind, purpose, frame: Arc::downgrade(&frame), answer });
+            state.waiting_since.get_or_insert_with(Instant::now);
+        }
+        self.asked.notify_one();
+        self.queued.notify_one();
+        answered.await.unwrap_or_else(|_| Err("this process is stopping".into()))
+    }
+
+    pub fn warm(self: &Arc<Self>) {
+        self.ask(&mut self.state.lock());
+    }
+
+    pub fn is_down(self: &Arc<Self>) -> bool {
+        let mut state = self.state.lock();
+        if state.failure.is_some() {
+            self.ask(&mut state);
+        }
+        state.failure.is_some()
+    }
+
+    pub fn quiet_for(&self) -> Duration {
+        let state = self.state.lock();
+        let Some(since) = state.waiting_since else { return Duration::ZERO };
+        state.heard_at().map_or(since, |heard| heard.max(since)).elapsed()
+    }
+
+    fn ask(self: &Arc<Self>, state: &mut State) {
+        state.used_at = Instant::now();
+        if state.connection.is_none() && !mem::replace(&mut state.wanted, true) {
+            self.asked.notify_one();
+        }
+        if !mem::replace(&mut state.running, true) {
+            tokio::spawn(self.clone().run());
+        }
+    }
+}
+
+/// What the task does.
+impl Link {
+    async fn run(self: Arc<Self>) {
+        let (mut backoff, mut not_before) = (FIRST_BACKOFF, Instant::now());
+        while self.next_dial(not_before).await {
+            let pulse = Arc::new(Pulse::default());
+            // Boxed, so that the task of an open connection doesn't keep room for a handshake.
+            match Box::pin(self.dial(&pulse)).await {
+                Ok(stream) => {
+                    backoff = FIRST_BACKOFF;
+                    self.converse(stream, pulse).await;
+                }
+                Err(error) => self.fail(&mut self.state.lock(), &error),
+            }
+            not_before = Instant::now() + backoff;
+            backoff = LAST_BACKOFF.min(2 * backoff);
+        }
+    }
+
+    /// Waits for a reason to dial. False means that none came, and the task must end.
+    async fn next_dial(&self, not_before: Instant) -> bool {
+        loop {
+            let wake_at = {
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                let of_interest = state.failure.is_some() && now < state.used_at + INTEREST;
+                let wanted = state.wanted || of_interest;
+                if !state.queue.is_empty() || wanted && now >= not_before {
+                    return true;
+                } else if wanted {
+                    not_before
+                } else if now < state.used_at + UNUSED {
+                    state.used_at + UNUSED
+                } else {
+                    (state.running, state.failure) = (false, None);
+                    return false;
+                }
+            };
+            let _ = timeout_at(wake_at, self.asked.notified()).await;
+        }
+    }
+
+    async fn dial(&self, pulse: &Arc<Pulse>) -> io::Result<Box<TlsStream<Socket>>> {
+        let endpoint = &self.pool.endpoint;
+        let slot = endpoint.dials.clone().acquire_owned().await.expect("it is never closed");
+        let steps = async {
+            let stream = tcp::dial(&self.address, self.pool.from).await?;
+            endpoint.tls.connect(Socket::new(stream, pulse.clone())).await.map(Box::new)
+        };
+        endpoint.handshake(slot, pulse, steps).await
+    }
+
+    async fn converse(&self, stream: Box<TlsStream<Socket>>, pulse: Arc<Pulse>) {
+        let _open = self.pool.endpoint.meter.open();
+        {
+            let mut state = self.state.lock();
+            (state.connection, state.failure, state.wanted) = (Some(pulse.clone()), None, false);
+        }
+        let (reader, writer) = tokio::io::split(stream);
+        let outcome = tokio::select! {
+            outcome = self.write(writer) => outcome,
+            outcome = self.read(reader) => outcome,
+            outcome = self.watch(&pulse) => outcome,
+        };
+
+        let state = &mut *self.state.lock();
+        let heard_at = state.heard_at();
+        state.connection = None;
+        let Err(error) = outcome else { return };
+        if is_prompt(&error) && state.waiting_since.is_none_or(|since| Some(since) > heard_at) {
+            // It may have restarted while the connection was idle, which is no failure. Calls that
+            // found out the hard way go again, and only once: the next greeting is heard after them.
+            for (_, call) in mem::take(&mut state.sent).into_iter().rev() {
+                state.queue.push_front(call);
+            }
+        } else {
+            self.fail(state, &error);
+        }
+    }
+
+    fn fail(&self, state: &mut State, error: &io::Error) {
+        let why = match error.kind() {
+            ErrorKind::UnexpectedEof => format!("{}: it closed the connection", self.address),
+            _ => format!("{}: {error}", self.address),
+        };
+        if state.failure.is_none() {
+            tracing::debug!("lost touch with {why}");
+        }
+        for call in mem::take(&mut state.sent).into_values().chain(mem::take(&mut state.queue)) {
+            let _ = call.answer.send(Err(why.clone()));
+        }
+        state.failure = Some(Failure { why, prompt: is_prompt(error) });
+        (state.waiting_since, state.wanted) = (None, false);
+    }
+
+    async fn write(&self, mut to: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut id = Label::BEAT.id;
+        loop {
+            match self.next_call(&mut id) {
+                Some((label, frame)) => {
+                    frame.write(label, &mut to, &self.pool.endpoint.meter).await?;
+                }
+                None => self.queued.notified().await,
+            }
+        }
+    }
+
+    /// Moves the first call that still has a caller from `queue` to `sent`, under the next free id.
+    fn next_call(&self, id: &mut u32) -> Option<(Label, Arc<Outgoing>)> {
+        let mut state = self.state.lock();
+        while let Some(call) = state.queue.pop_front() {
+            let Some(frame) = call.frame.upgrade() else {
+                state.settle();
+                continue;
+            };
+            *id = id.wrapping_add(1);
+            while *id == Label::BEAT.id || state.sent.contains_key(id) {
+                *id = id.wrapping_add(1);
+            }
+            let label = Label { id: *id, kind: call.kind, purpose: call.purpose };
+            state.sent.insert(label.id, call);
+            return Some((label, frame));
+        }
+        None
+    }
+
+    async fn read(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
+        loop {
+            let header = Header::read(&mut from).await?;
+            let reply = header.read_payload(&mut from, &self.pool.endpoint.meter).await?;
+            if header.label != Label::BEAT {
+                let mut state = self.state.lock();
+                let call = state.sent.remove(&header.label.id);
+                let call = call.ok_or_else(|| garbage("it answered a call that was never made"))?;
+                state.settle();
+                let _ = call.answer.send(Ok(reply));
+            }
+        }
+    }
+
+    /// Ends with an error if the peer falls silent while calls wait, and well if the link is unused.
+    async fn watch(&self, pulse: &Pulse) -> io::Result<()> {
+        loop {
+            let (waiting_since, used_at) = {
+                let state = self.state.lock();
+                (state.waiting_since, state.used_at)
+            };
+            if waiting_since.is_some() {
+                let wait_ends = async {
+                    while self.state.lock().waiting_since == waiting_since {
+                        sleep(BEAT).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    () = wait_ends => {}
+                    silence = pulse.silence() => return Err(silence),
+                }
+            } else if used_at.elapsed() < UNUSED {
+                let _ = timeout_at(used_at + UNUSED, self.asked.notified()).await;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        let mut links = self.pool.links.write();
+        // A successor may have taken the place already.
+        if links.get(&self.address).is_some_and(|link| link.strong_count() == 0) {
+            links.remove(&self.address);
+        }
+    }
+}

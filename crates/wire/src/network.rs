@@ -1,0 +1,127 @@
+//! A process's keys, counters and pool of connections.
+
+use std::{
+    collections::HashMap,
+    io,
+    net::IpAddr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::RwLock;
+use protocol::{Purpose, Secrets};
+use tokio::{
+    net::TcpListener,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
+
+use crate::{Peer, Router, link::Link, meter::Meter, server, socket::Pulse, tls::Tls};
+
+/// Handshakes begun at once in each direction: enough to keep a core busy across a slow link.
+pub const HANDSHAKES: usize = 128;
+
+/// A handshake that takes longer gives up its slot and carries on, so that frozen peers can't hold
+/// up the living. Silence ends it in the end, which bounds how many there are.
+const SLOT_TIME: Duration = Duration::from_millis(250);
+
+/// One process's way to call and be called. Its clones share everything.
+#[derive(Clone)]
+pub struct Network(Arc<Pool>);
+
+pub struct Pool {
+    pub endpoint: Arc<Endpoint>,
+    pub from: Option<IpAddr>,
+    /// A link stays for as long as it is in use, or somebody holds its `Peer`.
+    pub links: RwLock<HashMap<Box<str>, Weak<Link>>>,
+}
+
+/// What all the pools of a process share.
+pub struct Endpoint {
+    pub tls: Tls,
+    pub meter: Meter,
+    pub dials: Arc<Semaphore>,
+}
+
+impl Network {
+    pub fn new(secrets: &Secrets) -> Network {
+        let dials = Arc::new(Semaphore::new(HANDSHAKES));
+        let endpoint = Endpoint { tls: Tls::new(secrets), meter: Meter::default(), dials };
+        Network::with(Arc::new(endpoint), None)
+    }
+
+    fn with(endpoint: Arc<Endpoint>, from: Option<IpAddr>) -> Network {
+        Network(Arc::new(Pool { endpoint, from, links: RwLock::default() }))
+    }
+
+    /// Dials from `ip` if that is a loopback address other than 127.0.0.1, so that a firewall can
+    /// tell the processes of one machine apart. With any other address the kernel chooses.
+    pub fn from_address(self, ip: IpAddr) -> Network {
+        Network::with(self.0.endpoint.clone(), Some(ip))
+    }
+
+    /// The same keys and counters with connections of its own, so that small calls needn't queue
+    /// behind large ones.
+    pub fn separate(&self) -> Network {
+        Network::with(self.0.endpoint.clone(), self.0.from)
+    }
+
+    /// The process at `host:port`. Nothing is dialled until it is used.
+    pub fn peer(&self, address: &str) -> Peer {
+        if let Some(link) = self.0.links.read().get(address).and_then(Weak::upgrade) {
+            return Peer(link);
+        }
+        let mut links = self.0.links.write();
+        let entry = links.entry(address.into()).or_default();
+        Peer(entry.upgrade().unwrap_or_else(|| {
+            let link = Arc::new(Link::new(self.0.clone(), address));
+            *entry = Arc::downgrade(&link);
+            link
+        }))
+    }
+
+    /// Bytes read from sockets, as caller and as server, with TLS and framing.
+    pub fn received(&self, purpose: Purpose) -> u64 {
+        self.0.endpoint.meter.received.get(purpose)
+    }
+
+    /// Bytes written to sockets, as caller and as server, with TLS and framing.
+    pub fn sent(&self, purpose: Purpose) -> u64 {
+        self.0.endpoint.meter.sent.get(purpose)
+    }
+
+    /// Open connections, dialled and accepted, in all of this process's pools.
+    pub fn connections(&self) -> usize {
+        self.0.endpoint.meter.connections()
+    }
+
+    /// Answers calls until dropped. That closes the connections; running handlers finish.
+    pub async fn serve(&self, listener: TcpListener, router: Router) {
+        server::serve(self.0.endpoint.clone(), listener, router).await;
+    }
+}
+
+impl Endpoint {
+    /// Sees a handshake through, in either direction, and counts its bytes.
+    pub async fn handshake<T>(
+        &self,
+        slot: OwnedSemaphorePermit,
+        pulse: &Pulse,
+        steps: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let give_up_slot = async {
+            sleep(SLOT_TIME).await;
+            drop(slot);
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            outcome = steps => outcome,
+            silence = pulse.silence() => Err(silence),
+            never = give_up_slot => never,
+        };
+        let progress = pulse.progress();
+        self.meter.received.add(Purpose::Control, progress.received);
+        self.meter.sent.add(Purpose::Control, progress.sent);
+        outcome
+    }
+}

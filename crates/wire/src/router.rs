@@ -1,0 +1,83 @@
+//! Which handler answers which call.
+
+use std::{any::type_name, collections::HashMap, panic::AssertUnwindSafe, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use protocol::{Call, Refusal};
+
+use crate::frame::{Incoming, Outgoing};
+
+type Handler = Box<dyn Fn(Incoming) -> BoxFuture<'static, Result<Outgoing, Refusal>> + Send + Sync>;
+
+/// The calls that a process answers.
+#[derive(Clone)]
+pub struct Router(Arc<HashMap<u8, Handler>>);
+
+/// A [`Router`] in the making, whose handlers share a state.
+pub struct Routes<S> {
+    state: Arc<S>,
+    handlers: HashMap<u8, Handler>,
+}
+
+impl Router {
+    #[expect(clippy::new_ret_no_self, reason = "the state's type is erased only at the end")]
+    pub fn new<S: Send + Sync + 'static>(state: Arc<S>) -> Routes<S> {
+        Routes { state, handlers: HashMap::new() }
+    }
+
+    /// Every call gets an answer, or its caller would wait for ever on a living server.
+    pub(crate) async fn answer(&self, kind: u8, call: Incoming) -> Outgoing {
+        let handle = async {
+            let unknown =
+                || Refusal::Invalid(format!("this process serves no call of kind {kind}"));
+            self.0.get(&kind).ok_or_else(unknown)?(call).await
+        };
+        let panicked = |_| Err(Refusal::Unavailable("the call's handler panicked".into()));
+        let outcome = AssertUnwindSafe(handle).catch_unwind().await.unwrap_or_else(panicked);
+        // A refusal is encoded alike whatever the reply would have been. One too long to send is
+        // replaced by the complaint about that.
+        let refuse = |refusal| Outgoing::new(&Err::<(), Refusal>(refusal), Vec::new());
+        outcome.or_else(refuse).or_else(refuse).expect("a short refusal fits in a frame")
+    }
+}
+
+impl<S: Send + Sync + 'static> Routes<S> {
+    pub fn call<C, F>(self, handler: impl Fn(Arc<S>, C) -> F + Send + Sync + 'static) -> Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+    {
+        self.exchange(move |state, call, _| handler(state, call).map_ok(|reply| (reply, vec![])))
+    }
+
+    /// # Panics
+    ///
+    /// If another call has the same kind.
+    pub fn exchange<C, F>(
+        mut self,
+        handler: impl Fn(Arc<S>, C, Bytes) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        C: Call,
+        F: Future<Output = Result<(C::Reply, Vec<Bytes>), Refusal>> + Send + 'static,
+    {
+        let state = self.state.clone();
+        let erased: Handler = Box::new(move |Incoming { head, body }| {
+            let handling = postcard::from_bytes(&head)
+                .map(|call| handler(state.clone(), call, body))
+                .map_err(|error| Refusal::Invalid(format!("not a {}: {error}", type_name::<C>())));
+            Box::pin(async {
+                let (reply, body) = handling?.await?;
+                Outgoing::new(&Ok::<_, Refusal>(reply), body)
+            })
+        });
+        let taken = self.handlers.insert(C::KIND, erased).is_some();
+        assert!(!taken, "{} has kind {}, as another call does", type_name::<C>(), C::KIND);
+        self
+    }
+
+    pub fn build(self) -> Router {
+        Router(Arc::new(self.handlers))
+    }
+}

@@ -1,0 +1,202 @@
+//! The server's end: admitting callers, running their calls, and showing signs of life.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Router,
+    frame::{Header, Label, MAX_BODY, MAX_HEAD, Outgoing},
+    network::{Endpoint, HANDSHAKES},
+    socket::{BEAT, PATIENCE, Pulse, Socket},
+    tcp,
+};
+
+/// The bytes of all the calls being read or handled. Beyond this, callers wait.
+const BUDGET: usize = 256 << 20;
+const _: () = assert!(BUDGET >= MAX_HEAD + MAX_BODY);
+
+/// The calls of one connection that are being read, handled or answered. Beyond this, it waits.
+const CALLS: usize = 1024;
+
+/// Calls this small skip the budget, so that reads and reports don't wait behind other callers'
+/// uploads. Their number bounds them.
+const SMALL: usize = 1024;
+
+/// A stranger who trickles bytes is never silent, so a handshake has a limit of its own.
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+
+/// A caller that stops for this many beats in the middle of a frame is dropped, which frees its
+/// memory. It is generous, because the caller may be sharing its link among a thousand uploads.
+const STALL: u32 = 5 * PATIENCE;
+
+/// Accepting fails when descriptors run out, and would fail again at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+struct Server {
+    endpoint: Arc<Endpoint>,
+    router: Router,
+    budget: Arc<Semaphore>,
+}
+
+pub async fn serve(endpoint: Arc<Endpoint>, listener: TcpListener, router: Router) {
+    if let Err(error) = tcp::widen_backlog(&listener) {
+        tracing::warn!("can't lengthen the queue of callers: {error}");
+    }
+    let server = Arc::new(Server { endpoint, router, budget: Arc::new(Semaphore::new(BUDGET)) });
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
+    let stop = CancellationToken::new();
+    let _stop_when_dropped = stop.drop_guard_ref();
+    loop {
+        let slot = take(&handshakes, 1).await;
+        match tcp::accept(&listener).await {
+            Ok((stream, caller)) => {
+                let (server, stop) = (server.clone(), stop.child_token());
+                tokio::spawn(async move {
+                    tokio::select! {
+                        () = server.attend(stream, caller, slot) => {}
+                        () = stop.cancelled() => {}
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!("can't accept a connection: {error}");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn take(from: &Arc<Semaphore>, count: usize) -> OwnedSemaphorePermit {
+    from.clone().acquire_many_owned(count as u32).await.expect("it is never closed")
+}
+
+impl Server {
+    async fn attend(&self, stream: TcpStream, caller: SocketAddr, slot: OwnedSemaphorePermit) {
+        let Err(error) = self.converse(stream, slot).await else { return };
+        if error.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!("refused {caller}: {error}");
+        } else {
+            tracing::trace!("{caller} has gone: {error}");
+        }
+    }
+
+    async fn converse(&self, stream: TcpStream, slot: OwnedSemaphorePermit) -> io::Result<()> {
+        let pulse = Arc::new(Pulse::default());
+        // Boxed, so that the task of an open connection doesn't keep room for a handshake.
+        let stream = Box::pin(self.endpoint.handshake(slot, &pulse, async {
+            let accept = self.endpoint.tls.accept(Socket::new(stream, pulse.clone()));
+            timeout(HANDSHAKE_TIME, accept).await?.map(Box::new)
+        }))
+        .await?;
+
+        let _open = self.endpoint.meter.open();
+        let (reader, writer) = tokio::io::split(stream);
+        let (replies, to_write) = mpsc::unbounded_channel();
+        let connection = Connection {
+            server: self,
+            calls: Arc::new(Semaphore::new(CALLS)),
+            replies,
+            reading: AtomicBool::new(false),
+            writing: AtomicBool::new(false),
+        };
+        tokio::select! {
+            outcome = connection.read(reader) => outcome,
+            outcome = connection.write(writer, to_write) => outcome,
+            outcome = connection.beat(&pulse) => outcome,
+        }
+    }
+}
+
+struct Connection<'a> {
+    server: &'a Server,
+    calls: Arc<Semaphore>,
+    /// Bounded by `calls`. Boxed, because even an idle channel keeps room for dozens.
+    replies: mpsc::UnboundedSender<Box<Reply>>,
+    /// In the middle of a frame, so that only the caller can let it go on.
+    reading: AtomicBool,
+    writing: AtomicBool,
+}
+
+struct Reply {
+    label: Label,
+    frame: Outgoing,
+    /// The call's place among the connection's calls. A beat has none.
+    _place: Option<OwnedSemaphorePermit>,
+}
+
+impl Connection<'_> {
+    async fn read(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
+        let Server { endpoint, router, budget } = self.server;
+        loop {
+            let header = Header::read(&mut from).await?;
+            let (label, len) = (header.label, header.payload_len());
+            let place = take(&self.calls, 1).await;
+            let memory = if len > SMALL { Some(take(budget, len).await) } else { None };
+            self.reading.store(true, Relaxed);
+            let call = header.read_payload(&mut from, &endpoint.meter).await?;
+            self.reading.store(false, Relaxed);
+
+            let (router, replies) = (router.clone(), self.replies.clone());
+            tokio::spawn(async move {
+                let frame = router.answer(label.kind, call).await;
+                drop(memory);
+                let _ = replies.send(Box::new(Reply { label, frame, _place: Some(place) }));
+            });
+        }
+    }
+
+    async fn write(
+        &self,
+        mut to: impl AsyncWrite + Unpin,
+        mut replies: mpsc::UnboundedReceiver<Box<Reply>>,
+    ) -> io::Result<()> {
+        while let Some(reply) = replies.recv().await {
+            self.writing.store(true, Relaxed);
+            reply.frame.write(reply.label, &mut to, &self.server.endpoint.meter).await?;
+            self.writing.store(false, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Beats while the caller has reason to wait, and ends if the caller has stalled.
+    async fn beat(&self, pulse: &Pulse) -> io::Result<()> {
+        let (mut before, mut stalled) = (pulse.progress(), 0);
+        while stalled < STALL {
+            sleep(BEAT).await;
+            let now = pulse.progress();
+            let (heard, spoke) = (now.received > before.received, now.sent > before.sent);
+            before = now;
+            let (reading, writing) = (self.reading.load(Relaxed), self.writing.load(Relaxed));
+            let calls = CALLS - self.calls.available_permits();
+
+            // A call that is still arriving earns a beat only by making progress, or a caller whose
+            // bytes are being lost would wait for ever.
+            let working = calls > usize::from(reading);
+            let arriving = heard && (reading || !spoke);
+            if !writing && (working || arriving) {
+                let beat = Reply { label: Label::BEAT, frame: Outgoing::default(), _place: None };
+                let _ = self.replies.send(Box::new(beat));
+            }
+            stalled = if reading && !heard || writing && !spoke { stalled + 1 } else { 0 };
+            if calls == 0 && !heard {
+                pulse.heard().await;
+            }
+        }
+        Err(io::Error::new(io::ErrorKind::TimedOut, "it stopped in the middle of a frame"))
+    }
+}

@@ -1,0 +1,140 @@
+//! A TCP stream that reads ahead, and shows whether bytes are moving.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use bytes::{Buf, BytesMut};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    sync::Notify,
+    time::{Instant, sleep},
+};
+use tokio_util::io::poll_read_buf;
+
+/// How often a server that owes answers says that it lives, and how often either end looks.
+pub const BEAT: Duration = Duration::from_millis(500);
+
+/// A peer that misses this many beats in a row is frozen or cut off.
+pub const PATIENCE: u32 = 6;
+
+/// rustls asks for 4 KB at a time, which would be a system call each.
+const READ_AHEAD: usize = 64 << 10;
+
+/// What has crossed a socket so far.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    pub received: u64,
+    pub sent: u64,
+    pub heard_at: Option<Instant>,
+}
+
+/// A socket's signs of life, for those who watch it while others read and write.
+#[derive(Default)]
+pub struct Pulse {
+    progress: Mutex<Progress>,
+    heard: Notify,
+}
+
+impl Pulse {
+    pub fn progress(&self) -> Progress {
+        *self.progress.lock()
+    }
+
+    /// Returns once something has arrived since it last returned.
+    pub async fn heard(&self) {
+        self.heard.notified().await;
+    }
+
+    /// Returns once nothing has arrived for too long.
+    ///
+    /// It counts its own wakings, not the clock's seconds. If this process is frozen or starved,
+    /// the whole gap is one waking, and the peer is not blamed for it.
+    pub async fn silence(&self) -> io::Error {
+        let mut missed = 0;
+        while missed < PATIENCE {
+            let before = self.progress().received;
+            sleep(BEAT).await;
+            missed = if self.progress().received == before { missed + 1 } else { 0 };
+        }
+        let why = format!("no sign of life for {:?}", BEAT * PATIENCE);
+        io::Error::new(io::ErrorKind::TimedOut, why)
+    }
+}
+
+pub struct Socket {
+    stream: TcpStream,
+    /// Holds no memory while the socket is idle.
+    ahead: BytesMut,
+    pulse: Arc<Pulse>,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream, pulse: Arc<Pulse>) -> Socket {
+        Socket { stream, ahead: BytesMut::new(), pulse }
+    }
+
+    fn poll_fill(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.ahead = BytesMut::new();
+        ready!(self.stream.poll_read_ready(cx))?;
+        let mut ahead = BytesMut::with_capacity(READ_AHEAD);
+        if ready!(poll_read_buf(Pin::new(&mut self.stream), cx, &mut ahead))? > 0 {
+            let mut progress = self.pulse.progress.lock();
+            progress.received += ahead.len() as u64;
+            progress.heard_at = Some(Instant::now());
+            self.pulse.heard.notify_one();
+            self.ahead = ahead;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        to: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if self.ahead.is_empty() {
+            ready!(self.poll_fill(cx))?;
+        }
+        let len = self.ahead.len().min(to.remaining());
+        to.put_slice(&self.ahead[..len]);
+        self.ahead.advance(len);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices))?;
+        self.pulse.progress.lock().sent += written as u64;
+        Poll::Ready(Ok(written))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

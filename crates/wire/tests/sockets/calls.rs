@@ -1,0 +1,141 @@
+//! Calls between healthy processes.
+
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use protocol::{Purpose, Refusal};
+use tokio::{net::TcpListener, time::sleep};
+use wire::{Error, MAX_BODY, MAX_HEAD};
+
+use crate::rig::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn many_calls_share_one_connection_and_get_their_own_replies() {
+    let (server, network) = (Server::start().await, member());
+    let calls = (0..3000u32).map(async |number| {
+        let pieces = (0..number % 5).map(|i| vec![(number + i) as u8; (number * i * 7) as usize]);
+        let pieces: Vec<Bytes> = pieces.map(Bytes::from).collect();
+        let peer = network.peer(&server.address);
+        let (reply, body) = peer.exchange(&Echo(number), pieces.clone()).await.unwrap();
+        assert!(reply == number && body == pieces.concat());
+    });
+    soon(join_all(calls)).await;
+    assert_eq!(server.network.connections(), 1);
+
+    network.separate().peer(&server.address).warm();
+    until(|| network.connections() == 2).await;
+}
+
+#[tokio::test]
+async fn a_bad_call_is_refused_and_the_connection_lives() {
+    let server = Server::start().await;
+    let peer = member().peer(&server.address);
+    let invalid = |error| matches!(error, Error::Refused(Refusal::Invalid(_)));
+
+    let refusal = Refusal::Unavailable("full".into());
+    assert_eq!(peer.call(&Fail(Some("full".into()))).await, Err(refusal.into()));
+    assert!(peer.call(&Fail(None)).await.unwrap_err().to_string().contains("panicked"));
+    assert!(invalid(peer.call(&Unserved(())).await.unwrap_err()));
+    assert!(invalid(peer.call(&Misshapen(())).await.unwrap_err()));
+    assert!(invalid(peer.call(&Fail(Some("x".repeat(MAX_HEAD)))).await.unwrap_err()));
+    assert!(invalid(peer.exchange(&Echo(0), vec![zeros(MAX_BODY + 1)]).await.unwrap_err()));
+    assert!(invalid(peer.call(&Fetch(MAX_BODY + 1)).await.unwrap_err()));
+
+    let (_, body) = peer.exchange(&Echo(0), vec![zeros(MAX_BODY)]).await.unwrap();
+    assert_eq!(body.len(), MAX_BODY);
+}
+
+#[tokio::test]
+async fn the_counters_match_the_socket_and_an_idle_one_carries_nothing() {
+    let (server, network) = (Server::start().await, member());
+    let relay = Relay::to(&server).await;
+    let peer = network.peer(&relay.address);
+    for len in [0, 2000, 16_369, 16_370, 200_000, 3_000_001] {
+        peer.exchange(&Echo(0), vec![zeros(len / 3), zeros(len - len / 3)]).await.unwrap();
+    }
+    peer.call(&Fetch(2000)).await.unwrap();
+    assert!(network.sent(Purpose::Download) + network.received(Purpose::Download) < 2100);
+
+    let carried = || (relay.up.bytes.load(SeqCst), relay.down.bytes.load(SeqCst));
+    let before = carried();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(carried(), before);
+    let total = |count: &dyn Fn(Purpose) -> u64| Purpose::ALL.map(count).iter().sum::<u64>();
+    assert_eq!((total(&|p| network.sent(p)), total(&|p| network.received(p))), before);
+    for purpose in Purpose::ALL {
+        assert_eq!(network.sent(purpose), server.network.received(purpose));
+        assert_eq!(network.received(purpose), server.network.sent(purpose));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_full_server_makes_callers_wait_and_fails_none() {
+    let (server, network) = (Server::start().await, member());
+    let hold = |peer: wire::Peer, len| {
+        tokio::spawn(async move { peer.exchange(&Hold(()), vec![zeros(len)]).await })
+    };
+    let mut calls: Vec<_> =
+        (0..4).map(|_| hold(network.separate().peer(&server.address), 100 << 20)).collect();
+    until(|| server.entered() == 2).await;
+    calls.extend((0..1500).map(|_| hold(network.peer(&server.address), 0)));
+    until(|| server.entered() == 2 + 1024).await;
+
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(server.entered(), 2 + 1024);
+    server.open_gate();
+    assert!(soon(join_all(calls)).await.into_iter().all(|call| call.unwrap().is_ok()));
+}
+
+#[tokio::test]
+async fn a_dropped_call_frees_its_body_or_runs_to_its_end() {
+    let (server, network) = (Server::start().await, member());
+    let relay = Relay::to(&server).await;
+    let peer = network.peer(&relay.address);
+    peer.call(&Echo(0)).await.unwrap();
+
+    relay.up.blocked.store(true, SeqCst);
+    let (begun, queued) = (zeros(64 << 20), zeros(1 << 20));
+    tokio::select! {
+        biased;
+        _ = peer.exchange(&Hold(()), vec![begun.clone()]) => unreachable!(),
+        _ = peer.exchange(&Hold(()), vec![queued.clone()]) => unreachable!(),
+        () = until(|| network.sent(Purpose::Copy) > 0) => {}
+    }
+    assert!(queued.is_unique() && !begun.is_unique());
+
+    relay.up.blocked.store(false, SeqCst);
+    assert_eq!(peer.call(&Echo(7)).await, Ok(7));
+    assert!(begun.is_unique());
+    assert_eq!(server.entered(), 1);
+
+    let service = server.service.clone();
+    server.stop().await;
+    service.gate.close();
+    until(|| service.finished.load(SeqCst) == 1).await;
+}
+
+#[tokio::test]
+async fn an_unused_connection_is_closed() {
+    let (server, network) = (Server::start().await, member());
+    network.peer(&server.address).call(&Echo(0)).await.unwrap();
+    tokio::time::pause();
+    sleep(Duration::from_secs(50)).await;
+    network.peer(&server.address).warm();
+    sleep(Duration::from_secs(50)).await;
+    assert_eq!(network.connections(), 1);
+    sleep(Duration::from_secs(11)).await;
+    assert_eq!(network.connections(), 0);
+    tokio::time::resume();
+    until(|| server.network.connections() == 0).await;
+    assert_eq!(network.peer(&server.address).call(&Echo(1)).await, Ok(1));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn calls_come_from_the_loopback_address_given() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let ip = "127.3.2.1".parse().unwrap();
+    member().from_address(ip).separate().peer(&listener.local_addr().unwrap().to_string()).warm();
+    assert_eq!(soon(listener.accept()).await.unwrap().1.ip(), ip);
+}

@@ -1,0 +1,6 @@
+//! Calls over real sockets.
+
+mod calls;
+mod faults;
+mod members;
+mod rig;
