@@ -1,1 +1,239 @@
-//! Slivers on a disk.
+//! A node's slivers on a disk. They are opaque here: the store knows nothing of the code.
+//!
+//! | file | what it holds |
+//! | --- | --- |
+//! | `identity-0`, `identity-1` | the format version, the node's name and the witness |
+//! | `log-N` | every put and removal, as records; what is removed becomes a hole |
+//! | `index-VOLUME-SHARD` | where each sliver of a slice is, at an offset given by its number |
+//! | `checkpoint-0`, `checkpoint-1` | what was held at some position in the log |
+//! | `reserve` | nothing: it is deleted when a removal meets a full disk |
+//!
+//! A commit is one write to the log and one sync. All else is written later, and can be replayed.
+
+mod checkpoint;
+mod disk;
+mod error;
+mod folder;
+mod frame;
+mod identity;
+mod index;
+mod log;
+mod os;
+mod queue;
+mod read;
+mod reclaim;
+mod record;
+mod recover;
+mod register;
+mod reserve;
+mod stats;
+mod writer;
+
+use std::{io, sync::Arc, thread};
+
+use bytes::Bytes;
+use protocol::{Axis, ClusterId, Purpose, Shard, Slice, Stripe, StripeSet, Tick};
+
+pub use crate::{
+    disk::{BLOCK, Cache, Disk, File},
+    error::Error,
+    os::OsDisk,
+    stats::Stats,
+};
+use crate::{
+    folder::Folder,
+    identity::Identity,
+    index::{Index, Key, Lookup},
+    queue::{Pending, Queue},
+    read::Reader,
+    stats::Counters,
+};
+
+/// Far above any real sliver, and low enough that offsets in a record fit in 32 bits.
+const MAX_SLIVER_BYTES: usize = 1 << 30;
+
+#[derive(Clone, Debug)]
+pub struct Sliver {
+    pub stripe: Stripe,
+    pub shard: Shard,
+    pub axis: Axis,
+    pub bytes: Bytes,
+}
+
+/// Proof that a put has been synced. Only the store makes one.
+#[derive(Debug)]
+pub struct Durable(());
+
+/// Sizes that only tests change, to meet every boundary with little data.
+#[derive(Clone, Copy)]
+struct Limits {
+    /// A segment is closed once it passes this.
+    segment_bytes: u64,
+    /// A checkpoint is due when the log's tail has this many records, slivers or removals.
+    tail_records: usize,
+    tail_slivers: usize,
+    tail_removals: usize,
+    /// A checkpoint syncs a file for each slice, so with many slices it waits for more slivers.
+    slivers_per_sync: usize,
+}
+
+impl Limits {
+    const REAL: Limits = Limits {
+        // 20,000 files for 20 TB.
+        segment_bytes: 1 << 30,
+        // A restart reads a block for each.
+        tail_records: 4096,
+        // About 2 MB of entries in memory.
+        tail_slivers: 16_384,
+        // Each keeps a block or a few until then.
+        tail_removals: 64,
+        slivers_per_sync: 128,
+    };
+}
+
+/// What readers and the writer have in common.
+struct Shared {
+    folder: Arc<Folder>,
+    index: Index,
+    queue: Queue,
+    counters: Counters,
+}
+
+impl Shared {
+    fn new(folder: Arc<Folder>, index: Index) -> Shared {
+        Shared { folder, index, queue: Queue::default(), counters: Counters::default() }
+    }
+
+    fn find(&self, key: Key, purpose: Purpose) -> io::Result<Lookup> {
+        self.index.find(key, self.counters.read(purpose))
+    }
+}
+
+/// Dropping the last clone waits for the commit in progress, and unlocks the folder.
+#[derive(Clone)]
+pub struct Store(Arc<Open>);
+
+struct Open {
+    shared: Arc<Shared>,
+    identity: Identity,
+    writer: Option<thread::JoinHandle<()>>,
+}
+
+impl Store {
+    /// Creates the folder if need be, locks it, and recovers from however the last run ended.
+    pub fn open(disk: impl Disk, node_name: &str) -> Result<Store, Error> {
+        Store::open_with(disk, node_name, Limits::REAL)
+    }
+
+    fn open_with(mut disk: impl Disk, node_name: &str, limits: Limits) -> Result<Store, Error> {
+        disk.lock().map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => Error::InUse,
+            _ => error.into(),
+        })?;
+        // The last run may have been killed between making a file and syncing its name.
+        disk.sync_names()?;
+        let folder = Arc::new(Folder::new(disk));
+        let identity = Identity::open(&folder, node_name)?;
+        let writer = recover::recover(folder, identity.salt, limits)?;
+        let shared = writer.shared.clone();
+        let writer = thread::Builder::new().name("store".into()).spawn(|| writer.run())?;
+        Ok(Store(Arc::new(Open { shared, identity, writer: Some(writer) })))
+    }
+
+    /// The cluster that this folder belongs to, and the newest ledger tick recorded.
+    pub fn witness(&self) -> Option<(ClusterId, Tick)> {
+        self.0.identity.witness()
+    }
+
+    /// Blocks until the tick is durable. An older tick changes nothing.
+    pub fn record_witness(&self, cluster: ClusterId, tick: Tick) -> Result<(), Error> {
+        self.0.identity.record_witness(cluster, tick)
+    }
+
+    /// Resolves once every sliver is durable. Those already held are skipped, and one whose
+    /// stripe is held in its slice with another root is refused. Uploads go ahead of other work.
+    ///
+    /// A put that fails or is dropped may still store some of its slivers, each of them whole.
+    pub async fn put(&self, slivers: Vec<Sliver>, purpose: Purpose) -> Result<Durable, Error> {
+        if let Some(sliver) = slivers.iter().find(|sliver| sliver.bytes.len() > MAX_SLIVER_BYTES) {
+            return Err(Error::TooLarge(sliver.bytes.len()));
+        }
+        finish(self.0.shared.queue.put(slivers, purpose)).await.map(Durable)
+    }
+
+    /// The slivers of these shards, checked. Blocks.
+    ///
+    /// `None` stands for one that is absent, of another root, unreadable or rotten. A rotten one
+    /// is forgotten, so that it shows as lacking and can be put again.
+    pub fn read(
+        &self,
+        stripe: &Stripe,
+        axis: Axis,
+        shards: &[Shard],
+        purpose: Purpose,
+    ) -> Vec<Option<Bytes>> {
+        Reader::new(&self.0.shared, purpose).read(stripe, axis, shards)
+    }
+
+    /// The stripe with this number, if either of its slivers is held. Blocks, on the index alone.
+    pub fn describe(&self, slice: Slice, number: u32) -> Option<Stripe> {
+        Reader::new(&self.0.shared, Purpose::Control).describe(slice, number)
+    }
+
+    /// Like the next three, this answers from memory, and only with what is durable.
+    pub fn holds(&self, slice: Slice, axis: Axis, number: u32) -> bool {
+        self.with_held(slice, axis, |held| held.contains(number))
+    }
+
+    pub fn held(&self, slice: Slice, axis: Axis) -> StripeSet {
+        let mut held = self.with_held(slice, axis, StripeSet::clone);
+        held.optimize();
+        held
+    }
+
+    /// Those of `of` that are not held.
+    pub fn lacking(&self, slice: Slice, axis: Axis, of: &StripeSet) -> StripeSet {
+        self.with_held(slice, axis, |held| of - held)
+    }
+
+    /// The slices with anything in them.
+    pub fn slices(&self) -> Vec<Slice> {
+        self.0.shared.index.slices()
+    }
+
+    /// Removes both slivers of these stripes, in order with puts. Resolves once that is durable
+    /// and the space is back.
+    pub async fn remove(&self, slice: Slice, numbers: StripeSet) -> Result<(), Error> {
+        finish(self.0.shared.queue.remove(slice, &numbers)).await
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.0.shared.counters.stats(self.0.shared.index.stored_bytes())
+    }
+
+    /// The size of the file system.
+    pub fn capacity(&self) -> io::Result<u64> {
+        self.0.shared.folder.disk.capacity()
+    }
+
+    fn with_held<T>(&self, slice: Slice, axis: Axis, look: impl FnOnce(&StripeSet) -> T) -> T {
+        self.0.shared.index.with(slice, |holdings| look(&holdings.held[axis as usize]))
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.shared.queue.close();
+        // A panic has been printed already, and has reached every caller as an error.
+        self.writer.take().map(thread::JoinHandle::join);
+    }
+}
+
+/// Waits for every piece of a call, and gives the first error.
+async fn finish(pieces: Vec<Pending>) -> Result<(), Error> {
+    let mut result = Ok(());
+    for piece in pieces {
+        result = result.and(piece.await.unwrap_or(Err(Error::Stopped)));
+    }
+    result
+}

@@ -1,0 +1,56 @@
+//! The one seam to the operating system: a flat folder of sparse files.
+
+use std::{io, ops::Range, sync::Arc};
+
+use rustix::io::Errno;
+
+/// The unit in which space is taken and given back.
+pub const BLOCK: u64 = 4096;
+
+pub trait Disk: Send + Sync + 'static {
+    /// Creates the folder if need be, and keeps others out of it until this is dropped.
+    /// Fails with [`io::ErrorKind::WouldBlock`] if it is in use.
+    fn lock(&mut self) -> io::Result<()>;
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>>;
+    fn delete(&self, name: &str) -> io::Result<()>;
+    /// Makes creations and deletions durable.
+    fn sync_names(&self) -> io::Result<()>;
+    /// The size of the file system.
+    fn capacity(&self) -> io::Result<u64>;
+}
+
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    /// Gives fewer than `len` bytes only at the end of the file.
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>>;
+    /// Writes `parts` one after another. To bypass the cache they must cover whole blocks.
+    fn write(&self, offset: u64, parts: &[&[u8]], cache: Cache) -> io::Result<()>;
+    /// After a failure, what was written may be lost even though it can be read from the cache
+    /// and the next sync succeeds.
+    fn sync(&self) -> io::Result<()>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Takes the space for the first `size` bytes.
+    fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Gives whole blocks back. They read as zeros.
+    fn punch(&self, range: Range<u64>) -> io::Result<()>;
+    /// The first offset, from `offset` on, that is not in a hole.
+    fn next_data(&self, offset: u64) -> io::Result<Option<u64>>;
+}
+
+/// Whether bytes go through the page cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cache {
+    Use,
+    Bypass,
+}
+
+/// Turns an error that means "those bytes are gone" into no bytes, which fail their checksum.
+/// Other errors, such as running out of descriptors, say nothing about the data and remain.
+pub(crate) fn empty_if_lost(read: io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
+    read.or_else(|error| match Errno::from_io_error(&error) {
+        Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG) => Ok(Vec::new()),
+        _ if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        _ => Err(error),
+    })
+}

@@ -1,0 +1,38 @@
+//! What can go wrong.
+
+use std::{io, sync::Arc};
+
+use protocol::{ClusterId, StripeId};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the data folder is in use by another process")]
+    InUse,
+    #[error("the data folder belongs to {0}")]
+    OtherNode(String),
+    #[error("the data folder belongs to another cluster, {0}")]
+    OtherCluster(ClusterId),
+    #[error("the data folder has format version {0}, which this program doesn't know")]
+    UnknownVersion(u32),
+    #[error("the data folder has lost its identity; empty it, and the node will heal")]
+    NoIdentity,
+    #[error("stripe {0} is already held with another root")]
+    OtherRoot(StripeId),
+    #[error("a sliver of {0} bytes is too large to store")]
+    TooLarge(usize),
+    #[error("the disk is full")]
+    Full,
+    #[error("the disk failed: {0}")]
+    Disk(Arc<io::Error>),
+    #[error("the store's writer has stopped")]
+    Stopped,
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Error {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::Full,
+            _ => Error::Disk(Arc::new(error)),
+        }
+    }
+}

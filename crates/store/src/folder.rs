@@ -1,0 +1,114 @@
+//! The files of a store, by name, with a bounded number kept open.
+
+use std::{collections::HashMap, fmt, io, sync::Arc};
+
+use parking_lot::Mutex;
+use protocol::{Shard, Slice, Volume};
+
+use crate::disk::{Cache, Disk, File, empty_if_lost};
+
+/// Enough for every slice of a node and its newest segments, well within the usual limit of 1,024.
+const OPEN_FILES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Name {
+    Identity(u8),
+    Checkpoint(u8),
+    Segment(u32),
+    Index(Slice),
+    Reserve,
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Name::Identity(side) => write!(f, "identity-{side}"),
+            Name::Checkpoint(side) => write!(f, "checkpoint-{side}"),
+            Name::Segment(number) => write!(f, "log-{number:08}"),
+            Name::Index(Slice { volume, shard }) => write!(f, "index-{volume}-{shard}"),
+            Name::Reserve => write!(f, "reserve"),
+        }
+    }
+}
+
+impl Name {
+    fn parse(text: &str) -> Option<Name> {
+        let name = match text.split('-').collect::<Vec<_>>()[..] {
+            ["identity", side] => Name::Identity(side.parse().ok()?),
+            ["checkpoint", side] => Name::Checkpoint(side.parse().ok()?),
+            ["log", number] => Name::Segment(number.parse().ok()?),
+            ["index", volume, shard] => Name::Index(Slice {
+                volume: Volume(volume.parse().ok()?),
+                shard: Shard(shard.parse().ok()?),
+            }),
+            ["reserve"] => Name::Reserve,
+            _ => return None,
+        };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+pub struct Folder {
+    pub disk: Box<dyn Disk>,
+    /// Locked across opening and deleting, so that it never holds a file that has been deleted.
+    open: Mutex<HashMap<Name, Arc<dyn File>>>,
+}
+
+impl Folder {
+    pub fn new(disk: impl Disk) -> Folder {
+        Folder { disk: Box::new(disk), open: Mutex::default() }
+    }
+
+    /// Our files. Others, such as `lost+found`, are left alone.
+    pub fn list(&self) -> io::Result<Vec<Name>> {
+        Ok(self.disk.list()?.iter().filter_map(|text| Name::parse(text)).collect())
+    }
+
+    pub fn create(&self, name: Name) -> io::Result<Arc<dyn File>> {
+        self.get(name, true)
+    }
+
+    pub fn open(&self, name: Name) -> io::Result<Option<Arc<dyn File>>> {
+        unless_missing(self.get(name, false))
+    }
+
+    /// Bytes that are missing or unreadable are left out, for the caller's checksum to notice.
+    pub fn read(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
+        empty_if_lost(self.get(name, false).and_then(|file| file.read(offset, len, cache)))
+    }
+
+    pub fn delete(&self, name: Name) -> io::Result<()> {
+        let mut open = self.open.lock();
+        let last_use = open.remove(&name);
+        let deleted = unless_missing(self.disk.delete(&name.to_string()));
+        // Closing is what frees the blocks, and readers needn't wait for that.
+        drop(open);
+        drop(last_use);
+        deleted.map(drop)
+    }
+
+    fn get(&self, name: Name, create: bool) -> io::Result<Arc<dyn File>> {
+        let mut open = self.open.lock();
+        if let Some(file) = open.get(&name) {
+            return Ok(file.clone());
+        }
+        if open.len() == OPEN_FILES {
+            // Opening takes microseconds, so the choice is not worth any bookkeeping.
+            let mut keep = false;
+            open.retain(|_, _| {
+                keep = !keep;
+                keep
+            });
+        }
+        let file = self.disk.open(&name.to_string(), create)?;
+        open.insert(name, file.clone());
+        Ok(file)
+    }
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,241 @@
+//! What is held, and where in the log.
+//!
+//! Bitmaps in memory say what is held. Each slice has a sparse file that says where, with an
+//! entry at a fixed offset for each stripe number and axis. Entries wait in memory until a
+//! checkpoint writes them. An entry means nothing unless its bit is set, so none is ever erased.
+
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+
+use parking_lot::RwLock;
+use protocol::{Axis, Root, Shard, Slice, Stripe, StripeId, StripeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    disk::{BLOCK, Cache},
+    folder::{Folder, Name},
+    frame::{self, Seed},
+    record::{Position, Removal},
+    stats::Counter,
+};
+
+/// Divides a sector, so a torn write can't harm an entry that it didn't carry.
+pub const ENTRY_BYTES: usize = 64;
+const STRIPES_PER_BLOCK: u32 = BLOCK as u32 / (2 * ENTRY_BYTES as u32);
+
+/// A sliver's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key {
+    pub slice: Slice,
+    pub number: u32,
+    pub axis: Axis,
+}
+
+impl Key {
+    pub fn new(stripe: StripeId, shard: Shard, axis: Axis) -> Key {
+        Key { slice: stripe.slice(shard), number: stripe.number, axis }
+    }
+
+    /// Its place in the slice's file, counted in entries.
+    fn slot(self) -> u64 {
+        2 * u64::from(self.number) + self.axis as u64
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub stripe: Stripe,
+    pub record: Position,
+    /// From the record's start.
+    pub offset: u32,
+    pub len: u32,
+    pub checksum: u32,
+}
+
+impl Entry {
+    /// The sliver's bytes, as offsets in the segment.
+    pub fn extent(&self) -> Range<u64> {
+        let start = self.record.offset() + u64::from(self.offset);
+        start..start + u64::from(self.len)
+    }
+
+    fn seed(slice: Slice, slot: u64) -> Seed {
+        Seed::from(slice.volume.0) << 80 | Seed::from(slice.shard.0) << 64 | Seed::from(slot)
+    }
+
+    fn encode(&self, slice: Slice, slot: u64) -> Vec<u8> {
+        let Entry { stripe, record: Position { segment, block }, offset, len, checksum } = *self;
+        let words = [stripe.data_len, stripe.manifest_len, segment, block, offset, len, checksum];
+        let mut bytes = Vec::with_capacity(ENTRY_BYTES);
+        bytes.extend(stripe.root.0);
+        bytes.extend(words.into_iter().flat_map(u32::to_le_bytes));
+        bytes.extend(frame::seeded_checksum(Entry::seed(slice, slot), &bytes).to_le_bytes());
+        bytes
+    }
+
+    fn decode(key: Key, bytes: &[u8]) -> Option<Entry> {
+        let (body, sum) = bytes.split_last_chunk()?;
+        let seed = Entry::seed(key.slice, key.slot());
+        if u32::from_le_bytes(*sum) != frame::seeded_checksum(seed, body) {
+            return None;
+        }
+        let (root, words) = body.split_first_chunk()?;
+        let words: [[u8; 4]; 7] = words.as_chunks().0.try_into().ok()?;
+        let [data_len, manifest_len, segment, block, offset, len, checksum] =
+            words.map(u32::from_le_bytes);
+        let id = StripeId { volume: key.slice.volume, number: key.number };
+        let stripe = Stripe { id, root: Root(*root), data_len, manifest_len };
+        Some(Entry { stripe, record: Position { segment, block }, offset, len, checksum })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    Absent,
+    Found(Entry),
+    /// Held, but its entry is damaged.
+    Rotten,
+}
+
+/// What a checkpoint keeps of a slice.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    /// By axis.
+    pub held: [StripeSet; 2],
+    pub bytes: u64,
+}
+
+#[derive(Default)]
+struct Shelf {
+    holdings: Holdings,
+    /// Entries that the file may lack, by slot.
+    unsaved: BTreeMap<u64, Entry>,
+}
+
+/// Any thread may look. Only the writer changes it, and only with what is durable in the log.
+pub struct Index {
+    folder: Arc<Folder>,
+    /// Never locked across I/O.
+    shelves: RwLock<BTreeMap<Slice, Shelf>>,
+}
+
+impl Index {
+    pub fn new(folder: Arc<Folder>, slices: Vec<(Slice, Holdings)>) -> Index {
+        let shelf = |(slice, holdings)| (slice, Shelf { holdings, unsaved: BTreeMap::new() });
+        Index { folder, shelves: RwLock::new(slices.into_iter().map(shelf).collect()) }
+    }
+
+    pub fn with<T>(&self, slice: Slice, look: impl FnOnce(&Holdings) -> T) -> T {
+        match self.shelves.read().get(&slice) {
+            Some(shelf) => look(&shelf.holdings),
+            None => look(&Holdings::default()),
+        }
+    }
+
+    pub fn slices(&self) -> Vec<Slice> {
+        self.shelves.read().keys().copied().collect()
+    }
+
+    pub fn slice_count(&self) -> usize {
+        self.shelves.read().len()
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.shelves.read().values().map(|shelf| shelf.holdings.bytes).fold(0, u64::saturating_add)
+    }
+
+    pub fn find(&self, key: Key, read_bytes: &Counter) -> io::Result<Lookup> {
+        match self.shelves.read().get(&key.slice) {
+            Some(shelf) if shelf.holdings.held[key.axis as usize].contains(key.number) => {
+                if let Some(&entry) = shelf.unsaved.get(&key.slot()) {
+                    return Ok(Lookup::Found(entry));
+                }
+            }
+            _ => return Ok(Lookup::Absent),
+        }
+        let offset = key.slot() * ENTRY_BYTES as u64;
+        let bytes = self.folder.read(Name::Index(key.slice), offset, ENTRY_BYTES, Cache::Use)?;
+        read_bytes.add(bytes.len() as u64);
+        Ok(Entry::decode(key, &bytes).map_or(Lookup::Rotten, Lookup::Found))
+    }
+
+    pub fn insert(&self, entries: impl IntoIterator<Item = (Key, Entry)>) {
+        let mut shelves = self.shelves.write();
+        for (key, entry) in entries {
+            let Shelf { holdings, unsaved } = shelves.entry(key.slice).or_default();
+            if holdings.held[key.axis as usize].insert(key.number) {
+                holdings.bytes = holdings.bytes.saturating_add(entry.len.into());
+            }
+            unsaved.insert(key.slot(), entry);
+        }
+    }
+
+    pub fn remove(&self, removal: &Removal) {
+        let mut shelves = self.shelves.write();
+        let Some(Shelf { holdings, unsaved }) = shelves.get_mut(&removal.slice) else { return };
+        for (held, numbers) in holdings.held.iter_mut().zip(&removal.numbers) {
+            *held -= numbers;
+        }
+        unsaved.retain(|slot, entry| {
+            !removal.numbers[(slot % 2) as usize].contains(entry.stripe.id.number)
+        });
+        holdings.bytes = removal.bytes_left;
+        if holdings.held.iter().all(StripeSet::is_empty) {
+            shelves.remove(&removal.slice);
+        }
+    }
+
+    /// Gives back the blocks of the slice's file that `removal` left unused, or the whole file.
+    pub fn shrink(&self, removal: &Removal) -> io::Result<()> {
+        let name = Name::Index(removal.slice);
+        if !self.shelves.read().contains_key(&removal.slice) {
+            return self.folder.delete(name);
+        }
+        let Some(file) = self.folder.open(name)? else { return Ok(()) };
+        let touched: StripeSet =
+            removal.numbers.iter().flatten().map(|number| number / STRIPES_PER_BLOCK).collect();
+        let unused: Vec<u32> = self.with(removal.slice, |Holdings { held, .. }| {
+            let is_unused = |block: &u32| {
+                let first = block * STRIPES_PER_BLOCK;
+                let numbers = first..=first + (STRIPES_PER_BLOCK - 1);
+                held.iter().all(|held| held.range_cardinality(numbers.clone()) == 0)
+            };
+            touched.iter().filter(is_unused).collect()
+        });
+        unused.chunk_by(|a, b| a + 1 == *b).try_for_each(|run| {
+            let start = u64::from(run[0]) * BLOCK;
+            file.punch(start..start + run.len() as u64 * BLOCK)
+        })
+    }
+
+    /// Makes the slice's entries durable in its file, and drops them from memory.
+    /// After a failure they stay, and are written again rather than only synced again.
+    pub fn save(&self, slice: Slice) -> io::Result<()> {
+        let entries: Vec<(u64, Vec<u8>)> = match self.shelves.read().get(&slice) {
+            Some(Shelf { unsaved, .. }) if !unsaved.is_empty() => {
+                unsaved.iter().map(|(&slot, entry)| (slot, entry.encode(slice, slot))).collect()
+            }
+            _ => return Ok(()),
+        };
+        let file = self.folder.create(Name::Index(slice))?;
+        for run in entries.chunk_by(|a, b| a.0 + 1 == b.0) {
+            let parts: Vec<&[u8]> = run.iter().map(|(_, bytes)| &bytes[..]).collect();
+            file.write(run[0].0 * ENTRY_BYTES as u64, &parts, Cache::Use)?;
+        }
+        file.sync()?;
+        self.shelves.write().entry(slice).and_modify(|shelf| shelf.unsaved.clear());
+        Ok(())
+    }
+
+    /// Every slice's holdings. This is also when the bitmaps are packed into runs.
+    pub fn snapshot(&self) -> Vec<(Slice, Holdings)> {
+        let snapshot = |slice| {
+            let mut shelves = self.shelves.write();
+            let holdings = &mut shelves.get_mut(&slice)?.holdings;
+            for held in &mut holdings.held {
+                held.optimize();
+            }
+            Some((slice, holdings.clone()))
+        };
+        self.slices().into_iter().filter_map(snapshot).collect()
+    }
+}

@@ -1,0 +1,130 @@
+//! The log: records appended to segment files, and synced in groups.
+//!
+//! Only a segment's last commit can be torn. A restart begins a new segment, and a commit that
+//! fails is cut off before the next is written.
+
+use std::{io, sync::Arc};
+
+use crate::{
+    Sliver,
+    disk::{BLOCK, Cache, File},
+    folder::{Folder, Name},
+    frame::{self, Seed},
+    record::{Change, Header, Position, Record},
+};
+
+/// Several times what the queue's limits allow. A greater length is garbage, and isn't read.
+const MAX_HEADER_BYTES: usize = 2 << 20;
+
+static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
+
+pub struct Log {
+    folder: Arc<Folder>,
+    /// Replay looks for headers among slivers, which may hold anything, even another store's
+    /// log. A header is valid only with this store's salt and at its own position.
+    salt: u64,
+    segment_bytes: u64,
+    /// Everything before this is durable.
+    end: Position,
+    /// The segment that `end` is in, once its name is durable.
+    file: Option<Arc<dyn File>>,
+    /// A failed commit may have left something after `end`.
+    ragged: bool,
+}
+
+impl Log {
+    /// A log that will append to `segment`, which doesn't exist yet.
+    pub fn new(folder: Arc<Folder>, salt: u64, segment: u32, segment_bytes: u64) -> Log {
+        let end = Position { segment, block: 0 };
+        Log { folder, salt, segment_bytes, end, file: None, ragged: false }
+    }
+
+    pub fn end(&self) -> Position {
+        self.end
+    }
+
+    /// Appends a record for each change and its slivers, and syncs them. Even with no changes,
+    /// success means that no commit which failed earlier can come back in a replay.
+    pub fn commit(&mut self, changes: Vec<(Change, &[Sliver])>) -> io::Result<Vec<Record>> {
+        self.trim()?;
+        if changes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let file = self.segment()?;
+        let committed = self.append(&*file, changes);
+        if committed.is_err() {
+            self.ragged = true;
+            // At once if possible, since a full disk needs the space.
+            self.trim().ok();
+        }
+        committed
+    }
+
+    /// The record at `position`, if a sound header is there.
+    pub fn read(&self, position: Position, cache: Cache) -> io::Result<Option<Record>> {
+        let read =
+            |len| self.folder.read(Name::Segment(position.segment), position.offset(), len, cache);
+        let mut bytes = read(BLOCK as usize)?;
+        let longest = frame::claimed_lens(&bytes).filter(|&len| len <= MAX_HEADER_BYTES).max();
+        if let Some(size) = longest.map(frame::size).filter(|&size| size > bytes.len()) {
+            bytes = read(size)?;
+        }
+        Ok(frame::decode(self.seed(position), &bytes).and_then(|body| {
+            Record::new(position, postcard::from_bytes(body).ok()?, frame::size(body.len()))
+        }))
+    }
+
+    fn seed(&self, Position { segment, block }: Position) -> Seed {
+        Seed::from(self.salt) << 64 | Seed::from(segment) << 32 | Seed::from(block)
+    }
+
+    fn trim(&mut self) -> io::Result<()> {
+        if let (true, Some(file)) = (self.ragged, &self.file) {
+            file.truncate(self.end.offset())?;
+            file.sync()?;
+            self.ragged = false;
+        }
+        Ok(())
+    }
+
+    fn segment(&mut self) -> io::Result<Arc<dyn File>> {
+        if self.end.offset() >= self.segment_bytes {
+            self.end = Position { segment: self.end.segment + 1, block: 0 };
+            self.file = None;
+        }
+        if let Some(file) = &self.file {
+            return Ok(file.clone());
+        }
+        let file = self.folder.create(Name::Segment(self.end.segment))?;
+        self.folder.disk.sync_names()?;
+        Ok(self.file.insert(file).clone())
+    }
+
+    fn append(
+        &mut self,
+        file: &dyn File,
+        changes: Vec<(Change, &[Sliver])>,
+    ) -> io::Result<Vec<Record>> {
+        let mut position = self.end;
+        let mut drafts = Vec::with_capacity(changes.len());
+        for (change, slivers) in changes {
+            let header = Header { commit: self.end.block, change };
+            let body = postcard::to_stdvec(&header).expect("plain data");
+            let frame = frame::encode(self.seed(position), &body);
+            let record = Record::new(position, header, frame.len()).expect("puts are cut up");
+            position.block = (record.extent().end / BLOCK) as u32;
+            drafts.push((record, frame, slivers));
+        }
+        let mut parts = Vec::new();
+        for (record, frame, slivers) in &drafts {
+            parts.push(&frame[..]);
+            parts.extend(slivers.iter().map(|sliver| &sliver.bytes[..]));
+            let size = u64::from(record.size);
+            parts.push(&PADDING[..(size.next_multiple_of(BLOCK) - size) as usize]);
+        }
+        file.write(self.end.offset(), &parts, Cache::Bypass)?;
+        file.sync()?;
+        self.end = position;
+        Ok(drafts.into_iter().map(|(record, ..)| record).collect())
+    }
+}

@@ -1,0 +1,210 @@
+//! The real disk, on Linux.
+
+use std::{
+    cell::RefCell,
+    fs,
+    io::{self, IoSlice},
+    ops::Range,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
+
+use rustix::{
+    buffer::spare_capacity,
+    fs::{Advice, FallocateFlags, OFlags, SeekFrom},
+    io::Errno,
+};
+
+use crate::disk::{BLOCK, Cache, Disk, File};
+
+/// The most that one direct write carries, and so the most that a writer keeps for them.
+const DIRECT_WRITE_BYTES: usize = 1 << 20;
+
+pub struct OsDisk {
+    path: PathBuf,
+    /// The lock is on the folder itself, so that no copy of the folder can carry it.
+    lock: Option<fs::File>,
+}
+
+impl OsDisk {
+    pub fn new(path: impl Into<PathBuf>) -> OsDisk {
+        OsDisk { path: path.into(), lock: None }
+    }
+}
+
+impl Disk for OsDisk {
+    fn lock(&mut self) -> io::Result<()> {
+        let is_new = !self.path.exists();
+        fs::create_dir_all(&self.path)?;
+        if is_new {
+            fs::File::open(self.path.join(".."))?.sync_all()?;
+        }
+        let folder = fs::File::open(&self.path)?;
+        folder.try_lock()?;
+        self.lock = Some(folder);
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        let path = self.path.join(name);
+        let cached = fs::File::options().read(true).write(true).create(create).open(&path)?;
+        // Every read names all that it wants. What follows is usually the other axis.
+        rustix::fs::fadvise(&cached, 0, None, Advice::Random)?;
+        Ok(Arc::new(OsFile { path, cached, direct: OnceLock::new() }))
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        fs::File::open(&self.path)?.sync_all()
+    }
+
+    fn capacity(&self) -> io::Result<u64> {
+        let system = rustix::fs::statvfs(&self.path)?;
+        Ok(system.f_blocks * system.f_frsize)
+    }
+}
+
+struct OsFile {
+    path: PathBuf,
+    cached: fs::File,
+    /// Opened on first use. `None` inside if the file system has no direct I/O.
+    direct: OnceLock<Option<fs::File>>,
+}
+
+impl OsFile {
+    /// The descriptor that bypasses the cache, if that is wanted and can be had.
+    fn direct(&self, cache: Cache) -> io::Result<Option<&fs::File>> {
+        if cache == Cache::Use {
+            return Ok(None);
+        }
+        if let Some(direct) = self.direct.get() {
+            return Ok(direct.as_ref());
+        }
+        let flags = OFlags::DIRECT.bits() as i32;
+        let opened =
+            fs::File::options().read(true).write(true).custom_flags(flags).open(&self.path);
+        let direct = match opened {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => None,
+            opened => Some(opened?),
+        };
+        Ok(self.direct.get_or_init(|| direct).as_ref())
+    }
+}
+
+impl File for OsFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.cached.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
+        match self.direct(cache)? {
+            Some(direct) => read_direct(direct, offset, len),
+            None => read_cached(&self.cached, offset, len),
+        }
+    }
+
+    fn write(&self, offset: u64, parts: &[&[u8]], cache: Cache) -> io::Result<()> {
+        match self.direct(cache)? {
+            Some(direct) => write_direct(direct, offset, parts),
+            None => write_cached(&self.cached, offset, parts),
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.cached.sync_data()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.cached.set_len(size)
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(&self.cached, FallocateFlags::empty(), 0, size)?)
+    }
+
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(rustix::fs::fallocate(&self.cached, flags, range.start, range.end - range.start)?)
+    }
+
+    fn next_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        match rustix::fs::seek(&self.cached, SeekFrom::Data(offset)) {
+            Err(Errno::NXIO) => Ok(None),
+            found => Ok(Some(found?)),
+        }
+    }
+}
+
+fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(len);
+    while bytes.len() < len {
+        let at = offset + bytes.len() as u64;
+        match rustix::io::pread(file, spare_capacity(&mut bytes), at) {
+            Ok(0) => break,
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    bytes.truncate(len);
+    Ok(bytes)
+}
+
+fn read_direct(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    let lead = (offset % BLOCK) as usize;
+    let blocks = (lead + len).next_multiple_of(BLOCK as usize);
+    let mut bytes = vec![0; blocks + BLOCK as usize];
+    let start = bytes.as_ptr().align_offset(BLOCK as usize);
+    let got = file.read_at(&mut bytes[start..start + blocks], offset - lead as u64)?;
+    bytes.truncate(start + got.clamp(lead, lead + len));
+    bytes.drain(..start + lead);
+    Ok(bytes)
+}
+
+fn write_cached(file: &fs::File, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+    let mut parts: Vec<_> =
+        parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+    let mut left = &mut parts[..];
+    while !left.is_empty() {
+        let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, offset))?;
+        IoSlice::advance_slices(&mut left, written);
+        offset += written as u64;
+    }
+    Ok(())
+}
+
+/// Direct writes need aligned memory, so the parts are gathered into some.
+fn write_direct(file: &fs::File, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+    thread_local! {
+        // Never zeroed, so a node whose writes are small touches little of it.
+        static BUFFER: RefCell<Vec<u8>> =
+            RefCell::new(Vec::with_capacity(DIRECT_WRITE_BYTES + BLOCK as usize));
+    }
+    BUFFER.with_borrow_mut(|buffer| {
+        let start = buffer.as_ptr().align_offset(BLOCK as usize);
+        let full = start + DIRECT_WRITE_BYTES;
+        buffer.resize(start, 0);
+        for mut part in parts.iter().copied() {
+            while !part.is_empty() {
+                let (now, later) = part.split_at(part.len().min(full - buffer.len()));
+                buffer.extend_from_slice(now);
+                part = later;
+                if buffer.len() == full {
+                    file.write_all_at(&buffer[start..], offset)?;
+                    offset += DIRECT_WRITE_BYTES as u64;
+                    buffer.truncate(start);
+                }
+            }
+        }
+        file.write_all_at(&buffer[start..], offset)
+    })
+}

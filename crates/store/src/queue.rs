@@ -1,0 +1,211 @@
+//! The work that waits for the writer, and the order in which it is done.
+//!
+//! Repairs and removals keep their order in one lane. Uploads pass them in another, except that
+//! none passes a removal of the same sliver, which would undo it after it was acknowledged.
+
+use std::{collections::VecDeque, mem};
+
+use futures::channel::oneshot;
+use parking_lot::{Condvar, Mutex};
+use protocol::{Purpose, Slice, StripeSet};
+
+use crate::{
+    Error, Sliver,
+    index::{Key, Lookup},
+};
+
+/// About a millisecond of a disk's time: the most repair that an upload waits behind.
+const PIECE_BYTES: usize = 2 << 20;
+/// Bounds a record's header, which is read whenever one of its slivers is removed.
+const PIECE_SLIVERS: usize = 512;
+/// Each number costs two lookups in the index, so this too is a few milliseconds.
+const PIECE_NUMBERS: usize = 2048;
+/// Callers bound their own memory, but not that of puts they have given up on. With this many
+/// pieces waiting the disk is far behind, and those are dropped.
+const BACKLOG: usize = 128;
+
+pub type Reply = oneshot::Sender<Result<(), Error>>;
+pub type Pending = oneshot::Receiver<Result<(), Error>>;
+
+/// As much of a put as makes one record.
+pub struct Put {
+    pub slivers: Vec<Sliver>,
+    pub purpose: Purpose,
+    pub reply: Reply,
+}
+
+pub struct Remove {
+    pub slice: Slice,
+    pub numbers: StripeSet,
+    pub reply: Reply,
+}
+
+/// Slivers that a reader found damaged, each with what the index said of it then.
+pub struct Doubt {
+    pub suspects: Vec<(Key, Lookup)>,
+    pub reply: Reply,
+}
+
+enum Job {
+    Put(Put),
+    Remove(Remove),
+}
+
+/// What the writer does next, in this order. It has repairs or removals, never both.
+#[derive(Default)]
+pub struct Turn {
+    pub doubts: Vec<Doubt>,
+    pub uploads: Vec<Put>,
+    pub repairs: Vec<Put>,
+    pub removals: Vec<Remove>,
+}
+
+/// What the writer has to do apart from the queue.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Chores {
+    None,
+    Some,
+    /// The slow lane waits for them.
+    Pressing,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    lanes: Mutex<Lanes>,
+    arrival: Condvar,
+}
+
+#[derive(Default)]
+struct Lanes {
+    doubts: Vec<Doubt>,
+    fast: Vec<Put>,
+    slow: VecDeque<Job>,
+    closed: bool,
+}
+
+impl Queue {
+    pub fn put(&self, slivers: Vec<Sliver>, purpose: Purpose) -> Vec<Pending> {
+        let (puts, pending): (Vec<_>, _) = pieces(slivers)
+            .map(|slivers| {
+                let (reply, pending) = oneshot::channel();
+                (Put { slivers, purpose, reply }, pending)
+            })
+            .unzip();
+        self.push(|lanes| {
+            lanes.shed();
+            for put in puts {
+                if purpose == Purpose::Upload && !lanes.will_remove_any(&put.slivers) {
+                    lanes.fast.push(put);
+                } else {
+                    lanes.slow.push_back(Job::Put(put));
+                }
+            }
+        });
+        pending
+    }
+
+    pub fn remove(&self, slice: Slice, numbers: &StripeSet) -> Vec<Pending> {
+        let mut left = numbers.iter().peekable();
+        let (mut jobs, mut all_pending) = (Vec::new(), Vec::new());
+        while left.peek().is_some() {
+            let (reply, pending) = oneshot::channel();
+            let numbers = left.by_ref().take(PIECE_NUMBERS).collect();
+            jobs.push(Job::Remove(Remove { slice, numbers, reply }));
+            all_pending.push(pending);
+        }
+        self.push(|lanes| lanes.slow.extend(jobs));
+        all_pending
+    }
+
+    pub fn doubt(&self, suspects: Vec<(Key, Lookup)>) -> Pending {
+        let (reply, pending) = oneshot::channel();
+        self.push(|lanes| lanes.doubts.push(Doubt { suspects, reply }));
+        pending
+    }
+
+    /// Drops what is waiting and all that comes later, which their callers see as an error.
+    pub fn close(&self) {
+        *self.lanes.lock() = Lanes { closed: true, ..Lanes::default() };
+        self.arrival.notify_one();
+    }
+
+    /// Sleeps only if there are no chores. `None` once the queue is closed.
+    pub fn next_turn(&self, chores: Chores) -> Option<Turn> {
+        let mut lanes = self.lanes.lock();
+        self.arrival.wait_while(&mut lanes, |lanes| chores == Chores::None && lanes.is_idle());
+        if lanes.closed {
+            return None;
+        }
+        let (doubts, uploads) = (mem::take(&mut lanes.doubts), mem::take(&mut lanes.fast));
+        let mut turn = Turn { doubts, uploads, ..Turn::default() };
+        if chores != Chores::Pressing {
+            lanes.take_slow(&mut turn);
+        }
+        Some(turn)
+    }
+
+    fn push(&self, add: impl FnOnce(&mut Lanes)) {
+        let mut lanes = self.lanes.lock();
+        if !lanes.closed {
+            add(&mut lanes);
+        }
+        drop(lanes);
+        self.arrival.notify_one();
+    }
+}
+
+impl Lanes {
+    fn is_idle(&self) -> bool {
+        !self.closed && self.doubts.is_empty() && self.fast.is_empty() && self.slow.is_empty()
+    }
+
+    fn will_remove_any(&self, slivers: &[Sliver]) -> bool {
+        self.slow.iter().any(|job| match job {
+            Job::Put(_) => false,
+            Job::Remove(Remove { slice, numbers, .. }) => slivers.iter().any(|sliver| {
+                let id = sliver.stripe.id;
+                id.slice(sliver.shard) == *slice && numbers.contains(id.number)
+            }),
+        })
+    }
+
+    fn shed(&mut self) {
+        if self.fast.len() + self.slow.len() >= BACKLOG {
+            self.fast.retain(|put| !put.reply.is_canceled());
+            self.slow.retain(|job| !matches!(job, Job::Put(put) if put.reply.is_canceled()));
+        }
+    }
+
+    /// Takes jobs of one kind from the front of the slow lane, until they amount to a piece.
+    fn take_slow(&mut self, turn: &mut Turn) {
+        let (mut bytes, mut slivers, mut numbers) = (0, 0, 0);
+        while bytes < PIECE_BYTES && slivers < PIECE_SLIVERS && numbers < PIECE_NUMBERS {
+            match self.slow.pop_front() {
+                Some(Job::Put(put)) if turn.removals.is_empty() => {
+                    bytes += put.slivers.iter().map(|sliver| sliver.bytes.len()).sum::<usize>();
+                    slivers += put.slivers.len();
+                    turn.repairs.push(put);
+                }
+                Some(Job::Remove(remove)) if turn.repairs.is_empty() => {
+                    numbers += remove.numbers.len() as usize;
+                    turn.removals.push(remove);
+                }
+                Some(other_kind) => return self.slow.push_front(other_kind),
+                None => return,
+            }
+        }
+    }
+}
+
+fn pieces(slivers: Vec<Sliver>) -> impl Iterator<Item = Vec<Sliver>> {
+    let mut left = slivers.into_iter();
+    std::iter::from_fn(move || {
+        let (mut piece, mut bytes) = (Vec::new(), 0);
+        while bytes < PIECE_BYTES && piece.len() < PIECE_SLIVERS {
+            let Some(sliver) = left.next() else { break };
+            bytes += sliver.bytes.len();
+            piece.push(sliver);
+        }
+        (!piece.is_empty()).then_some(piece)
+    })
+}

@@ -1,0 +1,99 @@
+//! Reading, on the caller's thread.
+
+use bytes::Bytes;
+use protocol::{Axis, Purpose, Shard, Slice, Stripe};
+
+use crate::{
+    Shared,
+    disk::Cache,
+    folder::Name,
+    frame,
+    index::{Entry, Key, Lookup},
+};
+
+/// One call's reading, and the damage that it has met.
+pub struct Reader<'a> {
+    shared: &'a Shared,
+    purpose: Purpose,
+    suspects: Vec<(Key, Lookup)>,
+}
+
+struct Wanted {
+    /// Its place in the answer.
+    place: usize,
+    key: Key,
+    entry: Entry,
+}
+
+impl Reader<'_> {
+    pub fn new(shared: &Shared, purpose: Purpose) -> Reader<'_> {
+        Reader { shared, purpose, suspects: Vec::new() }
+    }
+
+    pub fn describe(mut self, slice: Slice, number: u32) -> Option<Stripe> {
+        let found = Axis::BOTH.into_iter().find_map(|axis| self.find(Key { slice, number, axis }));
+        self.report();
+        found.map(|entry| entry.stripe)
+    }
+
+    pub fn read(mut self, stripe: &Stripe, axis: Axis, shards: &[Shard]) -> Vec<Option<Bytes>> {
+        let mut wanted = Vec::with_capacity(shards.len());
+        for (place, &shard) in shards.iter().enumerate() {
+            let key = Key::new(stripe.id, shard, axis);
+            let entry = self.find(key).filter(|entry| entry.stripe.root == stripe.root);
+            wanted.extend(entry.map(|entry| Wanted { place, key, entry }));
+        }
+        wanted.sort_unstable_by_key(|Wanted { entry, .. }| (entry.record, entry.offset, entry.len));
+        let mut slivers = vec![None; shards.len()];
+        for run in wanted.chunk_by(|a, b| adjoin(&a.entry, &b.entry)) {
+            self.fetch(run, &mut slivers);
+        }
+        self.report();
+        slivers
+    }
+
+    fn find(&mut self, key: Key) -> Option<Entry> {
+        match self.shared.find(key, self.purpose) {
+            Ok(Lookup::Found(entry)) => return Some(entry),
+            Ok(Lookup::Absent) => {}
+            Ok(Lookup::Rotten) => self.suspects.push((key, Lookup::Rotten)),
+            Err(error) => tracing::warn!(%error, "couldn't read the index"),
+        }
+        None
+    }
+
+    /// Fetches slivers that lie end to end in one read.
+    fn fetch(&mut self, run: &[Wanted], slivers: &mut [Option<Bytes>]) {
+        let name = Name::Segment(run[0].entry.record.segment);
+        let (start, end) = (run[0].entry.extent().start, run[run.len() - 1].entry.extent().end);
+        // A scrub is there to check the disk, and a copy in memory would hide it.
+        let cache = if self.purpose == Purpose::Scrub { Cache::Bypass } else { Cache::Use };
+        let bytes = match self.shared.folder.read(name, start, (end - start) as usize, cache) {
+            Ok(bytes) => Bytes::from(bytes),
+            Err(error) => return tracing::warn!(%error, "couldn't read {name}"),
+        };
+        self.shared.counters.read(self.purpose).add(bytes.len() as u64);
+        for wanted @ Wanted { place, key, entry } in run {
+            let from = (entry.extent().start - start) as usize;
+            match bytes.get(from..from + entry.len as usize) {
+                Some(sliver) if frame::checksum(sliver) == entry.checksum => {
+                    slivers[*place] = Some(bytes.slice_ref(sliver));
+                }
+                // One bad sector fails a whole read, and shouldn't cost the neighbours.
+                None if run.len() > 1 => self.fetch(std::slice::from_ref(wanted), slivers),
+                _ => self.suspects.push((*key, Lookup::Found(*entry))),
+            }
+        }
+    }
+
+    /// Waits for the writer, so that `held` has dropped the rotten by the time we return.
+    fn report(self) {
+        if !self.suspects.is_empty() {
+            futures::executor::block_on(self.shared.queue.doubt(self.suspects)).ok();
+        }
+    }
+}
+
+fn adjoin(a: &Entry, b: &Entry) -> bool {
+    a.record == b.record && a.extent().end == b.extent().start
+}

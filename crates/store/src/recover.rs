@@ -1,0 +1,107 @@
+//! Starting: the newest checkpoint, then the log after it.
+//!
+//! Replay reads only headers, except in the last commit of each segment. That one may be torn,
+//! so its slivers are checked against the disk itself.
+
+use std::{collections::HashSet, io, mem, sync::Arc};
+
+use crate::{
+    Limits, Shared,
+    checkpoint::{Checkpoint, Checkpoints},
+    disk::{BLOCK, Cache},
+    folder::{Folder, Name},
+    frame,
+    index::Index,
+    log::Log,
+    reclaim::Reclaimer,
+    record::{Position, Record},
+    reserve::Reserve,
+    writer::Writer,
+};
+
+pub fn recover(folder: Arc<Folder>, salt: u64, limits: Limits) -> io::Result<Writer> {
+    let (checkpoints, newest) = Checkpoints::open(folder.clone(), limits)?;
+    let Checkpoint { position: start, slices, to_reclaim } = newest;
+    let segment_number = |name| if let Name::Segment(number) = name { Some(number) } else { None };
+    let mut tail: Vec<u32> = folder.list()?.into_iter().filter_map(segment_number).collect();
+    tail.retain(|&segment| segment >= start.segment);
+    tail.sort_unstable();
+    let next = tail.last().unwrap_or(&start.segment).checked_add(1);
+    let next = next.ok_or_else(|| io::Error::other("the log has run out of segment numbers"))?;
+
+    let mut writer = Writer {
+        log: Log::new(folder.clone(), salt, next, limits.segment_bytes),
+        shared: Arc::new(Shared::new(folder.clone(), Index::new(folder, slices))),
+        checkpoints,
+        reclaimer: Reclaimer::default(),
+        reserve: Reserve::default(),
+        removed: Vec::new(),
+    };
+    writer.reclaimer.examine(to_reclaim);
+    for segment in tail {
+        replay(&mut writer, start.max(Position { segment, block: 0 }))?;
+    }
+    Ok(writer)
+}
+
+/// Replays one segment from `start`, and punches out whatever lies between its records.
+fn replay(writer: &mut Writer, start: Position) -> io::Result<()> {
+    let name = Name::Segment(start.segment);
+    let Some(file) = writer.shared.folder.open(name)? else { return Ok(()) };
+    // A killed process leaves writes in the cache, and we vouch only for what is durable.
+    file.sync()?;
+    let size = file.size()?;
+    let mut commit: Vec<Record> = Vec::new();
+    let mut debris = Vec::new();
+    let mut offset = start.offset();
+    while let Some(data) = file.next_data(offset)? {
+        let Ok(block) = u32::try_from(data / BLOCK) else { break };
+        let position = Position { block, ..start };
+        let Some(record) = writer.log.read(position, Cache::Use)? else {
+            debris.push(position.offset());
+            offset = position.offset() + BLOCK;
+            continue;
+        };
+        if commit.last().is_some_and(|last| last.header.commit != record.header.commit) {
+            // A later commit was begun, so this one had been synced.
+            mem::take(&mut commit).iter().for_each(|record| writer.apply(record, |_| true));
+        }
+        offset = record.extent().end;
+        commit.push(record);
+    }
+    for record in commit {
+        apply_if_sound(writer, &record, size)?;
+    }
+    for run in debris.chunk_by(|a, b| a + BLOCK == *b) {
+        file.punch(run[0]..run[0] + run.len() as u64 * BLOCK)?;
+    }
+    if file.next_data(0)?.is_none() {
+        writer.shared.folder.delete(name)?;
+    }
+    Ok(())
+}
+
+/// Bypasses the cache, which goes on showing bytes whose sync has failed.
+fn apply_if_sound(writer: &mut Writer, record: &Record, segment_size: u64) -> io::Result<()> {
+    let (name, start) = (Name::Segment(record.position.segment), record.position.offset());
+    let folder = writer.shared.folder.clone();
+    if writer.log.read(record.position, Cache::Bypass)?.is_none() {
+        // Or the next start, should it find the header in the cache, might believe it.
+        return folder.create(name)?.punch(record.extent());
+    }
+    let len = segment_size.saturating_sub(start).min(record.size.into());
+    let bytes = folder.read(name, start, len as usize, Cache::Bypass)?;
+    let torn: HashSet<_> = record
+        .entries()
+        .filter(|(_, entry)| {
+            let sliver = bytes.get(entry.offset as usize..(entry.offset + entry.len) as usize);
+            sliver.map(frame::checksum) != Some(entry.checksum)
+        })
+        .map(|(key, _)| key)
+        .collect();
+    writer.apply(record, |key| !torn.contains(&key));
+    if !torn.is_empty() {
+        writer.reclaimer.examine([record.position]);
+    }
+    Ok(())
+}

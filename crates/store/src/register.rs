@@ -1,0 +1,72 @@
+//! A small value that is replaced whole, and survives both a torn write and rot.
+//!
+//! Two files take turns, so a torn write leaves the last value in the other. Each holds a frame,
+//! so rot leaves a copy. Writing in place needs no new space unless the value grows.
+
+use std::{io, sync::Arc};
+
+use crate::{
+    disk::Cache,
+    folder::{Folder, Name},
+    frame,
+};
+
+pub struct Register {
+    folder: Arc<Folder>,
+    name: fn(u8) -> Name,
+    /// Of the next value. Its lowest bit picks the file.
+    generation: u64,
+}
+
+impl Register {
+    pub fn open(
+        folder: Arc<Folder>,
+        name: fn(u8) -> Name,
+    ) -> io::Result<(Register, Option<Vec<u8>>)> {
+        let newest = load(&folder, name(0))?.max(load(&folder, name(1))?);
+        let generation = newest.as_ref().map_or(0, |found| found.generation.wrapping_add(1));
+        let mut register = Register { folder, name, generation };
+        if let Some(Found { value, whole: false, .. }) = &newest
+            && let Err(error) = register.save(value)
+        {
+            tracing::warn!(%error, "couldn't replace a damaged copy in {}", name(0));
+        }
+        Ok((register, newest.map(|found| found.value)))
+    }
+
+    /// After a failure the next call writes the same file afresh, and the other is still good.
+    pub fn save(&mut self, value: &[u8]) -> io::Result<()> {
+        let frame = frame::encode(0, &[&self.generation.to_le_bytes(), value].concat());
+        let file = self.folder.create((self.name)((self.generation % 2) as u8))?;
+        file.write(0, &[&frame], Cache::Use)?;
+        if file.size()? > frame.len() as u64 {
+            file.truncate(frame.len() as u64)?;
+        }
+        file.sync()?;
+        if self.generation < 2 {
+            self.folder.disk.sync_names()?;
+        }
+        self.generation = self.generation.wrapping_add(1);
+        Ok(())
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Found {
+    generation: u64,
+    value: Vec<u8>,
+    /// Both copies are sound.
+    whole: bool,
+}
+
+fn load(folder: &Folder, name: Name) -> io::Result<Option<Found>> {
+    let Some(file) = folder.open(name)? else { return Ok(None) };
+    // A killed process leaves writes in the cache. Believe only what has reached the disk.
+    file.sync()?;
+    let bytes = folder.read(name, 0, file.size()? as usize, Cache::Bypass)?;
+    Ok(frame::decode(0, &bytes).and_then(|body| {
+        let (generation, value) = body.split_first_chunk()?;
+        let whole = bytes.starts_with(&frame::encode(0, body));
+        Some(Found { generation: u64::from_le_bytes(*generation), value: value.to_vec(), whole })
+    }))
+}

@@ -1,0 +1,69 @@
+//! What a store counts.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use protocol::Purpose;
+
+const PURPOSES: usize = Purpose::ALL.len();
+
+/// All but `stored_bytes` count from when the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// The bytes of the slivers held.
+    pub stored_bytes: u64,
+    /// Slivers found rotten, and forgotten.
+    pub rotten: u64,
+    read: [u64; PURPOSES],
+    written: [u64; PURPOSES],
+}
+
+impl Stats {
+    /// Bytes read from files, cached or not, the index included.
+    pub fn read_bytes(&self, purpose: Purpose) -> u64 {
+        self.read[purpose as usize]
+    }
+
+    /// Bytes of slivers that were new.
+    pub fn written_bytes(&self, purpose: Purpose) -> u64 {
+        self.written[purpose as usize]
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, amount: u64) {
+        self.0.fetch_add(amount, Relaxed);
+    }
+
+    fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub rotten: Counter,
+    read: [Counter; PURPOSES],
+    written: [Counter; PURPOSES],
+}
+
+impl Counters {
+    pub fn read(&self, purpose: Purpose) -> &Counter {
+        &self.read[purpose as usize]
+    }
+
+    pub fn written(&self, purpose: Purpose) -> &Counter {
+        &self.written[purpose as usize]
+    }
+
+    pub fn stats(&self, stored_bytes: u64) -> Stats {
+        Stats {
+            stored_bytes,
+            rotten: self.rotten.get(),
+            read: self.read.each_ref().map(Counter::get),
+            written: self.written.each_ref().map(Counter::get),
+        }
+    }
+}

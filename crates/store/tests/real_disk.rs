@@ -1,0 +1,150 @@
+//! The store through its public face, on the file systems that it will meet.
+
+use std::{fs, ops::Range, os::unix::fs::MetadataExt, path::Path, process::Command};
+
+use futures::{executor::block_on, future::try_join_all};
+use protocol::{
+    Axis, ClusterId, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeSet, Tick, Volume,
+};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use store::{Error, OsDisk, Sliver, Store};
+use tempfile::TempDir;
+
+/// A folder on the build's disk, and one on tmpfs.
+fn folders() -> [TempDir; 2] {
+    [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"].map(|parent| TempDir::new_in(parent).unwrap())
+}
+
+fn open(path: impl AsRef<Path>) -> Store {
+    Store::open(OsDisk::new(path.as_ref()), "node-1").unwrap()
+}
+
+fn stripe(number: u32) -> Stripe {
+    let id = StripeId { volume: Volume(3), number };
+    Stripe { id, root: Root([number as u8; 32]), data_len: number, manifest_len: 7 }
+}
+
+fn slice(shard: u16) -> Slice {
+    Slice { volume: Volume(3), shard: Shard(shard) }
+}
+
+/// A stripe as a node receives it: all the primaries, then all the secondaries.
+fn slivers(number: u32, shards: Range<u16>, len: usize) -> Vec<Sliver> {
+    let sliver = |axis, shard| {
+        let mut bytes = vec![0; len];
+        let seed = u64::from(number) << 32 | u64::from(shard) << 1 | axis as u64;
+        SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+        Sliver { stripe: stripe(number), shard: Shard(shard), axis, bytes: bytes.into() }
+    };
+    Axis::BOTH.iter().flat_map(|&axis| shards.clone().map(move |s| sliver(axis, s))).collect()
+}
+
+fn put(store: &Store, slivers: Vec<Sliver>) {
+    block_on(store.put(slivers, Purpose::Upload)).unwrap();
+}
+
+fn assert_reads(store: &Store, slivers: &[Sliver]) {
+    for run in slivers.chunk_by(|a, b| (a.stripe, a.axis) == (b.stripe, b.axis)) {
+        let shards: Vec<_> = run.iter().map(|sliver| sliver.shard).collect();
+        let expected: Vec<_> = run.iter().map(|sliver| Some(sliver.bytes.clone())).collect();
+        for purpose in [Purpose::Download, Purpose::Scrub] {
+            assert!(store.read(&run[0].stripe, run[0].axis, &shards, purpose) == expected);
+        }
+    }
+}
+
+fn allocated(folder: &TempDir) -> u64 {
+    let files = fs::read_dir(folder).unwrap();
+    // A file may be deleted while we look.
+    files.filter_map(|file| Some(file.unwrap().metadata().ok()?.blocks() * 512)).sum()
+}
+
+#[test]
+fn slivers_of_every_size_come_back_after_a_restart_and_from_a_copy() {
+    let lens = [0, 1, 1600, 4095, 4096, 4097, 29_000, 5_000_000];
+    let all: Vec<_> = (0..).zip(lens).map(|(n, len)| slivers(n << 29, 0..3, len)).collect();
+    for folder in folders() {
+        let (original, copy) = (folder.path().join("a/b"), folder.path().join("copy"));
+        let store = open(&original);
+        all.iter().for_each(|slivers| put(&store, slivers.clone()));
+        assert!(Command::new("cp").arg("-a").args([&original, &copy]).status().unwrap().success());
+        assert_reads(&store, &all.concat());
+        drop(store);
+        for store in [open(original), open(copy)] {
+            assert_reads(&store, &all.concat());
+            assert_eq!(store.slices(), [slice(0), slice(1), slice(2)]);
+            assert_eq!(store.stats().stored_bytes, 6 * lens.iter().sum::<usize>() as u64);
+            assert!(store.capacity().unwrap() > store.stats().stored_bytes);
+        }
+    }
+}
+
+#[test]
+fn little_space_is_wasted_and_removal_gives_it_back() {
+    // Enough slivers for a checkpoint, of a size that makes neighbours share blocks.
+    let (stripes, len) = (200, 5000);
+    for folder in folders() {
+        let store = open(&folder);
+        (0..stripes).for_each(|number| put(&store, slivers(number, 0..50, len)));
+        let full = store.stats().stored_bytes;
+        assert!(allocated(&folder) < full * 103 / 100, "{} for {full}", allocated(&folder));
+
+        let remove = |shards: Vec<u16>| {
+            let calls = shards.into_iter().map(|s| store.remove(slice(s), (0..stripes).collect()));
+            block_on(try_join_all(calls)).unwrap();
+        };
+        remove((0..25).collect());
+        assert_eq!(store.stats().stored_bytes, full / 2);
+        assert!(allocated(&folder) < full * 55 / 100, "{} for {full}", allocated(&folder));
+        remove((26..50).step_by(2).collect());
+        for shard in (25..50).step_by(2) {
+            (0..stripes).for_each(|n| assert_reads(&store, &slivers(n, shard..shard + 1, len)));
+        }
+        remove((25..50).step_by(2).collect());
+        assert_eq!((store.slices(), store.stats().stored_bytes), (vec![], 0));
+        assert!(allocated(&folder) < 300_000, "{} left", allocated(&folder));
+        let mut names = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().file_name());
+        assert!(!names.any(|name| name.to_string_lossy().starts_with("index")));
+    }
+}
+
+#[test]
+fn a_put_is_idempotent_and_never_replaces_a_root() {
+    let [folder, _] = folders();
+    let store = open(&folder);
+    let pair = slivers(9, 0..1, 100);
+    put(&store, vec![pair[0].clone(), pair[0].clone()]);
+    put(&store, vec![pair[0].clone()]);
+    assert_eq!(store.stats().written_bytes(Purpose::Upload), 100);
+
+    let other = Stripe { root: Root([0xee; 32]), ..stripe(9) };
+    for sliver in &pair {
+        let forged = vec![Sliver { stripe: other, ..sliver.clone() }];
+        assert!(matches!(block_on(store.put(forged, Purpose::Copy)), Err(Error::OtherRoot(_))));
+    }
+    assert_eq!(store.read(&other, Axis::Primary, &[Shard(0)], Purpose::Copy), [None]);
+    assert_eq!(
+        store.read(&stripe(9), Axis::Primary, &[Shard(1), Shard(0)], Purpose::Copy),
+        [None, Some(pair[0].bytes.clone())]
+    );
+    assert_eq!(store.stats().read_bytes(Purpose::Copy), 100);
+    assert_eq!((store.describe(slice(0), 9), store.describe(slice(0), 8)), (Some(stripe(9)), None));
+    assert!(store.holds(slice(0), Axis::Primary, 9) && !store.holds(slice(0), Axis::Secondary, 9));
+    let lacking = store.lacking(slice(0), Axis::Primary, &(8..11).collect());
+    assert_eq!(lacking, StripeSet::from([8, 10]));
+}
+
+#[test]
+fn a_folder_has_one_user_one_node_and_one_cluster() {
+    let [folder, _] = folders();
+    let (ours, theirs) = (ClusterId([1; 16]), ClusterId([2; 16]));
+    let store = open(&folder);
+    assert!(matches!(Store::open(OsDisk::new(folder.path()), "node-1"), Err(Error::InUse)));
+    assert_eq!(store.witness(), None);
+    store.record_witness(ours, Tick(8)).unwrap();
+    store.record_witness(ours, Tick(5)).unwrap();
+    assert!(matches!(store.record_witness(theirs, Tick(9)), Err(Error::OtherCluster(_))));
+    drop(store);
+    assert!(matches!(Store::open(OsDisk::new(folder.path()), "node-2"), Err(Error::OtherNode(_))));
+    assert_eq!(open(&folder).witness(), Some((ours, Tick(8))));
+}
