@@ -1,0 +1,149 @@
+//! The code's speed on one core. Encode and decode are counted in bytes of payload, `symbols` in
+//! bytes of slivers read, and `rebuild` in bytes of slivers rebuilt.
+
+use std::hint::black_box;
+use std::time::Duration;
+
+use criterion::{Criterion, Throughput, criterion_group, criterion_main};
+use redstuff::{Axis, Code, Layout, Rebuild, SliverIndex, Source, rebuild, symbols};
+use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+
+/// n, f and the payload's length. At n = 1,000 the symbols are of 2, 2, 6, 32 and 94 bytes.
+const SHAPES: [(usize, usize, usize); 7] = [
+    (1000, 100, 100),
+    (1000, 100, 1_440_000),
+    (1000, 100, 4_320_000),
+    (1000, 100, 23_040_000),
+    (1000, 100, 67_680_000),
+    (100, 10, 8_000_000),
+    (4, 1, 8_000_000),
+];
+
+/// The slivers' worth of one batch of repair work.
+const BATCH_BYTES: usize = 4 << 20;
+
+struct Stripe {
+    name: String,
+    code: Code,
+    layout: Layout,
+    payload: Vec<u8>,
+}
+
+fn stripes() -> impl Iterator<Item = Stripe> {
+    SHAPES.into_iter().map(|(n, f, len)| {
+        let code = Code::new(n, f).unwrap();
+        Stripe { name: format!("n={n}/{len}"), code, layout: code.layout(len), payload: noise(len) }
+    })
+}
+
+fn noise(len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+fn indices(code: Code) -> impl Iterator<Item = SliverIndex> {
+    (0..code.shards() as u16).map(SliverIndex)
+}
+
+/// One index in every n / f, which makes f of them, spread over data and parity.
+fn is_lost(code: Code, index: SliverIndex) -> bool {
+    usize::from(index.0) % (code.shards() / code.tolerance()) == 0
+}
+
+fn measure<T>(
+    c: &mut Criterion,
+    group: &str,
+    name: &str,
+    bytes: usize,
+    mut run: impl FnMut() -> T,
+) {
+    let mut group = c.benchmark_group(group);
+    group.throughput(Throughput::BytesDecimal(bytes as u64));
+    group.bench_function(name, |bencher| bencher.iter(&mut run));
+}
+
+fn encode(c: &mut Criterion) {
+    for Stripe { name, code, layout, payload } in stripes() {
+        measure(c, "encode", &name, payload.len(), || layout.encode(&payload));
+        measure(c, "encode+blake3+crc", &name, payload.len(), || {
+            let encoded = layout.encode(&payload);
+            for (axis, index) in indices(code).flat_map(|i| Axis::BOTH.map(|axis| (axis, i))) {
+                black_box(crc_fast::crc32_iscsi(encoded.sliver(axis, index)));
+            }
+            blake3::hash(&payload)
+        });
+    }
+}
+
+/// With f systematic primaries missing, or as many as the payload has.
+fn decode(c: &mut Criterion) {
+    for Stripe { name, code, layout, payload } in stripes() {
+        let encoded = layout.encode(&payload);
+        let step = code.rows() / code.tolerance();
+        let primaries: Vec<_> = indices(code)
+            .filter(|i| usize::from(i.0) >= code.rows() || usize::from(i.0) % step != 0)
+            .map(|index| (index, encoded.sliver(Axis::Primary, index)))
+            .collect();
+        measure(c, "decode", &name, payload.len(), || {
+            layout.decode(primaries.iter().copied()).unwrap()
+        });
+    }
+}
+
+/// A helper serves f lost shards, and a rebuilder makes one lost sliver of each of many stripes.
+fn repair(c: &mut Criterion) {
+    for Stripe { name, code, layout, .. } in stripes() {
+        let wanted: Vec<_> = indices(code).filter(|&index| is_lost(code, index)).collect();
+        for axis in Axis::BOTH {
+            let name = format!("{axis:?}/{name}");
+            let len = layout.sliver_len(axis, SliverIndex(0));
+            let count = (BATCH_BYTES / len).clamp(1, 4096);
+            let slivers = noise(count * len);
+            let sources: Vec<_> = slivers
+                .chunks(len)
+                .map(|sliver| Source { layout, sliver, wanted: &wanted })
+                .collect();
+            measure(c, "symbols", &name, slivers.len(), || symbols(axis, &sources));
+
+            let (mut one, symbol) = (Rebuild::new(layout, axis, 1), noise(layout.symbol_len()));
+            for helper in indices(code).filter(|&index| !is_lost(code, index)) {
+                one.add(helper, &symbol).unwrap();
+            }
+            let batch = vec![one; count];
+            measure(c, "rebuild", &name, slivers.len(), || rebuild(&batch).unwrap());
+        }
+    }
+}
+
+/// The yardstick: `reed-solomon-simd` by itself, in one dimension, with its buffers reused.
+fn plain(c: &mut Criterion) {
+    for len in [1_440_000, 23_040_000] {
+        let (payload, shard) = (noise(len), len / 800);
+        let mut encoder = ReedSolomonEncoder::new(800, 200, shard).unwrap();
+        measure(c, "plain 800+200/encode", &len.to_string(), len, || {
+            payload.chunks(shard).for_each(|row| encoder.add_original_shard(row).unwrap());
+            black_box(encoder.encode().unwrap());
+        });
+        let mut decoder = ReedSolomonDecoder::new(800, 200, shard).unwrap();
+        measure(c, "plain 800+200/decode", &len.to_string(), len, || {
+            for (i, row) in payload.chunks(shard).enumerate() {
+                match i % 8 {
+                    0 => decoder.add_recovery_shard(i / 8, row).unwrap(),
+                    _ => decoder.add_original_shard(i, row).unwrap(),
+                }
+            }
+            black_box(decoder.decode().unwrap());
+        });
+    }
+}
+
+criterion_group! {
+    name = benches;
+    config = Criterion::default()
+        .sample_size(10)
+        .warm_up_time(Duration::from_millis(200))
+        .measurement_time(Duration::from_millis(800));
+    targets = encode, decode, repair, plain
+}
+criterion_main!(benches);
