@@ -2,6 +2,7 @@
 
 mod call;
 mod names;
+pub mod planner;
 mod secret;
 mod stripe;
 

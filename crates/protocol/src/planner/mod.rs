@@ -1,0 +1,173 @@
+//! Who holds each slice next: a pure function of the fleet and of who holds it now.
+//!
+//! 1. [`shares`] turns capacities and domains into each node's share of a volume.
+//! 2. A [`table`] counts what each node holds of each volume, and bounds those counts.
+//! 3. [`handover`] makes the obvious moves, in the way that is quickest to carry out.
+//! 4. [`cycles`] corrects the table until it is within its bounds with the fewest moves possible.
+//! 5. [`numbering`] chooses which shards the counts stand for.
+
+mod cycles;
+mod handover;
+mod numbering;
+mod shares;
+mod table;
+
+use std::collections::BTreeMap;
+
+use self::{shares::Shares, table::Table};
+use crate::{Code, NodeId, Shard};
+
+/// With about this many slices a node, one slice more or less is a small part of its share.
+const SLICES_PER_NODE: usize = 16;
+
+/// Enough for 64,000 nodes at n = 1,000. It keeps a tiny n from making a huge table.
+const MAX_VOLUMES: usize = 1024;
+
+/// The part of a node's capacity that a plan may fill. The rest is for uploads during the change.
+const USABLE: f64 = 0.9;
+
+/// A node that may hold slices next.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate<'a> {
+    pub id: NodeId,
+    pub capacity: u64,
+    pub domain: &'a str,
+}
+
+/// A volume as it is now.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    /// By shard. The slices of holders that aren't candidates must move.
+    pub holders: Vec<NodeId>,
+    /// Older copies. Moving a slice back to one is nearly free.
+    pub keepers: Vec<(Shard, NodeId)>,
+    /// What one slice stores.
+    pub slice_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unplannable {
+    #[error(
+        "with {} left, the cluster could not survive losing one: add {}, or retire fewer",
+        count_nodes(*.nodes),
+        count_nodes(*.add)
+    )]
+    TooFewNodes { nodes: usize, add: usize },
+    #[error(
+        "some node would be over {:.0}% full: add {}, or retire fewer nodes",
+        USABLE * 100.0,
+        round_up_bytes(*.add_bytes)
+    )]
+    TooLittleSpace { add_bytes: u64 },
+}
+
+/// The next holders, by volume and then by shard. `volumes` is empty for a new cluster, and more
+/// are appended as the fleet grows. The order of the candidates doesn't matter.
+pub fn plan(
+    code: Code,
+    candidates: &[Candidate],
+    volumes: &[Placement],
+) -> Result<Vec<Vec<NodeId>>, Unplannable> {
+    let limit = node_limit(code, candidates.len(), volumes)?;
+    // Domains are held to f unless there are too few, or the small ones can't store that much.
+    Shares::by_domain(code, candidates)
+        .and_then(|shares| plan_with(code, &shares, volumes))
+        .or_else(|| plan_with(code, &Shares::by_node(code, candidates, limit), volumes))
+        .ok_or_else(|| shortfall(code, candidates, volumes, limit))
+}
+
+/// The most shards of a volume that a node may get: f, unless the cluster is too small for that.
+/// It may start so, and then change in any way that makes it no worse.
+fn node_limit(code: Code, nodes: usize, volumes: &[Placement]) -> Result<usize, Unplannable> {
+    let (n, f) = (code.shards(), code.tolerance());
+    let most_held = |volume: &Placement| {
+        let mut counts = BTreeMap::<NodeId, usize>::new();
+        volume.holders.iter().for_each(|&holder| *counts.entry(holder).or_default() += 1);
+        counts.into_values().fold(f, usize::max)
+    };
+    let allowed = volumes.iter().map(most_held).max().unwrap_or(n);
+    if nodes * allowed < n {
+        return Err(Unplannable::TooFewNodes { nodes, add: n.div_ceil(f) - nodes });
+    }
+    Ok(f.max(n.div_ceil(nodes)))
+}
+
+fn plan_with(code: Code, shares: &Shares, volumes: &[Placement]) -> Option<Vec<Vec<NodeId>>> {
+    // The old volumes are balanced first and by themselves. Otherwise new nodes could be given
+    // their whole share in empty slices, and relieve nobody.
+    let balanced = balance(shares, volumes, 0)?;
+    let n = code.shards();
+    let wanted = ((shares.nodes.len() * SLICES_PER_NODE + n / 2) / n).clamp(1, MAX_VOLUMES);
+    if wanted <= volumes.len() {
+        return Some(balanced);
+    }
+    let fresh = wanted - volumes.len();
+    let bytes = volumes.iter().map(|volume| volume.slice_bytes).chain(std::iter::repeat(0));
+    let all = balanced.into_iter().chain(shares.deal(n, fresh)).zip(bytes);
+    let all = all.map(|(holders, slice_bytes)| Placement { holders, keepers: vec![], slice_bytes });
+    balance(shares, &all.collect::<Vec<_>>(), fresh)
+}
+
+/// `None` if the slices don't fit. The last `fresh` volumes don't exist yet, and change for free.
+fn balance(shares: &Shares, volumes: &[Placement], fresh: usize) -> Option<Vec<Vec<NodeId>>> {
+    let mut start = Table::new(shares, volumes, fresh);
+    // Shares are in slices, so that a plan doesn't change as volumes fill. Bytes come in only
+    // here: a node that would overflow is allowed fewer slices, and the plan is made again.
+    while start.has_room() {
+        let mut table = start.clone();
+        let handovers = handover::make(&mut table, volumes);
+        cycles::cancel(&mut table);
+        if !table.is_within_bounds() {
+            return None;
+        }
+        let mut fits = true;
+        for (at, node) in shares.nodes.iter().enumerate() {
+            let counts = volumes.iter().enumerate().map(|(v, volume)| (table.count(at, v), volume));
+            let bytes = counts.map(|(count, volume)| count as f64 * volume.slice_bytes as f64);
+            let fill = bytes.sum::<f64>() / (USABLE * node.capacity as f64);
+            if fill > 1.0 {
+                let held = table.held(at);
+                start.lower_most(at, ((held as f64 / fill) as usize).min(held - 1));
+                fits = false;
+            }
+        }
+        if fits {
+            return Some(numbering::choose(&table, volumes, &handovers));
+        }
+    }
+    None
+}
+
+fn shortfall(
+    code: Code,
+    candidates: &[Candidate],
+    volumes: &[Placement],
+    limit: usize,
+) -> Unplannable {
+    let shard_bytes: f64 = volumes.iter().map(|volume| volume.slice_bytes as f64).sum();
+    let largest = volumes.iter().map(|volume| volume.slice_bytes).max().unwrap_or(0) as f64;
+    // Space beyond a node's limit is of no use, nor is a remainder too small for a slice.
+    let usable = |node: &Candidate| {
+        let room = USABLE * node.capacity as f64;
+        (room - room % largest).min(shard_bytes * limit as f64)
+    };
+    let lacking = shard_bytes * code.shards() as f64 - candidates.iter().map(usable).sum::<f64>();
+    Unplannable::TooLittleSpace { add_bytes: (lacking.max(largest) / USABLE).ceil() as u64 }
+}
+
+/// The numbers below `count`, in an order of which every stretch is spread over the whole range.
+fn scattered(count: usize) -> Vec<usize> {
+    let mut numbers: Vec<usize> = (0..count).collect();
+    numbers.sort_by_key(|number| number.reverse_bits());
+    numbers
+}
+
+fn count_nodes(count: usize) -> String {
+    format!("{count} node{}", if count == 1 { "" } else { "s" })
+}
+
+fn round_up_bytes(bytes: u64) -> String {
+    let units = [("PB", 1e15), ("TB", 1e12), ("GB", 1e9), ("MB", 1e6)];
+    let (unit, size) = units.into_iter().find(|unit| bytes as f64 >= unit.1).unwrap_or(("KB", 1e3));
+    format!("{} {unit}", (bytes as f64 / size * 10.0).ceil() / 10.0)
+}

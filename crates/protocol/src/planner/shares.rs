@@ -1,0 +1,129 @@
+//! How much of a volume each node should hold.
+
+use std::ops::Range;
+
+use super::{Candidate, scattered};
+use crate::{Code, NodeId};
+
+/// How far from its share a node, or a domain that is over f anyway, may be.
+pub const LEEWAY: f64 = 0.1;
+
+pub struct Shares {
+    /// In order of domain.
+    pub nodes: Vec<Share>,
+    pub domains: Vec<Domain>,
+}
+
+pub struct Share {
+    pub id: NodeId,
+    pub capacity: u64,
+    /// Shards of each volume. Over all nodes they add up to n.
+    pub shards: f64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Domain {
+    pub nodes: Range<usize>,
+    /// The most shards of one volume that it may hold.
+    pub limit: usize,
+}
+
+impl Shares {
+    /// By capacity, with no domain over f. `None` if there are too few domains for that.
+    pub fn by_domain(code: Code, candidates: &[Candidate]) -> Option<Shares> {
+        let (n, f) = (code.shards(), code.tolerance());
+        let sorted = sorted(candidates);
+        let weights: Vec<f64> = domains(&sorted).map(|of| of.iter().map(weight).sum()).collect();
+        (weights.len() * f >= n).then(|| {
+            let parts = divide(n, &weights, f).into_iter().zip(&weights).zip(domains(&sorted));
+            let shards = parts.flat_map(|((shards, total), nodes)| {
+                nodes.iter().map(move |node| shards * weight(node) / total)
+            });
+            Shares::new(code, &sorted, &shards.collect::<Vec<_>>())
+        })
+    }
+
+    /// By capacity, with no node over `limit`.
+    pub fn by_node(code: Code, candidates: &[Candidate], limit: usize) -> Shares {
+        let sorted = sorted(candidates);
+        let weights: Vec<f64> = sorted.iter().map(weight).collect();
+        Shares::new(code, &sorted, &divide(code.shards(), &weights, limit))
+    }
+
+    fn new(code: Code, sorted: &[Candidate], shards: &[f64]) -> Shares {
+        let (f, mut end) = (code.tolerance(), 0);
+        let domains = domains(sorted).map(|members| {
+            let nodes = end..end + members.len();
+            end = nodes.end;
+            let share: f64 = shards[nodes.clone()].iter().sum();
+            Domain { nodes, limit: if ceil(share) <= f { f } else { ceil(share * (1.0 + LEEWAY)) } }
+        });
+        let share = |(node, &shards): (&Candidate, _)| Share {
+            id: node.id,
+            capacity: node.capacity,
+            shards,
+        };
+        Shares { domains: domains.collect(), nodes: sorted.iter().zip(shards).map(share).collect() }
+    }
+
+    /// Lays out new volumes as cards are dealt: shard 0 of each volume, then shard 1 of each, and
+    /// so on, with every node taking its share in one stretch. So a node's shards are consecutive,
+    /// and every node and domain gets its share of every volume, rounded up or down.
+    pub fn deal(&self, n: usize, volumes: usize) -> Vec<Vec<NodeId>> {
+        let mut holders = vec![Vec::with_capacity(n); volumes];
+        // Neighbouring volumes go to different nodes, in case they are filled in order.
+        let order = scattered(volumes);
+        let (mut dealt, mut due) = (0, 0.0);
+        for node in &self.nodes {
+            due += node.shards * volumes as f64;
+            while dealt < due.round() as usize {
+                holders[order[dealt % volumes]].push(node.id);
+                dealt += 1;
+            }
+        }
+        holders
+    }
+}
+
+fn sorted<'a>(candidates: &[Candidate<'a>]) -> Vec<Candidate<'a>> {
+    let mut sorted = candidates.to_vec();
+    sorted.sort_by_key(|node| (node.domain, node.id));
+    sorted
+}
+
+fn domains<'a>(sorted: &'a [Candidate<'a>]) -> impl Iterator<Item = &'a [Candidate<'a>]> {
+    sorted.chunk_by(|a, b| a.domain == b.domain)
+}
+
+fn weight(node: &Candidate) -> f64 {
+    node.capacity.max(1) as f64
+}
+
+/// Divides `total` by weight, with what would exceed `limit` going to the others.
+fn divide(total: usize, weights: &[f64], limit: usize) -> Vec<f64> {
+    let mut lightest_first: Vec<usize> = (0..weights.len()).collect();
+    lightest_first.sort_by(|&a, &b| weights[a].total_cmp(&weights[b]));
+    let up_to = lightest_first.iter().scan(0.0, |sum, &at| {
+        *sum += weights[at];
+        Some(*sum)
+    });
+    let up_to: Vec<f64> = up_to.collect();
+
+    let (mut parts, mut left) = (vec![0.0; weights.len()], total as f64);
+    for (&at, weight_left) in lightest_first.iter().zip(up_to).rev() {
+        parts[at] = (left * weights[at] / weight_left).min(limit as f64);
+        left -= parts[at];
+    }
+    parts
+}
+
+/// More than any rounding error, so that a share of exactly 50 is not rounded up to 51.
+const NOISE: f64 = 1e-7;
+
+pub fn ceil(shards: f64) -> usize {
+    (shards - NOISE).ceil() as usize
+}
+
+pub fn floor(shards: f64) -> usize {
+    (shards + NOISE).floor() as usize
+}

@@ -1,0 +1,149 @@
+//! How many shards of each volume each node holds, and how many it may.
+//!
+//! Nodes, domains and volumes are all indices here. A leaving node is one that may hold nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    Placement,
+    shares::{Domain, LEEWAY, Shares, ceil, floor},
+};
+use crate::NodeId;
+
+/// A node that joins a growing fleet is filled this far, not merely to the edge of its leeway.
+/// That moves 98/90 of the least possible.
+const NEWCOMER_FILL: f64 = 0.98;
+
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub id: NodeId,
+    pub domain: usize,
+    /// The most shards of one volume that it may hold.
+    pub limit: usize,
+    /// Its share of all the slices, and the range that is close enough.
+    pub share: f64,
+    pub least: usize,
+    pub most: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Table {
+    pub nodes: Vec<Node>,
+    pub domains: Vec<Domain>,
+    pub volumes: usize,
+    /// Volumes from this one on don't exist yet.
+    pub first_fresh: usize,
+    index: BTreeMap<NodeId, usize>,
+    /// By node, then by volume.
+    before: Vec<u16>,
+    counts: Vec<u16>,
+    /// By domain, then by volume.
+    domain_counts: Vec<u16>,
+    held: Vec<usize>,
+}
+
+impl Table {
+    /// The bounds can always be met: fractional shares meet them, and a flow problem with a
+    /// fractional solution has a whole one.
+    pub fn new(shares: &Shares, volumes: &[Placement], fresh: usize) -> Table {
+        let mut holders: BTreeSet<NodeId> =
+            volumes.iter().flat_map(|v| &v.holders).copied().collect();
+        let growing = shares.nodes.len() > holders.len();
+
+        let (mut nodes, mut domains) = (Vec::new(), shares.domains.clone());
+        for (domain, members) in domains.iter().enumerate() {
+            nodes.extend(shares.nodes[members.nodes.clone()].iter().map(|node| {
+                let share = node.shards * volumes.len() as f64;
+                let mut least = floor(share).min(ceil(share * (1.0 - LEEWAY)));
+                if !holders.remove(&node.id) && growing {
+                    least = least.max(floor(share * NEWCOMER_FILL));
+                }
+                let most = ceil(share).max(floor(share * (1.0 + LEEWAY)));
+                Node { id: node.id, domain, limit: ceil(node.shards), share, least, most }
+            }));
+        }
+        let leaver =
+            |id| Node { id, domain: domains.len(), limit: 0, share: 0.0, least: 0, most: 0 };
+        nodes.extend(holders.into_iter().map(leaver));
+        domains.push(Domain { nodes: shares.nodes.len()..nodes.len(), limit: usize::MAX });
+        Table::with_bounds(nodes, domains, volumes, fresh)
+    }
+
+    pub fn with_bounds(
+        nodes: Vec<Node>,
+        domains: Vec<Domain>,
+        volumes: &[Placement],
+        fresh: usize,
+    ) -> Table {
+        let mut table = Table {
+            volumes: volumes.len(),
+            first_fresh: volumes.len() - fresh,
+            index: nodes.iter().enumerate().map(|(at, node)| (node.id, at)).collect(),
+            before: Vec::new(),
+            counts: vec![0; nodes.len() * volumes.len()],
+            domain_counts: vec![0; domains.len() * volumes.len()],
+            held: vec![0; nodes.len()],
+            nodes,
+            domains,
+        };
+        for (volume, placement) in volumes.iter().enumerate() {
+            for holder in &placement.holders {
+                table.add(table.index[holder], volume);
+            }
+        }
+        table.before = table.counts.clone();
+        table
+    }
+
+    pub fn find(&self, id: NodeId) -> Option<usize> {
+        self.index.get(&id).copied()
+    }
+
+    pub fn before(&self, node: usize, volume: usize) -> usize {
+        self.before[node * self.volumes + volume].into()
+    }
+
+    pub fn count(&self, node: usize, volume: usize) -> usize {
+        self.counts[node * self.volumes + volume].into()
+    }
+
+    pub fn domain_count(&self, domain: usize, volume: usize) -> usize {
+        self.domain_counts[domain * self.volumes + volume].into()
+    }
+
+    pub fn held(&self, node: usize) -> usize {
+        self.held[node]
+    }
+
+    pub fn add(&mut self, node: usize, volume: usize) {
+        self.counts[node * self.volumes + volume] += 1;
+        self.domain_counts[self.nodes[node].domain * self.volumes + volume] += 1;
+        self.held[node] += 1;
+    }
+
+    pub fn remove(&mut self, node: usize, volume: usize) {
+        self.counts[node * self.volumes + volume] -= 1;
+        self.domain_counts[self.nodes[node].domain * self.volumes + volume] -= 1;
+        self.held[node] -= 1;
+    }
+
+    pub fn lower_most(&mut self, node: usize, most: usize) {
+        let node = &mut self.nodes[node];
+        (node.least, node.most) = (node.least.min(most), most);
+    }
+
+    /// Whether the nodes may hold all the slices between them.
+    pub fn has_room(&self) -> bool {
+        self.nodes.iter().map(|node| node.most).sum::<usize>() >= self.held.iter().sum()
+    }
+
+    pub fn is_within_bounds(&self) -> bool {
+        self.nodes.iter().enumerate().all(|(at, node)| {
+            let thin = |volume| {
+                self.count(at, volume) <= node.limit
+                    && self.domain_count(node.domain, volume) <= self.domains[node.domain].limit
+            };
+            (node.least..=node.most).contains(&self.held[at]) && (0..self.volumes).all(thin)
+        })
+    }
+}
