@@ -53,7 +53,7 @@ impl Greedy<'_> {
     }
 
     fn excess(&self, node: usize, volume: usize) -> usize {
-        self.table.count(node, volume).saturating_sub(self.table.nodes[node].limit)
+        self.table.count(node, volume).saturating_sub(self.table.limit(node, volume))
     }
 
     fn must_give(&self, node: usize) -> usize {
@@ -78,7 +78,7 @@ impl Greedy<'_> {
     fn room(&self, volume: usize, from: usize, to: usize) -> usize {
         let table = &self.table;
         let domain = table.nodes[to].domain;
-        let in_node = table.nodes[to].limit.saturating_sub(table.count(to, volume));
+        let in_node = table.limit(to, volume).saturating_sub(table.count(to, volume));
         match table.domains[domain].limit.checked_sub(table.domain_count(domain, volume)) {
             None => 0,
             Some(_) if table.nodes[from].domain == domain => in_node,

@@ -19,6 +19,9 @@ pub struct Share {
     pub capacity: u64,
     /// Shards of each volume. Over all nodes they add up to n.
     pub shards: f64,
+    /// The most shards of one volume that it may go on holding. It is given no more than its share
+    /// rounded up, but a share that hovers around a whole number shouldn't move slices every week.
+    pub may_keep: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -58,10 +61,12 @@ impl Shares {
             let share: f64 = shards[nodes.clone()].iter().sum();
             Domain { nodes, limit: if ceil(share) <= f { f } else { ceil(share * (1.0 + LEEWAY)) } }
         });
-        let share = |(node, &shards): (&Candidate, _)| Share {
-            id: node.id,
-            capacity: node.capacity,
-            shards,
+        let average = code.shards() as f64 / sorted.len() as f64;
+        let share = |(node, &shards): (&Candidate, &f64)| {
+            // The cluster is as safe as its thickest nodes, so an ordinary one stays ordinary.
+            let ceiling = if shards > average * (1.0 + LEEWAY) { f } else { ceil(average) };
+            let may_keep = ceil(shards * (1.0 + LEEWAY)).min(ceiling).max(ceil(shards));
+            Share { id: node.id, capacity: node.capacity, shards, may_keep }
         };
         Shares { domains: domains.collect(), nodes: sorted.iter().zip(shards).map(share).collect() }
     }

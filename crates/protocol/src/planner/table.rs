@@ -14,12 +14,13 @@ use crate::NodeId;
 /// That moves 98/90 of the least possible.
 const NEWCOMER_FILL: f64 = 0.98;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Node {
     pub id: NodeId,
     pub domain: usize,
-    /// The most shards of one volume that it may hold.
-    pub limit: usize,
+    /// The most shards of one volume that it may be given, and that it may go on holding.
+    pub may_get: usize,
+    pub may_keep: usize,
     /// Its share of all the slices, and the range that is close enough.
     pub share: f64,
     pub least: usize,
@@ -54,16 +55,17 @@ impl Table {
         for (domain, members) in domains.iter().enumerate() {
             nodes.extend(shares.nodes[members.nodes.clone()].iter().map(|node| {
                 let share = node.shards * volumes.len() as f64;
-                let mut least = floor(share).min(ceil(share * (1.0 - LEEWAY)));
+                let leeway = f64::max(share * LEEWAY, 1.0);
+                let (mut least, most) = (ceil(share - leeway), floor(share + leeway));
                 if !holders.remove(&node.id) && growing {
                     least = least.max(floor(share * NEWCOMER_FILL));
                 }
-                let most = ceil(share).max(floor(share * (1.0 + LEEWAY)));
-                Node { id: node.id, domain, limit: ceil(node.shards), share, least, most }
+                let (may_get, may_keep) = (ceil(node.shards), node.may_keep);
+                Node { id: node.id, domain, may_get, may_keep, share, least, most }
             }));
         }
-        let leaver =
-            |id| Node { id, domain: domains.len(), limit: 0, share: 0.0, least: 0, most: 0 };
+        let domain = domains.len();
+        let leaver = |id| Node { id, domain, ..Node::default() };
         nodes.extend(holders.into_iter().map(leaver));
         domains.push(Domain { nodes: shares.nodes.len()..nodes.len(), limit: usize::MAX });
         Table::with_bounds(nodes, domains, volumes, fresh)
@@ -107,6 +109,11 @@ impl Table {
         self.counts[node * self.volumes + volume].into()
     }
 
+    /// The most shards of the volume that the node may end with.
+    pub fn limit(&self, node: usize, volume: usize) -> usize {
+        self.before(node, volume).clamp(self.nodes[node].may_get, self.nodes[node].may_keep)
+    }
+
     pub fn domain_count(&self, domain: usize, volume: usize) -> usize {
         self.domain_counts[domain * self.volumes + volume].into()
     }
@@ -140,7 +147,7 @@ impl Table {
     pub fn is_within_bounds(&self) -> bool {
         self.nodes.iter().enumerate().all(|(at, node)| {
             let thin = |volume| {
-                self.count(at, volume) <= node.limit
+                self.count(at, volume) <= self.limit(at, volume)
                     && self.domain_count(node.domain, volume) <= self.domains[node.domain].limit
             };
             (node.least..=node.most).contains(&self.held[at]) && (0..self.volumes).all(thin)

@@ -1,0 +1,205 @@
+//! What the planner promises.
+
+mod fleet;
+
+use fleet::{Fleet, TB, a_year_of_churn, tally};
+use proptest::{collection::vec, prelude::*};
+use protocol::{
+    NodeId, Shard,
+    planner::{Unplannable, plan},
+};
+use rand::{SeedableRng, rngs::StdRng};
+
+fn random() -> StdRng {
+    StdRng::seed_from_u64(1)
+}
+
+#[test]
+fn a_new_cluster_is_even_thin_and_in_runs() {
+    for (nodes, volumes, thickest) in [(20, 1, 50), (400, 6, 3), (2000, 32, 1)] {
+        let fleet = Fleet::equal(nodes);
+        assert_eq!((fleet.volumes.len(), fleet.thickest_node()), (volumes, thickest));
+        assert!(fleet.held().values().all(|&held| held == volumes * 1000 / nodes));
+        assert_eq!(fleet.runs(), 1.0);
+    }
+}
+
+#[test]
+fn like_replaces_like_one_to_one() {
+    for (nodes, replaced) in [(20, 2), (23, 5), (400, 32), (417, 417), (2000, 160)] {
+        let mut fleet = Fleet::equal(nodes);
+        let (before, volumes) = (fleet.held(), fleet.volumes.len());
+        fleet.retire(replaced, &mut random());
+        fleet.add_equal(replaced);
+        let outcome = fleet.change().unwrap();
+        assert_eq!(outcome.moved, outcome.heirs.keys().map(|leaver| before[leaver]).sum::<usize>());
+        assert!(outcome.heirs.values().all(|heirs| heirs.len() == 1));
+        assert_eq!(tally(outcome.heirs.values()).len(), replaced);
+        assert_eq!((fleet.volumes.len(), fleet.runs()), (volumes, 1.0));
+    }
+}
+
+#[test]
+fn growing_and_shrinking_move_little_and_stay_thin() {
+    for (from, to) in [(20, 21), (20, 40), (20, 19), (400, 440), (2000, 2200), (2000, 1800)] {
+        let mut fleet = Fleet::equal(from);
+        fleet.add_equal(to.max(from) - from);
+        fleet.retire(from - to.min(from), &mut random());
+        let outcome = fleet.change().unwrap();
+        assert!(outcome.moved * 10 <= outcome.least * 11, "{from} to {to}: {outcome:?}");
+        assert!(fleet.imbalance() <= 1.0);
+        assert_eq!(fleet.thickest_node(), 1000usize.div_ceil(to));
+    }
+}
+
+#[test]
+fn new_nodes_take_their_share_of_the_old_volumes() {
+    let mut fleet = Fleet::equal(1000);
+    fleet.add_equal(1000);
+    fleet.change().unwrap();
+    assert_eq!(fleet.volumes.len(), 32);
+    let old = tally(fleet.volumes[..16].iter().flat_map(|volume| &volume.holders));
+    assert!(old.len() == 2000 && old.values().all(|held| (7..=9).contains(held)));
+}
+
+#[test]
+fn slices_go_back_to_their_keepers() {
+    let mut fleet = Fleet::equal(400);
+    let (nodes, original) = (fleet.nodes.clone(), fleet.volumes.clone());
+    fleet.retire(32, &mut random());
+    fleet.add_equal(32);
+    fleet.change().unwrap();
+
+    for (volume, original) in fleet.volumes.iter_mut().zip(&original) {
+        let seats = (0..).map(Shard).zip(original.holders.iter().copied());
+        volume.keepers = seats.filter(|&(at, was)| volume.holders[at.index()] != was).collect();
+    }
+    fleet.nodes = nodes;
+    fleet.change().unwrap();
+    assert!(fleet.volumes.iter().zip(&original).all(|(now, was)| now.holders == was.holders));
+}
+
+#[test]
+fn a_big_node_or_rack_is_capped_at_f() {
+    let mut fleet = Fleet::equal(15);
+    fleet.add(100 * TB, None);
+    (0..30).for_each(|_| fleet.add(TB, Some(0)));
+    fleet.change().unwrap();
+    assert!((90..=100).contains(&fleet.thickest_node()) && fleet.thickest_domain() <= 100);
+}
+
+#[test]
+fn a_rack_goes_over_f_only_if_the_others_are_full() {
+    let mut fleet = Fleet::equal(10);
+    (0..30).for_each(|_| fleet.add(TB, Some(0)));
+    fleet.volumes[0].slice_bytes = TB / 110;
+    fleet.change().unwrap();
+    assert!(fleet.thickest_domain() <= 100);
+    fleet.volumes[0].slice_bytes = TB / 50;
+    fleet.change().unwrap();
+    assert!(fleet.thickest_domain() > 100 && fleet.imbalance() <= 1.0);
+}
+
+#[test]
+fn too_few_nodes_are_refused_unless_that_is_no_worse() {
+    let mut fleet = Fleet::equal(11);
+    fleet.retire(3, &mut random());
+    let refusal = fleet.change().unwrap_err();
+    assert!(refusal.to_string().contains("add 2 nodes"), "{refusal}");
+
+    let mut small = Fleet::equal(3);
+    small.retire(1, &mut random());
+    assert_eq!(small.change().unwrap_err(), Unplannable::TooFewNodes { nodes: 2, add: 8 });
+    small.add(50 * TB, None);
+    small.change().unwrap();
+    assert_eq!(small.thickest_node(), 334);
+
+    assert!(Fleet::new(1000, 100).change().is_err());
+}
+
+#[test]
+fn overfilling_is_refused_and_the_advice_works() {
+    let mut fleet = Fleet::equal(20);
+    fleet.volumes[0].slice_bytes = TB * 9 / 10 / 50;
+    assert_eq!(fleet.change().unwrap().moved, 0);
+    fleet.retire(3, &mut random());
+    let refusal = fleet.change().unwrap_err();
+    assert!(refusal.to_string().contains("add 3 TB"), "{refusal}");
+    fleet.add_equal(3);
+    fleet.change().unwrap();
+}
+
+#[test]
+fn a_year_of_churn_leaves_no_drift() {
+    a_year_of_churn(50, 1, |fleet, outcome| {
+        assert!(
+            outcome.moved * 10 <= outcome.least * 11,
+            "{} for {}",
+            outcome.moved,
+            outcome.least
+        );
+        assert!(fleet.imbalance() <= 1.0);
+        assert!(fleet.thickest_node() <= 2 && fleet.thickest_domain() <= 100);
+    });
+}
+
+proptest! {
+    /// Each step retires some nodes, adds some of given sizes and racks, and refills the volumes.
+    #[test]
+    fn every_plan_is_safe_stable_and_blind_to_order(
+        (n, f) in prop_oneof![Just((4, 1)), Just((10, 3)), Just((60, 6)), Just((1000, 100))],
+        racks in 1..30u32,
+        steps in vec((0..6usize, vec((1..20u64, any::<u32>()), 0..20), 0..TB / 4), 1..6),
+    ) {
+        let mut fleet = Fleet::new(n, f);
+        for (leaving, joining, bytes) in steps {
+            fleet.retire(leaving.min(fleet.nodes.len()), &mut random());
+            joining.into_iter().for_each(|(size, rack)| fleet.add(size * TB, Some(rack % racks)));
+            for (at, volume) in fleet.volumes.iter_mut().enumerate() {
+                volume.slice_bytes = bytes / (1 + at as u64 % 3);
+            }
+            let mut reversed = fleet.candidates();
+            reversed.reverse();
+            let planned = plan(fleet.code, &reversed, &fleet.volumes);
+            prop_assert_eq!(&planned, &plan(fleet.code, &fleet.candidates(), &fleet.volumes));
+
+            let worst = if fleet.volumes.is_empty() { n } else { fleet.thickest_node() };
+            let nodes = fleet.nodes.len();
+            match fleet.change() {
+                Err(Unplannable::TooFewNodes { .. }) => prop_assert!(nodes * worst.max(f) < n),
+                Err(Unplannable::TooLittleSpace { add_bytes }) => prop_assert!(add_bytes > 0),
+                Ok(_) => {
+                    prop_assert!(fleet.thickest_node() <= f.max(n.div_ceil(nodes).min(worst)));
+                    for (id, (capacity, _)) in &fleet.nodes {
+                        let held = |holders: &[NodeId]| holders.iter().filter(|&h| h == id).count();
+                        let stored = fleet.volumes.iter().map(|v| held(&v.holders) as u64 * v.slice_bytes);
+                        prop_assert!(stored.sum::<u64>() <= capacity / 10 * 9);
+                    }
+                    prop_assert_eq!(fleet.clone().change().unwrap().moved, 0);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn with_space_to_spare_domains_stay_within_f_and_nodes_near_their_share(
+        racks in 10..60u32,
+        steps in vec((0..20usize, vec(1..4u64, 20..60)), 1..5),
+    ) {
+        let (mut fleet, mut rack) = (Fleet::new(1000, 100), 0);
+        for (leaving, joining) in steps {
+            fleet.retire(leaving.min(fleet.nodes.len()), &mut random());
+            for size in joining {
+                rack += 1;
+                fleet.add(size * TB, Some(rack % racks));
+            }
+            fleet.change().unwrap();
+            prop_assert!(fleet.thickest_domain() <= 100);
+
+            let units = fleet.nodes.values().flat_map(|(size, rack)| vec![rack; (size / TB) as usize]);
+            let sizes: Vec<usize> = tally(units).into_values().collect();
+            let none_is_capped = sizes.iter().all(|size| size * 10 <= sizes.iter().sum());
+            prop_assert!(!none_is_capped || fleet.imbalance() <= 1.0);
+        }
+    }
+}
