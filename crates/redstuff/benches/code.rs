@@ -112,6 +112,7 @@ fn repair(c: &mut Criterion) {
             }
             let batch = vec![one; count];
             measure(c, "rebuild", &name, slivers.len(), || rebuild(&batch).unwrap());
+            measure(c, "rebuild alone", &name, len, || rebuild(&batch[..1]).unwrap());
         }
     }
 }

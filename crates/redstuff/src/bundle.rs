@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::tile::{BLOCK, Tile};
+use crate::tile::{BLOCK, Tile, prefetch};
 
 /// Rows are moved this many at a time, so that the lines being written stay in the first-level cache.
 const BAND: usize = 64;
@@ -74,6 +74,11 @@ impl Bundle<'_> {
             for piece in self.pieces(tile.bytes.clone()) {
                 let Strand { bytes, symbol_len } = self.strands[piece.strand];
                 if let Some(from) = bytes.get(first * symbol_len + piece.in_symbol.start..) {
+                    if symbol_len <= 2 * BLOCK {
+                        // Short symbols are read whole, so the strand's next band is wanted next.
+                        let len = BAND * symbol_len;
+                        prefetch(from.get(len..).unwrap_or_default(), len);
+                    }
                     let to = &mut band[piece.in_row.start..];
                     copy_strided(to, stride, from, symbol_len, piece.in_row.len());
                 }

@@ -27,7 +27,7 @@ pub struct Line {
     pub parity: usize,
 }
 
-/// Which data is lost, and as many parity positions to stand in for it. Both ascend.
+/// Which data is lost, and the first parity positions that survive, as many as are lost.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Erasures {
     pub lost: Vec<usize>,
@@ -67,10 +67,10 @@ impl Line {
         mut data: impl FnMut(&mut Tile),
         mut parity: impl FnMut(&Tile),
     ) {
-        let mut bench = Bench::new(self, len);
-        for bytes in bench.strips(len) {
-            let kernel = bench.kernel;
-            let (tile, _) = bench.parity(used, bytes, &mut data);
+        let mut workspace = Workspace::new(self, len);
+        let kernel = workspace.kernel;
+        for bytes in workspace.strips(len) {
+            let (tile, _) = workspace.parity(used, bytes, &mut data);
             kernel.merge(&mut tile.blocks[..self.parity * width_of(&tile.bytes)]);
             parity(&tile);
         }
@@ -96,11 +96,11 @@ impl Line {
         let Some(&last_spare) = erasures.spares.last() else { return };
         let chunk = self.chunk();
         let locator = Locator::new(chunk, erasures);
-        let mut bench = Bench::new(self, len);
-        let kernel = bench.kernel;
-        for bytes in bench.strips(len) {
+        let mut workspace = Workspace::new(self, len);
+        let kernel = workspace.kernel;
+        for bytes in workspace.strips(len) {
             let width = width_of(&bytes);
-            let (mut computed, blocks) = bench.parity(used, bytes.clone(), &mut data);
+            let (mut computed, blocks) = workspace.parity(used, bytes.clone(), &mut data);
 
             blocks.fill([0; BLOCK]);
             let mut z = Tile { positions: 0..last_spare + 1, bytes: bytes.clone(), blocks };
@@ -140,20 +140,20 @@ fn width_of(bytes: &Range<usize>) -> usize {
 }
 
 /// Room for two tiles. It lasts for one call, so an idle process holds nothing.
-struct Bench {
+struct Workspace {
     line: Line,
     kernel: &'static dyn Kernel,
     width: usize,
     scratch: Scratch,
 }
 
-impl Bench {
-    fn new(line: Line, len: usize) -> Bench {
+impl Workspace {
+    fn new(line: Line, len: usize) -> Workspace {
         // An odd width spreads the blocks of a tile's column over all the cache's sets.
         let widest = (TILE_BLOCKS / line.chunk()).min(MAX_WIDTH) | 1;
         let width = len.div_ceil(BLOCK).clamp(1, widest);
         let scratch = Scratch::new(2 * line.chunk() * width);
-        Bench { line, kernel: kernel::best(), width, scratch }
+        Workspace { line, kernel: kernel::best(), width, scratch }
     }
 
     /// Cuts `len` bytes into the ranges that tiles hold.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crate::bundle::{Bundle, Strand, copy_strided};
+use crate::bundle::{Bundle, Piece, Strand, copy_strided};
 use crate::line::{Erasures, Line};
 use crate::{Axis, Error, Layout, SliverIndex};
 
@@ -150,6 +150,17 @@ impl Rebuild {
         };
         (0..self.targets).map(sliver).collect()
     }
+
+    /// Deals out to the targets part of what a silent helper would have given, from `offset` on.
+    fn fill_gap(&self, targets: &mut [Vec<u8>], helper: usize, offset: usize, mut bytes: &[u8]) {
+        let len = self.symbol_len;
+        let mut skip = offset % len;
+        for target in &mut targets[offset / len..(offset + bytes.len()).div_ceil(len)] {
+            let (share, rest) = bytes.split_at(bytes.len().min(len - skip));
+            target[helper * len + skip..][..share.len()].copy_from_slice(share);
+            (bytes, skip) = (rest, 0);
+        }
+    }
 }
 
 /// Finishes rebuilds that miss nothing. Those that heard from the same helpers share one decode.
@@ -168,15 +179,6 @@ pub fn rebuild(batch: &[Rebuild]) -> Result<Vec<Vec<Vec<u8>>>, Error> {
             members.map(|one| Strand { bytes: part(one), symbol_len: one.answer_len() }).collect()
         };
         let (data, parity) = (bundle(|one| &one.data), bundle(|one| &one.parity));
-        // The same bytes as `data`, cut at every target instead of every rebuild.
-        let mut targets: Vec<(usize, &mut Vec<u8>)> = Vec::new();
-        let mut rest = slivers.iter_mut().enumerate();
-        for &i in &members {
-            let (_, own) = rest.find(|(j, _)| *j == i).expect("members ascend");
-            targets.extend(own.iter_mut().map(|sliver| (batch[i].symbol_len, sliver)));
-        }
-        let cuts: Bundle =
-            targets.iter().map(|&(symbol_len, _)| Strand { bytes: &[], symbol_len }).collect();
         line.recover(
             &erasures,
             data.used(),
@@ -185,9 +187,9 @@ pub fn rebuild(batch: &[Rebuild]) -> Result<Vec<Vec<Vec<u8>>>, Error> {
             |tile| parity.gather(tile),
             |position, tile| {
                 let row = tile.row(position);
-                for piece in cuts.pieces(tile.bytes.clone()) {
-                    let (len, sliver) = &mut targets[piece.strand];
-                    sliver[position * *len..][piece.in_symbol].copy_from_slice(&row[piece.in_row]);
+                for Piece { strand, in_symbol, in_row } in data.pieces(tile.bytes.clone()) {
+                    let i = members[strand];
+                    batch[i].fill_gap(&mut slivers[i], position, in_symbol.start, &row[in_row]);
                 }
             },
         );

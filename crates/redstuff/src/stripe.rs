@@ -63,15 +63,17 @@ impl Layout {
             payload.extend_from_slice(sliver.unwrap_or_default());
             payload.resize(self.row(row).end, 0);
         }
-        let load = |tile: &mut Tile, position: usize, sliver: Option<&[u8]>| {
-            tile.load(position, sliver.unwrap_or_default());
+        let load = |tile: &mut Tile, slivers: &[Option<&[u8]>]| {
+            for row in tile.positions.clone() {
+                tile.load(row, slivers[row].unwrap_or_default());
+            }
         };
         line.recover(
             &erasures,
             used,
             self.parity_primary_len(),
-            |tile| tile.positions.clone().for_each(|row| load(tile, row, given[row])),
-            |tile| erasures.spares.iter().for_each(|&row| load(tile, row, given[line.data + row])),
+            |tile| load(tile, &given[..line.data]),
+            |tile| load(tile, &given[line.data..]),
             |row, tile| tile.store(row, &mut payload[self.row(row)]),
         );
         Ok(payload)

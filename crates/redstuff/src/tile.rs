@@ -33,12 +33,14 @@ impl Tile<'_> {
     /// Fills a row with its share of `whole`, which may end early.
     pub fn load(&mut self, position: usize, whole: &[u8]) {
         let share = self.share(whole.len());
+        prefetch(&whole[share.end..], share.len());
         self.row_blocks(position).as_flattened_mut()[..share.len()].copy_from_slice(&whole[share]);
     }
 
     /// Copies a row to its place in `whole`, which may end early.
     pub fn store(&self, position: usize, whole: &mut [u8]) {
         let share = self.share(whole.len());
+        prefetch(&whole[share.end..], share.len());
         let row = &self.row(position)[..share.len()];
         whole[share].copy_from_slice(row);
     }
@@ -57,6 +59,22 @@ impl Tile<'_> {
     fn span(&self, position: usize) -> Range<usize> {
         let row = position - self.positions.start;
         row * self.width()..(row + 1) * self.width()
+    }
+}
+
+/// Asks for the first `len` of `bytes` ahead of need. A tile touches a little of hundreds of rows,
+/// which is more streams than the processor follows by itself.
+pub fn prefetch(bytes: &[u8], len: usize) {
+    for line in bytes[..len.min(bytes.len())].iter().step_by(BLOCK) {
+        cfg_select! {
+            target_arch = "x86_64" => {
+                use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+                #[allow(unsafe_code)]
+                // SAFETY: every x86-64 has SSE, and a prefetch changes nothing.
+                unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(line).cast()) };
+            }
+            _ => { let _ = line; }
+        }
     }
 }
 
