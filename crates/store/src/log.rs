@@ -122,7 +122,35 @@ impl Log {
             let size = u64::from(record.size);
             parts.push(&PADDING[..(size.next_multiple_of(BLOCK) - size) as usize]);
         }
-        file.write(self.end.offset(), &parts, Cache::Bypass)?;
+        match std::env::var("STORE_WRITES").as_deref() {
+            Ok("buffered") => file.write(self.end.offset(), &parts, Cache::Use)?,
+            Ok("hybrid") => {
+                // Primaries through the cache; whole blocks of secondaries around it.
+                let mut runs = Vec::new();
+                for (record, ..) in &drafts {
+                    let primaries = record.entries().filter(|(key, _)| key.axis as u8 == 0);
+                    let cut = primaries.last().map(|(_, entry)| entry.extent().end);
+                    let extent = record.extent();
+                    let cut = cut.unwrap_or(extent.start).next_multiple_of(BLOCK);
+                    runs.push((extent.start..cut, Cache::Use));
+                    runs.push((cut..extent.end, Cache::Bypass));
+                }
+                runs.sort_by_key(|(_, cache)| *cache == Cache::Use);
+                for (run, cache) in runs {
+                    let mut at = self.end.offset();
+                    let clip = |part: &&'_ [u8]| {
+                        let (from, to) = (at, at + part.len() as u64);
+                        at = to;
+                        let clamp = |x: u64| (x.clamp(from, to) - from) as usize;
+                        clamp(run.start)..clamp(run.end)
+                    };
+                    let clipped = parts.iter().map(clip).zip(&parts);
+                    let clipped: Vec<_> = clipped.map(|(range, part)| &part[range]).collect();
+                    file.write(run.start, &clipped, cache)?;
+                }
+            }
+            _ => file.write(self.end.offset(), &parts, Cache::Bypass)?,
+        }
         file.sync()?;
         self.end = position;
         Ok(drafts.into_iter().map(|(record, ..)| record).collect())

@@ -67,7 +67,10 @@ impl Reader<'_> {
         let name = Name::Segment(run[0].entry.record.segment);
         let (start, end) = (run[0].entry.extent().start, run[run.len() - 1].entry.extent().end);
         // A scrub is there to check the disk, and a copy in memory would hide it.
-        let cache = if self.purpose == Purpose::Scrub { Cache::Bypass } else { Cache::Use };
+        static DIRECT: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("STORE_READS").as_deref() == Ok("direct"));
+        let cache =
+            if self.purpose == Purpose::Scrub || *DIRECT { Cache::Bypass } else { Cache::Use };
         let bytes = match self.shared.folder.read(name, start, (end - start) as usize, cache) {
             Ok(bytes) => Bytes::from(bytes),
             Err(error) => return tracing::warn!(%error, "couldn't read {name}"),
