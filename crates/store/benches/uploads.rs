@@ -21,7 +21,8 @@ const SHARDS: usize = 1000;
 const QUORUM: usize = 900;
 /// A stripe of 11.5 MB, coded.
 const SLIVER_BYTES: [usize; 2] = [14_400, 12_800];
-const STRIPES: u32 = 160;
+/// Enough for each of 20 stores to meet a checkpoint.
+const STRIPES: u32 = 180;
 /// 400 uploads a minute, of 32 MB on average, are 2 or 3 stripes every 150 ms.
 const BURST: u32 = 3;
 const GAP: Duration = Duration::from_millis(160);

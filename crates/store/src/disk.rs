@@ -24,8 +24,8 @@ pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Gives fewer than `len` bytes only at the end of the file.
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>>;
-    /// Writes `parts` one after another. To bypass the cache they must cover whole blocks.
-    fn write(&self, offset: u64, parts: &[&[u8]], cache: Cache) -> io::Result<()>;
+    /// Writes `parts` one after another, through the cache.
+    fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
     /// After a failure, what was written may be lost even though it can be read from the cache
     /// and the next sync succeeds.
     fn sync(&self) -> io::Result<()>;
@@ -38,7 +38,7 @@ pub trait File: Send + Sync {
     fn next_data(&self, offset: u64) -> io::Result<Option<u64>>;
 }
 
-/// Whether bytes go through the page cache.
+/// Whether a read may be served by the page cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cache {
     Use,

@@ -219,7 +219,7 @@ impl Index {
         let file = self.folder.create(Name::Index(slice))?;
         for run in entries.chunk_by(|a, b| a.0 + 1 == b.0) {
             let parts: Vec<&[u8]> = run.iter().map(|(_, bytes)| &bytes[..]).collect();
-            file.write(run[0].0 * ENTRY_BYTES as u64, &parts, Cache::Use)?;
+            file.write(run[0].0 * ENTRY_BYTES as u64, &parts)?;
         }
         file.sync()?;
         self.shelves.write().entry(slice).and_modify(|shelf| shelf.unsaved.clear());

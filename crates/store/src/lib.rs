@@ -27,6 +27,8 @@ mod recover;
 mod register;
 mod reserve;
 mod stats;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::{io, sync::Arc, thread};

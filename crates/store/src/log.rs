@@ -74,7 +74,7 @@ impl Log {
         }))
     }
 
-    fn seed(&self, Position { segment, block }: Position) -> Seed {
+    pub fn seed(&self, Position { segment, block }: Position) -> Seed {
         Seed::from(self.salt) << 64 | Seed::from(segment) << 32 | Seed::from(block)
     }
 
@@ -88,10 +88,6 @@ impl Log {
     }
 
     fn segment(&mut self) -> io::Result<Arc<dyn File>> {
-        if self.end.offset() >= self.segment_bytes {
-            self.end = Position { segment: self.end.segment + 1, block: 0 };
-            self.file = None;
-        }
         if let Some(file) = &self.file {
             return Ok(file.clone());
         }
@@ -122,37 +118,13 @@ impl Log {
             let size = u64::from(record.size);
             parts.push(&PADDING[..(size.next_multiple_of(BLOCK) - size) as usize]);
         }
-        match std::env::var("STORE_WRITES").as_deref() {
-            Ok("buffered") => file.write(self.end.offset(), &parts, Cache::Use)?,
-            Ok("hybrid") => {
-                // Primaries through the cache; whole blocks of secondaries around it.
-                let mut runs = Vec::new();
-                for (record, ..) in &drafts {
-                    let primaries = record.entries().filter(|(key, _)| key.axis as u8 == 0);
-                    let cut = primaries.last().map(|(_, entry)| entry.extent().end);
-                    let extent = record.extent();
-                    let cut = cut.unwrap_or(extent.start).next_multiple_of(BLOCK);
-                    runs.push((extent.start..cut, Cache::Use));
-                    runs.push((cut..extent.end, Cache::Bypass));
-                }
-                runs.sort_by_key(|(_, cache)| *cache == Cache::Use);
-                for (run, cache) in runs {
-                    let mut at = self.end.offset();
-                    let clip = |part: &&'_ [u8]| {
-                        let (from, to) = (at, at + part.len() as u64);
-                        at = to;
-                        let clamp = |x: u64| (x.clamp(from, to) - from) as usize;
-                        clamp(run.start)..clamp(run.end)
-                    };
-                    let clipped = parts.iter().map(clip).zip(&parts);
-                    let clipped: Vec<_> = clipped.map(|(range, part)| &part[range]).collect();
-                    file.write(run.start, &clipped, cache)?;
-                }
-            }
-            _ => file.write(self.end.offset(), &parts, Cache::Bypass)?,
-        }
+        file.write(self.end.offset(), &parts)?;
         file.sync()?;
         self.end = position;
+        if self.end.offset() >= self.segment_bytes {
+            self.end = Position { segment: self.end.segment + 1, block: 0 };
+            self.file = None;
+        }
         Ok(drafts.into_iter().map(|(record, ..)| record).collect())
     }
 }

@@ -1,7 +1,6 @@
 //! The real disk, on Linux.
 
 use std::{
-    cell::RefCell,
     fs,
     io::{self, IoSlice},
     ops::Range,
@@ -13,13 +12,10 @@ use std::{
 use rustix::{
     buffer::spare_capacity,
     fs::{Advice, FallocateFlags, OFlags, SeekFrom},
-    io::Errno,
+    io::{Errno, pread, pwritev, retry_on_intr},
 };
 
 use crate::disk::{BLOCK, Cache, Disk, File};
-
-/// The most that one direct write carries, and so the most that a writer keeps for them.
-const DIRECT_WRITE_BYTES: usize = 1 << 20;
 
 pub struct OsDisk {
     path: PathBuf,
@@ -91,8 +87,7 @@ impl OsFile {
             return Ok(direct.as_ref());
         }
         let flags = OFlags::DIRECT.bits() as i32;
-        let opened =
-            fs::File::options().read(true).write(true).custom_flags(flags).open(&self.path);
+        let opened = fs::File::options().read(true).custom_flags(flags).open(&self.path);
         let direct = match opened {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => None,
             opened => Some(opened?),
@@ -113,11 +108,16 @@ impl File for OsFile {
         }
     }
 
-    fn write(&self, offset: u64, parts: &[&[u8]], cache: Cache) -> io::Result<()> {
-        match self.direct(cache)? {
-            Some(direct) => write_direct(direct, offset, parts),
-            None => write_cached(&self.cached, offset, parts),
+    fn write(&self, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        let mut parts: Vec<_> =
+            parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+        let mut left = &mut parts[..];
+        while !left.is_empty() {
+            let written = retry_on_intr(|| pwritev(&self.cached, left, offset))?;
+            IoSlice::advance_slices(&mut left, written);
+            offset += written as u64;
         }
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -149,7 +149,7 @@ fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> 
     let mut bytes = Vec::with_capacity(len);
     while bytes.len() < len {
         let at = offset + bytes.len() as u64;
-        match rustix::io::pread(file, spare_capacity(&mut bytes), at) {
+        match pread(file, spare_capacity(&mut bytes), at) {
             Ok(0) => break,
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
@@ -168,43 +168,4 @@ fn read_direct(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> 
     bytes.truncate(start + got.clamp(lead, lead + len));
     bytes.drain(..start + lead);
     Ok(bytes)
-}
-
-fn write_cached(file: &fs::File, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-    let mut parts: Vec<_> =
-        parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
-    let mut left = &mut parts[..];
-    while !left.is_empty() {
-        let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, offset))?;
-        IoSlice::advance_slices(&mut left, written);
-        offset += written as u64;
-    }
-    Ok(())
-}
-
-/// Direct writes need aligned memory, so the parts are gathered into some.
-fn write_direct(file: &fs::File, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-    thread_local! {
-        // Never zeroed, so a node whose writes are small touches little of it.
-        static BUFFER: RefCell<Vec<u8>> =
-            RefCell::new(Vec::with_capacity(DIRECT_WRITE_BYTES + BLOCK as usize));
-    }
-    BUFFER.with_borrow_mut(|buffer| {
-        let start = buffer.as_ptr().align_offset(BLOCK as usize);
-        let full = start + DIRECT_WRITE_BYTES;
-        buffer.resize(start, 0);
-        for mut part in parts.iter().copied() {
-            while !part.is_empty() {
-                let (now, later) = part.split_at(part.len().min(full - buffer.len()));
-                buffer.extend_from_slice(now);
-                part = later;
-                if buffer.len() == full {
-                    file.write_all_at(&buffer[start..], offset)?;
-                    offset += DIRECT_WRITE_BYTES as u64;
-                    buffer.truncate(start);
-                }
-            }
-        }
-        file.write_all_at(&buffer[start..], offset)
-    })
 }

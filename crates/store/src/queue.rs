@@ -3,7 +3,7 @@
 //! Repairs and removals keep their order in one lane. Uploads pass them in another, except that
 //! none passes a removal of the same sliver, which would undo it after it was acknowledged.
 
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, mem, sync::mpsc};
 
 use futures::channel::oneshot;
 use parking_lot::{Condvar, Mutex};
@@ -43,7 +43,8 @@ pub struct Remove {
 /// Slivers that a reader found damaged, each with what the index said of it then.
 pub struct Doubt {
     pub suspects: Vec<(Key, Lookup)>,
-    pub reply: Reply,
+    /// The reader waits until this is dropped.
+    pub settled: mpsc::Sender<()>,
 }
 
 enum Job {
@@ -117,10 +118,11 @@ impl Queue {
         all_pending
     }
 
-    pub fn doubt(&self, suspects: Vec<(Key, Lookup)>) -> Pending {
-        let (reply, pending) = oneshot::channel();
-        self.push(|lanes| lanes.doubts.push(Doubt { suspects, reply }));
-        pending
+    /// Blocks until the writer has dealt with them.
+    pub fn doubt(&self, suspects: Vec<(Key, Lookup)>) {
+        let (settled, wait) = mpsc::channel();
+        self.push(|lanes| lanes.doubts.push(Doubt { suspects, settled }));
+        wait.recv().ok();
     }
 
     /// Drops what is waiting and all that comes later, which their callers see as an error.

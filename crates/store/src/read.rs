@@ -67,10 +67,7 @@ impl Reader<'_> {
         let name = Name::Segment(run[0].entry.record.segment);
         let (start, end) = (run[0].entry.extent().start, run[run.len() - 1].entry.extent().end);
         // A scrub is there to check the disk, and a copy in memory would hide it.
-        static DIRECT: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("STORE_READS").as_deref() == Ok("direct"));
-        let cache =
-            if self.purpose == Purpose::Scrub || *DIRECT { Cache::Bypass } else { Cache::Use };
+        let cache = if self.purpose == Purpose::Scrub { Cache::Bypass } else { Cache::Use };
         let bytes = match self.shared.folder.read(name, start, (end - start) as usize, cache) {
             Ok(bytes) => Bytes::from(bytes),
             Err(error) => return tracing::warn!(%error, "couldn't read {name}"),
@@ -92,7 +89,7 @@ impl Reader<'_> {
     /// Waits for the writer, so that `held` has dropped the rotten by the time we return.
     fn report(self) {
         if !self.suspects.is_empty() {
-            futures::executor::block_on(self.shared.queue.doubt(self.suspects)).ok();
+            self.shared.queue.doubt(self.suspects);
         }
     }
 }

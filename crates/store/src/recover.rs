@@ -58,8 +58,8 @@ fn replay(writer: &mut Writer, start: Position) -> io::Result<()> {
         let Ok(block) = u32::try_from(data / BLOCK) else { break };
         let position = Position { block, ..start };
         let Some(record) = writer.log.read(position, Cache::Use)? else {
-            debris.push(position.offset());
             offset = position.offset() + BLOCK;
+            debris.push(position.offset()..offset);
             continue;
         };
         if commit.last().is_some_and(|last| last.header.commit != record.header.commit) {
@@ -69,11 +69,20 @@ fn replay(writer: &mut Writer, start: Position) -> io::Result<()> {
         offset = record.extent().end;
         commit.push(record);
     }
+    // The cache goes on showing bytes whose sync has failed, so from here on it is bypassed.
     for record in commit {
-        apply_if_sound(writer, &record, size)?;
+        if writer.log.read(record.position, Cache::Bypass)?.is_some() {
+            apply_checked(writer, &record, size)?;
+        } else {
+            debris.push(record.extent());
+        }
     }
-    for run in debris.chunk_by(|a, b| a + BLOCK == *b) {
-        file.punch(run[0]..run[0] + run.len() as u64 * BLOCK)?;
+    for run in debris.chunk_by(|a, b| a.end == b.start) {
+        file.punch(run[0].start..run[run.len() - 1].end)?;
+    }
+    if !debris.is_empty() {
+        // Once a checkpoint has passed them, nothing would look at these blocks again.
+        file.sync()?;
     }
     if file.next_data(0)?.is_none() {
         writer.shared.folder.delete(name)?;
@@ -81,16 +90,11 @@ fn replay(writer: &mut Writer, start: Position) -> io::Result<()> {
     Ok(())
 }
 
-/// Bypasses the cache, which goes on showing bytes whose sync has failed.
-fn apply_if_sound(writer: &mut Writer, record: &Record, segment_size: u64) -> io::Result<()> {
+/// Applies a record without those of its slivers that didn't reach the disk whole.
+fn apply_checked(writer: &mut Writer, record: &Record, segment_size: u64) -> io::Result<()> {
     let (name, start) = (Name::Segment(record.position.segment), record.position.offset());
-    let folder = writer.shared.folder.clone();
-    if writer.log.read(record.position, Cache::Bypass)?.is_none() {
-        // Or the next start, should it find the header in the cache, might believe it.
-        return folder.create(name)?.punch(record.extent());
-    }
     let len = segment_size.saturating_sub(start).min(record.size.into());
-    let bytes = folder.read(name, start, len as usize, Cache::Bypass)?;
+    let bytes = writer.shared.folder.read(name, start, len as usize, Cache::Bypass)?;
     let torn: HashSet<_> = record
         .entries()
         .filter(|(_, entry)| {

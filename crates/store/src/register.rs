@@ -38,7 +38,7 @@ impl Register {
     pub fn save(&mut self, value: &[u8]) -> io::Result<()> {
         let frame = frame::encode(0, &[&self.generation.to_le_bytes(), value].concat());
         let file = self.folder.create((self.name)((self.generation % 2) as u8))?;
-        file.write(0, &[&frame], Cache::Use)?;
+        file.write(0, &[&frame])?;
         if file.size()? > frame.len() as u64 {
             file.truncate(frame.len() as u64)?;
         }

@@ -144,6 +144,9 @@ impl Writer {
     }
 
     fn remove(&mut self, removals: Vec<Remove>) {
+        if removals.is_empty() {
+            return;
+        }
         let mut unwanted = Unwanted::new();
         let mut replies = Vec::new();
         for Remove { slice, numbers, reply } in removals {
@@ -158,7 +161,7 @@ impl Writer {
 
     /// Forgets the suspects whose entries haven't changed. The others were not rotten: the
     /// reader raced their removal.
-    fn settle(&mut self, Doubt { suspects, reply }: Doubt) {
+    fn settle(&mut self, Doubt { suspects, settled }: Doubt) {
         let mut rotten = Unwanted::new();
         for (key, seen) in suspects {
             if self.shared.find(key, Purpose::Control).is_ok_and(|now| now == seen)
@@ -169,13 +172,12 @@ impl Writer {
             }
         }
         // Even if the log can't say so, stop vouching for them.
-        let forgotten = self.forget(&rotten);
-        if forgotten.is_err()
+        if self.forget(&rotten).is_err()
             && let Ok((removals, _)) = self.survey(&rotten)
         {
             removals.iter().for_each(|removal| self.shared.index.remove(removal));
         }
-        answer([reply], &forgotten);
+        drop(settled);
     }
 
     /// Records the removal before any space is given back. In the other order, a crash between
@@ -192,10 +194,11 @@ impl Writer {
 
     fn try_to_forget(&mut self, unwanted: &Unwanted) -> Result<(), Error> {
         let (removals, records) = self.survey(unwanted)?;
-        if !removals.is_empty() {
-            for record in self.log.commit(vec![(Change::Forget { removals, records }, &[])])? {
-                self.apply(&record, |_| true);
-            }
+        // With nothing to forget we commit all the same, so that no failed put can come back.
+        let change =
+            (!removals.is_empty()).then(|| (Change::Forget { removals, records }, &[][..]));
+        for record in self.log.commit(change.into_iter().collect())? {
+            self.apply(&record, |_| true);
         }
         Ok(())
     }

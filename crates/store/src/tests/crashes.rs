@@ -1,0 +1,168 @@
+//! Power cuts, kills and failed calls at every step, and a full disk.
+
+use std::{ops::Range, thread};
+
+use super::*;
+use crate::{BLOCK, Cache, Disk};
+
+const SEEDS: u64 = 8;
+const ACTIONS: usize = 40;
+/// More than `ACTIONS` take, as each run checks.
+const STEPS: u64 = 500;
+
+/// Runs `trial` with a fresh disk for every seed and step. A failure names them.
+fn at_every_step(trial: fn(&MemoryDisk, &mut Model, u64)) {
+    thread::scope(|scope| {
+        for seed in 0..SEEDS {
+            let sweep = move || {
+                for step in 0..STEPS {
+                    let disk = MemoryDisk::new(seed * STEPS + step);
+                    let run = || trial(&disk, &mut Model::new(seed), step);
+                    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run));
+                    assert!(outcome.is_ok(), "seed {seed}, step {step}");
+                }
+            };
+            scope.spawn(sweep);
+        }
+    });
+}
+
+/// One life of a process: it starts, finds its promises kept, and works until it is halted.
+fn live(disk: &MemoryDisk, model: &mut Model, actions: usize, halt_after: Option<u64>) {
+    let start = disk.state().steps;
+    disk.state().halt_at = halt_after.map(|steps| start + steps);
+    let is_faulty = || disk.state().is_halted() || disk.state().fail_at >= Some(start);
+    match open(disk) {
+        Ok(store) => {
+            model.check(&store);
+            model.adopt(&store);
+            for _ in (0..actions).take_while(|_| !disk.state().is_halted()) {
+                assert!(model.act(&store).is_ok() || is_faulty());
+            }
+            model.check(&store);
+        }
+        Err(error) => assert!(is_faulty(), "{error}"),
+    }
+    assert!(disk.state().steps - start < STEPS, "some steps are never tried");
+}
+
+/// The store still works, and once everything is removed no sliver's bytes are left.
+fn assert_recovers(disk: &MemoryDisk, model: &mut Model) {
+    disk.state().fail_at = None;
+    live(disk, model, 5, None);
+    disk.state().cut_power();
+    let store = open(disk).unwrap();
+    model.check(&store);
+    // So that the removal has something to do, and waits for all the space to be back.
+    model.put(&store, &[keys(&[0])]).unwrap();
+    model.remove(&store, &SHARDS, &NUMBERS).unwrap();
+    drop(store);
+    let extents = disk.state().extents();
+    for (name, Range { start, .. }) in extents {
+        assert!(!name.starts_with("index"), "{name} is left");
+        if name.starts_with("log") {
+            // A removal's record is short, and the rest of its block is zeros.
+            let block = disk.open(&name, false).unwrap().read(start, BLOCK as usize, Cache::Use);
+            assert!(block.unwrap().iter().skip(1024).all(|&byte| byte == 0), "{name} at {start}");
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_breaks_no_promise_nor_does_another_while_recovering() {
+    at_every_step(|disk, model, step| {
+        live(disk, model, ACTIONS, Some(step));
+        disk.state().cut_power();
+        live(disk, model, 3, Some(step % 23));
+        disk.state().cut_power();
+        assert_recovers(disk, model);
+    });
+}
+
+#[test]
+fn what_is_claimed_after_a_kill_at_any_step_survives_a_power_cut() {
+    at_every_step(|disk, model, step| {
+        live(disk, model, ACTIONS, Some(step));
+        live(disk, model, step as usize % 3, None);
+        disk.state().cut_power();
+        assert_recovers(disk, model);
+    });
+}
+
+#[test]
+fn a_call_that_fails_at_any_step_is_never_taken_to_have_worked() {
+    at_every_step(|disk, model, step| {
+        disk.state().fail_at = Some(step);
+        live(disk, model, ACTIONS, None);
+        disk.state().cut_power();
+        assert_recovers(disk, model);
+    });
+}
+
+#[test]
+fn a_failed_sync_is_not_believed_by_the_next_process() {
+    at_every_step(|disk, model, step| {
+        disk.state().fail_at = Some(step);
+        live(disk, model, ACTIONS, Some(step + 1));
+        live(disk, model, step as usize % 3, None);
+        disk.state().cut_power();
+        assert_recovers(disk, model);
+    });
+}
+
+/// A sync fails and so does cutting its record off, so the record may come back in a replay.
+/// Then the opposite call finds nothing to do, and must still not be undone.
+#[test]
+fn a_failed_commit_cannot_undo_a_later_call() {
+    for (seed, put_fails) in (0..40).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let (disk, mut model) = (MemoryDisk::new(seed), Model::new(seed));
+        let store = open(&disk).unwrap();
+        model.put(&store, &[keys(&[0])]).unwrap();
+        let sync = disk.state().steps + 1;
+        disk.state().fail_at = Some(sync);
+        disk.state().halt_at = Some(sync + 1);
+        if put_fails {
+            model.put(&store, &[keys(&[1])]).unwrap_err();
+            disk.state().halt_at = None;
+            model.remove(&store, &SHARDS, &[1]).unwrap();
+        } else {
+            model.remove(&store, &[0], &[0]).unwrap_err();
+            disk.state().halt_at = None;
+            model.put(&store, &[keys(&[0])]).unwrap();
+        }
+        drop(store);
+        disk.state().cut_power();
+        model.check(&open(&disk).unwrap());
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_puts_and_nothing_else() {
+    for room in 22..64 {
+        let (disk, mut model) = (MemoryDisk::new(0), Model::new(0));
+        disk.state().room = room;
+        let mut store = open(&disk).unwrap();
+        let all = keys(&NUMBERS);
+        let results: Vec<_> = all.chunks(2).map(|keys| model.put(&store, &[keys.into()])).collect();
+        assert!(results.iter().any(Result::is_err));
+        assert!(results.iter().all(|result| matches!(result, Ok(()) | Err(Error::Full))));
+        if room % 2 == 0 {
+            drop(store);
+            store = open(&disk).unwrap();
+        }
+        // Somebody else takes what little is left.
+        let used = disk.state().blocks_used();
+        disk.state().room = used;
+        model.check(&store);
+        store.record_witness(CLUSTER, Tick(0)).unwrap();
+        model.remove(&store, &[0], &NUMBERS).unwrap();
+        model.remove(&store, &[2], &NUMBERS).unwrap();
+        model.check(&store);
+
+        disk.state().room = usize::MAX;
+        model.put(&store, &[all]).unwrap();
+        drop(store);
+        disk.state().cut_power();
+        assert_recovers(&disk, &mut model);
+    }
+}

@@ -1,0 +1,322 @@
+//! A disk in memory that is as unkind as a real one is allowed to be.
+//!
+//! A power cut keeps or loses each unsynced sector, hole, size and name by itself. A failed sync
+//! behaves as on Linux: the cache goes on showing the new bytes, and the next sync ignores them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+    ops::Range,
+    sync::Arc,
+};
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
+
+use crate::{BLOCK, Cache, Disk, File};
+
+const SECTOR: usize = 512;
+
+type Block = [u8; BLOCK as usize];
+
+#[derive(Clone, Default)]
+struct Image {
+    blocks: BTreeMap<u64, Arc<Block>>,
+    size: u64,
+}
+
+impl Image {
+    fn block_mut(&mut self, number: u64) -> &mut Block {
+        Arc::make_mut(self.blocks.entry(number).or_insert_with(|| Arc::new([0; _])))
+    }
+}
+
+#[derive(Clone, Default)]
+struct Inode {
+    cache: Image,
+    platter: Image,
+    dirty: BTreeSet<u64>,
+    unsynced_holes: Vec<Range<u64>>,
+}
+
+impl Inode {
+    /// Moves what is unsynced to the platter: each part of it with this `chance`.
+    fn write_back(&mut self, chance: f64, rng: &mut SmallRng) {
+        for hole in mem::take(&mut self.unsynced_holes) {
+            if rng.random_bool(chance) {
+                self.platter.blocks.retain(|number, _| !hole.contains(number));
+            }
+        }
+        for number in mem::take(&mut self.dirty) {
+            let sectors = self.cache.blocks[&number].chunks(SECTOR).enumerate();
+            for (i, sector) in sectors.filter(|_| rng.random_bool(chance)) {
+                self.platter.block_mut(number)[i * SECTOR..][..SECTOR].copy_from_slice(sector);
+            }
+        }
+        if rng.random_bool(chance) {
+            self.platter.size = self.cache.size;
+        }
+    }
+
+    fn free(&mut self, blocks: Range<u64>) {
+        self.cache.blocks.retain(|number, _| !blocks.contains(number));
+        self.dirty.retain(|number| !blocks.contains(number));
+        self.unsynced_holes.push(blocks);
+    }
+}
+
+#[derive(Clone)]
+pub struct State {
+    inodes: Vec<Inode>,
+    names: BTreeMap<String, usize>,
+    durable_names: BTreeMap<String, usize>,
+    rng: SmallRng,
+    /// Counts everything that changes the disk.
+    pub steps: u64,
+    /// This step fails, and the ones after it work.
+    pub fail_at: Option<u64>,
+    /// The process is dead from this step on.
+    pub halt_at: Option<u64>,
+    /// How many blocks fit.
+    pub room: usize,
+    /// Reading this block of this file is an I/O error.
+    pub bad_block: Option<(String, u64)>,
+}
+
+impl State {
+    pub fn is_halted(&self) -> bool {
+        self.halt_at.is_some_and(|at| self.steps > at)
+    }
+
+    pub fn blocks_used(&self) -> usize {
+        self.names.values().map(|&inode| self.inodes[inode].cache.blocks.len()).sum()
+    }
+
+    /// Each file's name and the ranges of it that aren't holes.
+    pub fn extents(&self) -> Vec<(String, Range<u64>)> {
+        let extents = self.names.iter().flat_map(|(name, &inode)| {
+            let Image { blocks, size } = &self.inodes[inode].cache;
+            blocks.keys().map(move |n| (name.clone(), n * BLOCK..((n + 1) * BLOCK).min(*size)))
+        });
+        extents.collect()
+    }
+
+    pub fn rot(&mut self, name: &str, offset: u64, mask: u8) {
+        let Inode { cache, platter, .. } = &mut self.inodes[self.names[name]];
+        for image in [cache, platter] {
+            image.block_mut(offset / BLOCK)[(offset % BLOCK) as usize] ^= mask;
+        }
+    }
+
+    pub fn cut_power(&mut self) {
+        for inode in &mut self.inodes {
+            let chance = [0.0, 0.5, 0.95, 1.0][self.rng.random_range(0..4)];
+            inode.write_back(chance, &mut self.rng);
+            let blocks = inode.platter.size.div_ceil(BLOCK);
+            inode.platter.blocks.split_off(&blocks);
+            inode.cache = inode.platter.clone();
+        }
+        let all: BTreeSet<_> =
+            self.names.keys().chain(self.durable_names.keys()).cloned().collect();
+        for name in all.into_iter().filter(|_| self.rng.random()) {
+            match self.names.get(&name) {
+                Some(&inode) => self.durable_names.insert(name, inode),
+                None => self.durable_names.remove(&name),
+            };
+        }
+        self.names = self.durable_names.clone();
+    }
+
+    fn step(&mut self) -> io::Result<()> {
+        self.steps += 1;
+        if self.is_halted() || self.fail_at == Some(self.steps - 1) {
+            return Err(io::Error::other("a planned fault"));
+        }
+        Ok(())
+    }
+
+    fn take_block(&mut self, inode: usize, number: u64) -> io::Result<&mut Block> {
+        if !self.inodes[inode].cache.blocks.contains_key(&number) && self.blocks_used() >= self.room
+        {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.inodes[inode].dirty.insert(number);
+        Ok(self.inodes[inode].cache.block_mut(number))
+    }
+}
+
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+impl MemoryDisk {
+    pub fn new(seed: u64) -> MemoryDisk {
+        MemoryDisk(Arc::new(Mutex::new(State {
+            inodes: Vec::new(),
+            names: BTreeMap::new(),
+            durable_names: BTreeMap::new(),
+            rng: SmallRng::seed_from_u64(seed),
+            steps: 0,
+            fail_at: None,
+            halt_at: None,
+            room: usize::MAX,
+            bad_block: None,
+        })))
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock()
+    }
+
+    pub fn copy(&self) -> MemoryDisk {
+        MemoryDisk(Arc::new(Mutex::new(self.state().clone())))
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn lock(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.state().names.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        let mut state = self.state();
+        if create && !state.names.contains_key(name) {
+            state.step()?;
+            let inode = state.inodes.len();
+            state.inodes.push(Inode::default());
+            state.names.insert(name.into(), inode);
+        }
+        let inode = *state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        Ok(Arc::new(MemoryFile { disk: self.clone(), name: name.into(), inode }))
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        let mut state = self.state();
+        state.step()?;
+        state.names.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let mut state = self.state();
+        state.step()?;
+        state.durable_names = state.names.clone();
+        Ok(())
+    }
+
+    fn capacity(&self) -> io::Result<u64> {
+        Ok((self.state().room as u64).saturating_mul(BLOCK))
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    name: String,
+    inode: usize,
+}
+
+/// Cuts a range of bytes into block numbers and ranges within them.
+fn by_block(range: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
+    (range.start / BLOCK..range.end.div_ceil(BLOCK)).map(move |number| {
+        let within = |offset: u64| offset.saturating_sub(number * BLOCK).min(BLOCK) as usize;
+        (number, within(range.start)..within(range.end))
+    })
+}
+
+impl File for MemoryFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.state().inodes[self.inode].cache.size)
+    }
+
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
+        let state = self.disk.state();
+        let inode = &state.inodes[self.inode];
+        let mut bytes = Vec::new();
+        for (number, range) in
+            by_block(offset..(offset + len as u64).min(inode.cache.size).max(offset))
+        {
+            if state.bad_block.as_ref().is_some_and(|bad| (&bad.0, bad.1) == (&self.name, number)) {
+                return Err(rustix::io::Errno::IO.into());
+            }
+            let is_clean =
+                inode.cache.blocks.contains_key(&number) && !inode.dirty.contains(&number);
+            let image =
+                if cache == Cache::Bypass && is_clean { &inode.platter } else { &inode.cache };
+            bytes.extend(&image.blocks.get(&number).map_or(&[0; _], |block| &**block)[range]);
+        }
+        Ok(bytes)
+    }
+
+    fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        let mut state = self.disk.state();
+        let outcome = state.step();
+        let bytes = parts.concat();
+        let mut left = &bytes[..];
+        if outcome.is_err() {
+            // Only the write that was interrupted gets part of the way.
+            let is_long_dead = state.halt_at.is_some_and(|at| state.steps > at + 1);
+            let written = state.rng.next_u64() as usize % (bytes.len() + 1);
+            left = &left[..if is_long_dead { 0 } else { written }];
+        }
+        if left.is_empty() {
+            return outcome;
+        }
+        for (number, range) in by_block(offset..offset + left.len() as u64) {
+            let end = number * BLOCK + range.end as u64;
+            let part = left.split_off(..range.len()).unwrap();
+            state.take_block(self.inode, number)?[range].copy_from_slice(part);
+            let size = &mut state.inodes[self.inode].cache.size;
+            *size = end.max(*size);
+        }
+        outcome
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let state = &mut *self.disk.state();
+        let outcome = state.step();
+        if !state.is_halted() {
+            let inode = &mut state.inodes[self.inode];
+            // It is data that a failed sync drops. The file system's own changes stay pending.
+            let holes =
+                if outcome.is_err() { mem::take(&mut inode.unsynced_holes) } else { vec![] };
+            let chance =
+                if outcome.is_ok() { 1.0 } else { [0.0, 0.5, 1.0][state.rng.random_range(0..3)] };
+            inode.write_back(chance, &mut state.rng);
+            inode.unsynced_holes = holes;
+        }
+        outcome
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let mut state = self.disk.state();
+        state.step()?;
+        let inode = &mut state.inodes[self.inode];
+        inode.free(size.div_ceil(BLOCK)..u64::MAX);
+        inode.cache.size = size;
+        Ok(())
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        let mut state = self.disk.state();
+        state.step()?;
+        state.inodes[self.inode].cache.size = size;
+        (0..size / BLOCK).try_for_each(|number| state.take_block(self.inode, number).map(drop))
+    }
+
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        assert!(range.start.is_multiple_of(BLOCK) && range.end.is_multiple_of(BLOCK));
+        let mut state = self.disk.state();
+        state.step()?;
+        state.inodes[self.inode].free(range.start / BLOCK..range.end / BLOCK);
+        Ok(())
+    }
+
+    fn next_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        let state = self.disk.state();
+        let Image { blocks, size } = &state.inodes[self.inode].cache;
+        let next = blocks.range(offset / BLOCK..).next().map(|(n, _)| offset.max(n * BLOCK));
+        Ok(next.filter(|next| next < size))
+    }
+}

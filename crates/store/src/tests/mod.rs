@@ -1,0 +1,180 @@
+//! The store on a disk in memory, compared with a model of what it has promised.
+
+mod crashes;
+mod damage;
+mod memory;
+mod order;
+
+use std::collections::BTreeMap;
+
+use futures::{executor::block_on, future::join_all};
+use protocol::{
+    Axis, ClusterId, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeSet, Tick, Volume,
+};
+use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+use self::memory::MemoryDisk;
+use crate::{Error, Limits, Sliver, Store, index::Key};
+
+/// A new segment and a checkpoint every few commits.
+const TINY: Limits = Limits {
+    segment_bytes: 64 << 10,
+    tail_records: 7,
+    tail_slivers: 40,
+    tail_removals: 3,
+    slivers_per_sync: 0,
+};
+const CLUSTER: ClusterId = ClusterId([5; 16]);
+const SHARDS: [u16; 3] = [0, 1, 2];
+/// Some share a block of the index, and some don't.
+const NUMBERS: [u32; 8] = [0, 1, 2, 31, 32, 1024, 1025, u32::MAX];
+
+fn open(disk: &MemoryDisk) -> Result<Store, Error> {
+    Store::open_with(disk.clone(), "node", TINY)
+}
+
+fn slice(shard: u16) -> Slice {
+    Slice { volume: Volume(1), shard: Shard(shard) }
+}
+
+fn keys(numbers: &[u32]) -> Vec<Key> {
+    let places = Axis::BOTH.into_iter().flat_map(|axis| SHARDS.map(|shard| (axis, slice(shard))));
+    let keys = |&number| places.clone().map(move |(axis, slice)| Key { slice, number, axis });
+    numbers.iter().flat_map(keys).collect()
+}
+
+/// The one sliver that goes by this name.
+fn sliver(Key { slice, number, axis }: Key) -> Sliver {
+    let seed = u64::from(number) << 8 | u64::from(slice.shard.0) << 1 | axis as u64;
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut bytes = vec![0; *[0, 30, 1600, 3000, 4096, 9000].choose(&mut rng).unwrap()];
+    rng.fill_bytes(&mut bytes);
+    let id = StripeId { volume: slice.volume, number };
+    let stripe = Stripe { id, root: Root([number as u8; 32]), data_len: number, manifest_len: 1 };
+    Sliver { stripe, shard: slice.shard, axis, bytes: bytes.into() }
+}
+
+fn slivers(keys: &[Key]) -> Vec<Sliver> {
+    keys.iter().copied().map(sliver).collect()
+}
+
+fn holds(store: &Store, key: Key) -> bool {
+    store.holds(key.slice, key.axis, key.number)
+}
+
+/// Whether the sliver can be read. Wrong bytes fail the test.
+fn reads(store: &Store, key: Key, purpose: Purpose) -> bool {
+    let Sliver { stripe, shard, axis, bytes } = sliver(key);
+    let got = store.read(&stripe, axis, &[shard], purpose).remove(0);
+    got.inspect(|got| assert!(*got == bytes, "wrong bytes for {key:?}")).is_some()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Promise {
+    Held,
+    Gone,
+    /// A call that would have changed it failed.
+    Either,
+}
+
+#[derive(Clone)]
+struct Model {
+    promises: BTreeMap<Key, Promise>,
+    /// The newest tick that was recorded, and the newest that we tried to record.
+    ticks: (u64, u64),
+    rng: SmallRng,
+}
+
+impl Model {
+    fn new(seed: u64) -> Model {
+        let promises = keys(&NUMBERS).into_iter().map(|key| (key, Promise::Gone)).collect();
+        Model { promises, ticks: (0, 0), rng: SmallRng::seed_from_u64(seed) }
+    }
+
+    fn held(&self) -> Vec<Key> {
+        let held = self.promises.iter().filter(|(_, promise)| **promise == Promise::Held);
+        held.map(|(&key, _)| key).collect()
+    }
+
+    fn expect(&mut self, key: Key, outcome: Promise, succeeded: bool) {
+        let promise = self.promises.get_mut(&key).unwrap();
+        if *promise != outcome {
+            *promise = if succeeded { outcome } else { Promise::Either };
+        }
+    }
+
+    /// Puts all the groups at once.
+    fn put(&mut self, store: &Store, groups: &[Vec<Key>]) -> Result<(), Error> {
+        let mut purpose = || *[Purpose::Upload, Purpose::Copy].choose(&mut self.rng).unwrap();
+        let puts: Vec<_> = groups.iter().map(|keys| store.put(slivers(keys), purpose())).collect();
+        let results = block_on(join_all(puts));
+        for (keys, result) in groups.iter().zip(&results) {
+            keys.iter().for_each(|&key| self.expect(key, Promise::Held, result.is_ok()));
+        }
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    fn remove(&mut self, store: &Store, shards: &[u16], numbers: &[u32]) -> Result<(), Error> {
+        let set: StripeSet = numbers.iter().collect();
+        let results =
+            block_on(join_all(shards.iter().map(|&s| store.remove(slice(s), set.clone()))));
+        for (&shard, result) in shards.iter().zip(&results) {
+            for key in keys(numbers).into_iter().filter(|key| key.slice == slice(shard)) {
+                self.expect(key, Promise::Gone, result.is_ok());
+            }
+        }
+        results.into_iter().collect()
+    }
+
+    /// Does one thing at random.
+    fn act(&mut self, store: &Store) -> Result<(), Error> {
+        let rng = &mut self.rng;
+        match rng.random_range(0..10) {
+            0 => {
+                self.ticks.1 += 1;
+                store.record_witness(CLUSTER, Tick(self.ticks.1))?;
+                self.ticks.0 = self.ticks.1;
+                Ok(())
+            }
+            1..=3 => {
+                let (shards, numbers) = (rng.random_range(1..=3), rng.random_range(2..=8));
+                let shards: Vec<_> = SHARDS.sample(rng, shards).copied().collect();
+                let numbers: Vec<_> = NUMBERS.sample(rng, numbers).copied().collect();
+                self.remove(store, &shards, &numbers)
+            }
+            _ => {
+                let count = rng.random_range(1..=3);
+                let group = |_| {
+                    let mut keys = keys(&[*NUMBERS.choose(rng).unwrap()]);
+                    keys.retain(|_| rng.random_bool(0.8));
+                    keys
+                };
+                let groups: Vec<_> = (0..count).map(group).collect();
+                self.put(store, &groups)
+            }
+        }
+    }
+
+    /// Every promise is kept, and all that is held can be read from the disk itself.
+    fn check(&self, store: &Store) {
+        let mut bytes = 0;
+        for (&key, &promise) in &self.promises {
+            let held = holds(store, key);
+            let broken = if held { Promise::Gone } else { Promise::Held };
+            assert_ne!(promise, broken, "{key:?}");
+            assert_eq!(reads(store, key, Purpose::Scrub), held, "{key:?}");
+            bytes += u64::from(held) * sliver(key).bytes.len() as u64;
+        }
+        assert_eq!((store.stats().stored_bytes, store.stats().rotten), (bytes, 0));
+        let tick = store.witness().map_or(0, |(_, tick)| tick.0);
+        assert!((self.ticks.0..=self.ticks.1).contains(&tick), "tick {tick} of {:?}", self.ticks);
+    }
+
+    /// What a store claims after a restart is a promise too.
+    fn adopt(&mut self, store: &Store) {
+        for (_, promise) in self.promises.iter_mut().filter(|(key, _)| holds(store, **key)) {
+            *promise = Promise::Held;
+        }
+        self.ticks.0 = store.witness().map_or(0, |(_, tick)| tick.0);
+    }
+}

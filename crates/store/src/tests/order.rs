@@ -1,0 +1,81 @@
+//! Calls that overlap.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+};
+
+use futures::FutureExt;
+
+use super::*;
+use crate::queue::{Chores, Queue};
+
+#[test]
+fn uploads_pass_repairs_and_removals_but_not_a_removal_of_their_own_sliver() {
+    let queue = Queue::default();
+    let put = |number, purpose| queue.put(slivers(&keys(&[number])), purpose);
+    put(0, Purpose::Rebuild);
+    queue.remove(slice(1), &[1].into());
+    put(1, Purpose::Upload);
+    put(2, Purpose::Upload);
+    let next = || {
+        let turn = queue.next_turn(Chores::Some).unwrap();
+        let first =
+            |puts: &[crate::queue::Put]| puts.first().map(|put| put.slivers[0].stripe.id.number);
+        (first(&turn.uploads), first(&turn.repairs), turn.removals.len())
+    };
+    assert_eq!(
+        [next(), next(), next()],
+        [(Some(2), Some(0), 0), (None, None, 1), (None, Some(1), 0)]
+    );
+}
+
+#[test]
+fn calls_take_effect_in_the_order_made_even_if_dropped() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk).unwrap();
+    let mut rng = SmallRng::seed_from_u64(0);
+    let key = keys(&[0])[0];
+    for _ in 0..500 {
+        // While this is held the writer can't finish anything, and calls pile up.
+        let stall = disk.state();
+        let mut is_held = holds(&store, key);
+        for _ in 0..4 {
+            is_held = rng.random();
+            let purpose = *[Purpose::Upload, Purpose::Copy].choose(&mut rng).unwrap();
+            if is_held {
+                store.put(vec![sliver(key)], purpose).now_or_never();
+            } else {
+                store.remove(key.slice, [key.number].into()).now_or_never();
+            }
+        }
+        drop(stall);
+        block_on(store.put(slivers(&keys(&[1])), Purpose::Copy)).unwrap();
+        assert_eq!(reads(&store, key, Purpose::Download), is_held);
+    }
+}
+
+#[test]
+fn readers_that_race_removals_see_no_rot_and_cause_no_loss() {
+    let store = open(&MemoryDisk::new(0)).unwrap();
+    let done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| {
+                for key in keys(&NUMBERS).into_iter().cycle().take_while(|_| !done.load(Relaxed)) {
+                    reads(&store, key, Purpose::Download);
+                }
+            });
+        }
+        let work = scope.spawn(|| {
+            let mut model = Model::new(0);
+            for _ in 0..2000 {
+                model.act(&store).unwrap();
+                model.check(&store);
+            }
+        });
+        let outcome = work.join();
+        done.store(true, Relaxed);
+        outcome.unwrap();
+    });
+}
