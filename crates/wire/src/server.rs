@@ -200,3 +200,35 @@ impl Connection<'_> {
         Err(io::Error::new(io::ErrorKind::TimedOut, "it stopped in the middle of a frame"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::Secret;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+    use crate::{Network, tls::Tls};
+
+    #[tokio::test]
+    async fn a_member_that_sends_an_impossible_header_is_dropped_at_once() {
+        let secrets = Secret([1; 32]).into();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (network, tls) = (Network::new(&secrets), Tls::new(&secrets));
+        tokio::spawn(
+            async move { network.serve(listener, Router::new(Arc::new(())).build()).await },
+        );
+
+        let sound = (0, 0, 0);
+        for (purpose, head, body) in [(99, 0, 0), (0, MAX_HEAD + 1, 0), (0, 0, MAX_BODY + 1), sound]
+        {
+            let socket = Socket::new(tcp::dial(&address, None).await.unwrap(), Arc::default());
+            let mut stream = tls.connect(socket).await.unwrap();
+            let lengths = [head, body].map(|len| (len as u32).to_le_bytes()).concat();
+            stream.write_all(&[&[1, 0, 0, 0, 0, purpose], &lengths[..]].concat()).await.unwrap();
+            stream.flush().await.unwrap();
+            // A server that waited for the payload would send a beat.
+            assert_eq!(stream.read_u8().await.is_ok(), (purpose, head, body) == sound);
+        }
+    }
+}
