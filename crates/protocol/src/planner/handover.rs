@@ -20,7 +20,12 @@ pub fn make(table: &mut Table, volumes: &[Placement]) -> Vec<Vec<Handover>> {
     let first = if table.first_fresh < table.volumes { table.first_fresh } else { 0 };
     let order = scattered(table.volumes - first).into_iter().map(|at| first + at).collect();
     let made = vec![Vec::new(); table.volumes];
-    let mut greedy = Greedy { table, order, made, spare: 0 };
+    let bytes = volumes.iter().map(|volume| i128::from(volume.slice_bytes));
+    let average = bytes.clone().sum::<i128>() / volumes.len().max(1) as i128;
+    let heft: Vec<i128> = bytes.map(|bytes| bytes - average).collect();
+    let lean = |node| (0..table.volumes).map(|v| table.count(node, v) as i128 * heft[v]).sum();
+    let lean = (0..table.nodes.len()).map(lean).collect();
+    let mut greedy = Greedy { table, order, made, spare: 0, heft, lean };
     let nodes = 0..greedy.table.nodes.len();
     let forced: usize = nodes.clone().map(|node| greedy.must_give(node)).sum();
     greedy.spare = forced.saturating_sub(nodes.map(|node| greedy.need(node)).sum());
@@ -35,12 +40,16 @@ pub fn make(table: &mut Table, volumes: &[Placement]) -> Vec<Vec<Handover>> {
 
 struct Greedy<'a> {
     table: &'a mut Table,
-    /// The volumes to move. Old ones are fuller than new ones, so any stretch of this mixes them.
+    /// The volumes to move, in an order that mixes old and new.
     order: Vec<usize>,
     made: Vec<Vec<Handover>>,
     /// How many of the slices that must move can go to nodes that don't need them. Any more, and
     /// those that do would have to be filled by extra moves.
     spare: usize,
+    /// By volume: how many bytes more than the average slice one of its slices stores.
+    heft: Vec<i128>,
+    /// By node: the heft of all that it holds.
+    lean: Vec<i128>,
 }
 
 impl Greedy<'_> {
@@ -86,6 +95,11 @@ impl Greedy<'_> {
         }
     }
 
+    /// Lowest for the volume whose move best evens out the nodes' mixes of full and empty slices.
+    fn skew(&self, volume: usize, from: usize, to: usize) -> i128 {
+        self.heft[volume] * (self.lean[to] - self.lean[from]).signum()
+    }
+
     /// The volumes in order, from a place that differs by node so that all of them get their turn.
     fn volumes_for(&self, node: usize) -> impl Iterator<Item = usize> {
         let (late, early) = self.order.split_at(node % self.order.len().max(1));
@@ -98,6 +112,8 @@ impl Greedy<'_> {
         }
         self.table.remove(from, volume);
         self.table.add(to, volume);
+        self.lean[from] -= self.heft[volume];
+        self.lean[to] += self.heft[volume];
         self.made[volume].push(Handover { from, to });
     }
 
@@ -161,12 +177,15 @@ impl Greedy<'_> {
     fn give(&mut self, from: usize, mut offer: Vec<(usize, usize)>, mut amount: usize) {
         while amount > 0 {
             offer.retain(|&(_, shards)| shards > 0);
-            let Some((to, mut taking)) = self.best_receiver(from, &offer, amount) else { return };
+            let Some((to, taking)) = self.best_receiver(from, &offer, amount) else { return };
             amount -= taking;
-            for (volume, shards) in &mut offer {
-                let count = taking.min(*shards).min(self.room(*volume, from, to));
-                (0..count).for_each(|_| self.pass(*volume, from, to));
-                (*shards, taking) = (*shards - count, taking - count);
+            for _ in 0..taking {
+                let fits = |&&mut (v, shards): &&mut _| shards > 0 && self.room(v, from, to) > 0;
+                let best =
+                    offer.iter_mut().filter(fits).min_by_key(|(v, _)| self.skew(*v, from, to));
+                let (volume, shards) = best.expect("the receiver has room for this many");
+                *shards -= 1;
+                self.pass(*volume, from, to);
             }
         }
     }
@@ -208,7 +227,8 @@ impl Greedy<'_> {
                 let suits =
                     |&v: &usize| self.table.count(from, v) > 0 && self.room(v, from, to) > 0;
                 let suitable = self.volumes_for(to).filter(suits);
-                let Some(volume) = suitable.min_by_key(|&v| self.table.count(to, v)) else {
+                let rank = |&v: &usize| (self.table.count(to, v), self.skew(v, from, to));
+                let Some(volume) = suitable.min_by_key(rank) else {
                     unsuitable.push((fill, from));
                     continue;
                 };

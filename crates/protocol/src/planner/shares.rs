@@ -65,7 +65,7 @@ impl Shares {
         let share = |(node, &shards): (&Candidate, &f64)| {
             // The cluster is as safe as its thickest nodes, so an ordinary one stays ordinary.
             let ceiling = if shards > average * (1.0 + LEEWAY) { f } else { ceil(average) };
-            let may_keep = ceil(shards * (1.0 + LEEWAY)).min(ceiling).max(ceil(shards));
+            let may_keep = (ceil(shards * (1.0 + LEEWAY)) + 1).min(ceiling).max(ceil(shards));
             Share { id: node.id, capacity: node.capacity, shards, may_keep }
         };
         Shares { domains: domains.collect(), nodes: sorted.iter().zip(shards).map(share).collect() }

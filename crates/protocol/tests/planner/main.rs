@@ -63,6 +63,22 @@ fn new_nodes_take_their_share_of_the_old_volumes() {
 }
 
 #[test]
+fn churn_keeps_full_and_empty_slices_mixed() {
+    let (mut fleet, random) = (Fleet::equal(1000), &mut random());
+    fleet.volumes.iter_mut().for_each(|volume| volume.slice_bytes = 1000);
+    fleet.add_equal(1000);
+    fleet.change().unwrap();
+    for (leave, join) in [(100, 200), (200, 100)].repeat(13) {
+        fleet.retire(leave, random);
+        fleet.add_equal(join);
+        fleet.change().unwrap();
+    }
+    let full = tally(fleet.volumes[..16].iter().flat_map(|volume| &volume.holders));
+    let near_their_share = full.values().filter(|held| (7..=9).contains(*held)).count();
+    assert!(near_their_share > 1900, "{near_their_share} of 2000");
+}
+
+#[test]
 fn slices_go_back_to_their_keepers() {
     let mut fleet = Fleet::equal(400);
     let (nodes, original) = (fleet.nodes.clone(), fleet.volumes.clone());
@@ -131,16 +147,19 @@ fn overfilling_is_refused_and_the_advice_works() {
 
 #[test]
 fn a_year_of_churn_leaves_no_drift() {
-    a_year_of_churn(50, 1, |fleet, outcome| {
-        assert!(
-            outcome.moved * 10 <= outcome.least * 11,
-            "{} for {}",
-            outcome.moved,
-            outcome.least
-        );
-        assert!(fleet.imbalance() <= 1.0);
-        assert!(fleet.thickest_node() <= 2 && fleet.thickest_domain() <= 100);
-    });
+    // In the second year the largest nodes' share falls from over one shard to well under.
+    for seed in [1, 9] {
+        a_year_of_churn(50, seed, |fleet, outcome| {
+            assert!(
+                outcome.moved * 10 <= outcome.least * 11,
+                "{} for {}",
+                outcome.moved,
+                outcome.least
+            );
+            assert!(fleet.imbalance() <= 1.0);
+            assert!(fleet.thickest_node() <= 2 && fleet.thickest_domain() <= 100);
+        });
+    }
 }
 
 proptest! {
