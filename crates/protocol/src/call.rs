@@ -10,6 +10,18 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
+/// Declares calls, one a line: `kind: Request => Reply, Purpose;`.
+macro_rules! calls {
+    ($($kind:literal: $call:ty => $reply:ty, $purpose:ident;)*) => {$(
+        impl $crate::Call for $call {
+            const KIND: u8 = $kind;
+            const PURPOSE: $crate::Purpose = $crate::Purpose::$purpose;
+            type Reply = $reply;
+        }
+    )*};
+}
+pub(crate) use calls;
+
 /// Why bytes are moved, for the counters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Purpose {
@@ -46,4 +58,14 @@ pub enum Refusal {
     /// The call is wrong, and would be wrong again.
     #[error("{0}")]
     Invalid(String),
+}
+
+impl Refusal {
+    pub fn unavailable(why: impl ToString) -> Refusal {
+        Refusal::Unavailable(why.to_string())
+    }
+
+    pub fn invalid(why: impl ToString) -> Refusal {
+        Refusal::Invalid(why.to_string())
+    }
 }

@@ -1,13 +1,30 @@
 //! What every process of a cluster agrees on. Nothing here does I/O or reads a clock.
 
+pub mod fleet;
+pub mod report;
+pub mod to_coordinator;
+pub mod to_node;
+
+mod access;
+mod ack;
 mod call;
+mod certificate;
+mod losses;
 mod names;
 pub mod planner;
 mod secret;
+mod shard_set;
+mod stock;
 mod stripe;
 
+pub use access::{Access, Grant, Role, TokenHash};
+pub use ack::{Ack, AckKey};
 pub use call::{Call, Purpose, Refusal};
+pub use certificate::{BadCertificate, Blob, Certificate, CertifiedStripe, Notary};
+pub use losses::Losses;
 pub use names::*;
 pub use redstuff::{Axis, Code};
 pub use secret::{Secret, Secrets};
-pub use stripe::Stripe;
+pub use shard_set::ShardSet;
+pub use stock::{Lease, Stock, StockDelta};
+pub use stripe::{Damaged, Manifest, Sealed, Stripe, Tree};

@@ -40,6 +40,10 @@ numbers! {
     Volume(u16);
     /// One of the n places in a volume. Which sliver pair it holds differs by stripe.
     Shard(u16);
+    /// One run of a node's process. What an earlier run says no longer counts.
+    Incarnation(u32);
+    /// One run of a gateway, drawn at random. Its leases and uploads end with it.
+    Session(u64);
 }
 
 /// One shard of one volume: the unit that a committee assigns and a change moves.
@@ -66,6 +70,13 @@ impl fmt::Display for StripeId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}/{}", self.volume, self.number)
     }
+}
+
+/// An upload in progress, which owns its stripes until its blob is recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UploadId {
+    pub session: Session,
+    pub serial: u64,
 }
 
 /// A set of stripe numbers within one volume.

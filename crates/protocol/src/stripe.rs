@@ -1,8 +1,30 @@
-//! A stripe: the piece of a blob that is coded as one matrix.
+//! A stripe: the piece of a blob that is coded as one matrix, and can be verified alone.
+//!
+//! ```text
+//! payload = data ‖ manifest ‖ tree
+//!           └──── body ────┘  one BLAKE3 hash for each block of the body
+//! ```
+//!
+//! The root is the hash of the tree and the two lengths. A range is checked by fetching the
+//! tree and the blocks that the range touches, whose places follow from the lengths alone.
 
+use std::ops::Range;
+
+use redstuff::{Axis, Code, Layout, SliverIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::{Root, StripeId};
+use crate::{ContentId, Root, Shard, StripeId};
+
+/// The unit of verification. A range fetches up to this much too much at each end, and the
+/// tree costs 32 bytes for each.
+const BLOCK: usize = 64 << 10;
+
+/// The most payload in a stripe; `journal/stripe-size.md` has the trade-off.
+const MOST_PAYLOAD: usize = 24_000_000;
+
+/// Sliver numbers turn by stripe, so that no shard always holds parity. There are only a few
+/// turns, since only stripes of the same turn can share a decode when they are rebuilt.
+const TURNS: usize = 10;
 
 /// All that is needed to find, decode and verify a stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,4 +35,201 @@ pub struct Stripe {
     pub data_len: u32,
     /// Bytes of the blob's manifest, which only its last stripe carries.
     pub manifest_len: u32,
+}
+
+impl Stripe {
+    /// How much data fills a stripe.
+    pub fn capacity(code: Code) -> usize {
+        let payload = code.exact_fit(MOST_PAYLOAD);
+        payload - tree_len(payload)
+    }
+
+    pub fn body_len(&self) -> usize {
+        self.data_len as usize + self.manifest_len as usize
+    }
+
+    /// Where the tree lies in the payload, which it ends.
+    pub fn tree_range(&self) -> Range<usize> {
+        self.body_len()..self.body_len() + tree_len(self.body_len())
+    }
+
+    /// The whole blocks that cover these bytes of the body.
+    pub fn blocks_around(&self, bytes: Range<usize>) -> Range<usize> {
+        bytes.start / BLOCK * BLOCK..bytes.end.next_multiple_of(BLOCK).min(self.body_len())
+    }
+
+    pub fn layout(&self, code: Code) -> Layout {
+        code.layout(self.tree_range().end.max(1))
+    }
+
+    /// The sliver pair that a shard holds of this stripe.
+    pub fn sliver_on(&self, code: Code, shard: Shard) -> SliverIndex {
+        let n = code.shards();
+        SliverIndex(((shard.index() + n - self.turn(code)) % n) as u16)
+    }
+
+    /// The shard that holds a sliver pair of this stripe.
+    pub fn shard_of(&self, code: Code, sliver: SliverIndex) -> Shard {
+        Shard(((usize::from(sliver.0) + self.turn(code)) % code.shards()) as u16)
+    }
+
+    /// The size of these shards' slivers of one axis.
+    pub fn bytes_on(&self, code: Code, axis: Axis, shards: &[Shard]) -> usize {
+        let layout = self.layout(code);
+        shards.iter().map(|&shard| layout.sliver_len(axis, self.sliver_on(code, shard))).sum()
+    }
+
+    /// Those of these shards whose slivers of one axis are more than padding.
+    pub fn not_empty(
+        &self,
+        code: Code,
+        axis: Axis,
+        shards: impl Iterator<Item = Shard>,
+    ) -> Vec<Shard> {
+        let layout = self.layout(code);
+        shards.filter(|&shard| layout.sliver_len(axis, self.sliver_on(code, shard)) > 0).collect()
+    }
+
+    fn turn(&self, code: Code) -> usize {
+        self.id.number as usize % TURNS * code.shards() / TURNS
+    }
+}
+
+fn tree_len(body_len: usize) -> usize {
+    body_len.div_ceil(BLOCK) * blake3::OUT_LEN
+}
+
+fn root_of(data_len: u32, manifest_len: u32, tree: &[u8]) -> Root {
+    let mut hasher = blake3::Hasher::new_derive_key("shardtide 1 stripe root");
+    hasher.update(&data_len.to_le_bytes()).update(&manifest_len.to_le_bytes()).update(tree);
+    Root(hasher.finalize().into())
+}
+
+/// What a blob is made of, kept on the nodes so that a lost ledger can be rebuilt.
+///
+/// Stripes are named by root, since one that has to be sent again may get a new number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub id: ContentId,
+    pub size: u64,
+    /// The stripes before the one that carries this manifest, in order.
+    pub earlier: Vec<Root>,
+}
+
+/// A stripe's payload, ready to be encoded.
+pub struct Sealed {
+    payload: Vec<u8>,
+    root: Root,
+    data_len: u32,
+    manifest_len: u32,
+}
+
+impl Sealed {
+    /// Spare capacity in `data` with which sealing seldom has to move it.
+    pub const SLACK: usize = 32 << 10;
+
+    pub fn new(data: Vec<u8>, manifest: Option<&Manifest>) -> Sealed {
+        let data_len = u32::try_from(data.len()).expect("a stripe is far under 4 GB");
+        let mut payload = match manifest {
+            Some(manifest) => postcard::to_extend(manifest, data).expect("a Vec takes any value"),
+            None => data,
+        };
+        let manifest_len = payload.len() as u32 - data_len;
+        let tree: Vec<u8> =
+            payload.chunks(BLOCK).flat_map(|block| *blake3::hash(block).as_bytes()).collect();
+        payload.extend_from_slice(&tree);
+        Sealed { payload, root: root_of(data_len, manifest_len, &tree), data_len, manifest_len }
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        &self.payload
+    }
+
+    pub fn root(&self) -> Root {
+        self.root
+    }
+
+    pub fn named(&self, id: StripeId) -> Stripe {
+        Stripe { id, root: self.root, data_len: self.data_len, manifest_len: self.manifest_len }
+    }
+}
+
+/// Bytes of a payload that are not what the stripe's root says.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("bytes {0:?} of a stripe don't match its root")]
+pub struct Damaged(pub Range<usize>);
+
+/// A stripe's tree, known to match its root.
+pub struct Tree<'a>(&'a [u8]);
+
+impl<'a> Tree<'a> {
+    pub fn verified(stripe: &Stripe, bytes: &'a [u8]) -> Result<Tree<'a>, Damaged> {
+        if root_of(stripe.data_len, stripe.manifest_len, bytes) != stripe.root {
+            return Err(Damaged(stripe.tree_range()));
+        }
+        Ok(Tree(bytes))
+    }
+
+    /// Checks whole blocks of the body, the first of which lies at `start`.
+    pub fn check(&self, start: usize, blocks: &[u8]) -> Result<(), Damaged> {
+        let mut hashes = self.0.chunks(blake3::OUT_LEN).skip(start / BLOCK);
+        for (block, at) in blocks.chunks(BLOCK).zip((start..).step_by(BLOCK)) {
+            if hashes.next() != Some(blake3::hash(block).as_bytes()) {
+                return Err(Damaged(at..at + block.len()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks a whole payload.
+    pub fn check_payload(stripe: &Stripe, payload: &[u8]) -> Result<(), Damaged> {
+        let (body, tree) =
+            payload.split_at_checked(stripe.body_len()).ok_or(Damaged(0..payload.len()))?;
+        Tree::verified(stripe, tree)?.check(0, body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Volume;
+
+    fn id(number: u32) -> StripeId {
+        StripeId { volume: Volume(0), number }
+    }
+
+    proptest! {
+        #[test]
+        fn any_flipped_bit_is_noticed(len in 0..3 * BLOCK, at: prop::sample::Index) {
+            let manifest = Manifest { id: ContentId([1; 32]), size: 7, earlier: vec![] };
+            let sealed = Sealed::new((0..len).map(|i| i as u8).collect(), Some(&manifest));
+            let (stripe, mut payload) = (sealed.named(id(0)), sealed.payload().to_vec());
+            prop_assert_eq!(payload.len(), stripe.tree_range().end);
+            prop_assert_eq!(Tree::check_payload(&stripe, &payload), Ok(()));
+
+            let at = at.index(payload.len());
+            payload[at] ^= 4;
+            prop_assert!(Tree::check_payload(&stripe, &payload).unwrap_err().0.contains(&at));
+        }
+
+        #[test]
+        fn turning_is_undone(number: u32, shard in 0..97u16) {
+            let code = Code::new(97, 9).unwrap();
+            let stripe = Sealed::new(vec![1], None).named(id(number));
+            let sliver = stripe.sliver_on(code, Shard(shard));
+            prop_assert_eq!(stripe.shard_of(code, sliver), Shard(shard));
+        }
+    }
+
+    #[test]
+    fn every_shard_holds_parity_equally_often() {
+        let code = Code::new(1000, 100).unwrap();
+        let sealed = Sealed::new(vec![1], None);
+        for shard in (0..1000).map(Shard) {
+            let slivers = (0..10).map(|number| sealed.named(id(number)).sliver_on(code, shard));
+            assert_eq!(slivers.filter(|sliver| sliver.0 >= 800).count(), 2);
+        }
+    }
 }

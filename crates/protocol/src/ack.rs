@@ -1,0 +1,58 @@
+//! A node's word that slivers are durably on its disk.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, NodeId, Secret, Shard, Stripe};
+
+/// "I held both slivers of these shards of the stripe, after this epoch had begun."
+///
+/// It counts only in that epoch, and only for the shards that the node holds in it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    pub node: NodeId,
+    pub shards: Vec<Shard>,
+    mac: [u8; 16],
+}
+
+/// Makes and checks acknowledgements.
+pub struct AckKey([u8; 32]);
+
+impl AckKey {
+    pub fn new(secret: &Secret) -> AckKey {
+        AckKey(secret.derive("shardtide 1 acknowledgement"))
+    }
+
+    pub fn vouch(&self, node: NodeId, epoch: Epoch, stripe: &Stripe, shards: Vec<Shard>) -> Ack {
+        Ack { node, mac: self.mac(node, epoch, stripe, &shards), shards }
+    }
+
+    pub fn made(&self, ack: &Ack, epoch: Epoch, stripe: &Stripe) -> bool {
+        let expected = self.mac(ack.node, epoch, stripe, &ack.shards);
+        subtle::ConstantTimeEq::ct_eq(&expected[..], &ack.mac[..]).into()
+    }
+
+    fn mac(&self, node: NodeId, epoch: Epoch, stripe: &Stripe, shards: &[Shard]) -> [u8; 16] {
+        let message = postcard::to_stdvec(&(node, epoch, stripe, shards)).expect("plain data");
+        *blake3::keyed_hash(&self.0, &message).as_bytes().first_chunk().expect("32 bytes")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Root, Sealed, StripeId, Volume};
+
+    #[test]
+    fn an_ack_holds_for_nothing_but_what_it_names() {
+        let key = AckKey::new(&Secret([1; 32]));
+        let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 3 });
+        let ack = key.vouch(NodeId(2), Epoch(5), &stripe, vec![Shard(9)]);
+        assert!(key.made(&ack, Epoch(5), &stripe));
+
+        assert!(!key.made(&ack, Epoch(6), &stripe));
+        assert!(!key.made(&ack, Epoch(5), &Stripe { root: Root([0; 32]), ..stripe }));
+        assert!(!key.made(&Ack { node: NodeId(3), ..ack.clone() }, Epoch(5), &stripe));
+        assert!(!key.made(&Ack { shards: vec![Shard(8)], ..ack.clone() }, Epoch(5), &stripe));
+        assert!(!AckKey::new(&Secret([2; 32])).made(&ack, Epoch(5), &stripe));
+    }
+}

@@ -1,0 +1,131 @@
+//! The availability certificate: the cluster's signed word that a blob is saved.
+
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Code, ContentId, Epoch, PublicKey, Secret, ShardSet, Stripe};
+
+/// A stripe, and the quorum that acknowledged it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertifiedStripe {
+    pub stripe: Stripe,
+    pub epoch: Epoch,
+    pub shards: ShardSet,
+}
+
+/// A blob, as the ledger records it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blob {
+    pub id: ContentId,
+    pub size: u64,
+    pub stripes: Vec<CertifiedStripe>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    pub id: ContentId,
+    pub size: u64,
+    pub cluster: ClusterId,
+    /// n and f.
+    pub code: Code,
+    pub stripes: Vec<CertifiedStripe>,
+    pub key: PublicKey,
+    #[serde(with = "hex")]
+    signature: Vec<u8>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadCertificate {
+    #[error("the certificate is signed by {0}, which is not this cluster's key")]
+    Stranger(PublicKey),
+    #[error("the certificate's signature doesn't match: it was altered or forged")]
+    Signature,
+    #[error("the certificate's stripes lack a quorum, or don't add up to its size")]
+    Inconsistent,
+}
+
+impl Certificate {
+    pub fn verify(&self, trusted: &[PublicKey]) -> Result<(), BadCertificate> {
+        if !trusted.contains(&self.key) {
+            return Err(BadCertificate::Stranger(self.key));
+        }
+        let check = || {
+            let signature = Signature::from_slice(&self.signature)?;
+            VerifyingKey::from_bytes(&self.key.0)?.verify_strict(&self.message(), &signature)
+        };
+        check().map_err(|_| BadCertificate::Signature)?;
+
+        let size: u64 = self.stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
+        let quorate = self.stripes.iter().all(|s| s.shards.len() >= self.code.columns());
+        if size != self.size || !quorate {
+            return Err(BadCertificate::Inconsistent);
+        }
+        Ok(())
+    }
+
+    fn message(&self) -> Vec<u8> {
+        let Certificate { id, size, cluster, code, stripes, key, signature: _ } = self;
+        postcard::to_stdvec(&("shardtide 1 certificate", id, size, cluster, code, stripes, key))
+            .expect("plain data")
+    }
+}
+
+/// Signs certificates.
+pub struct Notary(SigningKey);
+
+impl Notary {
+    pub fn new(secret: &Secret) -> Notary {
+        Notary(SigningKey::from_bytes(&secret.derive("shardtide 1 certificate key")))
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    pub fn sign(&self, cluster: ClusterId, code: Code, blob: Blob) -> Certificate {
+        let Blob { id, size, stripes } = blob;
+        let key = self.public_key();
+        let unsigned = Certificate { id, size, cluster, code, stripes, key, signature: vec![] };
+        Certificate { signature: self.0.sign(&unsigned.message()).to_bytes().into(), ..unsigned }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Sealed, Shard, StripeId, Volume};
+
+    fn signed(secret: u8, acknowledged: u16) -> Certificate {
+        let stripe = Sealed::new(vec![1; 5], None).named(StripeId { volume: Volume(1), number: 3 });
+        let shards = (0..acknowledged).map(Shard).collect();
+        let stripes = vec![CertifiedStripe { stripe, epoch: Epoch(2), shards }];
+        let blob = Blob { id: ContentId([7; 32]), size: 5, stripes };
+        Notary::new(&Secret([secret; 32])).sign(ClusterId([9; 16]), Code::new(10, 2).unwrap(), blob)
+    }
+
+    #[test]
+    fn changing_any_digit_spoils_it() {
+        let certificate = signed(1, 8);
+        let text = serde_json::to_vec(&certificate).unwrap();
+        let holds = |text: &[u8]| {
+            serde_json::from_slice::<Certificate>(text)
+                .is_ok_and(|read| read.verify(&[certificate.key]).is_ok())
+        };
+        assert!(holds(&text));
+        for at in (0..text.len()).filter(|&at| text[at].is_ascii_digit()) {
+            let mut altered = text.clone();
+            altered[at] ^= 1;
+            assert!(!holds(&altered), "{}", String::from_utf8_lossy(&altered));
+        }
+    }
+
+    #[test]
+    fn it_takes_the_right_key_and_a_quorum() {
+        let (key, forged) = (signed(1, 8).key, signed(2, 8));
+        assert_eq!(forged.verify(&[key]), Err(BadCertificate::Stranger(forged.key)));
+        assert_eq!(Certificate { key, ..forged }.verify(&[key]), Err(BadCertificate::Signature));
+        assert_eq!(signed(1, 7).verify(&[key]), Err(BadCertificate::Inconsistent));
+    }
+}

@@ -1,0 +1,250 @@
+//! The stages of an epoch change: plan, switch, heal, finish, release.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Fleet, Member, Seat};
+use crate::{
+    Epoch, Incarnation, NodeId, Shard, Slice, Volume,
+    planner::{self, Candidate, Placement, Unplannable},
+    report::Forecast,
+};
+
+/// A year of weekly changes.
+const CHANGES_REMEMBERED: usize = 52;
+
+/// The next committee, and what it takes to get there.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// By volume, then by shard.
+    pub holders: Vec<Vec<NodeId>>,
+    pub forecast: Forecast,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Change {
+    pub epoch: Epoch,
+    pub began: Duration,
+    /// When it will have finished, unless more than f shards fail.
+    pub due: Duration,
+    /// `None` while it runs, and for good if another supersedes it.
+    pub finished: Option<Duration>,
+    pub move_bytes: u64,
+    pub rebuild_bytes: u64,
+}
+
+impl Change {
+    /// When holders that are alive but not ready stop being waited for. It leaves time for a
+    /// coordinator to act before the change is due.
+    fn patience_ends(&self) -> Duration {
+        self.due.saturating_sub(Duration::from_secs(3))
+    }
+}
+
+/// A node's word on its slices, from what is durably on its disk (rule 3).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Readiness {
+    pub epoch: Epoch,
+    /// Held slices that lack a stripe certified before the epoch began. In order.
+    pub unready: Vec<Slice>,
+    /// Its disk takes no writes, so they will stay that way.
+    pub stuck: bool,
+}
+
+/// Why a change hasn't finished.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Hindrance {
+    /// These nodes are still fetching.
+    Healing(Vec<NodeId>),
+    /// More than f shards of a volume are with these nodes, which are dead or stuck.
+    Failed { volume: Volume, shards: usize, nodes: Vec<NodeId> },
+}
+
+impl Fleet {
+    /// The change that is running.
+    pub fn change(&self) -> Option<&Change> {
+        self.changes.last().filter(|change| change.finished.is_none())
+    }
+
+    /// Plans the next change, given what one slice of each volume stores.
+    pub fn plan(&self, slice_bytes: &[u64]) -> Result<Plan, Unplannable> {
+        let bytes = |volume: Volume| slice_bytes.get(volume.index()).copied().unwrap_or(0);
+        let placements: Vec<_> = self.volumes().map(|v| self.placement(v, bytes(v))).collect();
+        let among = |fit: &dyn Fn(NodeId, &Member) -> bool| {
+            let staying = self.nodes().filter(|&(id, member)| !member.leaving && fit(id, member));
+            let candidates = staying.map(|(id, Member { profile, .. })| Candidate {
+                id,
+                capacity: profile.capacity,
+                domain: &profile.domain,
+            });
+            planner::plan(self.code, &candidates.collect::<Vec<_>>(), &placements)
+        };
+        let sound = |member: &Member| !member.is_dead() && !member.stuck;
+        // A fleet with no room to replace its failed nodes can still make its other changes.
+        let holders = among(&|_, member| sound(member)).or_else(|why| {
+            let shares = self.shares();
+            among(&|id, member| sound(member) || shares[id.index()].held > 0).map_err(|_| why)
+        })?;
+        Ok(Plan { forecast: self.forecast(&holders, bytes), holders })
+    }
+
+    fn placement(&self, volume: Volume, slice_bytes: u64) -> Placement {
+        let seats = self.seats(volume);
+        let keepers = (0..).map(Shard).zip(seats);
+        Placement {
+            holders: seats.iter().map(|seat| seat.holder).collect(),
+            keepers: keepers.flat_map(|(at, s)| s.keepers.iter().map(move |&k| (at, k))).collect(),
+            slice_bytes,
+        }
+    }
+
+    fn forecast(&self, holders: &[Vec<NodeId>], bytes: impl Fn(Volume) -> u64) -> Forecast {
+        let mut forecast = Forecast::default();
+        // What each node stores before and after; `None` if it has no slice.
+        let mut before = vec![None; self.members.len()];
+        let mut after = before.clone();
+        let add = |load: &mut Option<u64>, bytes| *load.get_or_insert(0) += bytes;
+        for (volume, holders) in (0..).map(Volume).zip(holders) {
+            let bytes = bytes(volume);
+            holders.iter().for_each(|holder| add(&mut after[holder.index()], bytes));
+            for (seat, holder) in self.seats(volume).iter().zip(holders) {
+                add(&mut before[seat.holder.index()], bytes);
+                if seat.holder == *holder {
+                    continue;
+                }
+                forecast.moved_slices += 1;
+                if seat.sources(Epoch(0)).any(|source| !self.member(source).is_dead()) {
+                    forecast.move_bytes += bytes;
+                } else {
+                    forecast.rebuild_bytes += bytes;
+                }
+            }
+        }
+        for (node, member) in self.nodes() {
+            match (before[node.index()], after[node.index()]) {
+                (None, Some(_)) => forecast.joining.push(member.profile.name.clone()),
+                (Some(_), None) => forecast.leaving.push(member.profile.name.clone()),
+                _ => {}
+            }
+        }
+        // The fullest node is read once to copy or to help rebuild, and once more if a second
+        // wave of crashes needs another scan. The rest is slack.
+        let fullest = before.iter().chain(&after).flatten().max().copied().unwrap_or(0);
+        let scan = fullest as f64 / self.settings.repair_rate as f64;
+        forecast.bound_seconds = self.settings.dead_after.as_secs_f64() + 2.8 * scan + 9.5;
+        forecast
+    }
+
+    /// Hands the slices to the planned committee, superseding any change that is running. From
+    /// here on new stripes go to the new holders, so what has to move is a closed set.
+    pub fn switch(&mut self, plan: &Plan, now: Duration) {
+        self.epoch = self.epoch.next();
+        let since = self.epoch;
+        for (seats, holders) in self.committee.iter_mut().zip(&plan.holders) {
+            for (seat, &holder) in seats.iter_mut().zip(holders) {
+                seat.ready = false; // Rule 3: moved or not, every slice reports anew.
+                if seat.holder != holder {
+                    seat.keepers.retain(|&keeper| keeper != holder);
+                    seat.keepers.push(seat.holder);
+                    (seat.holder, seat.since) = (holder, since);
+                }
+            }
+        }
+        for holders in &plan.holders[self.committee.len()..] {
+            let empty = |&holder| Seat { holder, since, ready: true, keepers: vec![] };
+            self.committee.push(holders.iter().map(empty).collect());
+        }
+        if self.changes.len() == CHANGES_REMEMBERED {
+            self.changes.remove(0);
+        }
+        self.changes.push(Change {
+            epoch: self.epoch,
+            began: now,
+            due: now + Duration::from_secs_f64(plan.forecast.bound_seconds),
+            finished: None,
+            move_bytes: plan.forecast.move_bytes,
+            rebuild_bytes: plan.forecast.rebuild_bytes,
+        });
+    }
+
+    /// Takes in nodes' words on their slices, but for those that are about another epoch or from
+    /// an earlier run of the node.
+    pub fn report(&mut self, reports: &BTreeMap<NodeId, (Incarnation, Readiness)>) {
+        let mut unready = vec![None; self.members.len()];
+        for (node, (incarnation, readiness)) in reports {
+            if let Some(member) = self.members.get_mut(node.index())
+                && (member.incarnation, self.epoch) == (*incarnation, readiness.epoch)
+            {
+                member.stuck = readiness.stuck;
+                unready[node.index()] = Some(&readiness.unready);
+            }
+        }
+        for (volume, seats) in (0..).map(Volume).zip(&mut self.committee) {
+            for (shard, seat) in (0..).map(Shard).zip(seats) {
+                if let Some(unready) = unready[seat.holder.index()] {
+                    seat.ready = unready.binary_search(&Slice { volume, shard }).is_err();
+                }
+            }
+        }
+    }
+
+    /// What keeps the running change from finishing. It finishes when every slice is ready or
+    /// its holder has failed, with at most f failed in any volume.
+    pub fn hindrance(&self, now: Duration) -> Option<Hindrance> {
+        let patient = now < self.change()?.patience_ends();
+        let mut healing = vec![];
+        for volume in self.volumes() {
+            let (mut failed, mut slow) = (vec![], vec![]);
+            for seat in self.seats(volume) {
+                let holder = self.member(seat.holder);
+                if holder.is_dead() || !seat.ready && holder.stuck {
+                    failed.push(seat.holder);
+                } else if !seat.ready {
+                    slow.push(seat.holder);
+                }
+            }
+            if failed.len() > self.code.tolerance() {
+                let shards = failed.len();
+                return Some(Hindrance::Failed { volume, shards, nodes: distinct(failed) });
+            }
+            if patient || failed.len() + slow.len() > self.code.tolerance() {
+                healing.append(&mut slow);
+            }
+        }
+        (!healing.is_empty()).then(|| Hindrance::Healing(distinct(healing)))
+    }
+
+    /// Finishes the change if it can, and releases the old copies that may then go: those whose
+    /// successor is ready, once no change is running (rule 4).
+    pub fn settle(&mut self, now: Duration) {
+        if self.hindrance(now).is_some() {
+            return;
+        }
+        if let Some(change) = self.changes.last_mut() {
+            change.finished.get_or_insert(now);
+        }
+        for seat in self.committee.iter_mut().flatten() {
+            if seat.ready && !self.members[seat.holder.index()].is_dead() {
+                seat.keepers.clear();
+            }
+        }
+    }
+
+    /// Changes the repair rate, and with it the time that the running change has left.
+    pub fn set_repair_rate(&mut self, rate: u64, now: Duration) {
+        let slower = self.settings.repair_rate as f64 / rate as f64;
+        let fixed = self.settings.dead_after + Duration::from_secs(9);
+        self.settings.repair_rate = rate;
+        if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none()) {
+            let left = change.due.saturating_sub(now).as_secs_f64() * slower;
+            change.due = now + fixed + Duration::from_secs_f64(left.min(f64::from(u32::MAX)));
+        }
+    }
+}
+
+fn distinct(mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+    nodes.sort_unstable();
+    nodes.dedup();
+    nodes
+}

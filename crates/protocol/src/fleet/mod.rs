@@ -1,0 +1,240 @@
+//! The fleet: its nodes, which of them has each slice, and the change in progress.
+//!
+//! This is the epoch's state machine. The ledger keeps one [`Fleet`], and every step is a method
+//! that a coordinator calls inside a transaction. Times are the ledger's own, and decide only
+//! when a step is taken, never whether it is safe.
+
+mod change;
+mod health;
+
+use std::time::Duration;
+
+pub use change::{Change, Hindrance, Plan, Readiness};
+pub use health::Share;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Ack, ClusterId, Code, Epoch, Incarnation, NodeId, PublicKey, Refusal, Shard, ShardSet, Slice,
+    Volume,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fleet {
+    pub cluster: ClusterId,
+    pub code: Code,
+    pub settings: Settings,
+    /// Every key that has signed certificates.
+    pub keys: Vec<PublicKey>,
+    pub epoch: Epoch,
+    /// By [`NodeId`].
+    pub members: Vec<Member>,
+    /// By [`Volume`], then by [`Shard`].
+    pub committee: Vec<Vec<Seat>>,
+    /// The most recent changes, oldest first. Only the last can be running.
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Settings {
+    /// Bytes a second that each node may read, and may receive, for handoff and repair.
+    pub repair_rate: u64,
+    /// The silence after which a node counts as gone.
+    pub dead_after: Duration,
+    /// How often changes start by themselves, if they do.
+    pub auto_epoch: Option<Duration>,
+}
+
+impl Settings {
+    /// Often enough that a few lost heartbeats don't make a node dead.
+    pub fn heartbeat(&self) -> Duration {
+        (self.dead_after / 8).clamp(Duration::from_millis(100), Duration::from_secs(1))
+    }
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    pub address: String,
+    /// What it is likely to fail with: its machine, or its rack.
+    pub domain: String,
+    pub capacity: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub profile: Profile,
+    pub incarnation: Incarnation,
+    /// The operator's intent.
+    pub leaving: bool,
+    /// What has been observed.
+    pub dead_since: Option<Duration>,
+    /// It is alive, but says that its disk takes no writes.
+    pub stuck: bool,
+}
+
+impl Member {
+    pub fn is_dead(&self) -> bool {
+        self.dead_since.is_some()
+    }
+}
+
+/// Who has one slice.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Seat {
+    /// Takes this epoch's writes.
+    pub holder: NodeId,
+    /// The epoch in which the holder's tenure began.
+    pub since: Epoch,
+    /// The holder has reported, in this epoch, that it has every stripe of earlier ones.
+    pub ready: bool,
+    /// Earlier holders that must keep their copies, the most recent last.
+    pub keepers: Vec<NodeId>,
+}
+
+impl Seat {
+    /// The nodes that may have a stripe certified in this epoch, the likeliest first.
+    pub fn sources(&self, certified: Epoch) -> impl Iterator<Item = NodeId> {
+        let holder_has_it = self.ready || certified >= self.since;
+        let keepers = self.keepers.iter().rev().copied();
+        let (first, last) = (holder_has_it.then_some(self.holder), Some(self.holder));
+        first.into_iter().chain(keepers).chain(last.filter(|_| !holder_has_it))
+    }
+}
+
+/// What one node has to do in an epoch. It may drop any other slice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Duties {
+    pub epoch: Epoch,
+    /// To be kept complete. In order.
+    pub held: Vec<Slice>,
+    /// To be kept as they are, until their successors are ready. In order.
+    pub kept: Vec<Slice>,
+}
+
+impl Duties {
+    /// Whether a node may drop a slice, given the latest epoch in which it has acknowledged
+    /// anything. These duties end only the tenures that began before them: in a later epoch the
+    /// slice may have come back (rule 4).
+    pub fn releases(&self, slice: Slice, acknowledged: Epoch) -> bool {
+        acknowledged <= self.epoch
+            && self.held.binary_search(&slice).is_err()
+            && self.kept.binary_search(&slice).is_err()
+    }
+
+    /// The volumes that it has a part in, in order.
+    pub fn volumes(&self) -> Vec<Volume> {
+        let mut volumes: Vec<_> = self.held.iter().chain(&self.kept).map(|s| s.volume).collect();
+        volumes.sort_unstable();
+        volumes.dedup();
+        volumes
+    }
+}
+
+/// Why acknowledgements certify nothing.
+#[derive(Debug, PartialEq, Eq)]
+pub enum NoQuorum {
+    OtherEpoch,
+    TooFew(usize),
+}
+
+impl Fleet {
+    pub fn new(cluster: ClusterId, code: Code, settings: Settings) -> Fleet {
+        Fleet {
+            cluster,
+            code,
+            settings,
+            keys: vec![],
+            epoch: Epoch(0),
+            members: vec![],
+            committee: vec![],
+            changes: vec![],
+        }
+    }
+
+    pub fn member(&self, node: NodeId) -> &Member {
+        &self.members[node.index()]
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        (0..).map(NodeId).zip(&self.members)
+    }
+
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        self.nodes().find(|(_, member)| member.profile.name == name).map(|(node, _)| node)
+    }
+
+    pub fn volumes(&self) -> impl Iterator<Item = Volume> + use<> {
+        (0..self.committee.len() as u16).map(Volume)
+    }
+
+    /// A volume's seats; none if there is no such volume.
+    pub fn seats(&self, volume: Volume) -> &[Seat] {
+        self.committee.get(volume.index()).map_or(&[], Vec::as_slice)
+    }
+
+    /// Every node's duties, by [`NodeId`].
+    pub fn duties(&self) -> Vec<Duties> {
+        let mut all = vec![Duties { epoch: self.epoch, ..Duties::default() }; self.members.len()];
+        for volume in self.volumes() {
+            for (shard, seat) in (0..).map(Shard).zip(self.seats(volume)) {
+                all[seat.holder.index()].held.push(Slice { volume, shard });
+                for keeper in &seat.keepers {
+                    all[keeper.index()].kept.push(Slice { volume, shard });
+                }
+            }
+        }
+        all
+    }
+
+    /// Takes in a node that has started, for the first time or again.
+    pub fn join(&mut self, profile: Profile) -> (NodeId, Incarnation) {
+        let node = self.find(&profile.name).unwrap_or(NodeId(self.members.len() as u32));
+        let earlier = self.members.get(node.index());
+        let incarnation = earlier.map_or(Incarnation(0), |member| member.incarnation.next());
+        let leaving = earlier.is_some_and(|member| member.leaving);
+        let member = Member { profile, incarnation, leaving, dead_since: None, stuck: false };
+        match self.members.get_mut(node.index()) {
+            Some(earlier) => *earlier = member,
+            None => self.members.push(member),
+        }
+        // Its disk may be empty now, whatever it reported before.
+        for seat in self.committee.iter_mut().flatten().filter(|seat| seat.holder == node) {
+            seat.ready = false;
+        }
+        (node, incarnation)
+    }
+
+    /// Marks nodes to leave at the next switch, or to stay after all. All of them or none.
+    pub fn set_leaving(&mut self, names: &[String], leaving: bool) -> Result<(), Refusal> {
+        let unknown = |name| Refusal::Invalid(format!("no node is called {name}"));
+        let nodes = names.iter().map(|name| self.find(name).ok_or_else(|| unknown(name)));
+        for node in nodes.collect::<Result<Vec<_>, _>>()? {
+            self.members[node.index()].leaving = leaving;
+        }
+        Ok(())
+    }
+
+    /// The shards that these acknowledgements stand for, if they can certify a stripe now
+    /// (rule 1). Not even an unmoved shard's carries over from an earlier epoch: its holder may
+    /// have reported ready since, from a disk that has been replaced.
+    pub fn quorum(&self, volume: Volume, epoch: Epoch, acks: &[Ack]) -> Result<ShardSet, NoQuorum> {
+        if epoch != self.epoch {
+            return Err(NoQuorum::OtherEpoch);
+        }
+        let seats = self.seats(volume);
+        let mut shards = ShardSet::default();
+        for ack in acks {
+            let held =
+                |shard: &Shard| seats.get(shard.index()).is_some_and(|s| s.holder == ack.node);
+            shards.extend(ack.shards.iter().copied().filter(held));
+        }
+        match shards.len() {
+            enough if enough >= self.code.columns() => Ok(shards),
+            few => Err(NoQuorum::TooFew(few)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

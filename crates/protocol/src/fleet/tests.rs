@@ -1,0 +1,184 @@
+//! Each case of a handoff, on a fleet of ten nodes that hold two of twenty shards each, with f = 4.
+
+use super::*;
+use crate::{AckKey, Sealed, Secret, StripeId, report::NodeState};
+
+const NOW: Duration = Duration::from_secs(100);
+const LATE: Duration = Duration::from_secs(10_000);
+
+fn add(fleet: &mut Fleet, name: &str) -> NodeId {
+    let name = name.to_owned();
+    fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 << 40 }).0
+}
+
+fn advance(fleet: &mut Fleet) {
+    let plan = fleet.plan(&[]).unwrap();
+    fleet.switch(&plan, NOW);
+}
+
+fn formed() -> Fleet {
+    let settings = Settings {
+        repair_rate: 1000,
+        dead_after: Duration::from_secs(10),
+        auto_epoch: Some(Duration::from_secs(1000)),
+    };
+    let mut fleet = Fleet::new(ClusterId([0; 16]), Code::new(20, 4).unwrap(), settings);
+    for i in 0..10 {
+        add(&mut fleet, &format!("n{i}"));
+    }
+    advance(&mut fleet);
+    fleet.settle(NOW);
+    fleet
+}
+
+/// A fleet just after the switch that replaces node 0 by node 10.
+fn changing() -> Fleet {
+    let mut fleet = formed();
+    add(&mut fleet, "n10");
+    fleet.set_leaving(&["n0".into()], true).unwrap();
+    advance(&mut fleet);
+    fleet
+}
+
+fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
+    for node in nodes.into_iter().map(NodeId) {
+        let readiness = Readiness { epoch: fleet.epoch, unready: vec![], stuck: false };
+        fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
+    }
+    fleet.settle(NOW);
+}
+
+fn kill(fleet: &mut Fleet, nodes: impl IntoIterator<Item = usize>) {
+    nodes.into_iter().for_each(|node| fleet.members[node].dead_since = Some(NOW));
+}
+
+fn state(fleet: &Fleet, node: usize) -> NodeState {
+    fleet.members[node].state(fleet.shares()[node])
+}
+
+#[test]
+fn a_leaver_is_retired_only_when_every_slice_has_reported() {
+    let mut fleet = changing();
+    ready(&mut fleet, 2..=10);
+    assert_eq!(fleet.hindrance(NOW), Some(Hindrance::Healing(vec![NodeId(1)])));
+    assert_eq!(state(&fleet, 0), NodeState::Retiring);
+    ready(&mut fleet, [1]);
+    assert_eq!((fleet.change(), state(&fleet, 0)), (None, NodeState::Retired));
+}
+
+#[test]
+fn a_dead_successor_holds_up_its_predecessor_and_not_the_change() {
+    let mut fleet = changing();
+    ready(&mut fleet, [10]);
+    kill(&mut fleet, [10]);
+    ready(&mut fleet, 1..10);
+    assert_eq!((fleet.change(), state(&fleet, 0)), (None, NodeState::Retiring));
+
+    add(&mut fleet, "n10"); // Back, with who knows what on its disk.
+    fleet.settle(NOW);
+    assert_eq!(state(&fleet, 0), NodeState::Retiring);
+    ready(&mut fleet, [10]);
+    assert_eq!(state(&fleet, 0), NodeState::Retired);
+}
+
+#[test]
+fn slow_holders_are_given_up_on_near_the_bound_but_only_within_f() {
+    let mut fleet = changing();
+    ready(&mut fleet, 1..8);
+    fleet.settle(LATE);
+    assert!(fleet.change().is_some());
+    ready(&mut fleet, [8]);
+    assert!(fleet.change().is_some());
+    fleet.settle(LATE);
+    assert_eq!((fleet.change(), state(&fleet, 0)), (None, NodeState::Retiring));
+}
+
+#[test]
+fn a_stuck_change_says_why_and_releases_nothing_until_another_finishes() {
+    let mut fleet = changing();
+    kill(&mut fleet, 1..=3);
+    ready(&mut fleet, 4..=10);
+    assert!(matches!(fleet.hindrance(LATE), Some(Hindrance::Failed { shards: 6, .. })));
+
+    advance(&mut fleet);
+    fleet.settle(NOW);
+    assert_eq!(state(&fleet, 0), NodeState::Retiring);
+    ready(&mut fleet, 4..=10);
+    assert_eq!((fleet.change(), state(&fleet, 0)), (None, NodeState::Retired));
+}
+
+#[test]
+fn reports_from_an_earlier_epoch_or_run_count_for_nothing() {
+    let mut fleet = changing();
+    let before = fleet.clone();
+    let report = |epoch| {
+        let readiness = Readiness { epoch: Epoch(epoch), unready: vec![], stuck: false };
+        [(NodeId(10), (Incarnation(0), readiness))].into()
+    };
+    fleet.report(&report(1));
+    assert_eq!(fleet, before);
+
+    add(&mut fleet, "n10");
+    let before = fleet.clone();
+    fleet.report(&report(2));
+    assert_eq!(fleet, before);
+}
+
+#[test]
+fn acknowledgements_count_in_their_epoch_and_for_their_own_shards() {
+    let fleet = changing();
+    let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 0 });
+    let key = AckKey::new(&Secret([0; 32]));
+    let quorum = |epoch, nodes: std::ops::Range<u32>| {
+        let everything = || (0..30).map(Shard).collect();
+        let acks: Vec<_> =
+            nodes.map(|n| key.vouch(NodeId(n), epoch, &stripe, everything())).collect();
+        fleet.quorum(Volume(0), epoch, &acks).map(|shards| shards.len())
+    };
+    assert_eq!(quorum(Epoch(2), 1..9), Ok(16));
+    assert_eq!(quorum(Epoch(2), 0..8), Err(NoQuorum::TooFew(14)));
+    assert_eq!(quorum(Epoch(1), 0..11), Err(NoQuorum::OtherEpoch));
+}
+
+#[test]
+fn a_release_does_not_reach_into_a_later_tenure() {
+    let mut fleet = changing();
+    let slice = fleet.duties()[0].kept[0];
+    assert!(!fleet.duties()[0].releases(slice, Epoch(1)));
+    ready(&mut fleet, 1..=10);
+    assert!(fleet.duties()[0].releases(slice, Epoch(2)));
+    assert!(!fleet.duties()[0].releases(slice, Epoch(3)));
+}
+
+#[test]
+fn changes_start_on_schedule_and_for_lasting_deaths_but_not_for_blips_or_blindness() {
+    let after = |seconds| NOW + Duration::from_secs(seconds);
+    let mut fleet = formed();
+    assert!(!fleet.wants_change(after(999)) && fleet.wants_change(after(1000)));
+    kill(&mut fleet, [0]);
+    assert!(!fleet.wants_change(after(500)), "only half of f");
+    kill(&mut fleet, [1]);
+    assert!(!fleet.wants_change(after(5)) && fleet.wants_change(after(20)));
+    kill(&mut fleet, 2..10);
+    assert!(!fleet.wants_change(LATE));
+    fleet.observe(|_| true, after(500));
+    fleet.observe(|node| node.0 < 2, after(501));
+    assert!(!fleet.wants_change(after(501)), "the last two are only slower to come back");
+}
+
+#[test]
+fn the_margin_shrinks_with_each_death() {
+    let mut fleet = formed();
+    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (4, 2));
+    kill(&mut fleet, [3]);
+    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (2, 1));
+    kill(&mut fleet, [4, 5]);
+    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (-2, 0));
+}
+
+#[test]
+fn an_unknown_name_retires_nobody() {
+    let mut fleet = formed();
+    assert!(fleet.set_leaving(&["n1".into(), "nobody".into()], true).is_err());
+    assert_eq!(fleet, formed());
+}

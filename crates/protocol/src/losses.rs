@@ -1,0 +1,62 @@
+//! Counting, for each stripe of a volume, the shards that have lost it.
+
+use std::collections::BTreeMap;
+
+use crate::{Shard, ShardSet, StripeSet};
+
+/// The shards of which anything is lost, and what.
+#[derive(Default)]
+pub struct Losses(Vec<(Shard, StripeSet)>);
+
+impl Losses {
+    pub fn add(&mut self, shard: Shard, lost: StripeSet) {
+        if !lost.is_empty() {
+            self.0.push((shard, lost));
+        }
+    }
+
+    /// The shards that have lost any of these stripes.
+    pub fn shards_of(&self, stripes: &StripeSet) -> ShardSet {
+        self.0
+            .iter()
+            .filter(|(_, lost)| !lost.is_disjoint(stripes))
+            .map(|&(shard, _)| shard)
+            .collect()
+    }
+
+    /// Sorts stripes by how many shards have lost them, without visiting them one by one.
+    pub fn tiers(&self, stripes: StripeSet) -> BTreeMap<usize, StripeSet> {
+        let mut tiers = BTreeMap::from([(0, stripes)]);
+        for (_, lost) in &self.0 {
+            for (count, tier) in std::mem::take(&mut tiers) {
+                for (count, part) in [(count + 1, &tier & lost), (count, tier - lost)] {
+                    if !part.is_empty() {
+                        *tiers.entry(count).or_default() |= part;
+                    }
+                }
+            }
+        }
+        tiers
+    }
+
+    /// The order in which to heal stripes: those that have lost the most first. Those that have
+    /// lost more than `survivable` go last, so that they can't hold up the rest.
+    pub fn least_margin_first(&self, stripes: StripeSet, survivable: usize) -> Vec<StripeSet> {
+        let mut tiers = self.tiers(stripes);
+        let doubtful = tiers.split_off(&(survivable + 1));
+        tiers.into_values().rev().chain(doubtful.into_values()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_margin_heals_first_and_the_hopeless_last() {
+        let lost: [&[u32]; 4] = [&[1, 2, 3, 4, 5], &[2, 4, 5], &[4, 5], &[5]];
+        let losses = Losses((0..).map(Shard).zip(lost.map(StripeSet::from_iter)).collect());
+        let tiers = losses.least_margin_first((1..=5).collect(), 3);
+        assert_eq!(tiers, [[4].into(), [2].into(), StripeSet::from([1, 3]), [5].into()]);
+    }
+}

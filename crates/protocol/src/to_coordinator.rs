@@ -1,0 +1,223 @@
+//! The calls that a coordinator serves. Any coordinator serves any of them, and all may be
+//! repeated when their answer is lost.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Access, Ack, Blob, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation, Lease,
+    NodeId, Session, StockDelta, Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId, Volume,
+    call::calls,
+    fleet::{Duties, Fleet, Profile, Readiness, Seat},
+    report::{Forecast, Status},
+};
+
+calls! {
+    // From nodes.
+    1: Join => Joined, Control;
+    2: Heartbeat => Option<Orders>, Control;
+    3: GetRoster => Roster, Control;
+    4: Describe => Vec<Stripe>, Control;
+    // From gateways, for editors.
+    20: Watch => Option<View>, Control;
+    21: Renew => Renewed, Control;
+    22: Certify => Verdict, Control;
+    23: Record => Recorded, Control;
+    24: Lookup => Option<Blob>, Control;
+    25: GetCertificate => Option<Certificate>, Control;
+    // From gateways, for operators.
+    40: GetStatus => Status, Control;
+    41: PlanEpoch => Forecast, Control;
+    42: Advance => Epoch, Control;
+    43: Retire => (), Control;
+    44: SetRepairRate => (), Control;
+    45: GrantToken => (), Control;
+    46: RevokeToken => (), Control;
+    47: GetLive => StripeSet, Control;
+    48: BlobsOf => Vec<ContentId>, Control;
+}
+
+/// A node's first call after it starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub profile: Profile,
+    /// The ledger that the node's folder last saw.
+    pub witness: Option<(ClusterId, Tick)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Joined {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    pub cluster: ClusterId,
+    pub code: Code,
+    pub tick: Tick,
+}
+
+/// A node's whole state, over and over, so that a lost call loses nothing. The answer is `None`
+/// if a later incarnation has taken the node's place.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// The newest tick that the node has seen.
+    pub tick: Tick,
+    /// The volumes whose stock it has, as of that tick.
+    pub following: Vec<Volume>,
+    pub readiness: Readiness,
+    pub vitals: Vitals,
+}
+
+/// Figures for operators. No decision rests on them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Vitals {
+    pub stored_bytes: u64,
+    /// Slivers to fetch before all its slices are ready.
+    pub owed_slivers: u64,
+}
+
+/// One snapshot of the ledger, as far as it concerns one node.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Orders {
+    pub tick: Tick,
+    pub duties: Duties,
+    /// Changes to the volumes that it follows, and the whole of those that it must begin to.
+    pub stock: Vec<(Volume, StockDelta)>,
+    pub repair_rate: u64,
+    pub heartbeat: Duration,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetRoster(pub Volume);
+
+/// Who has each shard of a volume, and where the living among them are.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Roster {
+    pub epoch: Epoch,
+    pub seats: Vec<Seat>,
+    pub addresses: BTreeMap<NodeId, String>,
+}
+
+/// Those of these stripes that are live, in order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Describe(pub Volume, pub StripeSet);
+
+/// Asks for a view that is newer than the one known.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Watch {
+    pub known: Tick,
+    /// Asks the ledger now, instead of waiting a while for news.
+    pub at_once: bool,
+}
+
+/// What a gateway needs to know.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    /// When either part last changed.
+    pub tick: Tick,
+    pub fleet: Arc<Fleet>,
+    pub access: Arc<Access>,
+}
+
+/// Keeps a gateway's session alive. What it no longer lists is closed or abandoned.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renew {
+    pub session: Session,
+    pub leases: Vec<Lease>,
+    /// Volumes in which it needs another lease.
+    pub wanted: Vec<Volume>,
+    pub uploads: Vec<u64>,
+    /// Uploads from this serial number on began after the list was made.
+    pub next_upload: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Renewed {
+    /// All the session's open leases, and how many live stripes each has.
+    pub leases: BTreeMap<Lease, u32>,
+    /// What each volume stores, so that the emptier ones can be favoured.
+    pub volume_bytes: Vec<u64>,
+}
+
+/// Makes a stripe live, on a quorum of acknowledgements.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Certify {
+    pub upload: UploadId,
+    pub stripe: Stripe,
+    pub epoch: Epoch,
+    pub acks: Vec<Ack>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Certified,
+    /// The committee has changed, and this epoch's has to acknowledge.
+    Switched(Epoch),
+    /// The stripe's slivers may be garbage by now. It needs a new number.
+    LeaseClosed,
+}
+
+/// Makes a blob of an upload's stripes, or answers with the blob that exists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub upload: UploadId,
+    pub id: ContentId,
+    pub stripes: Vec<StripeId>,
+    /// The name of the token whose hold keeps the blob.
+    pub holder: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recorded {
+    pub certificate: Certificate,
+    pub created: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Lookup(pub ContentId);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetCertificate(pub ContentId);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetStatus;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PlanEpoch;
+
+/// Starts a change, and answers with its epoch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Advance {
+    /// Does nothing if the epoch is already past this one, which is what makes a repeat safe.
+    pub from: Option<Epoch>,
+    #[serde(default)]
+    pub supersede: bool,
+}
+
+/// Marks nodes to leave at the next epoch, or takes that back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retire {
+    pub names: Vec<String>,
+    #[serde(default)]
+    pub undo: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SetRepairRate {
+    pub bytes_per_second: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GrantToken(pub TokenHash, pub Grant);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RevokeToken(pub String);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetLive(pub Volume);
+
+/// The blobs that these stripes are part of.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BlobsOf(pub Volume, pub StripeSet);

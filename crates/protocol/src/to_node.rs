@@ -1,0 +1,139 @@
+//! The calls that a node serves.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Ack, Axis, Code, Epoch, Refusal, Shard, ShardSet, Stripe, StripeSet, Volume, call::calls,
+};
+
+calls! {
+    1: Put => Ack, Upload;
+    2: Fetch => Fetched, Download;
+    3: Handoff => Fetched, Copy;
+    4: Salvage => Fetched, Rebuild;
+    5: Survey => Vec<Holding>, Rebuild;
+    6: Symbols => Gave, Rebuild;
+    7: Scrub => (), Scrub;
+    8: Audit => Vec<Holding>, Scrub;
+}
+
+/// Stores slivers, and acknowledges once they are durable.
+///
+/// The body is the primary slivers of `sent`, in order, and then their secondaries.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Put {
+    pub epoch: Epoch,
+    pub stripe: Stripe,
+    pub sent: Vec<Shard>,
+    /// Shards that were sent in an earlier epoch, to be acknowledged again if they are still held.
+    pub sent_before: Vec<Shard>,
+}
+
+/// Reads slivers for an editor.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub axis: Axis,
+    pub wanted: Vec<(Stripe, Vec<Shard>)>,
+}
+
+impl Fetch {
+    pub fn bytes(&self, code: Code) -> usize {
+        self.wanted.iter().map(|(stripe, shards)| stripe.bytes_on(code, self.axis, shards)).sum()
+    }
+
+    /// The slivers that an answer holds.
+    pub fn unpack(
+        &self,
+        code: Code,
+        Fetched(lens): &Fetched,
+        mut body: Bytes,
+    ) -> Result<Vec<(Stripe, Shard, Bytes)>, Refusal> {
+        let wanted =
+            self.wanted.iter().flat_map(|(stripe, shards)| shards.iter().map(|&s| (*stripe, s)));
+        let mut slivers = vec![];
+        for ((stripe, shard), len) in wanted.zip(lens) {
+            let Some(len) = len.map(|len| len as usize) else { continue };
+            if len != stripe.bytes_on(code, self.axis, &[shard]) || len > body.len() {
+                return Err(Refusal::invalid("a node sent a sliver of the wrong length"));
+            }
+            slivers.push((stripe, shard, body.split_to(len)));
+        }
+        Ok(slivers)
+    }
+}
+
+/// Reads slivers for their new holder, at the repair rate.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Handoff(pub Fetch);
+
+/// Reads slivers for a node that has to decode a whole stripe, at the repair rate.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Salvage(pub Fetch);
+
+/// The length of each sliver asked for, in order, or `None` for "ask elsewhere". The body is
+/// those that there are.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fetched(pub Vec<Option<u32>>);
+
+/// Asks which of these stripes a node has, for each slice of the volume that it has at all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub volume: Volume,
+    pub stripes: StripeSet,
+}
+
+/// A survey for `fsck`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Audit(pub Survey);
+
+/// Shards of one node that lack the same stripes. Most lack none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub shards: Vec<Shard>,
+    pub lacks_primary: StripeSet,
+    pub lacks_secondary: StripeSet,
+}
+
+impl Holding {
+    pub fn lacks(&self, axis: Axis) -> &StripeSet {
+        match axis {
+            Axis::Primary => &self.lacks_primary,
+            Axis::Secondary => &self.lacks_secondary,
+        }
+    }
+}
+
+/// Asks for the symbols that rebuild the `axis` slivers of `targets`, at the repair rate.
+///
+/// The reply's body has, for each stripe in turn and each shard of `from` that is neither absent
+/// nor empty, one symbol for each target that is not empty.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Symbols {
+    pub volume: Volume,
+    pub axis: Axis,
+    pub stripes: StripeSet,
+    pub from: Vec<Shard>,
+    pub targets: Vec<Shard>,
+    /// All the shards that seem to be lost, whose rebuilders the same read can serve.
+    pub lost: ShardSet,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Gave {
+    /// Slivers that the helper turned out not to have.
+    pub absent: Vec<(u32, Shard)>,
+    /// A checksum of the roots that the symbols belong to, which are too long to send.
+    pub roots: u64,
+}
+
+impl Gave {
+    /// Counts in one sliver's symbols.
+    pub fn tally(roots: u64, stripe: &Stripe) -> u64 {
+        roots.wrapping_add(u64::from_le_bytes(*stripe.root.0.first_chunk().expect("32 bytes")))
+    }
+}
+
+/// Reads and checks all that the node holds, and forgets what has rotted.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Scrub;
