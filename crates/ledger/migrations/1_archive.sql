@@ -1,0 +1,54 @@
+-- One row. Every transaction begins by updating it, which puts them all in one order.
+CREATE TABLE head (
+    tick      BIGINT NOT NULL, -- rises with each transaction that changes something
+    view_tick BIGINT NOT NULL, -- when the fleet or the tokens last changed
+    clock_ms  BIGINT NOT NULL, -- the ledger's own time, which stands still while it is down
+    wall_ms   BIGINT NOT NULL, -- the database's time at the last transaction
+    blobs     BIGINT NOT NULL,
+    bytes     BIGINT NOT NULL,
+    restored  BIGINT NOT NULL  -- 1 once somebody has shown a later tick than this ledger has
+);
+INSERT INTO head VALUES (0, 0, 0, 0, 0, 0, 0);
+
+-- Values that are read and written whole: the fleet, the tokens, the census.
+CREATE TABLE documents (
+    name TEXT PRIMARY KEY,
+    body BYTEA NOT NULL
+);
+
+CREATE TABLE sessions (
+    id         BIGINT PRIMARY KEY,
+    renewed_ms BIGINT NOT NULL
+);
+
+-- Blocks of stripe numbers.
+CREATE TABLE leases (
+    id      BIGINT PRIMARY KEY, -- volume << 32 | block
+    session BIGINT,             -- NULL once closed
+    live    BYTEA  NOT NULL,    -- a roaring bitmap of stripe numbers
+    bytes   BIGINT NOT NULL,    -- what those stripes take on the nodes
+    tick    BIGINT NOT NULL     -- when this row last changed
+);
+CREATE INDEX leases_by_tick ON leases (tick);
+CREATE INDEX open_leases ON leases (session) WHERE session IS NOT NULL;
+
+-- Live stripes. Each has exactly one owner: first its upload, then its blob.
+CREATE TABLE stripes (
+    id        BIGINT PRIMARY KEY, -- volume << 32 | number
+    owner     BYTEA NOT NULL,
+    certified BYTEA NOT NULL
+);
+CREATE INDEX stripes_by_owner ON stripes (owner);
+
+CREATE TABLE blobs (
+    id      BYTEA PRIMARY KEY,
+    size    BIGINT NOT NULL,
+    stripes BYTEA  NOT NULL -- their names, in order
+);
+
+-- Who has asked for a blob to be kept.
+CREATE TABLE holds (
+    blob   BYTEA NOT NULL,
+    holder TEXT  NOT NULL,
+    PRIMARY KEY (blob, holder)
+);

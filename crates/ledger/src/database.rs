@@ -1,0 +1,121 @@
+//! Connecting, migrating, and all that differs between SQLite and PostgreSQL.
+
+use std::time::Duration;
+
+use futures::{FutureExt, future::select_ok};
+use sqlx::{AnyConnection, AssertSqlSafe, Connection, query, query_scalar, raw_sql};
+use tokio::time::timeout;
+
+use crate::{Error, Result};
+
+const MIGRATIONS: &[&str] = &[include_str!("../migrations/1_archive.sql")];
+
+const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+
+struct Dialect {
+    /// Run on each new connection.
+    setup: &'static str,
+    begin: &'static str,
+    /// Takes the lock, moves the ledger's clock on, and reads the head. The clock gains at most a
+    /// second from one transaction to the next, so neither an outage nor a wrong wall clock makes
+    /// nodes dead or sessions old.
+    lock: &'static str,
+    begin_migration: &'static str,
+    bytes_type: &'static str,
+}
+
+const SQLITE: Dialect = Dialect {
+    setup: "PRAGMA busy_timeout = 4000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL",
+    begin: "BEGIN IMMEDIATE",
+    lock:
+        "UPDATE head SET wall_ms = now.ms, clock_ms = clock_ms + min(max(now.ms - wall_ms, 0), 1000)
+           FROM (SELECT CAST(unixepoch('subsec') * 1000 AS INTEGER) AS ms) AS now
+           RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
+    begin_migration: "BEGIN IMMEDIATE",
+    bytes_type: "BLOB",
+};
+
+const POSTGRES: Dialect = Dialect {
+    // The server ends the transaction of a coordinator that froze while it held the lock.
+    setup:
+        "SET idle_in_transaction_session_timeout = '2s'; SET tcp_user_timeout = '2s';
+            SET lock_timeout = '4s'; SET synchronous_commit = on; SET client_min_messages = warning",
+    begin: "BEGIN ISOLATION LEVEL READ COMMITTED",
+    lock: "UPDATE head SET wall_ms = greatest(now.ms, least(wall_ms, now.ms + 10000)),
+                           clock_ms = clock_ms + least(greatest(now.ms - wall_ms, 0), 1000)
+           FROM (SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint AS ms) AS now
+           RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
+    begin_migration: "BEGIN; SELECT pg_advisory_xact_lock(0)",
+    bytes_type: "BYTEA",
+};
+
+/// Where the ledger is. The URLs may hold a password, so they are never shown.
+#[derive(Clone)]
+pub struct Database {
+    dialect: &'static Dialect,
+    /// Those of all the servers that might be the primary.
+    urls: Vec<String>,
+}
+
+impl Database {
+    /// Takes `sqlite://PATH`, or `postgres://USER@HOST:PORT,HOST:PORT/DATABASE`.
+    pub fn new(url: &str) -> Result<Database> {
+        sqlx::any::install_default_drivers();
+        match url.split_once("://") {
+            Some(("sqlite", _)) => {
+                Ok(Database { dialect: &SQLITE, urls: vec![format!("{url}?mode=rwc")] })
+            }
+            Some((scheme @ ("postgres" | "postgresql"), rest)) => {
+                let (authority, path) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
+                let (user, hosts) = authority.split_at(authority.rfind('@').map_or(0, |at| at + 1));
+                let urls = hosts.split(',').map(|host| format!("{scheme}://{user}{host}{path}"));
+                Ok(Database { dialect: &POSTGRES, urls: urls.collect() })
+            }
+            _ => Err(Error::Unusable("its URL must begin with sqlite:// or postgres://".into())),
+        }
+    }
+
+    /// Connects to whichever server says that it is the primary. Only a commit proves it.
+    pub async fn connect(&self) -> Result<AnyConnection> {
+        let attempts = self.urls.iter().map(|url| self.connect_to(url).boxed());
+        Ok(timeout(CONNECT_WITHIN, select_ok(attempts)).await??.0)
+    }
+
+    async fn connect_to(&self, url: &str) -> Result<AnyConnection> {
+        let mut db = AnyConnection::connect(url).await?;
+        if db.backend_name() == "PostgreSQL"
+            && query_scalar("SELECT pg_is_in_recovery()").fetch_one(&mut db).await?
+        {
+            return Err(Error::Unreachable("no server is the primary".into()));
+        }
+        raw_sql(self.dialect.setup).execute(&mut db).await?;
+        Ok(db)
+    }
+
+    /// Begins a transaction, and gives the statement that must come first in it.
+    pub async fn begin(&self, db: &mut AnyConnection) -> Result<&'static str> {
+        raw_sql(self.dialect.begin).execute(db).await?;
+        Ok(self.dialect.lock)
+    }
+
+    pub async fn migrate(&self, db: &mut AnyConnection) -> Result<()> {
+        raw_sql(self.dialect.begin_migration).execute(&mut *db).await?;
+        raw_sql("CREATE TABLE IF NOT EXISTS migrations (version BIGINT PRIMARY KEY)")
+            .execute(&mut *db)
+            .await?;
+        let done: i64 = query_scalar("SELECT count(*) FROM migrations").fetch_one(&mut *db).await?;
+        let Some(missing) = MIGRATIONS.get(done as usize..) else {
+            return Err(Error::Unusable(format!(
+                "its format is version {done}, and this program knows only up to {}; upgrade it",
+                MIGRATIONS.len()
+            )));
+        };
+        for (version, sql) in (done + 1..).zip(missing) {
+            let sql = sql.replace("BYTEA", self.dialect.bytes_type);
+            raw_sql(AssertSqlSafe(sql)).execute(&mut *db).await?;
+            query("INSERT INTO migrations VALUES ($1)").bind(version).execute(&mut *db).await?;
+        }
+        raw_sql("COMMIT").execute(db).await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,78 @@
+//! The ledger puts certificates and epoch changes in one order, on SQLite or PostgreSQL.
+//!
+//! Everything that matters is decided in a [`Txn`]. Transactions take one lock, so they run one
+//! at a time across all coordinators, and each of them writes, so its commit proves that the
+//! database is still the primary and that all it read has been replicated (rule 5). Throughput
+//! comes from [`Ledger::transact`] putting many decisions in one transaction.
+
+mod blobs;
+mod database;
+mod leases;
+mod mirror;
+mod reader;
+mod sequencer;
+mod stripes;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod txn;
+
+pub use mirror::Mirror;
+use protocol::Refusal;
+pub use reader::Reader;
+pub use sequencer::Ledger;
+use serde::{Serialize, de::DeserializeOwned};
+pub use stripes::Owner;
+pub use txn::Txn;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A decision said no, having changed nothing. The others in its transaction go on.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The transaction may or may not have committed.
+    #[error("the ledger is unreachable: {0}")]
+    Unreachable(String),
+    #[error("the ledger can't be used: {0}")]
+    Unusable(String),
+    #[error(
+        "the ledger is older than what the nodes have seen, so it was restored from a backup; \
+         run `shardtide ledger rebuild`"
+    )]
+    Restored,
+}
+
+impl From<sqlx::Error> for Error {
+    fn from(error: sqlx::Error) -> Error {
+        Error::Unreachable(error.to_string())
+    }
+}
+
+impl From<tokio::time::error::Elapsed> for Error {
+    fn from(_: tokio::time::error::Elapsed) -> Error {
+        Error::Unreachable("it gave no answer in time".into())
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Refusal {
+        match error {
+            Error::Refused(refusal) => refusal,
+            other => Refusal::unavailable(other),
+        }
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| Error::Unusable(format!("a bad row: {error}")))
+}
+
+/// The primary key of a lease or a stripe, which sorts by volume and then by number.
+fn key(volume: protocol::Volume, number: u32) -> i64 {
+    i64::from(volume.0) << 32 | i64::from(number)
+}

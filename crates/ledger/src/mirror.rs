@@ -1,0 +1,109 @@
+//! What a coordinator keeps of the ledger in memory, to answer nodes and gateways from.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use protocol::{Stock, StockDelta, StripeSet, Tick, Volume, to_coordinator::View};
+use tokio::time::Instant;
+
+use crate::{leases::LeaseRow, txn::Head};
+
+/// The ledger as of one committed transaction. It may be old, but it was true.
+pub struct Mirror {
+    pub(crate) head: Head,
+    pub(crate) view: View,
+    volumes: BTreeMap<Volume, MirroredVolume>,
+    updated: Instant,
+}
+
+/// What one transaction found and did.
+pub struct Update {
+    pub head: Head,
+    pub view: View,
+    /// In the order of their changes.
+    pub leases: Vec<LeaseRow>,
+}
+
+#[derive(Default)]
+struct MirroredVolume {
+    stock: Stock,
+    bytes: u64,
+    /// When each block last changed, and its bytes.
+    blocks: BTreeMap<u32, (Tick, u64)>,
+    by_tick: BTreeSet<(Tick, u32)>,
+}
+
+impl Mirror {
+    pub(crate) fn new(view: View) -> Mirror {
+        Mirror { head: Head::default(), view, volumes: BTreeMap::new(), updated: Instant::now() }
+    }
+
+    pub(crate) fn apply(&mut self, Update { head, view, leases }: Update) {
+        (self.head, self.view, self.updated) = (head, view, Instant::now());
+        for LeaseRow { lease, session, live, bytes, tick } in leases {
+            let volume = self.volumes.entry(lease.volume).or_default();
+            if let Some((old_tick, old_bytes)) = volume.blocks.insert(lease.block, (tick, bytes)) {
+                volume.by_tick.remove(&(old_tick, lease.block));
+                volume.bytes -= old_bytes;
+            }
+            volume.by_tick.insert((tick, lease.block));
+            volume.bytes += bytes;
+            volume.stock.live.remove_range(lease.numbers());
+            volume.stock.live |= live;
+            if session.is_none() {
+                volume.stock.closed.insert(lease.block);
+            }
+        }
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.head.tick
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// The ledger's time at that transaction.
+    pub fn now(&self) -> Duration {
+        self.head.now
+    }
+
+    /// How long ago that transaction was.
+    pub fn age(&self) -> Duration {
+        self.updated.elapsed()
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.head.restored
+    }
+
+    /// How many blobs there are, and their sizes together.
+    pub fn totals(&self) -> (u64, u64) {
+        (self.head.blobs, self.head.bytes)
+    }
+
+    /// What each volume takes on the nodes.
+    pub fn volume_bytes(&self) -> Vec<u64> {
+        self.view.fleet.volumes().map(|v| self.volumes.get(&v).map_or(0, |v| v.bytes)).collect()
+    }
+
+    pub fn live_stripes(&self) -> u64 {
+        self.volumes.values().map(|volume| volume.stock.live.len()).sum()
+    }
+
+    pub fn live(&self, volume: Volume) -> StripeSet {
+        self.volumes.get(&volume).map(|v| v.stock.live.clone()).unwrap_or_default()
+    }
+
+    /// How a volume's stock has changed after a tick, if it has.
+    pub fn stock_after(&self, volume: Volume, tick: Tick) -> Option<StockDelta> {
+        let volume = self.volumes.get(&volume)?;
+        let mut changed =
+            volume.by_tick.range((tick.next(), 0)..).map(|&(_, block)| block).peekable();
+        changed.peek()?;
+        Some(volume.stock.delta(changed.collect()))
+    }
+}

@@ -1,0 +1,177 @@
+//! Group commit: the decisions that arrive during one transaction share the next.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::{RwLock, RwLockReadGuard};
+use protocol::{Refusal, Tick, fleet::Fleet, to_coordinator::View};
+use sqlx::{AnyConnection, query_scalar};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, timeout},
+};
+
+use crate::{Error, Mirror, Reader, Result, Txn, database::Database, leases};
+
+/// Decisions that may wait. Beyond this the ledger is seconds behind, and refusing is kinder.
+const QUEUE: usize = 8192;
+
+/// A transaction takes no more decisions after this long, since other coordinators are waiting.
+const LOCK_FOR: Duration = Duration::from_millis(50);
+
+/// Longer than the wait for a frozen coordinator's lock, and then the server is given up on.
+const COMMIT_WITHIN: Duration = Duration::from_secs(5);
+
+/// Tells a decision's caller how its transaction ended.
+type Reply = Box<dyn FnOnce(Result<()>) + Send>;
+
+struct Decision {
+    decide: Box<dyn FnOnce(&mut Txn) -> BoxFuture<'_, Result<()>> + Send>,
+    reply: Reply,
+}
+
+/// A coordinator's way to the ledger.
+pub struct Ledger {
+    queue: mpsc::Sender<Decision>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    database: Database,
+    reader: Reader,
+    mirror: RwLock<Mirror>,
+    views: watch::Sender<View>,
+}
+
+impl Ledger {
+    /// Opens a ledger, which begins with this fleet if it is new.
+    pub async fn open(url: &str, founding: Fleet) -> Result<Ledger> {
+        let database = Database::new(url)?;
+        let mut db = database.connect().await?;
+        timeout(COMMIT_WITHIN, database.migrate(&mut db)).await??;
+
+        // The bulk is read without the lock. The first transaction adds what has changed
+        // meanwhile, and its commit makes all of it true.
+        let known: i64 = query_scalar("SELECT tick FROM head").fetch_one(&mut db).await?;
+        let bulk = leases::changed_after(&mut db, Tick(0)).await?;
+        let view = View { tick: Tick(0), fleet: Arc::new(founding), access: Arc::default() };
+        let first = async {
+            Txn::begin(&database, db, view.clone()).await?.commit(Tick(known as u64)).await
+        };
+        let (db, mut update) = timeout(COMMIT_WITHIN, first).await??;
+        update.leases.splice(..0, bulk);
+        let views = watch::Sender::new(update.view.clone());
+        let mut mirror = Mirror::new(view);
+        mirror.apply(update);
+
+        let reader = Reader::new(database.clone());
+        let shared = Arc::new(Shared { database, reader, mirror: RwLock::new(mirror), views });
+        let (queue, decisions) = mpsc::channel(QUEUE);
+        tokio::spawn(shared.clone().sequence(db, decisions));
+        Ok(Ledger { queue, shared })
+    }
+
+    /// Makes a decision, and answers once it is committed and in the mirror. A decision that
+    /// refuses must do so before it changes anything, since its transaction goes on.
+    pub async fn transact<T: Send + 'static>(
+        &self,
+        decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (decided, outcome) = oneshot::channel();
+        let (ended, end) = oneshot::channel();
+        let decision = Decision {
+            decide: Box::new(|txn| {
+                let keep = |outcome| match outcome {
+                    Ok(_) | Err(Error::Refused(_)) => {
+                        decided.send(outcome).ok();
+                        Ok(())
+                    }
+                    Err(fatal) => Err(fatal),
+                };
+                decide(txn).map(keep).boxed()
+            }),
+            reply: Box::new(|end| drop(ended.send(end))),
+        };
+        let busy = || Refusal::unavailable("the ledger is overloaded");
+        self.queue.try_send(decision).map_err(|_| busy())?;
+        end.await.map_err(|_| busy())??;
+        outcome.await.map_err(|_| busy())?
+    }
+
+    /// The same, for a decision that needs only the fleet or the tokens.
+    pub async fn decide<T: Send + 'static>(
+        &self,
+        decide: impl FnOnce(&mut Txn) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T> {
+        self.transact(|txn| std::future::ready(decide(txn).map_err(Error::from)).boxed()).await
+    }
+
+    pub fn mirror(&self) -> RwLockReadGuard<'_, Mirror> {
+        self.shared.mirror.read()
+    }
+
+    pub fn views(&self) -> watch::Receiver<View> {
+        self.shared.views.subscribe()
+    }
+
+    pub fn reader(&self) -> &Reader {
+        &self.shared.reader
+    }
+}
+
+impl Shared {
+    async fn sequence(self: Arc<Self>, db: AnyConnection, mut queue: mpsc::Receiver<Decision>) {
+        let mut db = Some(db);
+        while let Some(Decision { decide, reply }) = queue.recv().await {
+            let mut replies = vec![reply];
+            let transaction = async {
+                let mut txn = self.begin(db.take()).await?;
+                let locked = Instant::now();
+                let mut next = Some(decide);
+                while let Some(decide) = next.take().filter(|_| !txn.head.restored) {
+                    decide(&mut txn).await?;
+                    if locked.elapsed() < LOCK_FOR
+                        && let Ok(Decision { decide, reply }) = queue.try_recv()
+                    {
+                        replies.push(reply);
+                        next = Some(decide);
+                    }
+                }
+                db = Some(self.commit(txn).await?);
+                if self.mirror.read().is_restored() { Err(Error::Restored) } else { Ok(()) }
+            };
+            // A transaction that fails takes its connection with it, which rolls it back.
+            let end = timeout(COMMIT_WITHIN, transaction).await.map_err(Error::from).flatten();
+            if end.is_err() {
+                self.reader.disconnect();
+                // Those that waited meanwhile are told too, so that they can try elsewhere.
+                replies.extend(std::iter::from_fn(|| queue.try_recv().ok()).map(|d| d.reply));
+            }
+            replies.into_iter().for_each(|reply| reply(end.clone()));
+        }
+    }
+
+    async fn begin(&self, db: Option<AnyConnection>) -> Result<Txn> {
+        let db = match db {
+            Some(db) => db,
+            None => self.database.connect().await?,
+        };
+        let view = self.mirror.read().view.clone();
+        let mut txn = Txn::begin(&self.database, db, view).await?;
+        txn.witness(self.mirror.read().tick());
+        Ok(txn)
+    }
+
+    async fn commit(&self, txn: Txn) -> Result<AnyConnection> {
+        let known = self.mirror.read().tick();
+        let (db, update) = txn.commit(known).await?;
+        if update.head.restored {
+            self.mirror.write().head.restored = true;
+            return Ok(db);
+        }
+        let view = update.view.clone();
+        self.mirror.write().apply(update);
+        self.views.send_if_modified(|old| std::mem::replace(old, view).tick != old.tick);
+        Ok(db)
+    }
+}

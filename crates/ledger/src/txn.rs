@@ -1,0 +1,149 @@
+//! One transaction: the lock, the head, and the documents.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use protocol::{Access, Lease, Tick, fleet::Fleet, to_coordinator::View};
+use serde::{Serialize, de::DeserializeOwned};
+use sqlx::{AnyConnection, query, query_as, query_scalar, raw_sql};
+
+use crate::{
+    Result,
+    database::Database,
+    decode, encode,
+    leases::{self, LeaseRow},
+    mirror::Update,
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Head {
+    pub tick: Tick,
+    pub now: Duration,
+    pub blobs: u64,
+    pub bytes: u64,
+    pub restored: bool,
+}
+
+/// The ledger, locked. Nothing that is read or decided here holds until it has committed.
+pub struct Txn {
+    pub(crate) db: AnyConnection,
+    pub(crate) head: Head,
+    /// Leases that have been read, and whether each has changed. They are written at the end,
+    /// since the stripes of one transaction mostly share a few.
+    pub(crate) leases: BTreeMap<Lease, (LeaseRow, bool)>,
+    began: Head,
+    view: View,
+    view_began: View,
+}
+
+impl Txn {
+    /// `known` is the view as of an earlier transaction, or the first one of a new ledger.
+    pub(crate) async fn begin(
+        database: &Database,
+        mut db: AnyConnection,
+        known: View,
+    ) -> Result<Txn> {
+        let lock = database.begin(&mut db).await?;
+        let (tick, view_tick, clock_ms, blobs, bytes, restored): (i64, i64, i64, i64, i64, i64) =
+            query_as(lock).fetch_one(&mut db).await?;
+        let head = Head {
+            tick: Tick(tick as u64),
+            now: Duration::from_millis(clock_ms as u64),
+            blobs: blobs as u64,
+            bytes: bytes as u64,
+            restored: restored != 0,
+        };
+        let (view, view_began, leases) = (known.clone(), known, BTreeMap::new());
+        let mut txn = Txn { db, head, leases, began: head, view, view_began };
+        let view_tick = Tick(view_tick as u64);
+        if view_tick != txn.view.tick {
+            let fleet = txn.document("fleet").await?.unwrap_or(txn.view.fleet.clone());
+            let access = txn.document("access").await?.unwrap_or_default();
+            txn.view = View { tick: view_tick, fleet, access };
+            txn.view_began = txn.view.clone();
+        }
+        Ok(txn)
+    }
+
+    /// The ledger's own time.
+    pub fn now(&self) -> Duration {
+        self.head.now
+    }
+
+    /// The newest tick that anybody can have seen.
+    pub fn tick(&self) -> Tick {
+        self.began.tick
+    }
+
+    /// Notes that this transaction changes something, and gives its tick.
+    pub(crate) fn changes(&mut self) -> Tick {
+        self.head.tick = self.began.tick.next();
+        self.head.tick
+    }
+
+    /// Holds a tick that somebody has seen against this ledger. If that is later, the ledger has
+    /// gone back in time, and refuses everything from now on (rule 6).
+    pub fn witness(&mut self, seen: Tick) {
+        self.head.restored |= seen > self.began.tick;
+    }
+
+    pub fn fleet(&self) -> &Fleet {
+        &self.view.fleet
+    }
+
+    pub fn fleet_mut(&mut self) -> &mut Fleet {
+        Arc::make_mut(&mut self.view.fleet)
+    }
+
+    pub fn access_mut(&mut self) -> &mut Access {
+        Arc::make_mut(&mut self.view.access)
+    }
+
+    pub async fn document<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
+        let body: Option<Vec<u8>> = query_scalar("SELECT body FROM documents WHERE name = $1")
+            .bind(name)
+            .fetch_optional(&mut self.db)
+            .await?;
+        body.as_deref().map(decode).transpose()
+    }
+
+    /// Saves a document. That alone is no change to the archive, and takes no tick.
+    pub async fn set_document(&mut self, name: &str, value: &impl Serialize) -> Result<()> {
+        query("INSERT INTO documents VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET body = $2")
+            .bind(name)
+            .bind(encode(value))
+            .execute(&mut self.db)
+            .await?;
+        Ok(())
+    }
+
+    /// Commits, and gives back the connection with all that has changed after `known`.
+    pub(crate) async fn commit(mut self, known: Tick) -> Result<(AnyConnection, Update)> {
+        let (new, old) = (self.view.clone(), self.view_began.clone());
+        if new.tick == Tick(0) || new.fleet != old.fleet || new.access != old.access {
+            self.set_document("fleet", &new.fleet).await?;
+            self.set_document("access", &new.access).await?;
+            self.view.tick = self.changes();
+        } else {
+            self.view = old;
+        }
+        let mut leases = match self.began.tick > known {
+            true => leases::changed_after(&mut self.db, known).await?,
+            false => vec![],
+        };
+        leases.extend(self.write_leases().await?);
+        if self.head != self.began {
+            query(
+                "UPDATE head SET tick = $1, view_tick = $2, blobs = $3, bytes = $4, restored = $5",
+            )
+            .bind(self.head.tick.0 as i64)
+            .bind(self.view.tick.0 as i64)
+            .bind(self.head.blobs as i64)
+            .bind(self.head.bytes as i64)
+            .bind(i64::from(self.head.restored))
+            .execute(&mut self.db)
+            .await?;
+        }
+        raw_sql("COMMIT").execute(&mut self.db).await?;
+        Ok((self.db, Update { head: self.head, view: self.view, leases }))
+    }
+}
