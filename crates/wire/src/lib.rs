@@ -10,6 +10,7 @@
 //! A call that fails may still have been carried out, and one that meets a restart of its server
 //! may be delivered twice. Every call must be safe to repeat.
 
+mod any_of;
 mod frame;
 mod link;
 mod meter;
@@ -21,6 +22,7 @@ mod socket;
 mod tcp;
 mod tls;
 
+pub use any_of::AnyOf;
 pub use frame::{MAX_BODY, MAX_HEAD};
 pub use network::Network;
 pub use peer::{Error, Peer};

@@ -1,0 +1,120 @@
+//! A coordinator: the only role that talks to the ledger.
+//!
+//! It keeps nothing that matters. Any coordinator serves any call, and every decision is one
+//! transaction, so safety needs no leader and no clock.
+
+mod metrics;
+mod nodes;
+mod operators;
+mod rounds;
+mod status;
+mod uploads;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use ledger::{Ledger, Mirror};
+use parking_lot::Mutex;
+use protocol::{
+    AckKey, ClusterId, Code, Notary, Refusal, Secrets,
+    fleet::{Fleet, Settings},
+};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use wire::{Network, Router};
+
+/// A coordinator that hasn't reached the ledger for this long sends its callers elsewhere.
+const STALE_AFTER: Duration = Duration::from_secs(2);
+
+pub struct Config {
+    /// `sqlite://PATH` or `postgres://…`.
+    pub ledger: String,
+    /// These two matter only if the ledger is new.
+    pub code: Code,
+    pub settings: Settings,
+}
+
+pub struct Coordinator {
+    ledger: Ledger,
+    network: Network,
+    notary: Notary,
+    ack_keys: Vec<AckKey>,
+    duties: Mutex<nodes::DutiesCache>,
+    rounds: Mutex<rounds::Rounds>,
+}
+
+impl Coordinator {
+    /// Opens the ledger, and waits for it if it is away.
+    pub async fn open(
+        config: Config,
+        secrets: &Secrets,
+        network: Network,
+    ) -> anyhow::Result<Arc<Coordinator>> {
+        let notary = Notary::new(secrets.current());
+        let mut founding = Fleet::new(ClusterId(rand::random()), config.code, config.settings);
+        founding.keys.push(notary.public_key());
+        let ledger = loop {
+            match Ledger::open(&config.ledger, founding.clone()).await {
+                Err(away @ ledger::Error::Unreachable(_)) => tracing::warn!("{away}"),
+                opened => break opened?,
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        };
+        let rounds = Mutex::new(rounds::Rounds::new(ledger.mirror().now()));
+        let ack_keys = secrets.accepted().iter().map(AckKey::new).collect();
+        let duties = Mutex::default();
+        Ok(Arc::new(Coordinator { ledger, network, notary, ack_keys, duties, rounds }))
+    }
+
+    pub async fn run(
+        self: Arc<Self>,
+        listener: TcpListener,
+        stop: CancellationToken,
+    ) -> anyhow::Result<()> {
+        let router = Router::new(self.clone())
+            .call(Self::join)
+            .call(Self::heartbeat)
+            .call(Self::roster)
+            .call(Self::describe)
+            .call(Self::watch)
+            .call(Self::renew)
+            .call(Self::certify)
+            .call(Self::record)
+            .call(Self::lookup)
+            .call(Self::certificate)
+            .call(Self::status)
+            .call(Self::plan_epoch)
+            .call(Self::advance)
+            .call(Self::retire)
+            .call(Self::set_repair_rate)
+            .call(Self::grant_token)
+            .call(Self::revoke_token)
+            .call(Self::live)
+            .call(Self::blobs_of)
+            .build();
+        tokio::select! {
+            () = self.network.serve(listener, router) => {}
+            () = self.make_rounds() => {}
+            () = stop.cancelled() => {}
+        }
+        Ok(())
+    }
+
+    /// Answers from the mirror, if that is recent.
+    fn mirrored<T>(&self, answer: impl FnOnce(&Mirror) -> T) -> Result<T, Refusal> {
+        let mirror = self.ledger.mirror();
+        if mirror.is_restored() {
+            return Err(ledger::Error::Restored.into());
+        }
+        if mirror.age() > STALE_AFTER {
+            return Err(Refusal::unavailable("the ledger is unreachable"));
+        }
+        Ok(answer(&mirror))
+    }
+
+    /// Answers from the mirror, once it has all that was committed before this call.
+    async fn current<T>(&self, answer: impl FnOnce(&Mirror) -> T) -> Result<T, Refusal> {
+        self.ledger.transact(|_| async { Ok(()) }.boxed()).await?;
+        self.mirrored(answer)
+    }
+}

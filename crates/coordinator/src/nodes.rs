@@ -1,0 +1,111 @@
+//! What nodes ask: to join, their orders, and what they need to know to heal.
+
+use std::sync::Arc;
+
+use ledger::Mirror;
+use protocol::{
+    ClusterId, Refusal, Stripe, Tick,
+    fleet::Duties,
+    to_coordinator::{Describe, GetRoster, Heartbeat, Join, Joined, Orders, Roster},
+};
+
+use crate::Coordinator;
+
+/// Every node's duties, worked out once for each view and not once for each heartbeat.
+#[derive(Default)]
+pub struct DutiesCache {
+    view: Tick,
+    by_node: Vec<Duties>,
+}
+
+fn same_cluster(nodes: ClusterId, ledgers: ClusterId) -> Result<(), Refusal> {
+    if nodes == ledgers {
+        return Ok(());
+    }
+    Err(Refusal::Invalid(format!(
+        "this node's folder belongs to cluster {nodes}, but the ledger is that of cluster \
+         {ledgers}; if the ledger was lost, run `shardtide ledger rebuild`"
+    )))
+}
+
+impl Coordinator {
+    pub(crate) async fn join(self: Arc<Self>, call: Join) -> Result<Joined, Refusal> {
+        let admit = self.ledger.decide(move |txn| {
+            if let Some((cluster, seen)) = call.witness {
+                same_cluster(cluster, txn.fleet().cluster)?;
+                txn.witness(seen);
+            }
+            Ok(txn.fleet_mut().join(call.profile))
+        });
+        let (node, incarnation) = admit.await?;
+        self.mirrored(|mirror| {
+            let fleet = &mirror.view().fleet;
+            Joined {
+                node,
+                incarnation,
+                cluster: fleet.cluster,
+                code: fleet.code,
+                tick: mirror.tick(),
+            }
+        })
+    }
+
+    pub(crate) async fn heartbeat(
+        self: Arc<Self>,
+        call: Heartbeat,
+    ) -> Result<Option<Orders>, Refusal> {
+        let (cluster, tick) = self.mirrored(|m| (m.view().fleet.cluster, m.tick()))?;
+        same_cluster(call.cluster, cluster)?;
+        if call.tick > tick {
+            // Either the mirror is behind, or the ledger is.
+            let seen = call.tick;
+            let witness = self.ledger.decide(move |txn| {
+                txn.witness(seen);
+                Ok(())
+            });
+            witness.await?;
+        }
+        let orders = self.mirrored(|mirror| self.orders(mirror, &call))?;
+        if orders.is_some() {
+            self.rounds.lock().hear(call);
+        }
+        Ok(orders)
+    }
+
+    fn orders(&self, mirror: &Mirror, call: &Heartbeat) -> Option<Orders> {
+        let view = mirror.view();
+        view.fleet.members.get(call.node.index()).filter(|m| m.incarnation == call.incarnation)?;
+        let duties = {
+            let mut cache = self.duties.lock();
+            if cache.view != view.tick {
+                *cache = DutiesCache { view: view.tick, by_node: view.fleet.duties() };
+            }
+            cache.by_node[call.node.index()].clone()
+        };
+        let stock = duties.volumes().into_iter().filter_map(|volume| {
+            let known = if call.following.contains(&volume) { call.tick } else { Tick(0) };
+            Some((volume, mirror.stock_after(volume, known)?))
+        });
+        Some(Orders {
+            tick: mirror.tick(),
+            stock: stock.collect(),
+            duties,
+            repair_rate: view.fleet.settings.repair_rate,
+            heartbeat: view.fleet.settings.heartbeat(),
+        })
+    }
+
+    pub(crate) async fn roster(self: Arc<Self>, call: GetRoster) -> Result<Roster, Refusal> {
+        let fleet = self.mirrored(|mirror| mirror.view().fleet.clone())?;
+        let seats = fleet.seats(call.0).to_vec();
+        let nodes = seats.iter().flat_map(|seat| seat.sources(fleet.epoch));
+        let living = nodes.filter(|&node| !fleet.member(node).is_dead());
+        let addresses = living.map(|node| (node, fleet.member(node).profile.address.clone()));
+        Ok(Roster { epoch: fleet.epoch, addresses: addresses.collect(), seats })
+    }
+
+    pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, Refusal> {
+        let found = self.ledger.reader().stripes(call.0, call.1).await?;
+        Ok(found.into_iter().map(|(stripe, _)| stripe).collect())
+    }
+}

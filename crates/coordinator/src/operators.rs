@@ -1,0 +1,112 @@
+//! What operators ask for: changes to the fleet, and to who may use it.
+
+use std::sync::Arc;
+
+use ledger::{Mirror, Owner, Txn};
+use protocol::{
+    ContentId, Epoch, Refusal, StripeSet,
+    report::Forecast,
+    to_coordinator::{
+        Advance, BlobsOf, GetLive, GrantToken, PlanEpoch, Retire, RevokeToken, SetRepairRate,
+    },
+};
+
+use crate::Coordinator;
+
+/// What one slice of each volume stores.
+pub fn slice_bytes(mirror: &Mirror) -> Vec<u64> {
+    let shards = mirror.view().fleet.code.shards() as u64;
+    mirror.volume_bytes().iter().map(|bytes| bytes / shards).collect()
+}
+
+/// Plans and switches. `epoch plan` shows the same plan without the switch.
+pub fn begin_change(txn: &mut Txn, slice_bytes: &[u64]) -> Result<Epoch, Refusal> {
+    let plan = txn.fleet().plan(slice_bytes).map_err(Refusal::invalid)?;
+    let now = txn.now();
+    let fleet = txn.fleet_mut();
+    fleet.switch(&plan, now);
+    tracing::info!(epoch = fleet.epoch.0, slices = plan.forecast.moved_slices, "switching");
+    Ok(fleet.epoch)
+}
+
+impl Coordinator {
+    pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, Refusal> {
+        let (fleet, bytes) = self.current(|m| (m.view().fleet.clone(), slice_bytes(m))).await?;
+        Ok(fleet.plan(&bytes).map_err(Refusal::invalid)?.forecast)
+    }
+
+    pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, Refusal> {
+        let bytes = self.mirrored(slice_bytes)?;
+        let advance = self.ledger.decide(move |txn| {
+            let epoch = txn.fleet().epoch;
+            match call.from.unwrap_or(epoch) {
+                from if from < epoch => Ok(from.next()),
+                from if from > epoch => {
+                    Err(Refusal::Invalid(format!("the epoch is {epoch}, not yet {from}")))
+                }
+                _ if txn.fleet().change().is_some() && !call.supersede => {
+                    Err(Refusal::Unavailable(format!(
+                        "the change to epoch {epoch} is still running; wait for it, or supersede it"
+                    )))
+                }
+                _ => begin_change(txn, &bytes),
+            }
+        });
+        Ok(advance.await?)
+    }
+
+    pub(crate) async fn retire(self: Arc<Self>, call: Retire) -> Result<(), Refusal> {
+        let bytes = self.mirrored(slice_bytes)?;
+        let retire = self.ledger.decide(move |txn| {
+            let mut fleet = txn.fleet().clone();
+            fleet.set_leaving(&call.names, !call.undo)?;
+            if !call.undo {
+                fleet.plan(&bytes).map_err(|why| {
+                    Refusal::Invalid(format!("the fleet can't do without those nodes: {why}"))
+                })?;
+            }
+            *txn.fleet_mut() = fleet;
+            Ok(())
+        });
+        Ok(retire.await?)
+    }
+
+    pub(crate) async fn set_repair_rate(
+        self: Arc<Self>,
+        call: SetRepairRate,
+    ) -> Result<(), Refusal> {
+        if call.bytes_per_second == 0 {
+            return Err(Refusal::invalid("with a repair rate of 0 nothing would ever heal"));
+        }
+        let set = self.ledger.decide(move |txn| {
+            let now = txn.now();
+            txn.fleet_mut().set_repair_rate(call.bytes_per_second, now);
+            Ok(())
+        });
+        Ok(set.await?)
+    }
+
+    pub(crate) async fn grant_token(self: Arc<Self>, call: GrantToken) -> Result<(), Refusal> {
+        Ok(self.ledger.decide(move |txn| txn.access_mut().grant(call.0, call.1)).await?)
+    }
+
+    pub(crate) async fn revoke_token(self: Arc<Self>, call: RevokeToken) -> Result<(), Refusal> {
+        Ok(self.ledger.decide(move |txn| txn.access_mut().revoke(&call.0)).await?)
+    }
+
+    pub(crate) async fn live(self: Arc<Self>, call: GetLive) -> Result<StripeSet, Refusal> {
+        self.current(|mirror| mirror.live(call.0)).await
+    }
+
+    pub(crate) async fn blobs_of(
+        self: Arc<Self>,
+        call: BlobsOf,
+    ) -> Result<Vec<ContentId>, Refusal> {
+        let found = self.ledger.reader().stripes(call.0, call.1).await?;
+        let blobs = found.into_iter().filter_map(|(_, owner)| match owner {
+            Owner::Blob(id) => Some(id),
+            _ => None,
+        });
+        Ok(blobs.collect())
+    }
+}

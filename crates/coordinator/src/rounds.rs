@@ -1,0 +1,187 @@
+//! What a coordinator does unasked: it passes on what nodes have told it, notices silence, and
+//! moves changes along. Every coordinator makes these rounds, and repeats are harmless.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use ledger::Txn;
+use protocol::{
+    Epoch, Incarnation, NodeId, PublicKey, Refusal,
+    fleet::Readiness,
+    to_coordinator::{Heartbeat, Vitals},
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::{Coordinator, operators};
+
+/// Also the longest that a coordinator takes to learn of what another has decided.
+const ROUND: Duration = Duration::from_millis(200);
+
+/// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
+/// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
+const SESSION_PATIENCE: u32 = 6;
+
+/// When any coordinator last heard a node, in the ledger's time.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Sighting {
+    at: Duration,
+    incarnation: Option<Incarnation>,
+    pub vitals: Vitals,
+}
+
+/// By [`NodeId`].
+pub type Census = Arc<Vec<Sighting>>;
+
+pub struct Rounds {
+    /// Each node's newest heartbeat since the last census.
+    heard: BTreeMap<NodeId, (Instant, Incarnation, Vitals)>,
+    /// Each node's newest word since the last round.
+    readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
+    pub census: Census,
+    census_taken: Instant,
+    /// The ledger's time when this coordinator started.
+    started: Duration,
+    /// Since then, enough nodes have found the ledger no older than what they remember.
+    witnessed: bool,
+}
+
+impl Rounds {
+    pub fn new(started: Duration) -> Rounds {
+        Rounds {
+            heard: BTreeMap::new(),
+            readiness: BTreeMap::new(),
+            census: Census::default(),
+            census_taken: Instant::now(),
+            started,
+            witnessed: false,
+        }
+    }
+
+    pub fn hear(&mut self, Heartbeat { node, incarnation, readiness, vitals, .. }: Heartbeat) {
+        self.heard.insert(node, (Instant::now(), incarnation, vitals));
+        self.readiness.insert(node, (incarnation, readiness));
+    }
+}
+
+/// What goes into one round's transaction.
+struct Round {
+    key: PublicKey,
+    readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
+    /// `None` if no census is due.
+    heard: Option<BTreeMap<NodeId, (Instant, Incarnation, Vitals)>>,
+    witnessed: bool,
+    slice_bytes: Vec<u64>,
+}
+
+impl Coordinator {
+    pub(crate) async fn make_rounds(&self) {
+        let mut failing = false;
+        loop {
+            let outcome = self.make_round().await;
+            match (&outcome, failing) {
+                (Err(why), false) => tracing::warn!("{why}"),
+                (Ok(()), true) => tracing::info!("the ledger is back"),
+                _ => {}
+            }
+            failing = outcome.is_err();
+            sleep(ROUND).await;
+        }
+    }
+
+    async fn make_round(&self) -> ledger::Result<()> {
+        let slice_bytes = operators::slice_bytes(&self.ledger.mirror());
+        let census_every = self.ledger.mirror().view().fleet.settings.heartbeat();
+        let round = {
+            let mut rounds = self.rounds.lock();
+            let census_due = !rounds.witnessed || rounds.census_taken.elapsed() >= census_every;
+            Round {
+                key: self.notary.public_key(),
+                readiness: std::mem::take(&mut rounds.readiness),
+                heard: census_due.then(|| std::mem::take(&mut rounds.heard)),
+                witnessed: rounds.witnessed,
+                slice_bytes,
+            }
+        };
+        if let Some(census) = self.ledger.transact(|txn| round.decide(txn).boxed()).await? {
+            let fleet = self.ledger.mirror().view().fleet.clone();
+            let mut rounds = self.rounds.lock();
+            let started = rounds.started;
+            let recent = |node: NodeId| census.get(node.index()).is_some_and(|s| s.at > started);
+            // Up to f shards may be on old or empty disks, which remember nothing.
+            rounds.witnessed |=
+                fleet.most_shards_with(|node, _| recent(node)) > fleet.code.tolerance();
+            (rounds.census, rounds.census_taken) = (census, Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Refuses until the nodes have had their chance to show that the ledger was restored, since
+    /// a restored one would deny blobs and lease numbers a second time (rule 6).
+    pub(crate) fn require_witnesses(&self) -> Result<(), Refusal> {
+        if self.rounds.lock().witnessed {
+            return Ok(());
+        }
+        Err(Refusal::unavailable(match self.mirrored(|mirror| mirror.view().fleet.epoch)? {
+            Epoch(0) => "the cluster has no committee yet; start its nodes and advance the epoch",
+            _ => "this coordinator has not yet heard from enough nodes",
+        }))
+    }
+}
+
+impl Round {
+    async fn decide(self, txn: &mut Txn) -> ledger::Result<Option<Census>> {
+        let now = txn.now();
+        let census = match &self.heard {
+            Some(heard) => Some(take_census(txn, heard).await?),
+            None => None,
+        };
+        let fleet = txn.fleet_mut();
+        if !fleet.keys.contains(&self.key) {
+            fleet.keys.push(self.key);
+        }
+        fleet.report(&self.readiness);
+        if !self.witnessed {
+            return Ok(census);
+        }
+        fleet.settle(now);
+        if census.is_some() {
+            let patience = SESSION_PATIENCE * fleet.settings.dead_after;
+            // A fleet that can't be planned for is in `status`'s warnings.
+            if fleet.wants_change(now) {
+                operators::begin_change(txn, &self.slice_bytes).ok();
+            }
+            for session in txn.sessions_silent_for(patience).await? {
+                txn.end_session(session).await?;
+            }
+        }
+        Ok(census)
+    }
+}
+
+/// Adds what this coordinator has heard to what the others have, and judges who is dead.
+async fn take_census(
+    txn: &mut Txn,
+    heard: &BTreeMap<NodeId, (Instant, Incarnation, Vitals)>,
+) -> ledger::Result<Census> {
+    let now = txn.now();
+    let mut census: Vec<Sighting> = txn.document("census").await?.unwrap_or_default();
+    census.resize(txn.fleet().members.len(), Sighting::default());
+    for (node, &(when, incarnation, vitals)) in heard {
+        let at = now.saturating_sub(when.elapsed());
+        if let Some(sighting) = census.get_mut(node.index()).filter(|sighting| sighting.at <= at) {
+            *sighting = Sighting { at, incarnation: Some(incarnation), vitals };
+        }
+    }
+    for (sighting, member) in census.iter_mut().zip(&txn.fleet().members) {
+        if sighting.incarnation != Some(member.incarnation) {
+            // It has just joined, which is as good as a heartbeat.
+            (sighting.at, sighting.incarnation) = (now, Some(member.incarnation));
+        }
+    }
+    txn.set_document("census", &census).await?;
+
+    let dead_after = txn.fleet().settings.dead_after;
+    txn.fleet_mut().observe(|node| now > census[node.index()].at + dead_after, now);
+    Ok(Arc::new(census))
+}

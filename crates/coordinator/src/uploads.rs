@@ -1,0 +1,149 @@
+//! What gateways ask for editors: leases, certifying stripes, recording and finding blobs.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use ledger::{Mirror, Txn};
+use protocol::{
+    Blob, Certificate, CertifiedStripe, ContentId, Lease, Refusal, UploadId,
+    fleet::NoQuorum,
+    to_coordinator::{
+        Certify, GetCertificate, Lookup, Record, Recorded, Renew, Renewed, Verdict, View, Watch,
+    },
+};
+
+use crate::{Coordinator, STALE_AFTER};
+
+/// Short enough that a gateway soon leaves a coordinator that has lost the ledger.
+const WATCH_FOR: Duration = STALE_AFTER;
+
+impl Coordinator {
+    pub(crate) async fn watch(self: Arc<Self>, call: Watch) -> Result<Option<View>, Refusal> {
+        let newer = |mirror: &Mirror| Some(mirror.view().clone()).filter(|v| v.tick > call.known);
+        if call.at_once {
+            return self.current(newer).await;
+        }
+        let mut views = self.ledger.views();
+        let news = async { drop(views.wait_for(|view| view.tick > call.known).await) };
+        tokio::time::timeout(WATCH_FOR, news).await.ok();
+        self.mirrored(newer)
+    }
+
+    pub(crate) async fn renew(self: Arc<Self>, call: Renew) -> Result<Renewed, Refusal> {
+        self.require_witnesses()?;
+        let leases = self.ledger.transact(|txn| renew(txn, call).boxed()).await?;
+        self.mirrored(|mirror| Renewed { leases, volume_bytes: mirror.volume_bytes() })
+    }
+
+    pub(crate) async fn certify(self: Arc<Self>, mut call: Certify) -> Result<Verdict, Refusal> {
+        call.acks.retain(|ack| self.ack_keys.iter().any(|k| k.made(ack, call.epoch, &call.stripe)));
+        Ok(self.ledger.transact(|txn| certify(txn, call).boxed()).await?)
+    }
+
+    pub(crate) async fn record(self: Arc<Self>, call: Record) -> Result<Recorded, Refusal> {
+        let (blob, created) = self.ledger.transact(|txn| record(txn, call).boxed()).await?;
+        Ok(Recorded { certificate: self.sign(blob)?, created })
+    }
+
+    pub(crate) async fn lookup(
+        self: Arc<Self>,
+        Lookup(id): Lookup,
+    ) -> Result<Option<Blob>, Refusal> {
+        if self.ledger.mirror().is_restored() {
+            return Err(ledger::Error::Restored.into());
+        }
+        match self.ledger.reader().blob(id).await? {
+            Some(blob) => Ok(Some(blob)),
+            None => self.prove(id).await,
+        }
+    }
+
+    pub(crate) async fn certificate(
+        self: Arc<Self>,
+        GetCertificate(id): GetCertificate,
+    ) -> Result<Option<Certificate>, Refusal> {
+        self.prove(id).await?.map(|blob| self.sign(blob)).transpose()
+    }
+
+    /// Finds a blob for certain, or finds for certain that there is none (rule 5).
+    async fn prove(&self, id: ContentId) -> Result<Option<Blob>, Refusal> {
+        self.require_witnesses()?;
+        Ok(self.ledger.transact(move |txn| txn.blob(id).boxed()).await?)
+    }
+
+    fn sign(&self, blob: Blob) -> Result<Certificate, Refusal> {
+        let fleet = self.ledger.mirror().view().fleet.clone();
+        if !fleet.keys.contains(&self.notary.public_key()) {
+            return Err(Refusal::unavailable("this coordinator's key is not in the ledger yet"));
+        }
+        Ok(self.notary.sign(fleet.cluster, fleet.code, blob))
+    }
+}
+
+async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32>> {
+    let Renew { session, leases: in_use, wanted, uploads, next_upload } = call;
+    txn.renew_session(session).await?;
+    for upload @ UploadId { serial, .. } in txn.uploads_of(session).await? {
+        if serial < next_upload && !uploads.contains(&serial) {
+            txn.drop_stripes_of(upload.into()).await?;
+        }
+    }
+    let mut open = BTreeMap::new();
+    for lease in txn.leases_of(session).await? {
+        if in_use.contains(&lease) {
+            open.insert(lease, txn.live_stripes(lease).await?);
+        } else {
+            txn.close_lease(lease).await?;
+        }
+    }
+    for volume in wanted {
+        if !txn.fleet().seats(volume).is_empty() {
+            open.insert(txn.grant_lease(session, volume).await?, 0);
+        }
+    }
+    Ok(open)
+}
+
+/// The transaction's lock keeps out the switch and the lease's closing (rules 1 and 2).
+async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Verdict> {
+    let Certify { upload, stripe, epoch, acks } = call;
+    if txn.is_live(stripe.id).await? {
+        return Ok(Verdict::Certified); // The first answer was lost.
+    }
+    if txn.lessee(Lease::of(stripe.id)).await? != Some(upload.session) {
+        return Ok(Verdict::LeaseClosed);
+    }
+    let shards = match txn.fleet().quorum(stripe.id.volume, epoch, &acks) {
+        Ok(shards) => shards,
+        Err(NoQuorum::OtherEpoch) => return Ok(Verdict::Switched(txn.fleet().epoch)),
+        Err(NoQuorum::TooFew(shards)) => {
+            return Err(Refusal::Invalid(format!("only {shards} shards acknowledged")).into());
+        }
+    };
+    txn.add_stripe(upload.into(), &CertifiedStripe { stripe, epoch, shards }).await?;
+    Ok(Verdict::Certified)
+}
+
+/// Gives the blob, and whether it is new.
+async fn record(txn: &mut Txn, call: Record) -> ledger::Result<(Blob, bool)> {
+    let Record { upload, id, stripes, holder } = call;
+    if let Some(blob) = txn.blob(id).await? {
+        txn.drop_stripes_of(upload.into()).await?;
+        txn.add_hold(id, &holder).await?;
+        return Ok((blob, false));
+    }
+    let owned = txn.stripes_of(upload.into()).await?;
+    let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
+    let stripes: Option<Vec<_>> = stripes.iter().map(|id| owned.remove(id)).collect();
+    let expired =
+        || Refusal::unavailable("the gateway was silent for so long that the upload expired");
+    let stripes = stripes.filter(|stripes| !stripes.is_empty()).ok_or_else(expired)?;
+    for unused in owned.values() {
+        txn.drop_stripe(&unused.stripe).await?;
+    }
+    let size = stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
+    let blob = Blob { id, size, stripes };
+    txn.add_blob(&blob, upload.into()).await?;
+    txn.add_hold(id, &holder).await?;
+    Ok((blob, true))
+}
