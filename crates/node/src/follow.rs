@@ -1,0 +1,110 @@
+//! Joining the cluster, and following the ledger from then on.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use protocol::{
+    Refusal, Tick,
+    to_coordinator::{Heartbeat, Join, Joined, Vitals},
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Node, background};
+
+/// How long a node waits before it calls again, at most, when no coordinator answers.
+const RETRY: Duration = Duration::from_millis(500);
+
+/// Between them, the holders of a volume note the ledger's tick on their disks once in this
+/// time. A backup that is much older can't pass for the ledger even if all of them restart.
+const WITNESS_EVERY: Duration = Duration::from_millis(100);
+
+/// So that a fleet that starts together doesn't call together.
+fn jittered(period: Duration) -> Duration {
+    period.mul_f64(rand::random_range(0.5..1.0))
+}
+
+impl Node {
+    pub(crate) async fn join(&self) -> anyhow::Result<Joined> {
+        let join = Join { profile: self.profile.clone(), witness: self.store.witness() };
+        let mut told = false;
+        let joined = loop {
+            match self.coordinators.call(&join).await {
+                Ok(joined) => break joined,
+                Err(Refusal::Invalid(why)) => bail!(why),
+                Err(why) if !told => tracing::warn!("waiting to join: {why}"),
+                Err(_) => {}
+            }
+            told = true;
+            sleep(jittered(RETRY)).await;
+        };
+        // A node whose disk is full is still of use for what it holds, if the folder is marked.
+        if let Err(error) = self.note_witness(joined, joined.tick).await
+            && self.store.witness().is_none()
+        {
+            bail!("can't write to the data folder: {error}");
+        }
+        self.standing.lock().tick = joined.tick;
+        tracing::info!(node = joined.node.0, "joined cluster {}", joined.cluster);
+        Ok(*self.joined.get_or_init(|| joined))
+    }
+
+    /// Returns only if another process has joined under this node's name.
+    pub(crate) async fn follow(&self, joined: Joined) -> anyhow::Result<()> {
+        let (mut away, mut witness_due) = (false, Instant::now());
+        loop {
+            let orders = match self.coordinators.call(&self.heartbeat(joined)).await {
+                Ok(Some(orders)) => orders,
+                Ok(None) => bail!("another process has joined as {}", self.profile.name),
+                Err(why) => {
+                    if !std::mem::replace(&mut away, true) {
+                        tracing::warn!("no coordinator answers: {why}");
+                    }
+                    sleep(jittered(RETRY)).await;
+                    continue;
+                }
+            };
+            away = false;
+            self.reading.set_rate(orders.repair_rate);
+            self.receiving.set_rate(orders.repair_rate);
+            self.scans.forget_if_idle();
+            if Instant::now() >= witness_due {
+                let (held, volumes) = (orders.duties.held.len(), orders.duties.volumes().len());
+                let holders = joined.code.shards() * volumes.max(1) / held.max(1);
+                witness_due = Instant::now() + jittered(WITNESS_EVERY * holders as u32);
+                // Not waited for: a slow disk must not silence the node.
+                let (store, tick) = (self.store.clone(), orders.tick);
+                drop(background::spawn(move || store.record_witness(joined.cluster, tick)));
+            }
+            let period = orders.heartbeat;
+            if self.standing.lock().adopt(orders) {
+                self.work_found.notify_one();
+            } else {
+                timeout(period, self.news.notified()).await.ok();
+            }
+        }
+    }
+
+    fn heartbeat(&self, joined: Joined) -> Heartbeat {
+        let standing = self.standing.lock();
+        let (readiness, owed_slivers) = standing.readiness(&self.store);
+        Heartbeat {
+            cluster: joined.cluster,
+            node: joined.node,
+            incarnation: joined.incarnation,
+            tick: standing.tick,
+            following: standing.stock.keys().copied().collect(),
+            readiness,
+            vitals: Vitals { stored_bytes: self.store.stats().stored_bytes, owed_slivers },
+        }
+    }
+
+    /// Notes on the disk that the ledger has come this far (rule 6).
+    pub(crate) async fn note_witness(
+        &self,
+        joined: Joined,
+        tick: Tick,
+    ) -> Result<(), store::Error> {
+        let store = self.store.clone();
+        background::run(move || store.record_witness(joined.cluster, tick)).await
+    }
+}

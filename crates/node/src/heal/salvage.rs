@@ -1,0 +1,76 @@
+//! The last resort: fetching a whole stripe to get a primary sliver of it.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use protocol::{
+    Axis, Purpose, Refusal, Shard, ShardSet, Stripe, Tree,
+    to_node::{Fetch, Salvage},
+};
+use store::Sliver;
+
+use super::{Pass, atlas::Atlas};
+use crate::background;
+
+/// How long to wait for n − f secondaries if too few shards have a living holder to rebuild them.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// And how long if there are enough holders, but they aren't getting there.
+const LONG_PATIENCE: Duration = Duration::from_secs(30);
+
+impl Pass<'_> {
+    pub(super) async fn salvage_if_hopeless(
+        &self,
+        atlas: &Atlas,
+        stripe: Stripe,
+        targets: &[Shard],
+    ) -> Result<(), Refusal> {
+        let (code, axis) = (self.code, Axis::Primary);
+        let hopeful = atlas.shards_with_a_future() >= code.columns();
+        if self.stalled < if hopeful { LONG_PATIENCE } else { PATIENCE } || self.is_over() {
+            return Ok(());
+        }
+        let layout = stripe.layout(code);
+        let (mut calls, mut covered) = (vec![], ShardSet::default());
+        for (_, source) in atlas.having(axis, stripe.id.number, true) {
+            let fresh = source.holding.shards.iter().copied().filter(|&s| !covered.contains(s));
+            let mut shards = stripe.not_empty(code, axis, fresh);
+            shards.truncate(layout.primaries_needed() - covered.len());
+            if !shards.is_empty() {
+                covered.extend(shards.iter().copied());
+                calls.push((&source.peer, Salvage(Fetch { axis, wanted: vec![(stripe, shards)] })));
+            }
+        }
+        if covered.len() < layout.primaries_needed() {
+            return Ok(()); // Not until some node comes back.
+        }
+
+        self.node.receiving.take(calls.iter().map(|(_, call)| call.0.bytes(code)).sum()).await;
+        let fetches = calls.iter().map(async |(peer, call)| {
+            let (fetched, body) = peer.exchange(call, vec![]).await?;
+            call.0.unpack(code, &fetched, body)
+        });
+        let primaries = try_join_all(fetches).await?.concat();
+        let targets = targets.to_vec();
+        let slivers = background::run(move || {
+            let numbered = primaries
+                .iter()
+                .map(|(_, shard, bytes)| (stripe.sliver_on(code, *shard), &bytes[..]));
+            let payload = layout.decode(numbered).map_err(Refusal::unavailable)?;
+            Tree::check_payload(&stripe, &payload).map_err(Refusal::unavailable)?;
+            let encoded = layout.encode(&payload);
+            let sliver =
+                |shard| encoded.sliver(axis, stripe.sliver_on(code, shard)).to_vec().into();
+            let slivers = targets.into_iter().map(|shard| Sliver {
+                stripe,
+                shard,
+                axis,
+                bytes: sliver(shard),
+            });
+            Ok::<_, Refusal>(slivers.collect())
+        });
+        let slivers = slivers.await?;
+        self.node.counts.decoded_whole_stripe();
+        self.write(slivers, Purpose::Rebuild).await
+    }
+}

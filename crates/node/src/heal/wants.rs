@@ -1,0 +1,66 @@
+//! The slivers of one volume that a node should have and doesn't.
+
+use std::collections::BTreeMap;
+
+use protocol::{Axis, Shard, StripeSet, Volume, fleet::Duties};
+use store::Store;
+
+/// No set in it is empty.
+#[derive(Debug, Default, PartialEq)]
+pub struct Wants(BTreeMap<(Axis, Shard), StripeSet>);
+
+impl Wants {
+    pub fn of(store: &Store, duties: &Duties, volume: Volume, stripes: &StripeSet) -> Wants {
+        let mut wants = Wants::default();
+        for &slice in duties.held.iter().filter(|slice| slice.volume == volume) {
+            for axis in Axis::BOTH {
+                wants.add(axis, slice.shard, store.lacking(slice, axis, stripes));
+            }
+        }
+        wants
+    }
+
+    pub fn add(&mut self, axis: Axis, shard: Shard, stripes: StripeSet) {
+        if !stripes.is_empty() {
+            *self.0.entry((axis, shard)).or_default() |= stripes;
+        }
+    }
+
+    /// Removes and returns what is wanted of a sliver, but for these stripes.
+    pub fn take_all_but(&mut self, axis: Axis, shard: Shard, but: &StripeSet) -> StripeSet {
+        let wanted = self.0.remove(&(axis, shard)).unwrap_or_default();
+        self.add(axis, shard, &wanted & but);
+        wanted - but
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = Shard> {
+        self.0.keys().map(|&(_, shard)| shard)
+    }
+
+    pub fn stripes(&self) -> StripeSet {
+        let mut stripes = self.0.values().fold(StripeSet::new(), |all, some| all | some);
+        stripes.optimize();
+        stripes
+    }
+
+    pub fn stripes_on(&self, axis: Axis) -> StripeSet {
+        self.on(axis).fold(StripeSet::new(), |all, (_, some)| all | some)
+    }
+
+    /// The shards that want this stripe's sliver, in order.
+    pub fn shards_of(&self, axis: Axis, number: u32) -> Vec<Shard> {
+        self.on(axis)
+            .filter(|(_, wanted)| wanted.contains(number))
+            .map(|(shard, _)| shard)
+            .collect()
+    }
+
+    fn on(&self, axis: Axis) -> impl Iterator<Item = (Shard, &StripeSet)> {
+        let slivers = self.0.range((axis, Shard(0))..=(axis, Shard(u16::MAX)));
+        slivers.map(|(&(_, shard), stripes)| (shard, stripes))
+    }
+}

@@ -1,0 +1,119 @@
+//! A storage node: it stores what gateways send, and makes what it holds match the ledger.
+
+mod background;
+mod follow;
+mod heal;
+mod help;
+mod metrics;
+mod scrub;
+mod serve;
+mod standing;
+mod sweep;
+mod throttle;
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use protocol::{AckKey, Refusal, Secrets, fleet::Profile, to_coordinator::Joined};
+use store::{OsDisk, Store};
+use tokio::{net::TcpListener, sync::Notify};
+use tokio_util::sync::CancellationToken;
+use wire::{AnyOf, Network, Router};
+
+use crate::{standing::Standing, throttle::Throttle};
+
+pub struct Config {
+    pub name: String,
+    pub data_dir: PathBuf,
+    /// Where other processes reach it.
+    pub address: String,
+    pub domain: String,
+    /// By default, the size of the folder's file system.
+    pub capacity: Option<u64>,
+    pub coordinators: Vec<String>,
+}
+
+pub struct Node {
+    profile: Profile,
+    store: Store,
+    network: Network,
+    coordinators: AnyOf,
+    ack_key: AckKey,
+    joined: OnceLock<Joined>,
+    standing: Mutex<Standing>,
+    /// The repair rate caps these two separately.
+    reading: Throttle,
+    receiving: Throttle,
+    scans: help::Scans,
+    scrubbing: tokio::sync::Mutex<()>,
+    /// Wakes the healing loop.
+    work_found: Notify,
+    /// Hurries the next heartbeat.
+    news: Notify,
+    counts: metrics::Counts,
+}
+
+impl Node {
+    pub fn open(config: Config, secrets: &Secrets, network: Network) -> anyhow::Result<Arc<Node>> {
+        let Config { name, data_dir, address, domain, capacity, coordinators } = config;
+        let store = Store::open(OsDisk::new(&data_dir), &name)
+            .with_context(|| format!("can't use {}", data_dir.display()))?;
+        let capacity = capacity.map_or_else(|| store.capacity(), Ok)?;
+        Ok(Arc::new(Node {
+            profile: Profile { name, address, domain, capacity },
+            store,
+            coordinators: AnyOf::new(&network, &coordinators),
+            network,
+            ack_key: AckKey::new(secrets.current()),
+            joined: OnceLock::new(),
+            standing: Mutex::default(),
+            reading: Throttle::new(),
+            receiving: Throttle::new(),
+            scans: help::Scans::default(),
+            scrubbing: tokio::sync::Mutex::default(),
+            work_found: Notify::new(),
+            news: Notify::new(),
+            counts: metrics::Counts::default(),
+        }))
+    }
+
+    pub async fn run(
+        self: Arc<Self>,
+        listener: TcpListener,
+        stop: CancellationToken,
+    ) -> anyhow::Result<()> {
+        let router = Router::new(self.clone())
+            .exchange(Self::put)
+            .exchange(Self::fetch)
+            .exchange(Self::handoff)
+            .exchange(Self::salvage)
+            .exchange(Self::symbols)
+            .call(Self::survey)
+            .call(Self::audit)
+            .call(Self::scrub_now)
+            .build();
+        let keep_up = async {
+            let joined = self.join().await?;
+            tokio::select! {
+                replaced = self.follow(joined) => replaced,
+                () = self.heal(joined) => Ok(()),
+                () = self.sweep(joined) => Ok(()),
+                () = self.scrub(joined) => Ok(()),
+            }
+        };
+        tokio::select! {
+            () = self.network.serve(listener, router) => Ok(()),
+            ended = keep_up => ended,
+            () = stop.cancelled() => Ok(()),
+        }
+    }
+
+    /// Until the ledger has accepted its folder, a node serves only what its reader verifies.
+    fn joined(&self) -> Result<Joined, Refusal> {
+        self.joined.get().copied().ok_or_else(|| Refusal::unavailable("the node is still joining"))
+    }
+}

@@ -1,0 +1,148 @@
+//! Storing slivers, and handing them out.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::{
+    Ack, Axis, Purpose, Refusal, Shard, Slice, Volume,
+    to_node::{Audit, Fetch, Fetched, Handoff, Holding, Put, Salvage, Survey},
+};
+use store::{Durable, Sliver, Store};
+use tokio::time::Instant;
+
+use crate::{Node, background};
+
+pub type Answer<T> = Result<(T, Vec<Bytes>), Refusal>;
+
+impl Node {
+    /// Takes slivers for any shard. Whether this node holds the shard in that epoch is for the
+    /// ledger to say, so a switch needn't reach the nodes before uploads can use it.
+    pub(crate) async fn put(self: Arc<Self>, call: Put, mut body: Bytes) -> Answer<Ack> {
+        let code = self.joined()?.code;
+        let (stripe, layout) = (call.stripe, call.stripe.layout(code));
+        let mut slivers = vec![];
+        for axis in Axis::BOTH {
+            for &shard in &call.sent {
+                let len = layout.sliver_len(axis, stripe.sliver_on(code, shard));
+                if shard.index() >= code.shards() || len > body.len() {
+                    return Err(Refusal::invalid("the slivers don't fit the stripe"));
+                }
+                slivers.push(Sliver { stripe, shard, axis, bytes: body.split_to(len) });
+            }
+        }
+        {
+            let mut standing = self.standing.lock();
+            standing.acknowledged = standing.acknowledged.max(call.epoch);
+        }
+        let durable = self.write(slivers, Purpose::Upload).await?;
+        Ok((self.acknowledge(call, durable).await?, vec![]))
+    }
+
+    async fn acknowledge(&self, call: Put, _: Durable) -> Result<Ack, Refusal> {
+        let Put { epoch, stripe, mut sent, mut sent_before } = call;
+        if !sent_before.is_empty() {
+            let store = self.store.clone();
+            sent_before = unblock(move || {
+                let same =
+                    |&shard: &Shard| store.describe(stripe.id.slice(shard), stripe.id.number);
+                sent_before.retain(|shard| same(shard) == Some(stripe));
+                sent_before
+            })
+            .await?;
+        }
+        sent.append(&mut sent_before);
+        // A release that began before the epoch was noted may have taken them, or be about to.
+        let standing = self.standing.lock();
+        sent.retain(|&shard| {
+            let slice = stripe.id.slice(shard);
+            let holds = |axis| self.store.holds(slice, axis, stripe.id.number);
+            !standing.dropping.contains(&slice) && Axis::BOTH.into_iter().all(holds)
+        });
+        Ok(self.ack_key.vouch(self.joined()?.node, epoch, &stripe, sent))
+    }
+
+    pub(crate) async fn write(
+        &self,
+        slivers: Vec<Sliver>,
+        purpose: Purpose,
+    ) -> Result<Durable, Refusal> {
+        let wrote = !slivers.is_empty();
+        let outcome = self.store.put(slivers, purpose).await;
+        if wrote {
+            let failed = outcome.is_err().then(Instant::now);
+            let failed_before = std::mem::replace(&mut self.standing.lock().write_failed, failed);
+            if let (Err(error), None) = (&outcome, failed_before) {
+                tracing::error!("a write failed: {error}");
+            }
+        }
+        outcome.map_err(Refusal::unavailable)
+    }
+
+    pub(crate) async fn fetch(self: Arc<Self>, call: Fetch, _: Bytes) -> Answer<Fetched> {
+        unblock(move || read(&self.store, &call, Purpose::Download)).await
+    }
+
+    pub(crate) async fn handoff(self: Arc<Self>, call: Handoff, _: Bytes) -> Answer<Fetched> {
+        self.fetch_for_repair(call.0, Purpose::Copy).await
+    }
+
+    pub(crate) async fn salvage(self: Arc<Self>, call: Salvage, _: Bytes) -> Answer<Fetched> {
+        self.fetch_for_repair(call.0, Purpose::Rebuild).await
+    }
+
+    async fn fetch_for_repair(self: Arc<Self>, call: Fetch, purpose: Purpose) -> Answer<Fetched> {
+        self.reading.take(call.bytes(self.joined()?.code)).await;
+        Ok(background::run(move || read(&self.store, &call, purpose)).await)
+    }
+
+    pub(crate) async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
+        self.joined()?;
+        let mut alike: Vec<Holding> = vec![];
+        for slice in self.slices_of(call.volume) {
+            let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));
+            let [mut lacks_primary, mut lacks_secondary] = lacks;
+            lacks_primary.optimize();
+            lacks_secondary.optimize();
+            let same = |other: &&mut Holding| {
+                other.lacks_primary == lacks_primary && other.lacks_secondary == lacks_secondary
+            };
+            match alike.iter_mut().find(same) {
+                Some(holding) => holding.shards.push(slice.shard),
+                None => alike.push(Holding {
+                    shards: vec![slice.shard],
+                    lacks_primary,
+                    lacks_secondary,
+                }),
+            }
+        }
+        Ok(alike)
+    }
+
+    pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, Refusal> {
+        self.survey(call.0).await
+    }
+
+    /// The slices of a volume that have anything on this disk, in order.
+    pub(crate) fn slices_of(&self, volume: Volume) -> Vec<Slice> {
+        let mut slices = self.store.slices();
+        slices.retain(|slice| slice.volume == volume);
+        slices.sort_unstable();
+        slices
+    }
+}
+
+fn read(store: &Store, call: &Fetch, purpose: Purpose) -> (Fetched, Vec<Bytes>) {
+    let read = call
+        .wanted
+        .iter()
+        .flat_map(|(stripe, shards)| store.read(stripe, call.axis, shards, purpose));
+    let slivers: Vec<_> = read.collect();
+    let lens = slivers.iter().map(|sliver| sliver.as_ref().map(|bytes| bytes.len() as u32));
+    (Fetched(lens.collect()), slivers.into_iter().flatten().collect())
+}
+
+async fn unblock<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Refusal> {
+    tokio::task::spawn_blocking(work).await.map_err(Refusal::unavailable)
+}

@@ -1,0 +1,74 @@
+//! What the ledger has told this node, and what the node has promised on top of that.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use protocol::{
+    Axis, Epoch, Slice, Stock, StripeSet, Tick, Volume,
+    fleet::{Duties, Readiness},
+    to_coordinator::Orders,
+};
+use store::Store;
+use tokio::time::Instant;
+
+/// A disk that has failed a write counts as stuck until one works, or for this long.
+const STUCK_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Standing {
+    /// The duties and the stock are one snapshot of the ledger, as of this tick.
+    pub tick: Tick,
+    pub duties: Duties,
+    pub stock: BTreeMap<Volume, Stock>,
+    /// What was live when this epoch was first seen, and still is. Readiness is measured against
+    /// it, so no amount of uploading adds to what a change waits for.
+    pub owed: BTreeMap<Volume, StripeSet>,
+    /// The latest epoch for which a gateway has asked for an acknowledgement. That can be ahead
+    /// of the duties, since uploads don't wait for nodes to hear of a switch.
+    pub acknowledged: Epoch,
+    /// Slices on their way off the disk, for which nothing may be vouched.
+    pub dropping: BTreeSet<Slice>,
+    pub write_failed: Option<Instant>,
+}
+
+impl Standing {
+    /// Returns whether a new epoch has begun.
+    pub fn adopt(&mut self, orders: Orders) -> bool {
+        let volumes = orders.duties.volumes();
+        self.stock.retain(|volume, _| volumes.contains(volume));
+        for volume in volumes {
+            self.stock.entry(volume).or_default();
+        }
+        for (volume, delta) in &orders.stock {
+            let stock = self.stock.entry(*volume).or_default();
+            stock.apply(delta);
+            if let Some(owed) = self.owed.get_mut(volume) {
+                *owed &= &stock.live;
+            }
+        }
+        let switched = orders.duties.epoch != self.duties.epoch;
+        if switched {
+            self.owed =
+                self.stock.iter().map(|(&volume, stock)| (volume, stock.live.clone())).collect();
+        }
+        (self.tick, self.duties) = (orders.tick, orders.duties);
+        switched
+    }
+
+    /// Which slices are ready, going by the disk alone (rule 3), and how many slivers they lack.
+    pub fn readiness(&self, store: &Store) -> (Readiness, u64) {
+        let (mut unready, mut slivers) = (vec![], 0);
+        for &slice in &self.duties.held {
+            let lacking = |axis| store.lacking(slice, axis, &self.owed[&slice.volume]).len();
+            let lacking: u64 = Axis::BOTH.into_iter().map(lacking).sum();
+            if lacking > 0 || self.dropping.contains(&slice) {
+                unready.push(slice);
+                slivers += lacking;
+            }
+        }
+        let stuck = self.write_failed.is_some_and(|when| when.elapsed() < STUCK_FOR);
+        (Readiness { epoch: self.duties.epoch, unready, stuck }, slivers)
+    }
+}
