@@ -1,0 +1,174 @@
+//! Saving one stripe: slivers to the holders, acknowledgements to the ledger.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use protocol::{
+    Ack, Axis, Code, NodeId, Sealed, Shard, Stripe, StripeId, UploadId,
+    fleet::Fleet,
+    to_coordinator::{Certify, Verdict},
+    to_node::Put,
+};
+use redstuff::Encoded;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout},
+};
+use wire::Peer;
+
+use crate::{Client, Error, LEDGER_PATIENCE, PAUSE, Result, compute};
+
+/// How long holders that are alive may take over their acknowledgements.
+const ACKNOWLEDGE_WITHIN: Duration = Duration::from_secs(20);
+
+/// With more than f shards failing, a stripe is tried again for this long. That rides out a
+/// restart, or a switch that this gateway hasn't heard of.
+const QUORUM_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// A straggler that has been silent for this long is left to heal itself.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
+
+/// One stripe on its way to the nodes, through however many epochs that takes.
+struct Delivery {
+    client: Arc<Client>,
+    sealed: Arc<Sealed>,
+    stripe: Stripe,
+    /// For each shard, the node that has acknowledged it, in whichever epoch.
+    stored_on: Vec<Option<NodeId>>,
+}
+
+/// What one holder was asked about, and its acknowledgement if it gave one.
+type Answer = (Vec<Shard>, Option<Ack>);
+
+impl Client {
+    pub(crate) async fn save(
+        self: Arc<Self>,
+        upload: UploadId,
+        sealed: Arc<Sealed>,
+    ) -> Result<StripeId> {
+        let code = self.view()?.fleet.code;
+        let stored_len = code.layout(sealed.payload().len()).stored_len();
+        loop {
+            let ticket = self.session.ticket(stored_len as u64).await?;
+            let (client, sealed, stripe) = (self.clone(), sealed.clone(), sealed.named(ticket.id));
+            let mut delivery =
+                Delivery { client, sealed, stripe, stored_on: vec![None; code.shards()] };
+            loop {
+                match self.call_patiently(&delivery.reach_quorum(upload).await?).await? {
+                    Verdict::Certified => return Ok(ticket.id),
+                    Verdict::LeaseClosed => break ticket.void(),
+                    Verdict::Switched(epoch) => timeout(LEDGER_PATIENCE, self.epoch_reaches(epoch))
+                        .await
+                        .map_err(|_| Error::unavailable("the new committee is not known yet"))?,
+                }
+            }
+        }
+    }
+}
+
+impl Delivery {
+    async fn reach_quorum(&mut self, upload: UploadId) -> Result<Certify> {
+        let began = Instant::now();
+        loop {
+            let fleet = self.client.view()?.fleet;
+            match self.round(&fleet).await {
+                Ok(acks) => {
+                    return Ok(Certify { upload, stripe: self.stripe, epoch: fleet.epoch, acks });
+                }
+                Err(why) => {
+                    let switch = self.client.epoch_reaches(fleet.epoch.next());
+                    if timeout(3 * PAUSE, switch).await.is_err()
+                        && began.elapsed() > QUORUM_PATIENCE
+                    {
+                        return Err(why);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Asks every holder to acknowledge, sending only the slivers that it isn't known to have.
+    async fn round(&mut self, fleet: &Arc<Fleet>) -> Result<Vec<Ack>> {
+        let mut puts = BTreeMap::<NodeId, Put>::new();
+        let (epoch, stripe, code) = (fleet.epoch, self.stripe, fleet.code);
+        for (shard, seat) in (0..).map(Shard).zip(fleet.seats(stripe.id.volume)) {
+            let empty = || Put { epoch, stripe, sent: vec![], sent_before: vec![] };
+            let put = puts.entry(seat.holder).or_insert_with(empty);
+            match self.stored_on[shard.index()] == Some(seat.holder) {
+                true => put.sent_before.push(shard),
+                false => put.sent.push(shard),
+            }
+        }
+
+        let (answer_to, mut answers) = mpsc::unbounded_channel();
+        let (client, sealed, fleet) = (self.client.clone(), self.sealed.clone(), fleet.clone());
+        compute(move || {
+            let encoded = stripe.layout(code).encode(sealed.payload());
+            for (node, put) in puts {
+                let peer = client.writing.peer(&fleet.member(node).profile.address);
+                let parcel = parcel(code, &encoded, &put);
+                tokio::spawn(client.clone().send(node, peer, put, parcel, answer_to.clone()));
+            }
+        })
+        .await?;
+
+        let (mut acks, mut acknowledged, mut failed) = (vec![], 0, 0);
+        while acknowledged < code.columns() {
+            let answer = if failed <= code.tolerance() { answers.recv().await } else { None };
+            let Some((asked, ack)) = answer else {
+                return Err(Error::Unavailable(format!(
+                    "{failed} shards of volume {} can't be written, and at most {} may fail",
+                    stripe.id.volume,
+                    code.tolerance()
+                )));
+            };
+            for shard in asked {
+                let holder =
+                    ack.as_ref().filter(|ack| ack.shards.contains(&shard)).map(|ack| ack.node);
+                self.stored_on[shard.index()] = holder;
+                *(if holder.is_some() { &mut acknowledged } else { &mut failed }) += 1;
+            }
+            acks.extend(ack);
+        }
+        Ok(acks)
+    }
+}
+
+/// One node's slivers, in a buffer of their own so that a slow node holds on to nobody else's.
+fn parcel(code: Code, encoded: &Encoded, Put { stripe, sent, .. }: &Put) -> Bytes {
+    let of =
+        |axis| sent.iter().map(move |&shard| encoded.sliver(axis, stripe.sliver_on(code, shard)));
+    Axis::BOTH.into_iter().flat_map(of).collect::<Vec<_>>().concat().into()
+}
+
+impl Client {
+    /// Goes on after the quorum has been reached, if there is room, since a sliver delivered now
+    /// is far cheaper than one rebuilt later.
+    async fn send(
+        self: Arc<Self>,
+        node: NodeId,
+        peer: Peer,
+        put: Put,
+        parcel: Bytes,
+        answer_to: mpsc::UnboundedSender<Answer>,
+    ) {
+        let bytes = parcel.len();
+        let mut call =
+            std::pin::pin!(timeout(ACKNOWLEDGE_WITHIN, peer.exchange(&put, vec![parcel])));
+        tokio::select! {
+            biased;
+            reply = &mut call => {
+                let ack = reply.ok().and_then(Result::ok).map(|(ack, _)| ack);
+                let asked = [&put.sent[..], &put.sent_before].concat();
+                answer_to.send((asked, ack.filter(|ack| ack.node == node))).ok();
+            }
+            () = answer_to.closed() => {
+                if peer.quiet_for() < SILENT_AFTER
+                    && let Some(_room) = self.memory.straggling.try_take(bytes)
+                {
+                    call.await.ok();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! A download: a range of a blob, fetched a piece at a time and a little ahead of its reader.
+
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::Stream;
+use protocol::Blob;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Client, Error, Result, memory::Room};
+
+/// Pieces that may be on their way at once. For a fast reader a piece is a whole stripe.
+const WINDOW: usize = 4;
+
+/// A piece is held as slivers and as verified bytes at the same time.
+const BLOWUP: usize = 2;
+
+const ROOM_PATIENCE: Duration = Duration::from_secs(5);
+
+/// When memory is tight, a reader that takes longer than this over a piece gives up all that was
+/// fetched for it, which can be fetched again, and goes on in small pieces.
+const SLOW_AFTER: Duration = Duration::from_millis(500);
+const SMALL_PIECE: u64 = 256 << 10;
+
+/// Verified bytes, in order. It ends with an error if it can't give them all.
+pub struct Download {
+    frames: mpsc::Receiver<Result<Bytes>>,
+    _feeder: AbortOnDropHandle<()>,
+}
+
+impl Stream for Download {
+    type Item = Result<Bytes>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Option<Result<Bytes>>> {
+        self.frames.poll_recv(cx)
+    }
+}
+
+struct Feeder {
+    client: Arc<Client>,
+    blob: Arc<Blob>,
+    /// Where each stripe's data ends in the blob.
+    ends: Vec<u64>,
+    unsent: Range<u64>,
+    /// Fetching has begun up to here.
+    fetched: u64,
+    most_piece: u64,
+    ahead: VecDeque<(AbortOnDropHandle<Result<Vec<Bytes>>>, Room)>,
+    /// Of all that has been sent, if that is to be the whole blob.
+    hasher: Option<blake3::Hasher>,
+    frames: mpsc::Sender<Result<Bytes>>,
+}
+
+impl Client {
+    /// Reads a range, which must lie within the blob.
+    pub fn download(self: &Arc<Self>, blob: Arc<Blob>, range: Range<u64>) -> Download {
+        assert!(range.end <= blob.size);
+        let lens = blob.stripes.iter().map(|certified| u64::from(certified.stripe.data_len));
+        let ends = lens.scan(0, |end, len| {
+            *end += len;
+            Some(*end)
+        });
+        let (sender, frames) = mpsc::channel(1);
+        let mut feeder = Feeder {
+            client: self.clone(),
+            ends: ends.collect(),
+            hasher: (range == (0..blob.size)).then(blake3::Hasher::new),
+            blob,
+            fetched: range.start,
+            unsent: range,
+            most_piece: u64::MAX,
+            ahead: VecDeque::new(),
+            frames: sender,
+        };
+        let feed = tokio::spawn(async move {
+            if let Err(why) = feeder.feed().await {
+                feeder.ahead.clear();
+                feeder.frames.send(Err(why)).await.ok();
+            }
+        });
+        Download { frames, _feeder: AbortOnDropHandle::new(feed) }
+    }
+}
+
+impl Feeder {
+    async fn feed(&mut self) -> Result<()> {
+        while !self.unsent.is_empty() {
+            self.fetch_ahead().await?;
+            let (piece, room) = self.ahead.pop_front().expect("something is unsent");
+            if self.send(piece.await??).await? {
+                self.most_piece = self.most_piece.saturating_mul(2);
+            } else {
+                drop(room);
+                self.ahead.clear();
+                (self.fetched, self.most_piece) = (self.unsent.start, SMALL_PIECE);
+                self.frames.reserve().await.map_err(Error::unavailable)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Only the next piece waits for memory. Those after it are a luxury.
+    async fn fetch_ahead(&mut self) -> Result<()> {
+        let pool = &self.client.memory.reading;
+        while self.fetched < self.unsent.end && self.ahead.len() < WINDOW {
+            let index = self.ends.partition_point(|&end| end <= self.fetched);
+            let certified = self.blob.stripes[index].clone();
+            let start = self.ends[index] - u64::from(certified.stripe.data_len);
+            let end = self.ends[index]
+                .min(self.unsent.end)
+                .min(self.fetched.saturating_add(self.most_piece));
+            let bytes = (self.fetched - start) as usize..(end - start) as usize;
+            let room = match self.ahead.is_empty() {
+                true => Some(pool.take(BLOWUP * bytes.len(), ROOM_PATIENCE).await?),
+                false if pool.is_tight() => None,
+                false => pool.try_take(BLOWUP * bytes.len()),
+            };
+            let Some(room) = room else { break };
+            let piece = tokio::spawn(self.client.clone().read(certified, bytes));
+            self.ahead.push_back((AbortOnDropHandle::new(piece), room));
+            self.fetched = end;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the reader kept up.
+    async fn send(&mut self, piece: Vec<Bytes>) -> Result<bool> {
+        let began = Instant::now();
+        for frame in piece {
+            let slot = loop {
+                if began.elapsed() > SLOW_AFTER && self.client.memory.reading.is_tight() {
+                    return Ok(false);
+                }
+                if let Ok(slot) = timeout(SLOW_AFTER, self.frames.reserve()).await {
+                    break slot.map_err(Error::unavailable)?;
+                }
+            };
+            self.unsent.start += frame.len() as u64;
+            if let Some(hasher) = &mut self.hasher {
+                hasher.update(&frame);
+                // Without its last bytes, nobody takes a download for whole.
+                if self.unsent.is_empty() && hasher.finalize() != self.blob.id.0 {
+                    return Err(Error::unavailable("the blob's stripes don't hash to its ID"));
+                }
+            }
+            slot.send(Ok(frame));
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,300 @@
+//! Reading bytes of one stripe.
+//!
+//! The first n − 2f primary slivers are the payload's rows as they are, so a read fetches the
+//! rows that it touches and decodes nothing. If a row's holders are gone or slow, it fetches any
+//! n − 2f primaries as well, and takes whichever is complete first.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use protocol::{
+    Axis, CertifiedStripe, Code, Damaged, NodeId, Shard, Stripe, Tree, fleet::Fleet, to_node::Fetch,
+};
+use redstuff::{Layout, SliverIndex};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use wire::Peer;
+
+use crate::{Client, Error, PAUSE, Result, compute};
+
+/// Verified bytes are handed on in buffers of this size, each of which can be freed alone.
+const FRAME: usize = 256 << 10;
+
+/// How long a node that is alive may take over a fetch.
+const FETCH_WITHIN: Duration = Duration::from_secs(15);
+
+/// With too few slivers to be had, a read is tried again for this long, in case the view is old.
+const READ_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// How long fetches have been taking lately, in microseconds.
+#[derive(Default)]
+pub struct Pace(AtomicU64);
+
+impl Pace {
+    fn note(&self, took: Duration) {
+        // One very late answer says more about its node than about the rest.
+        let took = took.min(self.hedge_after()).as_micros() as u64;
+        self.0.store((self.0.load(Relaxed) * 63 + took) / 64, Relaxed);
+    }
+
+    /// It grows with the load, so that hedging doesn't add to an overload.
+    fn hedge_after(&self) -> Duration {
+        Duration::from_millis(20) + 4 * Duration::from_micros(self.0.load(Relaxed))
+    }
+}
+
+impl Client {
+    /// Gives these bytes of a stripe's body, verified.
+    pub(crate) async fn read(
+        self: Arc<Self>,
+        certified: CertifiedStripe,
+        bytes: Range<usize>,
+    ) -> Result<Vec<Bytes>> {
+        let (began, stripe) = (Instant::now(), certified.stripe);
+        let mut distrusted = vec![];
+        loop {
+            let fleet = self.view()?.fleet;
+            let (code, layout) = (fleet.code, stripe.layout(fleet.code));
+            let wanted = layout.rows_of(stripe.blocks_around(bytes.clone()));
+            let wanted = wanted.chain(layout.rows_of(stripe.tree_range())).map(usize::from);
+            let gather = Gather::new(&self, &fleet, &certified, &distrusted);
+            let why = match gather.run(wanted.collect()).await {
+                Ok(rows) => {
+                    let bytes = bytes.clone();
+                    match compute(move || rows.verified(code, &stripe, bytes)).await? {
+                        Ok(frames) => return Ok(frames),
+                        Err(damaged) => {
+                            tracing::error!("stripe {}: {damaged}", stripe.id);
+                            distrusted.extend(layout.rows_of(damaged.0.clone()).map(usize::from));
+                            Error::unavailable(damaged)
+                        }
+                    }
+                }
+                Err(why) => {
+                    sleep(3 * PAUSE).await;
+                    why
+                }
+            };
+            if began.elapsed() > READ_PATIENCE {
+                return Err(why);
+            }
+        }
+    }
+}
+
+/// Primary slivers, by sliver number: either all that a read touches, or enough to decode.
+struct Rows {
+    slivers: Vec<Option<Bytes>>,
+    decode: bool,
+}
+
+impl Rows {
+    fn verified(
+        self,
+        code: Code,
+        stripe: &Stripe,
+        bytes: Range<usize>,
+    ) -> Result<Vec<Bytes>, Damaged> {
+        let layout = stripe.layout(code);
+        let decoded;
+        let rows: Vec<&[u8]> = if self.decode {
+            let slivers = (0..).map(SliverIndex).zip(&self.slivers);
+            let present = slivers.filter_map(|(index, sliver)| Some((index, sliver.as_deref()?)));
+            decoded = layout.decode(present).map_err(|_| Damaged(bytes.clone()))?;
+            decoded.chunks(layout.row_len()).collect()
+        } else {
+            self.slivers.iter().map(|sliver| sliver.as_deref().unwrap_or_default()).collect()
+        };
+        let tree = copy_out(layout, &rows, stripe.tree_range());
+        let tree = Tree::verified(stripe, &tree)?;
+        let blocks = stripe.blocks_around(bytes.clone());
+        let frame = |start: usize| {
+            let end = blocks.end.min(start + FRAME);
+            let frame = copy_out(layout, &rows, start..end);
+            tree.check(start, &frame)?;
+            Ok(Bytes::from(frame).slice(bytes.start.max(start) - start..bytes.end.min(end) - start))
+        };
+        blocks.clone().step_by(FRAME).map(frame).collect()
+    }
+}
+
+fn copy_out(layout: Layout, rows: &[&[u8]], bytes: Range<usize>) -> Vec<u8> {
+    let mut out = Vec::with_capacity(bytes.len());
+    for row in layout.rows_of(bytes.clone()).map(usize::from) {
+        let start = row * layout.row_len();
+        let end = rows[row].len().min(bytes.end - start);
+        out.extend_from_slice(&rows[row][bytes.start.saturating_sub(start)..end]);
+    }
+    out
+}
+
+/// The slivers that one node was asked for, and those that it gave.
+type Answer = (Vec<Shard>, Vec<(Stripe, Shard, Bytes)>);
+
+/// One attempt to fetch enough primaries.
+struct Gather<'a> {
+    client: &'a Arc<Client>,
+    fleet: &'a Fleet,
+    certified: &'a CertifiedStripe,
+    hedge_after: Duration,
+    rows: Vec<Row>,
+    /// Each node that has come up, and whether it looks well.
+    peers: HashMap<NodeId, (Peer, bool)>,
+    unsent: BTreeMap<NodeId, Vec<Shard>>,
+}
+
+#[derive(Clone, Default)]
+struct Row {
+    sliver: Option<Bytes>,
+    asked: Vec<NodeId>,
+    /// Until then, the last node asked is expected to answer.
+    due: Option<Instant>,
+    useless: bool,
+}
+
+impl<'a> Gather<'a> {
+    fn new(
+        client: &'a Arc<Client>,
+        fleet: &'a Fleet,
+        certified: &'a CertifiedStripe,
+        distrusted: &[usize],
+    ) -> Self {
+        let layout = certified.stripe.layout(fleet.code);
+        let row = |index: usize| {
+            let empty = layout.sliver_len(Axis::Primary, SliverIndex(index as u16)) == 0;
+            Row { useless: empty || distrusted.contains(&index), ..Row::default() }
+        };
+        Gather {
+            client,
+            fleet,
+            certified,
+            hedge_after: client.pace.hedge_after(),
+            rows: (0..fleet.code.shards()).map(row).collect(),
+            peers: HashMap::new(),
+            unsent: BTreeMap::new(),
+        }
+    }
+
+    async fn run(mut self, wanted: Vec<usize>) -> Result<Rows> {
+        let (code, stripe) = (self.fleet.code, self.certified.stripe);
+        let needed = stripe.layout(code).primaries_needed();
+        let (answer_to, mut answers) = mpsc::unbounded_channel();
+        let (mut have, mut waiting, mut reconsider) = (0, 0, Some(Instant::now()));
+        loop {
+            let direct = wanted.iter().all(|&row| self.rows[row].sliver.is_some());
+            if direct || have >= needed {
+                let slivers = self.rows.into_iter().map(|row| row.sliver).collect();
+                return Ok(Rows { slivers, decode: !direct });
+            }
+            let now = Instant::now();
+            if waiting == 0 || reconsider.is_some_and(|when| when <= now) {
+                self.choose(&wanted, needed, now);
+                waiting += self.send(&answer_to);
+                reconsider =
+                    self.rows.iter().filter_map(|row| row.due).filter(|&due| due > now).min();
+            }
+            if waiting == 0 {
+                let id = stripe.id;
+                return Err(Error::Unavailable(format!(
+                    "only {have} slivers of stripe {id} can be had, of the {needed} that it takes"
+                )));
+            }
+            let until = reconsider.unwrap_or(now + FETCH_WITHIN);
+            let Ok(Some((asked, given))) = timeout_at(until, answers.recv()).await else {
+                continue;
+            };
+            waiting -= 1;
+            if given.len() < asked.len() {
+                reconsider = Some(now);
+            }
+            for shard in asked {
+                self.rows[usize::from(stripe.sliver_on(code, shard).0)].due = None;
+            }
+            for (_, shard, bytes) in given {
+                let row = &mut self.rows[usize::from(stripe.sliver_on(code, shard).0)];
+                have += usize::from(row.sliver.replace(bytes).is_none());
+            }
+        }
+    }
+
+    /// Chooses whom to ask for what, so that either the wanted rows or enough rows are expected.
+    /// Nodes that look unwell are asked only if the others can't do it.
+    fn choose(&mut self, wanted: &[usize], needed: usize, now: Instant) {
+        if wanted.iter().filter(|&&row| !self.expect(row, now, true)).count() == 0 {
+            return;
+        }
+        for only_well in [true, false] {
+            let expected =
+                |row: &&Row| row.sliver.is_some() || row.due.is_some_and(|due| due > now);
+            let mut short = needed.saturating_sub(self.rows.iter().filter(expected).count());
+            for row in 0..self.rows.len() {
+                if short > 0 && !expected(&&self.rows[row]) && self.expect(row, now, only_well) {
+                    short -= 1;
+                }
+            }
+        }
+    }
+
+    /// Whether a row is here or on its way, after asking one more node for it if it wasn't.
+    fn expect(&mut self, index: usize, now: Instant, only_well: bool) -> bool {
+        let row = &mut self.rows[index];
+        if row.useless || row.sliver.is_some() || row.due.is_some_and(|due| due > now) {
+            return !row.useless;
+        }
+        let stripe = &self.certified.stripe;
+        let shard = stripe.shard_of(self.fleet.code, SliverIndex(index as u16));
+        let Some(seat) = self.fleet.seats(stripe.id.volume).get(shard.index()) else {
+            return false;
+        };
+        for node in seat.sources(self.certified.epoch).filter(|node| !row.asked.contains(node)) {
+            let (_, well) = self.peers.entry(node).or_insert_with(|| {
+                let member = self.fleet.member(node);
+                let peer = self.client.reading.peer(&member.profile.address);
+                let well =
+                    !member.is_dead() && !peer.is_down() && peer.quiet_for() < self.hedge_after;
+                (peer, well)
+            });
+            if *well || !only_well {
+                self.unsent.entry(node).or_default().push(shard);
+                row.asked.push(node);
+                row.due = Some(now + self.hedge_after);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Makes the calls that have been chosen, and says how many. They outlive the read, so that
+    /// a silent node is seen to stay silent and the next read doesn't wait for it too.
+    fn send(&mut self, answer_to: &mpsc::UnboundedSender<Answer>) -> usize {
+        let calls = std::mem::take(&mut self.unsent);
+        let (count, code, stripe) = (calls.len(), self.fleet.code, self.certified.stripe);
+        for (node, shards) in calls {
+            let (client, peer, answer_to) =
+                (self.client.clone(), self.peers[&node].0.clone(), answer_to.clone());
+            tokio::spawn(async move {
+                let began = Instant::now();
+                let call = Fetch { axis: Axis::Primary, wanted: vec![(stripe, shards.clone())] };
+                let mut given = vec![];
+                if let Ok(Ok((fetched, body))) =
+                    timeout(FETCH_WITHIN, peer.exchange(&call, vec![])).await
+                {
+                    client.pace.note(began.elapsed());
+                    given = call.unpack(code, &fetched, body).unwrap_or_default();
+                }
+                answer_to.send((shards, given)).ok();
+            });
+        }
+        count
+    }
+}

@@ -1,0 +1,91 @@
+//! Having the nodes check all that they hold, and adding up what is missing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, stream};
+use protocol::{
+    Axis, ContentId, Losses, NodeId, Shard, StripeSet, Volume,
+    fleet::Fleet,
+    report::Fsck,
+    to_coordinator::{BlobsOf, GetLive, GetStatus},
+    to_node::{Audit, Holding, Scrub, Survey},
+};
+
+use crate::{Client, Result};
+
+/// Stripes traced to their blobs in one call.
+const PAGE: usize = 4096;
+
+impl Client {
+    pub async fn fsck(&self) -> Result<Fsck> {
+        let fleet = self.view()?.fleet;
+        let scrubs = fleet.members.iter().zip(fleet.shares()).filter(|(_, s)| s.held + s.kept > 0);
+        let scrubs = scrubs.map(|(member, _)| self.reading.peer(&member.profile.address));
+        // A node that doesn't answer here won't answer the audit either, and so has nothing.
+        futures::future::join_all(scrubs.map(async |peer| peer.call(&Scrub).await)).await;
+
+        let status = self.call(&GetStatus).await?;
+        let (mut degraded, mut unreadable) = (BTreeSet::new(), BTreeSet::new());
+        for volume in self.view()?.fleet.volumes() {
+            let live = self.call(&GetLive(volume)).await?;
+            let fleet = self.view()?.fleet;
+            let holdings = self.audit(&fleet, volume, &live).await;
+            let (incomplete, lost) = judge(&fleet, volume, &live, &holdings);
+            degraded.append(&mut self.blobs_of(volume, incomplete).await?);
+            unreadable.append(&mut self.blobs_of(volume, lost).await?);
+        }
+        Ok(Fsck {
+            blobs: status.blobs,
+            degraded: degraded.len() as u64,
+            unreadable: unreadable.len() as u64,
+        })
+    }
+
+    async fn audit(
+        &self,
+        fleet: &Fleet,
+        volume: Volume,
+        live: &StripeSet,
+    ) -> BTreeMap<NodeId, Vec<Holding>> {
+        let audit = &Audit(Survey { volume, stripes: live.clone() });
+        let nodes: BTreeSet<_> =
+            fleet.seats(volume).iter().flat_map(|s| s.sources(fleet.epoch)).collect();
+        let ask = |node| async move {
+            let peer = self.reading.peer(&fleet.member(node).profile.address);
+            (node, peer.call(audit).await.unwrap_or_default())
+        };
+        stream::iter(nodes).map(ask).buffer_unordered(256).collect().await
+    }
+
+    async fn blobs_of(&self, volume: Volume, stripes: StripeSet) -> Result<BTreeSet<ContentId>> {
+        let (mut blobs, mut pages) = (BTreeSet::new(), stream::iter(stripes).chunks(PAGE));
+        while let Some(page) = pages.next().await {
+            blobs.extend(self.call(&BlobsOf(volume, page.into_iter().collect())).await?);
+        }
+        Ok(blobs)
+    }
+}
+
+/// The stripes of which some holder lacks a sliver, and those with too few primaries anywhere.
+fn judge(
+    fleet: &Fleet,
+    volume: Volume,
+    live: &StripeSet,
+    holdings: &BTreeMap<NodeId, Vec<Holding>>,
+) -> (StripeSet, StripeSet) {
+    let lacks = |node, shard: Shard, axis| {
+        let holding = holdings[&node].iter().find(|holding| holding.shards.contains(&shard));
+        holding.map_or(live, |holding| holding.lacks(axis))
+    };
+    let (mut incomplete, mut losses) = (StripeSet::new(), Losses::default());
+    for (shard, seat) in (0..).map(Shard).zip(fleet.seats(volume)) {
+        for axis in Axis::BOTH {
+            incomplete |= lacks(seat.holder, shard, axis);
+        }
+        let sources = seat.sources(fleet.epoch).map(|node| lacks(node, shard, Axis::Primary));
+        losses.add(shard, sources.fold(live.clone(), |lost, lacks| lost & lacks));
+    }
+    let mut tiers = losses.tiers(incomplete.clone());
+    let hopeless = tiers.split_off(&(2 * fleet.code.tolerance() + 1));
+    (incomplete, hopeless.into_values().fold(StripeSet::new(), |all, tier| all | tier))
+}

@@ -1,0 +1,211 @@
+//! The cluster's client: it codes blobs onto the nodes and reads them back, verified.
+//!
+//! It is a member of the cluster, and keeps nothing that matters. Gateways are built on it.
+
+mod catalog;
+mod deliver;
+mod download;
+mod fetch;
+mod fsck;
+mod memory;
+mod session;
+mod upload;
+
+use std::{sync::Arc, time::Duration};
+
+pub use download::Download;
+use protocol::{
+    Call, ContentId, Epoch, Grant, Refusal, Tick,
+    report::NodeState,
+    to_coordinator::{View, Watch},
+};
+use tokio::{
+    sync::{Mutex, watch},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+pub use upload::Upload;
+use wire::{AnyOf, Network};
+
+/// How long a call waits for the ledger to come back, which covers a failover.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
+
+/// Between tries at something that has just failed.
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Well within the time after which the pool closes an unused link.
+const WARM_EVERY: Duration = Duration::from_secs(15);
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// It may work later, or through another gateway.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the bytes hash to {actual}, not to {expected}")]
+    WrongId { expected: ContentId, actual: ContentId },
+}
+
+impl Error {
+    fn unavailable(why: impl ToString) -> Error {
+        Error::Unavailable(why.to_string())
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Error {
+        match refusal {
+            Refusal::Unavailable(why) => Error::Unavailable(why),
+            Refusal::Invalid(why) => Error::Invalid(why),
+        }
+    }
+}
+
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Error {
+        Error::unavailable(error)
+    }
+}
+
+pub struct Client {
+    coordinators: AnyOf,
+    /// Two sets of links to the nodes, so that a read never queues behind an upload.
+    writing: Network,
+    reading: Network,
+    view: watch::Sender<Option<View>>,
+    /// When the view was last refreshed for an unknown token, and how that went.
+    token_refresh: Mutex<(Instant, Result<()>)>,
+    session: session::Session,
+    memory: memory::Memory,
+    catalog: catalog::Catalog,
+    pace: fetch::Pace,
+}
+
+impl Client {
+    /// `memory` bounds the bytes of blobs that it holds at any one time.
+    pub fn new(network: Network, coordinators: &[String], memory: usize) -> Arc<Client> {
+        Arc::new(Client {
+            coordinators: AnyOf::new(&network, coordinators),
+            reading: network.separate(),
+            writing: network,
+            view: watch::Sender::new(None),
+            token_refresh: Mutex::new((Instant::now(), Ok(()))),
+            session: session::Session::new(),
+            memory: memory::Memory::new(memory),
+            catalog: catalog::Catalog::new(),
+            pace: fetch::Pace::default(),
+        })
+    }
+
+    /// Keeps the client's view, leases and links fresh. Nothing works unless this is running.
+    pub async fn run(&self) {
+        tokio::join!(self.watch_ledger(), self.keep_session(), self.keep_warm());
+    }
+
+    /// The newest that the client knows of the fleet and the tokens.
+    pub fn view(&self) -> Result<View> {
+        self.view
+            .borrow()
+            .clone()
+            .ok_or_else(|| Error::unavailable("no coordinator has answered yet"))
+    }
+
+    /// The view as it is now, which takes a transaction.
+    pub async fn refresh_view(&self) -> Result<View> {
+        let known = self.view().map_or(Tick(0), |view| view.tick);
+        self.adopt(self.call(&Watch { known, at_once: true }).await?);
+        self.view()
+    }
+
+    /// What a token stands for. One that is too new for the view is not called wrong.
+    pub async fn grant_of(&self, token: &str) -> Result<Option<Grant>> {
+        let known = || self.view().ok()?.access.check(token).cloned();
+        if known().is_none() {
+            // Wrong tokens share one refresh, and one follows another only after a pause, so an
+            // outsider can't load the ledger.
+            let asked = Instant::now();
+            let mut last = self.token_refresh.lock().await;
+            if last.0 < asked {
+                sleep_until(last.0 + PAUSE).await;
+                *last = (Instant::now(), self.refresh_view().await.map(drop));
+            }
+            last.1.clone()?;
+        }
+        Ok(known())
+    }
+
+    /// Whether an upload could start now.
+    pub fn is_ready(&self) -> bool {
+        self.session.has_numbers()
+    }
+
+    /// Calls a coordinator once.
+    pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        Ok(self.coordinators.call(call).await?)
+    }
+
+    /// Calls a coordinator, again and again while the ledger is away. For work that would cost
+    /// an editor much to repeat.
+    pub async fn call_patiently<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        let began = Instant::now();
+        loop {
+            match self.call(call).await {
+                Err(Error::Unavailable(_)) if began.elapsed() < LEDGER_PATIENCE => {
+                    sleep(PAUSE).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Waits until the view has reached an epoch.
+    async fn epoch_reaches(&self, epoch: Epoch) {
+        let reached = |view: &Option<View>| view.as_ref().is_some_and(|v| v.fleet.epoch >= epoch);
+        self.view.subscribe().wait_for(reached).await.ok();
+    }
+
+    async fn watch_ledger(&self) {
+        loop {
+            let known = self.view().map_or(Tick(0), |view| view.tick);
+            match self.coordinators.call(&Watch { known, at_once: false }).await {
+                Ok(view) => self.adopt(view),
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+    }
+
+    fn adopt(&self, view: Option<View>) {
+        let tick = |view: &Option<View>| view.as_ref().map(|view| view.tick);
+        self.view.send_if_modified(|known| {
+            let newer = tick(&view) > tick(known);
+            if newer {
+                *known = view;
+            }
+            newer
+        });
+    }
+
+    /// Keeps a link open to every node in use, and to those that will be after the next switch.
+    async fn keep_warm(&self) {
+        let mut views = self.view.subscribe();
+        loop {
+            if let Ok(View { fleet, .. }) = self.view() {
+                for (member, share) in fleet.members.iter().zip(fleet.shares()) {
+                    if !matches!(member.state(share), NodeState::Retired | NodeState::Dead) {
+                        self.writing.peer(&member.profile.address).warm();
+                        self.reading.peer(&member.profile.address).warm();
+                    }
+                }
+            }
+            sleep(PAUSE).await;
+            timeout(WARM_EVERY, views.changed()).await.ok();
+        }
+    }
+}
+
+/// Runs work that would hold up other tasks on a thread of its own.
+async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    Ok(tokio::task::spawn_blocking(work).await?)
+}

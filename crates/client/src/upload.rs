@@ -1,0 +1,180 @@
+//! An upload: a stream of bytes cut into stripes, which are saved side by side.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::{Bytes, BytesMut};
+use protocol::{
+    ContentId, Manifest, Root, Sealed, Stripe, StripeId,
+    to_coordinator::{Record, Recorded},
+};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Client, Error, Result, compute,
+    memory::{self, Room},
+    session::Claim,
+};
+
+/// Stripes of one upload that may be on their way at once.
+const WINDOW: usize = 5;
+
+/// Saving a stripe holds its payload and all its slivers, which is about this many times its size.
+const BLOWUP: usize = 4;
+
+/// How long a new upload waits for an overloaded gateway before it is turned away.
+const ADMISSION: Duration = Duration::from_millis(500);
+
+/// One that has been let in waits much longer, since it has more to lose.
+const ROOM_PATIENCE: Duration = Duration::from_secs(20);
+
+/// When memory is tight, an upload that has taken this long over a stripe saves what it has, so
+/// that slow editors can't crowd out the rest.
+const SLOW_AFTER: Duration = Duration::from_secs(2);
+
+/// But no stripe is cut shorter than this, and smaller pieces of input are joined up to it.
+const LEAST_BYTES: usize = 64 << 10;
+
+/// Dropping it abandons it.
+pub struct Upload {
+    client: Arc<Client>,
+    claim: Claim,
+    capacity: usize,
+    hasher: blake3::Hasher,
+    filling: Filling,
+    /// Of every stripe so far. They are known long before the stripes are saved.
+    roots: Vec<oneshot::Receiver<Root>>,
+    saving: VecDeque<AbortOnDropHandle<Result<StripeId>>>,
+    saved: Vec<StripeId>,
+}
+
+/// The next stripe's data, as it arrived.
+#[derive(Default)]
+struct Filling {
+    pieces: Vec<Bytes>,
+    crumbs: BytesMut,
+    len: usize,
+    began: Option<Instant>,
+    room: Option<Room>,
+}
+
+impl Filling {
+    fn push(&mut self, piece: Bytes, room: Room) {
+        self.len += piece.len();
+        self.began.get_or_insert_with(Instant::now);
+        match &mut self.room {
+            Some(held) => held.merge(room),
+            None => self.room = Some(room),
+        }
+        let small = piece.len() < LEAST_BYTES / 4;
+        if small {
+            self.crumbs.extend_from_slice(&piece);
+        }
+        if !self.crumbs.is_empty() && (!small || self.crumbs.len() >= LEAST_BYTES) {
+            self.pieces.push(std::mem::take(&mut self.crumbs).freeze());
+        }
+        if !small {
+            self.pieces.push(piece);
+        }
+    }
+
+    fn join(self) -> Vec<u8> {
+        let mut data = Vec::with_capacity(self.len + Sealed::SLACK);
+        self.pieces.iter().for_each(|piece| data.extend_from_slice(piece));
+        data.extend_from_slice(&self.crumbs);
+        data
+    }
+}
+
+impl Client {
+    /// Starts an upload, unless the gateway already has more than it can take.
+    pub async fn upload(self: &Arc<Self>) -> Result<Upload> {
+        let began = Instant::now();
+        while self.memory.saving.is_swamped() {
+            if began.elapsed() > ADMISSION {
+                return Err(memory::overloaded());
+            }
+            sleep(ADMISSION / 25).await;
+        }
+        Ok(Upload {
+            client: self.clone(),
+            claim: self.session.begin_upload(),
+            capacity: Stripe::capacity(self.view()?.fleet.code),
+            hasher: blake3::Hasher::new(),
+            filling: Filling::default(),
+            roots: vec![],
+            saving: VecDeque::new(),
+            saved: vec![],
+        })
+    }
+}
+
+impl Upload {
+    pub async fn write(&mut self, mut bytes: Bytes) -> Result<()> {
+        self.hasher.update(&bytes);
+        let client = self.client.clone();
+        let pool = &client.memory.filling;
+        while !bytes.is_empty() {
+            // A full stripe waits for the next byte, since the last one carries the manifest.
+            let slow = self.filling.began.is_some_and(|began| began.elapsed() > SLOW_AFTER);
+            let worth_saving = self.filling.len >= LEAST_BYTES;
+            if self.filling.len == self.capacity || slow && worth_saving && pool.is_tight() {
+                self.cut(None).await?;
+            }
+            let len = bytes.len().min(self.capacity - self.filling.len);
+            match pool.try_take(len) {
+                Some(room) => self.filling.push(bytes.split_to(len), room),
+                None if self.filling.len >= LEAST_BYTES => self.cut(None).await?,
+                None => {
+                    self.filling.push(bytes.split_to(len), pool.take(len, ROOM_PATIENCE).await?)
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves the rest and has the blob recorded, under a hold in the name of `holder`.
+    pub async fn finish(mut self, expected: Option<ContentId>, holder: &str) -> Result<Recorded> {
+        let id = ContentId(self.hasher.finalize().into());
+        if let Some(expected) = expected.filter(|&expected| expected != id) {
+            return Err(Error::WrongId { expected, actual: id });
+        }
+        let mut earlier = vec![];
+        for root in self.roots.drain(..) {
+            earlier.push(root.await.map_err(Error::unavailable)?);
+        }
+        self.cut(Some(Manifest { id, size: self.hasher.count(), earlier })).await?;
+        self.wait_until_saving(0).await?;
+        let (upload, holder) = (self.claim.id, holder.to_owned());
+        self.client.call_patiently(&Record { upload, id, stripes: self.saved, holder }).await
+    }
+
+    /// Starts saving what has arrived as a stripe.
+    async fn cut(&mut self, manifest: Option<Manifest>) -> Result<()> {
+        self.wait_until_saving(WINDOW - 1).await?;
+        let room = self.client.memory.saving.take(BLOWUP * self.filling.len, ROOM_PATIENCE).await?;
+        let filling = std::mem::take(&mut self.filling);
+        let (client, upload) = (self.client.clone(), self.claim.id);
+        let (tell_root, root) = oneshot::channel();
+        self.roots.push(root);
+        self.saving.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+            let _room = room;
+            let sealed = compute(move || Sealed::new(filling.join(), manifest.as_ref())).await?;
+            tell_root.send(sealed.root()).ok();
+            client.save(upload, Arc::new(sealed)).await
+        })));
+        Ok(())
+    }
+
+    async fn wait_until_saving(&mut self, at_most: usize) -> Result<()> {
+        while self.saving.len() > at_most
+            && let Some(oldest) = self.saving.pop_front()
+        {
+            self.saved.push(oldest.await??);
+        }
+        Ok(())
+    }
+}
