@@ -1,0 +1,358 @@
+//! What a drill will do, as a pure function of its seed.
+//!
+//! A drill is a few rounds, each around one change. Its faults stay within f as the design counts
+//! it: for each committee, every member that fails in any way, however briefly, from that
+//! committee's switch until the next change has finished.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use clap::ValueEnum;
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Dice, cluster::Role, dice};
+
+pub const DEAD_AFTER: Duration = Duration::from_secs(2);
+pub const COORDINATORS: usize = 2;
+/// The last is kept for [`Kind::Stale`], which outlasts a round.
+pub const GATEWAYS: usize = 3;
+const ROUNDS: usize = 3;
+const FAULTS_IN_A_STAGE: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    /// SIGKILL, and a start later
+    Kill,
+    /// SIGSTOP, and SIGCONT later
+    Freeze,
+    /// SIGTERM, and a start at once
+    Restart,
+    /// A node comes back with an empty disk
+    Wipe,
+    /// A node comes back with an old copy of its disk
+    Rollback,
+    /// Bits flip in a node's files
+    Rot,
+    /// A node's reads, writes and syncs take long (needs strace)
+    SlowDisk,
+    /// A node's disk has no room (needs tmpfs)
+    FullDisk,
+    /// Packets to and from some peers, or all, are lost (needs nft)
+    Partition,
+    /// Packets or calls are lost in one direction (needs nft and ss)
+    OneWay,
+    /// A process runs with its clock hours or years off (needs faketime)
+    Clock,
+    /// A gateway is frozen between its acknowledgements and certifying, until its leases have
+    /// closed and an epoch has passed (needs nft and ss)
+    Stale,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stage {
+    Calm,
+    Switch,
+    Heal,
+    Release,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub nodes: usize,
+    pub shards: usize,
+    pub tolerate: usize,
+}
+
+const SHAPES: [Shape; 6] = [
+    Shape { nodes: 20, shards: 1000, tolerate: 100 },
+    Shape { nodes: 7, shards: 7, tolerate: 2 },
+    Shape { nodes: 10, shards: 100, tolerate: 30 },
+    Shape { nodes: 12, shards: 60, tolerate: 10 },
+    Shape { nodes: 16, shards: 256, tolerate: 64 },
+    Shape { nodes: 14, shards: 10, tolerate: 3 },
+];
+
+impl Shape {
+    /// The most shards that a node holds, so long as there are at least `nodes` sound ones.
+    pub fn share(self) -> usize {
+        self.shards.div_ceil(self.nodes)
+    }
+
+    pub fn nodes_can_fail(self) -> usize {
+        self.tolerate / self.share()
+    }
+}
+
+/// A process: the how-manyth of its role to be started.
+pub type Target = (Role, usize);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Blow {
+    pub stage: Stage,
+    /// From the start of the stage.
+    pub delay: Duration,
+    pub target: Target,
+    pub kind: Kind,
+    /// `None` is for good.
+    pub lasts: Option<Duration>,
+    /// For the details: which bits, which peers, how far off.
+    pub dice: Dice,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Round {
+    pub joining: Range<usize>,
+    pub leaving: Vec<usize>,
+    /// Mid-change the leavers are recalled and the change superseded, so their slices come back.
+    pub reversed: bool,
+    pub blows: Vec<Blow>,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Schedule {
+    pub shape: Shape,
+    pub rounds: Vec<Round>,
+}
+
+impl Schedule {
+    /// With `ledger_locks`, no coordinator is frozen for good, since it might hold the lock.
+    pub fn new(seed: u64, kinds: &[Kind], ledger_locks: bool) -> Schedule {
+        let shape = SHAPES[(seed % SHAPES.len() as u64) as usize];
+        let mut dice = dice(seed, "schedule", 0);
+        let mut drafter = Drafter {
+            shape,
+            kinds,
+            ledger_locks,
+            unforgiving: dice.random_bool(0.4),
+            dice,
+            started: shape.nodes,
+            members: (0..shape.nodes).collect(),
+            failed: BTreeSet::new(),
+            rotten: BTreeSet::new(),
+            ruined: BTreeSet::new(),
+        };
+        let mut rounds: Vec<_> = (0..ROUNDS).map(|_| drafter.round()).collect();
+        if kinds.contains(&Kind::Stale) && drafter.dice.random() {
+            let target = (Role::Gateway, GATEWAYS - 1);
+            let stale = drafter.blow(Stage::Calm, target, Kind::Stale);
+            // A gateway's session closes after six times dead-after.
+            rounds[drafter.dice.random_range(0..2)]
+                .blows
+                .push(Blow { lasts: Some(7 * DEAD_AFTER), ..stale });
+        }
+        // Faults that never heal are mended as an operator would: by replacing the nodes.
+        let leaving = drafter.ruined_members();
+        if !leaving.is_empty() {
+            let joining = drafter.started..drafter.started + leaving.len();
+            rounds.push(Round { joining, leaving, ..Round::default() });
+        }
+        Schedule { shape, rounds }
+    }
+}
+
+struct Drafter<'a> {
+    shape: Shape,
+    kinds: &'a [Kind],
+    ledger_locks: bool,
+    /// Whether some faults are left in place for good.
+    unforgiving: bool,
+    dice: Dice,
+    started: usize,
+    /// The committee, and those of it that have failed since its switch.
+    members: BTreeSet<usize>,
+    failed: BTreeSet<usize>,
+    /// Rot lies unnoticed, so these count as failed in every committee that they are in.
+    rotten: BTreeSet<usize>,
+    /// Those with a fault for good.
+    ruined: BTreeSet<Target>,
+}
+
+impl Drafter<'_> {
+    fn round(&mut self) -> Round {
+        let leaving = self.leavers();
+        let reversed = self.ruined_members().is_empty() && self.dice.random_bool(0.2);
+        let first_joiner = self.started;
+        let stays = |node: &usize| reversed || !leaving.contains(node);
+        let mut next: BTreeSet<_> = self.members.iter().copied().filter(stays).collect();
+        next.insert(first_joiner);
+        let mut next_failed = &next & &self.rotten;
+
+        let mut blows = vec![];
+        for stage in [Stage::Calm, Stage::Switch, Stage::Heal, Stage::Release] {
+            let mut hit = vec![];
+            for _ in 0..FAULTS_IN_A_STAGE + usize::from(stage == Stage::Heal) {
+                // By then the leavers have been unplugged.
+                let nodes =
+                    if stage == Stage::Release { next.clone() } else { &next | &self.members };
+                let within_f = |node: &usize| {
+                    [(&self.members, &self.failed), (&next, &next_failed)].iter().all(
+                        |(all, failed)| {
+                            !all.contains(node)
+                                || failed.contains(node)
+                                || failed.len() < self.shape.nodes_can_fail()
+                        },
+                    )
+                };
+                let nodes: Vec<_> = nodes.into_iter().filter(within_f).collect();
+                let moving = |node| node == first_joiner || leaving.contains(&node);
+                let Some(mut blow) = self.aim(stage, &nodes, moving, &hit) else { continue };
+                if self.unforgiving
+                    && !reversed
+                    && self.can_last(&blow)
+                    && self.dice.random_bool(0.25)
+                {
+                    blow.lasts = None;
+                    self.ruined.insert(blow.target);
+                }
+                if let (Role::Node, node) = blow.target {
+                    self.failed.extend(self.members.get(&node));
+                    next_failed.extend(next.get(&node));
+                    self.rotten.extend((blow.kind == Kind::Rot).then_some(node));
+                }
+                hit.push(blow.target);
+                blows.push(blow);
+            }
+        }
+
+        // A node that is down at the switch gets no shards. Enough must join that the others'
+        // shares don't grow, or fewer of them could fail within f.
+        let is_sound = |node: &&usize| {
+            ![&self.failed, &next_failed].iter().any(|it| it.contains(node))
+                && !leaving.contains(node)
+        };
+        self.started += 1 + self.shape.nodes.saturating_sub(next.iter().filter(is_sound).count());
+        next.extend(first_joiner..self.started);
+        (self.members, self.failed) = (next, next_failed);
+        Round { joining: first_joiner..self.started, leaving, reversed, blows }
+    }
+
+    /// A few nodes or, at times, so many that nothing could be read if they left with their data.
+    fn leavers(&mut self) -> Vec<usize> {
+        let few = self.shape.nodes_can_fail();
+        let count =
+            if self.dice.random_bool(0.2) { 2 * few + 1 } else { self.dice.random_range(1..=few) };
+        let mut leaving = self.ruined_members();
+        let mut others: Vec<_> = self.members.iter().filter(|n| !leaving.contains(n)).collect();
+        others.shuffle(&mut self.dice);
+        if self.dice.random() {
+            others.sort_by_key(|node| !self.failed.contains(node));
+        }
+        leaving.extend(others.into_iter().take(count.saturating_sub(leaving.len())));
+        leaving
+    }
+
+    fn ruined_members(&self) -> Vec<usize> {
+        self.members
+            .iter()
+            .copied()
+            .filter(|&node| self.ruined.contains(&(Role::Node, node)))
+            .collect()
+    }
+
+    /// Favours the nodes that are `moving`, since a change depends most on them.
+    fn aim(
+        &mut self,
+        stage: Stage,
+        nodes: &[usize],
+        moving: impl Fn(usize) -> bool,
+        hit: &[Target],
+    ) -> Option<Blow> {
+        let nodes = nodes.iter().map(|&node| (Role::Node, node));
+        let coordinators = (0..COORDINATORS).map(|at| (Role::Coordinator, at));
+        let gateways = (0..GATEWAYS - 1).map(|at| (Role::Gateway, at));
+        let targets = nodes.chain(coordinators).chain(gateways);
+        let targets: Vec<_> =
+            targets.filter(|it| !hit.contains(it) && !self.ruined.contains(it)).collect();
+        let weight = |&(role, at): &Target| match role {
+            Role::Node if moving(at) => 12,
+            Role::Node => 4,
+            Role::Coordinator | Role::Gateway => 1,
+        };
+        let target = *targets.choose_weighted(&mut self.dice, weight).ok()?;
+        let suits = |kind: &&Kind| match kind {
+            Kind::Kill | Kind::Freeze | Kind::Restart | Kind::Clock => true,
+            // Gateways share one address.
+            Kind::Partition | Kind::OneWay => target.0 != Role::Gateway,
+            Kind::Wipe | Kind::Rollback | Kind::Rot | Kind::SlowDisk | Kind::FullDisk => {
+                target.0 == Role::Node
+            }
+            Kind::Stale => false,
+        };
+        let kinds: Vec<_> = self.kinds.iter().filter(suits).collect();
+        let kind = **kinds.choose(&mut self.dice)?;
+        Some(self.blow(stage, target, kind))
+    }
+
+    fn blow(&mut self, stage: Stage, target: Target, kind: Kind) -> Blow {
+        let (latest, longest) = match stage {
+            Stage::Calm | Stage::Heal => (1000, 3500),
+            Stage::Switch => (40, 3500),
+            Stage::Release => (40, 1500),
+        };
+        let delay = Duration::from_millis(self.dice.random_range(0..latest));
+        let lasts = Duration::from_millis(match kind {
+            Kind::Restart | Kind::Rot => 0,
+            Kind::Wipe | Kind::Rollback => self.dice.random_range(0..500),
+            _ => self.dice.random_range(200..longest),
+        });
+        let dice = dice(self.dice.random(), "blow", 0);
+        Blow { stage, delay, target, kind, lasts: Some(lasts), dice }
+    }
+
+    /// The first coordinator and gateway always come back. So do frozen gateways, since an editor
+    /// who waits on one would learn nothing.
+    fn can_last(&self, blow: &Blow) -> bool {
+        match (blow.target, blow.kind) {
+            (_, Kind::Restart | Kind::Rot | Kind::Wipe | Kind::Rollback) => false,
+            ((Role::Node, _), _) => true,
+            ((_, 0), _) | ((Role::Gateway, _), Kind::Freeze) => false,
+            (_, kind) => !(self.ledger_locks && kind == Kind::Freeze),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn schedule(seed: u64) -> Schedule {
+        Schedule::new(seed, Kind::value_variants(), true)
+    }
+
+    #[test]
+    fn no_committee_loses_more_than_f() {
+        for seed in 0..2000 {
+            let Schedule { shape, rounds } = schedule(seed);
+            let mut members: BTreeSet<_> = (0..shape.nodes).collect();
+            // Committee `at` is exposed in the round that makes it and in the one that ends it.
+            for at in 0..=rounds.len() {
+                let blows = rounds.iter().enumerate().take(at + 1).flat_map(|(number, round)| {
+                    let lingers = |blow: &Blow| blow.lasts.is_none() || blow.kind == Kind::Rot;
+                    round.blows.iter().filter(move |blow| number + 1 >= at || lingers(blow))
+                });
+                let failed: BTreeSet<_> =
+                    blows.filter(|it| it.target.0 == Role::Node).map(|it| it.target.1).collect();
+                let shards = (&failed & &members).len() * shape.share();
+                assert!(shards <= shape.tolerate, "seed {seed}, committee {at}");
+                assert!(members.len() >= shape.nodes, "seed {seed}, committee {at}");
+                if let Some(round) = rounds.get(at) {
+                    members.retain(|node| round.reversed || !round.leaving.contains(node));
+                    members.extend(round.joining.clone());
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_hundred_seeds_bring_every_fault_at_every_stage() {
+        let blows = |seed| schedule(seed).rounds.into_iter().flat_map(|round| round.blows);
+        assert!((0..100).all(|seed| blows(seed).count() >= 20 && schedule(seed) == schedule(seed)));
+        let met: BTreeSet<_> = (0..100).flat_map(blows).map(|it| (it.kind, it.stage)).collect();
+        assert_eq!(met.len(), 4 * (Kind::value_variants().len() - 1) + 1);
+    }
+}
