@@ -22,11 +22,13 @@ const LOCK_FOR: Duration = Duration::from_millis(50);
 /// Longer than the wait for a frozen coordinator's lock, and then the server is given up on.
 const COMMIT_WITHIN: Duration = Duration::from_secs(5);
 
+type Decide = Box<dyn FnOnce(&mut Txn) -> BoxFuture<'_, Result<()>> + Send>;
+
 /// Tells a decision's caller how its transaction ended.
 type Reply = Box<dyn FnOnce(Result<()>) + Send>;
 
 struct Decision {
-    decide: Box<dyn FnOnce(&mut Txn) -> BoxFuture<'_, Result<()>> + Send>,
+    decide: Decide,
     reply: Reply,
 }
 
