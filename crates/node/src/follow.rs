@@ -45,7 +45,8 @@ impl Node {
         }
         self.standing.lock().tick = joined.tick;
         tracing::info!(node = joined.node.0, "joined cluster {}", joined.cluster);
-        Ok(*self.joined.get_or_init(|| joined))
+        self.joined.set(joined).expect("a node runs once");
+        Ok(joined)
     }
 
     /// Returns only if another process has joined under this node's name.

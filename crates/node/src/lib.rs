@@ -11,16 +11,16 @@ mod standing;
 mod sweep;
 mod throttle;
 
-use std::{
-    path::PathBuf,
-    sync::{Arc, OnceLock},
-};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use protocol::{AckKey, Refusal, Secrets, fleet::Profile, to_coordinator::Joined};
 use store::{OsDisk, Store};
-use tokio::{net::TcpListener, sync::Notify};
+use tokio::{
+    net::TcpListener,
+    sync::{Notify, SetOnce},
+};
 use tokio_util::sync::CancellationToken;
 use wire::{AnyOf, Network, Router};
 
@@ -43,7 +43,7 @@ pub struct Node {
     network: Network,
     coordinators: AnyOf,
     ack_key: AckKey,
-    joined: OnceLock<Joined>,
+    joined: SetOnce<Joined>,
     standing: Mutex<Standing>,
     /// The repair rate caps these two separately.
     reading: Throttle,
@@ -69,7 +69,7 @@ impl Node {
             coordinators: AnyOf::new(&network, &coordinators),
             network,
             ack_key: AckKey::new(secrets.current()),
-            joined: OnceLock::new(),
+            joined: SetOnce::new(),
             standing: Mutex::default(),
             reading: Throttle::new(),
             receiving: Throttle::new(),
@@ -110,6 +110,11 @@ impl Node {
             ended = keep_up => ended,
             () = stop.cancelled() => Ok(()),
         }
+    }
+
+    /// Waits until the ledger has accepted the node and its folder.
+    pub async fn wait_until_joined(&self) {
+        self.joined.wait().await;
     }
 
     /// Until the ledger has accepted its folder, a node serves only what its reader verifies.
