@@ -1,0 +1,197 @@
+//! Calling the gateways' HTTP API: choosing one, noticing that it has gone, and trying again.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use futures::{FutureExt, future::select_ok};
+use protocol::report::Status;
+use reqwest::{Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::{Instant, sleep};
+
+use crate::failure::{Failure, later, may_pass, usage};
+
+/// An upload or an `fsck` may rightly take hours, so requests have no time limit. Instead the
+/// gateway is asked this often whether it is still there,
+const PROBE_EVERY: Duration = Duration::from_secs(2);
+/// and given this long to say so.
+const PROBE_WITHIN: Duration = Duration::from_secs(8);
+
+/// Where the cluster is.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct Connection {
+    /// A gateway's URL, or several with commas
+    #[arg(long, env = "SHARDTIDE_ENDPOINT", value_name = "URL", value_delimiter = ',')]
+    endpoint: Vec<Url>,
+    /// Other users can see flags, so prefer the variable, or --config
+    #[arg(long, env = "SHARDTIDE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// The authority that signed the gateways' HTTPS certificates, if it isn't a public one
+    #[arg(long, env = "SHARDTIDE_CA_FILE", value_name = "FILE.pem")]
+    ca_file: Option<PathBuf>,
+}
+
+impl Connection {
+    pub fn open(self) -> Result<Api> {
+        let web = |url: &Url| matches!(url.scheme(), "http" | "https");
+        if self.endpoint.is_empty() || !self.endpoint.iter().all(web) {
+            return Err(usage("set SHARDTIDE_ENDPOINT or --endpoint, such as http://HOST:7400"));
+        }
+        let token = self.token.ok_or_else(|| usage("set SHARDTIDE_TOKEN or --token"))?;
+        let authorities = self.ca_file.map(|path| {
+            let pem = fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
+            anyhow::Ok(Certificate::from_pem_bundle(&pem)?)
+        });
+        Api::new(&self.endpoint, &token, authorities.transpose()?)
+    }
+}
+
+#[derive(Clone)]
+pub struct Api {
+    gateways: Vec<Gateway>,
+    patience: Duration,
+}
+
+impl Api {
+    pub fn new(urls: &[Url], token: &str, authorities: Option<Vec<Certificate>>) -> Result<Api> {
+        let http = match authorities {
+            None if urls.iter().any(|url| url.scheme() == "https") => Client::builder(),
+            // Plain HTTP works on a machine that has no list of authorities.
+            own => Client::builder().tls_certs_only(own.unwrap_or_default()),
+        };
+        let http = http.no_proxy().build()?;
+        let gateway = |url: &Url| Gateway {
+            http: http.clone(),
+            base: url.as_str().trim_end_matches('/').into(),
+            token: token.into(),
+        };
+        Ok(Api { gateways: urls.iter().map(gateway).collect(), patience: Duration::ZERO })
+    }
+
+    /// Goes round the gateways for this long. Otherwise each is tried once.
+    pub fn patient(&self, patience: Duration) -> Api {
+        Api { patience, ..self.clone() }
+    }
+
+    /// Does the work on one gateway after another, for as long as it fails in a way that may pass.
+    pub async fn attempt<T>(&self, mut work: impl AsyncFnMut(&Gateway) -> Result<T>) -> Result<T> {
+        let mut give_up = None;
+        let mut pause = Duration::from_millis(100);
+        loop {
+            let error = match self.round(&mut work).await {
+                Err(error) if may_pass(&error) => error,
+                outcome => return outcome,
+            };
+            if Instant::now() >= *give_up.get_or_insert(Instant::now() + self.patience) {
+                return Err(error);
+            }
+            // At random, so that editors who were refused together don't come back together.
+            sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            pause = (2 * pause).min(Duration::from_secs(2));
+        }
+    }
+
+    /// Tries each gateway once, the quickest to answer first.
+    async fn round<T>(&self, work: &mut impl AsyncFnMut(&Gateway) -> Result<T>) -> Result<T> {
+        let mut untried: Vec<_> = self.gateways.iter().collect();
+        let mut refusal = None;
+        while !untried.is_empty() {
+            let probes = untried.iter().map(|gateway| gateway.probe().boxed());
+            let gateway = match select_ok(probes).await {
+                Ok((gateway, _)) => gateway,
+                Err(silence) => return Err(refusal.unwrap_or(silence)),
+            };
+            let outcome = tokio::select! {
+                outcome = work(gateway) => outcome,
+                silence = gateway.silence() => Err(silence),
+            };
+            match outcome {
+                Err(error) if may_pass(&error) => refusal = Some(error),
+                outcome => return outcome,
+            }
+            untried.retain(|other| other.base != gateway.base);
+        }
+        Err(refusal.expect("there is a gateway"))
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.attempt(async |to| json(send(to.request(Method::GET, path)).await?).await).await
+    }
+
+    /// Makes a request whose answer says nothing more than that it was done.
+    pub async fn tell(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
+        let request = |to: &Gateway| to.request(method.clone(), path).json(body);
+        self.attempt(async |to| send(request(to)).await.map(drop)).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        let request = |to: &Gateway| to.request(Method::POST, path).json(body);
+        self.attempt(async |to| json(send(request(to)).await?).await).await
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        self.get("/v1/status").await
+    }
+}
+
+#[derive(Clone)]
+pub struct Gateway {
+    http: Client,
+    base: String,
+    token: String,
+}
+
+impl Gateway {
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.base)).bearer_auth(&self.token)
+    }
+
+    async fn probe(&self) -> Result<&Gateway> {
+        let probe = self.request(Method::GET, "/healthz").timeout(PROBE_WITHIN);
+        probe.send().await.map(|_| self).map_err(cut_off)
+    }
+
+    async fn silence(&self) -> anyhow::Error {
+        loop {
+            sleep(PROBE_EVERY).await;
+            if let Err(silence) = self.probe().await {
+                return silence;
+            }
+        }
+    }
+}
+
+/// Sends a request. Any answer but success is an error, with the gateway's own words.
+pub async fn send(request: RequestBuilder) -> Result<Response> {
+    #[derive(Deserialize)]
+    struct Problem {
+        detail: String,
+    }
+
+    let response = request.send().await.map_err(cut_off)?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let why = response.json().await.map_or(status.to_string(), |Problem { detail }| detail);
+    Err(match status {
+        StatusCode::NOT_FOUND | StatusCode::GONE => Failure::NotFound(why).into(),
+        // The last two come from a load balancer whose gateway has gone.
+        StatusCode::SERVICE_UNAVAILABLE | StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => {
+            later(why)
+        }
+        _ => anyhow!(why),
+    })
+}
+
+pub async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
+    let body = response.bytes().await.map_err(cut_off)?;
+    serde_json::from_slice(&body).context("the gateway's answer makes no sense")
+}
+
+pub fn cut_off(error: reqwest::Error) -> anyhow::Error {
+    let gateway =
+        error.url().map_or("the gateway".into(), |url| url.origin().ascii_serialization());
+    later(format!("no answer from {gateway}: {}", anyhow!(error).root_cause()))
+}

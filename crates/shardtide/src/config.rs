@@ -1,0 +1,74 @@
+//! `--config FILE.toml`, whose keys are the flags' names.
+//!
+//! The file's values become the flags' defaults. So each setting is declared once, and a flag
+//! beats the environment, which beats the file.
+
+use std::{collections::BTreeSet, env, fs, path::Path};
+
+use anyhow::{Context, Result, anyhow};
+use clap::{Arg, Command, Parser, value_parser};
+use toml::{Table, Value};
+
+use crate::failure::usage;
+
+/// Parses the command line, and exits if it is wrong or asks for help.
+pub fn parse<T: Parser>() -> Result<T> {
+    let flag = Arg::new("config")
+        .long("config")
+        .value_name("FILE.toml")
+        .value_parser(value_parser!(std::path::PathBuf))
+        .help("Take flags from a file, such as `data-dir = \"/srv/shardtide\"`")
+        .display_order(usize::MAX)
+        .global(true);
+    let mut command = T::command().arg(flag);
+    if let Some(path) = named_file() {
+        command = read(Path::new(&path))
+            .and_then(|table| apply(command, &table))
+            .map_err(|why| usage(format!("{path}: {why:#}")))?;
+    }
+    Ok(T::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit()))
+}
+
+/// Found by hand, since the parser can't run until it knows which flags the file supplies.
+fn named_file() -> Option<String> {
+    let mut args = env::args_os().map(|arg| arg.to_string_lossy().into_owned());
+    let flag = args.find(|arg| arg == "--config" || arg.starts_with("--config="))?;
+    flag.split_once('=').map(|(_, path)| path.into()).or_else(|| args.next())
+}
+
+fn read(path: &Path) -> Result<Table> {
+    let text = fs::read_to_string(path).context("can't read it")?;
+    // The parser's own report quotes the line, which may hold a password.
+    text.parse().map_err(|error: toml::de::Error| {
+        let before = &text[..error.span().map_or(0, |span| span.start)];
+        anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
+    })
+}
+
+fn apply(command: Command, table: &Table) -> Result<Command> {
+    let mut unused = table.keys().map(String::as_str).collect();
+    let command = with_defaults(command, table, &mut unused);
+    match unused.first() {
+        Some(key) => Err(anyhow!("there is no flag --{key}")),
+        None => Ok(command),
+    }
+}
+
+fn with_defaults(command: Command, table: &Table, unused: &mut BTreeSet<&str>) -> Command {
+    let command = command.mut_args(|arg| {
+        let Some((key, value)) = arg.get_long().and_then(|key| table.get_key_value(key)) else {
+            return arg;
+        };
+        unused.remove(key.as_str());
+        arg.default_values(words(value)).hide_default_value(true).required(false)
+    });
+    command.mut_subcommands(|command| with_defaults(command, table, unused))
+}
+
+fn words(value: &Value) -> Vec<String> {
+    match value {
+        Value::Array(values) => values.iter().flat_map(words).collect(),
+        Value::String(word) => vec![word.clone()],
+        other => vec![other.to_string()],
+    }
+}

@@ -1,0 +1,147 @@
+//! `epoch plan` and `epoch advance`.
+
+use std::{
+    io::{IsTerminal, stderr},
+    time::Duration,
+};
+
+use anyhow::Result;
+use protocol::{
+    Epoch,
+    report::{Forecast, Progress, Status},
+    to_coordinator::Advance,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    api::{Api, Connection},
+    failure::later,
+    output::{self, Output, size, time},
+};
+
+/// Long enough to sit out a restart of the gateways, or a failover of the ledger.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+const POLL_EVERY: Duration = Duration::from_millis(250);
+
+/// How often progress is printed where there is no terminal to draw it on.
+const LOG_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show what the next change would do
+    Plan {
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+    /// Start the change
+    Advance {
+        /// Return once it has finished
+        #[arg(long)]
+        wait: bool,
+        /// Do nothing if the cluster is already past this epoch, so that a retry is safe
+        #[arg(long, value_name = "EPOCH")]
+        from: Option<u32>,
+        /// Take the place of a change that can't finish
+        #[arg(long)]
+        supersede: bool,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Advanced {
+    epoch: Epoch,
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::Plan { output, cluster } => {
+                let forecast: Forecast = cluster.open()?.get("/v1/epoch/plan").await?;
+                output.show(&forecast, describe_forecast(&forecast))
+            }
+            Command::Advance { wait, from, supersede, output, cluster } => {
+                let api = cluster.open()?;
+                let mut epoch = advance(&api, from.map(Epoch), supersede).await?;
+                let mut done = format!("The change to epoch {epoch} has begun.");
+                if wait {
+                    epoch = finish(&api, epoch).await?.epoch;
+                    done = format!("The change to epoch {epoch} has finished.");
+                }
+                output.show(&Advanced { epoch }, done)
+            }
+        }
+    }
+}
+
+pub async fn advance(api: &Api, from: Option<Epoch>, supersede: bool) -> Result<Epoch> {
+    let status = api.status().await?;
+    let from = from.unwrap_or(status.epoch);
+    if status.changing && from == status.epoch && !supersede {
+        return Err(later(format!(
+            "the change to epoch {from} is still running; wait for it, or use --supersede"
+        )));
+    }
+    // Giving up on a lost answer would leave the caller unsure whether the change has begun.
+    let advance = Advance { from: Some(from), supersede };
+    let advanced: Advanced = api.patient(PATIENCE).post("/v1/epoch/advance", &advance).await?;
+    Ok(advanced.epoch)
+}
+
+/// Shows progress until the change to this epoch has finished, or one that superseded it.
+pub async fn finish(api: &Api, epoch: Epoch) -> Result<Status> {
+    let api = api.patient(PATIENCE);
+    let bar = output::bar(format!("epoch {epoch}"), "{wide_msg}");
+    let mut logged = Instant::now();
+    loop {
+        let status = api.status().await?;
+        if status.epoch >= epoch && !status.changing {
+            return Ok(status);
+        }
+        if let Some(change) = &status.change {
+            bar.set_length(change.total_bytes);
+            bar.set_position(change.total_bytes.saturating_sub(change.left_bytes));
+            bar.set_message(outlook(change));
+            if !stderr().is_terminal() && logged.elapsed() >= LOG_EVERY {
+                eprintln!("Epoch {}, {}", status.epoch, describe_progress(change));
+                logged = Instant::now();
+            }
+        }
+        sleep(POLL_EVERY).await;
+    }
+}
+
+fn outlook(change: &Progress) -> String {
+    format!("about {} left; waiting for {}", time(change.left_seconds), change.waiting_for)
+}
+
+pub fn describe_progress(change: &Progress) -> String {
+    format!(
+        "changing for {} of at most {}: {} of {} to go, {}",
+        time(change.elapsed_seconds),
+        time(change.bound_seconds),
+        size(change.left_bytes),
+        size(change.total_bytes),
+        outlook(change)
+    )
+}
+
+pub fn describe_forecast(forecast: &Forecast) -> String {
+    let list = |names: &[String]| if names.is_empty() { "none".into() } else { names.join(", ") };
+    let facts = [
+        ("Joining", list(&forecast.joining)),
+        ("Leaving", list(&forecast.leaving)),
+        ("Slices to move", forecast.moved_slices.to_string()),
+        ("To copy", size(forecast.move_bytes)),
+        ("To rebuild", size(forecast.rebuild_bytes)),
+        ("Takes at most", time(forecast.bound_seconds)),
+    ];
+    output::table(&facts.map(|(label, fact)| [label.into(), fact]))
+}

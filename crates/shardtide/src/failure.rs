@@ -1,0 +1,44 @@
+//! Failures that scripts tell apart, and their exit codes.
+
+use std::process::ExitCode;
+
+use protocol::Refusal;
+
+pub const EXIT_CODES: &str =
+    "Exit codes: 0 done, 1 failed, 2 bad usage, 3 not found, 75 try again later.";
+
+/// Any other error exits with 1.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("{0}")]
+    Usage(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Later(String),
+}
+
+pub fn usage(why: impl ToString) -> anyhow::Error {
+    Failure::Usage(why.to_string()).into()
+}
+
+pub fn later(why: impl ToString) -> anyhow::Error {
+    Failure::Later(why.to_string()).into()
+}
+
+pub fn may_pass(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::Later(_)))
+        || matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)))
+}
+
+/// Reports an error on one line, which is how `local` finds it in a child's log.
+pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::from(match error.downcast_ref() {
+        Some(Failure::Usage(_)) => 2,
+        Some(Failure::NotFound(_)) => 3,
+        _ if may_pass(&error) => 75,
+        _ => 1,
+    })
+}

@@ -1,0 +1,120 @@
+//! Starting a local cluster's processes, and learning how that went.
+
+use std::{
+    env,
+    fs::{self, File},
+    path::PathBuf,
+    process::Stdio,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use tokio::{
+    io::AsyncReadExt,
+    process::{Child, Command},
+    time::{Instant, timeout_at},
+};
+
+use super::{folder::Folder, pid::Pid};
+
+/// Of the processes that didn't start, how many are named.
+const NAMED: usize = 10;
+
+/// Starts those of these processes that aren't running, and waits until each is ready or has
+/// ended, or patience has. They outlive this process.
+pub async fn launch(
+    folder: &mut Folder,
+    indices: &[usize],
+    patience: Duration,
+) -> Result<Launched> {
+    let mut children = vec![];
+    let spawned = async {
+        for &index in indices {
+            match &folder.process(index).pid {
+                Some(pid) if pid.is_staying().await => {}
+                _ => children.push((index, spawn(folder, index)?)),
+            }
+        }
+        anyhow::Ok(())
+    };
+    let spawned = spawned.await;
+    // Even after a failure, or `local down` would miss what did start.
+    folder.save()?;
+    spawned?;
+
+    let give_up = Instant::now() + patience;
+    let mut launched = Launched::default();
+    for (index, mut child) in children {
+        let mut announcement = child.stdout.take().expect("it is piped");
+        let last_words = || {
+            let log = folder.log_file(index);
+            format!("{}: {}", folder.process(index).name, last_line(log))
+        };
+        match timeout_at(give_up, announcement.read_u8()).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(_)) => {
+                child.wait().await?;
+                launched.ended.push(last_words());
+            }
+            Err(_) => launched.slow.push(last_words()),
+        }
+    }
+    Ok(launched)
+}
+
+fn spawn(folder: &mut Folder, index: usize) -> Result<Child> {
+    let config = folder.configure(index)?;
+    let log = File::options().create(true).append(true).open(folder.log_file(index))?;
+    let process = folder.process(index);
+    let child = Command::new(env::current_exe()?)
+        .args([process.role.name(), "--config"])
+        .arg(config)
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .stderr(log)
+        // Out of reach of the terminal's Ctrl-C.
+        .process_group(0)
+        .spawn()
+        .with_context(|| format!("can't start {}", process.name))?;
+    folder.started(index, child.id().and_then(Pid::of));
+    Ok(child)
+}
+
+fn last_line(log: PathBuf) -> String {
+    let text = fs::read(&log).unwrap_or_default();
+    match String::from_utf8_lossy(&text).lines().next_back() {
+        Some(line) => line.trim_start_matches("error: ").into(),
+        None => format!("{} is empty", log.display()),
+    }
+}
+
+/// The processes that aren't ready, each with the last line of its log.
+#[derive(Default)]
+#[must_use]
+pub struct Launched {
+    ended: Vec<String>,
+    slow: Vec<String>,
+}
+
+impl Launched {
+    pub fn all_ready(self) -> Result<()> {
+        complain("ended at once", &self.ended)?;
+        complain("not ready in time", &self.slow)
+    }
+
+    /// Enough where a process may be waiting for others that are down.
+    pub fn all_alive(self) -> Result<()> {
+        complain("ended at once", &self.ended)
+    }
+}
+
+fn complain(what: &str, processes: &[String]) -> Result<()> {
+    match processes {
+        [] => Ok(()),
+        [one] => bail!("{what}: {one}"),
+        many => {
+            let named = many[..many.len().min(NAMED)].join("\n  ");
+            bail!("{what}: {} processes, among them\n  {named}", many.len())
+        }
+    }
+}

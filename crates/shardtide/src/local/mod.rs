@@ -1,0 +1,174 @@
+//! `local`: a whole cluster on this machine, each of its members a process of its own.
+
+mod folder;
+mod launch;
+mod pid;
+mod ports;
+mod up;
+
+use std::{
+    num::NonZero,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use protocol::{report::Status, to_coordinator::GetStatus};
+use serde::{Deserialize, Serialize};
+
+pub use self::{folder::Folder, up::up};
+use self::{
+    folder::Role,
+    launch::launch,
+    up::{Coordinators, LEDGER_PATIENCE},
+};
+use crate::{
+    process::interruption,
+    roles::{Charter, Schedule},
+};
+
+/// For thousands of processes to start on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// For a process to find fault with its folder or its port, when it has nobody to join.
+const GLANCE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a cluster, or start again the one in the folder
+    Up {
+        #[command(flatten)]
+        place: Place,
+        /// Return once uploads work, and leave it running
+        #[arg(long)]
+        detach: bool,
+        #[command(flatten, next_help_heading = "If the cluster is new")]
+        shape: Shape,
+    },
+    /// Start empty nodes and print their names. They get shards at the next epoch
+    Add {
+        #[command(flatten)]
+        place: Place,
+        count: usize,
+    },
+    /// Start stopped processes again, on whatever is now in their folders
+    Start {
+        #[command(flatten)]
+        place: Place,
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// Stop every process. The data stays
+    Down {
+        #[command(flatten)]
+        place: Place,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Place {
+    /// The cluster's folder
+    #[arg(long, value_name = "FOLDER")]
+    dir: PathBuf,
+}
+
+#[derive(Clone, PartialEq, Parser, Serialize, Deserialize)]
+pub struct Shape {
+    #[arg(long, default_value = "20", value_name = "COUNT")]
+    nodes: NonZero<usize>,
+    #[arg(long, default_value = "1", value_name = "COUNT")]
+    gateways: NonZero<usize>,
+    #[arg(long, default_value = "1", value_name = "COUNT")]
+    coordinators: NonZero<usize>,
+    /// postgres://USER@HOST/DATABASE [default: SQLite, in the folder]
+    #[arg(long, value_name = "URL")]
+    ledger: Option<String>,
+    #[command(flatten)]
+    pub charter: Charter,
+    /// How often the epoch changes by itself
+    #[arg(long, default_value = "never", value_name = "EVERY")]
+    auto_epoch: Schedule,
+}
+
+impl Default for Shape {
+    fn default() -> Shape {
+        Shape::parse_from(["up"])
+    }
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::Up { place, detach, shape } => {
+                let (folder, status) = up(&place.dir, &shape).await?;
+                let interruption = interruption()?;
+                greet(&folder, &status);
+                drop(folder);
+                if detach {
+                    return Ok(());
+                }
+                println!("Ctrl-C stops it. The data stays.");
+                interruption.await;
+                down(&place.dir).await
+            }
+            Command::Add { place, count } => {
+                add(&place.dir, count).await?.iter().for_each(|name| println!("{name}"));
+                Ok(())
+            }
+            Command::Start { place, names } => start(&place.dir, &names).await,
+            Command::Down { place } => down(&place.dir).await,
+        }
+    }
+}
+
+fn greet(folder: &Folder, status: &Status) {
+    let (dir, Status { epoch, shards, tolerate, nodes_can_fail, .. }) =
+        (folder.dir.display(), status);
+    println!("The cluster in {dir} is up, at epoch {epoch}.");
+    println!(
+        "Of its {shards} shards {tolerate} may fail, which is any {nodes_can_fail} of its nodes."
+    );
+    println!("  export SHARDTIDE_ENDPOINT={}", folder.gateways().join(","));
+    println!("  export SHARDTIDE_TOKEN=$(cat '{dir}/token')");
+    status.warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
+}
+
+pub async fn add(dir: &Path, count: usize) -> Result<Vec<String>> {
+    let mut folder = Folder::open(dir)?;
+    let coordinators = Coordinators::of(&folder)?;
+    coordinators
+        .ask(&GetStatus, LEDGER_PATIENCE)
+        .await
+        .context("new nodes would have nobody to join")?;
+    let nodes = folder.enlist(Role::Node, count)?;
+    launch(&mut folder, &nodes, PATIENCE).await?.all_ready()?;
+    Ok(nodes.into_iter().map(|index| folder.process(index).name.clone()).collect())
+}
+
+async fn start(dir: &Path, names: &[String]) -> Result<()> {
+    let mut folder = Folder::open(dir)?;
+    let named = names.iter().map(|name| folder.find(name)).collect::<Result<Vec<_>>>()?;
+    let (first, rest): (Vec<_>, Vec<_>) =
+        named.into_iter().partition(|&index| folder.process(index).role == Role::Coordinator);
+    let first = launch(&mut folder, &first, LEDGER_PATIENCE).await?;
+
+    // Only by joining does a node learn that its folder is another cluster's.
+    let coordinators = Coordinators::of(&folder)?;
+    let joinable = tokio::time::timeout(GLANCE, coordinators.ask(&GetStatus, GLANCE)).await;
+    let patience = if matches!(joinable, Ok(Ok(_))) { LEDGER_PATIENCE } else { GLANCE };
+    let rest = launch(&mut folder, &rest, patience).await?;
+    first.all_alive().and(rest.all_alive())
+}
+
+pub async fn down(dir: &Path) -> Result<()> {
+    Folder::open(dir)?.stop().await
+}
+
+/// Ends a process as a crash would.
+pub fn crash(dir: &Path, name: &str) -> Result<()> {
+    let folder = Folder::open(dir)?;
+    let pid = folder.process(folder.find(name)?).pid.as_ref().context("it never started")?;
+    pid.signal(nix::sys::signal::Signal::SIGKILL);
+    Ok(())
+}

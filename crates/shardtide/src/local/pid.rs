@@ -1,0 +1,84 @@
+//! Processes that an earlier command started, told apart from later owners of their pids.
+
+use std::{fs, time::Duration};
+
+use nix::sys::signal::{Signal, kill};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+/// How long a process has to stop by itself. Killing it loses nothing but requests in flight.
+const GRACE: Duration = Duration::from_secs(5);
+
+/// How long a killed process may take to get out of the disk's queue.
+const DYING: Duration = Duration::from_secs(30);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Pid {
+    pub number: u32,
+    /// The boot in which it started, and when.
+    birth: String,
+}
+
+impl Pid {
+    /// `None` if no such process is alive.
+    pub fn of(number: u32) -> Option<Pid> {
+        let stat = fs::read_to_string(format!("/proc/{number}/stat")).ok()?;
+        let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        // A zombie holds its folder and its port until its last thread has gone.
+        let ended = state == "Z" && threads == "1";
+        (!ended).then(|| Pid { number, birth: format!("{}/{started}", boot.trim()) })
+    }
+
+    pub fn is_alive(&self) -> bool {
+        Pid::of(self.number).as_ref() == Some(self)
+    }
+
+    /// Whether it is alive and will stay so. One that has just been killed is waited out.
+    pub async fn is_staying(&self) -> bool {
+        if self.is_doomed() == Some(true) {
+            outlive(&[self], DYING).await;
+        }
+        self.is_alive()
+    }
+
+    fn is_doomed(&self) -> Option<bool> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.number)).ok()?;
+        let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"))?;
+        let pending = u64::from_str_radix(pending.trim(), 16).ok()?;
+        Some(pending >> (Signal::SIGKILL as u64 - 1) & 1 == 1)
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if self.is_alive() {
+            kill(nix::unistd::Pid::from_raw(self.number as i32), signal).ok();
+        }
+    }
+}
+
+/// Stops processes, frozen ones too, and says whether they have all gone.
+pub async fn stop(pids: &[&Pid]) -> bool {
+    for pid in pids {
+        pid.signal(Signal::SIGTERM);
+        pid.signal(Signal::SIGCONT);
+    }
+    if outlive(pids, GRACE).await {
+        return true;
+    }
+    pids.iter().for_each(|pid| pid.signal(Signal::SIGKILL));
+    outlive(pids, DYING).await
+}
+
+async fn outlive(pids: &[&Pid], patience: Duration) -> bool {
+    let give_up = Instant::now() + patience;
+    for pid in pids {
+        while pid.is_alive() {
+            if Instant::now() >= give_up {
+                return false;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+    true
+}

@@ -1,0 +1,60 @@
+//! The one program. Each group of commands has a file of its own.
+
+mod api;
+mod blobs;
+mod config;
+mod demo;
+mod epoch;
+mod failure;
+mod fleet;
+mod local;
+mod output;
+mod process;
+mod roles;
+mod tokens;
+mod transfer;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::process::block_on;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A blob store that stays readable and writable while its machines change.
+#[derive(Parser)]
+#[command(name = "shardtide", version, after_help = failure::EXIT_CODES)]
+enum Command {
+    /// Show a cluster on this machine replace its nodes under load, and survive a crash
+    Demo,
+    #[command(flatten)]
+    Blobs(blobs::Command),
+    #[command(flatten)]
+    Fleet(fleet::Command),
+    /// Hand the shards to the next committee
+    #[command(subcommand)]
+    Epoch(epoch::Command),
+    /// Decide who may use the cluster
+    #[command(subcommand)]
+    Token(tokens::Command),
+    /// Run a whole cluster on this machine
+    #[command(subcommand)]
+    Local(local::Command),
+    #[command(flatten)]
+    Role(roles::Command),
+}
+
+fn main() -> ExitCode {
+    process::raise_file_limit();
+    failure::exit_code(config::parse().and_then(|command| match command {
+        Command::Demo => block_on(demo::run()),
+        Command::Blobs(command) => block_on(command.run()),
+        Command::Fleet(command) => block_on(command.run()),
+        Command::Epoch(command) => block_on(command.run()),
+        Command::Token(command) => block_on(command.run()),
+        Command::Local(command) => block_on(command.run()),
+        Command::Role(command) => command.run(),
+    }))
+}

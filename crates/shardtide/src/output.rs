@@ -1,0 +1,62 @@
+//! Answers, for people or for scripts, and progress on a terminal.
+
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    time::Duration,
+};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Answer in JSON, one line for each answer
+    #[arg(long, display_order = 900)]
+    json: bool,
+}
+
+impl Output {
+    pub fn show(self, answer: &impl Serialize, for_people: impl Display) -> Result<()> {
+        let text = if self.json { serde_json::to_string(answer)? } else { for_people.to_string() };
+        match writeln!(io::stdout(), "{}", text.trim_end()) {
+            // `head` has seen enough.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            written => Ok(written?),
+        }
+    }
+}
+
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}
+
+/// In the two largest units that it has, such as `3h 20m`.
+pub fn time(seconds: f64) -> String {
+    let exact = humantime::format_duration(Duration::from_secs(seconds.ceil() as u64));
+    exact.to_string().split(' ').take(2).collect::<Vec<_>>().join(" ")
+}
+
+/// Lines up rows under their first.
+pub fn table<const N: usize>(rows: &[[String; N]]) -> String {
+    let widths: [_; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(line).collect()
+}
+
+/// A bar that counts bytes. It shows only if standard error is a terminal.
+pub fn bar(label: impl ToString, after: &str) -> ProgressBar {
+    let template =
+        format!("{{prefix}} [{{bar:24}}] {{decimal_bytes}}/{{decimal_total_bytes}} {after}");
+    let style = ProgressStyle::with_template(&template).expect("a valid template");
+    ProgressBar::new(0)
+        .with_style(style.progress_chars("=> "))
+        .with_prefix(label.to_string())
+        .with_finish(ProgressFinish::AndClear)
+}

@@ -1,0 +1,220 @@
+//! The commands that run a cluster's processes, on any machine.
+
+pub mod secret;
+mod service;
+
+use std::{net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use protocol::{Code, fleet::Settings};
+use serde::{Deserialize, Serialize};
+
+use self::service::{Service, announce_ready};
+use crate::failure::usage;
+
+/// Beyond one for each worker: a node's disk work must go on while a scan or a sync is slow.
+const SPARE_DISK_THREADS: usize = 3;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a new cluster's join secret, which each of its processes needs
+    Secret { file: PathBuf },
+    /// Run a storage node, on one data folder
+    Node(Node),
+    /// Run a coordinator, which stands between the cluster and its ledger
+    Coordinator(Coordinator),
+    /// Run a gateway, which serves editors over HTTP
+    Gateway(Gateway),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Secret { file } => secret::create(&file),
+            Command::Node(node) => node.run(),
+            Command::Coordinator(coordinator) => coordinator.run(),
+            Command::Gateway(gateway) => gateway.run(),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Node {
+    #[arg(long, value_name = "FOLDER")]
+    data_dir: PathBuf,
+    #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
+    coordinators: Vec<String>,
+    /// Unique in the cluster [default: the host's name]
+    #[arg(long)]
+    name: Option<String>,
+    #[arg(long, default_value = "0.0.0.0:7420", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// Where others reach it [default: --listen, with the host's name for 0.0.0.0]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// What it is likely to fail with, such as its rack [default: the host's name]
+    #[arg(long)]
+    domain: Option<String>,
+    /// How much it may store, such as 18TB [default: the size of its disk]
+    #[arg(long, value_name = "BYTES")]
+    capacity: Option<ByteSize>,
+    #[command(flatten)]
+    service: Service,
+}
+
+impl Node {
+    fn run(self) -> Result<()> {
+        let Node { data_dir, coordinators, name, listen, advertise, domain, capacity, service } =
+            self;
+        let host = nix::unistd::gethostname()?.to_string_lossy().into_owned();
+        let address = advertise.unwrap_or_else(|| match listen.ip().is_unspecified() {
+            true => format!("{host}:{}", listen.port()),
+            false => listen.to_string(),
+        });
+        let config = node::Config {
+            name: name.unwrap_or(host.clone()),
+            data_dir,
+            address,
+            domain: domain.unwrap_or(host),
+            capacity: capacity.map(|capacity| capacity.0),
+            coordinators,
+        };
+        let mut runtime = service.runtime();
+        runtime.max_blocking_threads(service.threads() + SPARE_DISK_THREADS);
+        runtime.build()?.block_on(async {
+            let (secrets, network) = service.network(listen)?;
+            let node = node::Node::open(config, &secrets, network)?;
+            let (listener, stop) = service.listen(listen, |to| node.register(to)).await?;
+            let joining = node.clone();
+            tokio::spawn(async move {
+                joining.wait_until_joined().await;
+                announce_ready();
+            });
+            node.run(listener, stop).await
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Coordinator {
+    /// sqlite://PATH or postgres://USER@HOST/DATABASE; keep one with a password in --config
+    #[arg(long, value_name = "URL")]
+    ledger: String,
+    #[arg(long, default_value = "0.0.0.0:7410", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    #[command(flatten)]
+    service: Service,
+    #[command(flatten, next_help_heading = "If the ledger is new")]
+    charter: Charter,
+    /// How often the epoch changes by itself, or `never`
+    #[arg(long, default_value = "7d", value_name = "EVERY")]
+    auto_epoch: Schedule,
+}
+
+impl Coordinator {
+    fn run(self) -> Result<()> {
+        let Coordinator { ledger, listen, service, charter, auto_epoch } = self;
+        let (code, settings) = charter.check(auto_epoch)?;
+        service.runtime().build()?.block_on(async {
+            let (secrets, network) = service.network(listen)?;
+            let config = coordinator::Config { ledger, code, settings };
+            let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
+            let (listener, stop) = service.listen(listen, |to| coordinator.register(to)).await?;
+            announce_ready();
+            coordinator.run(listener, stop).await
+        })
+    }
+}
+
+/// What is chosen when a cluster is created.
+#[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Charter {
+    /// n: how many shards each stripe is spread over
+    #[arg(long, default_value_t = 1000, value_name = "N")]
+    pub shards: usize,
+    /// f: how many shards may fail within one epoch
+    #[arg(long, default_value_t = 100, value_name = "F")]
+    pub tolerate: usize,
+    /// What each node may spend a second on handoff and repair
+    #[arg(long, default_value = "50MB", value_name = "BYTES", value_parser = bytes)]
+    pub repair_rate: u64,
+    /// The silence after which a node counts as gone
+    #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub dead_after: Duration,
+}
+
+fn bytes(text: &str) -> Result<u64, String> {
+    text.parse::<ByteSize>().map(|size| size.0)
+}
+
+impl Charter {
+    pub fn check(self, Schedule(auto_epoch): Schedule) -> Result<(Code, Settings)> {
+        let Charter { shards, tolerate, repair_rate, dead_after } = self;
+        let settings = Settings { repair_rate, dead_after, auto_epoch };
+        if repair_rate == 0 {
+            return Err(usage("with a repair rate of 0 nothing would ever heal"));
+        }
+        if dead_after < 4 * settings.heartbeat() {
+            return Err(usage("--dead-after is so short that living nodes would count as dead"));
+        }
+        Ok((Code::new(shards, tolerate).map_err(usage)?, settings))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Schedule(Option<Duration>);
+
+impl FromStr for Schedule {
+    type Err = humantime::DurationError;
+
+    fn from_str(text: &str) -> Result<Schedule, Self::Err> {
+        (text != "never").then(|| humantime::parse_duration(text)).transpose().map(Schedule)
+    }
+}
+
+impl std::fmt::Display for Schedule {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.0 {
+            Some(every) => humantime::format_duration(every).fmt(f),
+            None => f.write_str("never"),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Gateway {
+    #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
+    coordinators: Vec<String>,
+    #[arg(long, default_value = "0.0.0.0:7400", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// For the stripes in transit; transfers beyond it wait their turn
+    #[arg(long, default_value = "1GB", value_name = "BYTES")]
+    memory: ByteSize,
+    /// Serve HTTPS, with this chain of certificates
+    #[arg(long, value_name = "FILE.pem")]
+    tls_certificate: Option<PathBuf>,
+    #[arg(long, value_name = "FILE.pem")]
+    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    service: Service,
+}
+
+impl Gateway {
+    fn run(self) -> Result<()> {
+        let Gateway { coordinators, listen, memory, tls_certificate, tls_key, service } = self;
+        let tls = match (tls_certificate, tls_key) {
+            (Some(certificate), Some(key)) => Some(gateway::Tls { certificate, key }),
+            (None, None) => None,
+            _ => return Err(usage("--tls-certificate and --tls-key go together")),
+        };
+        let config = gateway::Config { coordinators, memory: memory.0.try_into()?, tls };
+        service.runtime().build()?.block_on(async {
+            let (_, network) = service.network(listen)?;
+            let gateway = gateway::Gateway::open(config, network)?;
+            let (listener, stop) = service.listen(listen, |to| gateway.register(to)).await?;
+            announce_ready();
+            gateway.run(listener, stop).await
+        })
+    }
+}

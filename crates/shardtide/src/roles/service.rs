@@ -1,0 +1,98 @@
+//! What every role has around it: threads, a log, sockets, metrics and a way to stop.
+
+use std::{
+    io::{self, IsTerminal, Write},
+    net::SocketAddr,
+    num::NonZero,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use axum::{
+    Router, extract::State, http::header::CONTENT_TYPE, response::IntoResponse, routing::get,
+};
+use prometheus_client::{encoding::text, registry::Registry};
+use protocol::Secrets;
+use tokio::{net::TcpListener, runtime};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+use wire::Network;
+
+use super::secret;
+use crate::process;
+
+#[derive(clap::Args)]
+pub struct Service {
+    /// The cluster's join secret, as `shardtide secret` makes it
+    #[arg(long, value_name = "FILE")]
+    secret_file: PathBuf,
+    /// Serve /metrics here, to anyone
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+}
+
+impl Service {
+    pub fn threads(&self) -> usize {
+        self.threads.map_or_else(process::cores, NonZero::get)
+    }
+
+    /// Starts the log, on standard error. `RUST_LOG` sets its level.
+    pub fn runtime(&self) -> runtime::Builder {
+        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
+        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        log.with_ansi(io::stderr().is_terminal()).init();
+
+        let mut runtime = runtime::Builder::new_multi_thread();
+        runtime.worker_threads(self.threads()).enable_all();
+        runtime
+    }
+
+    pub fn network(&self, listen: SocketAddr) -> Result<(Secrets, Network)> {
+        let secrets = secret::read(&self.secret_file)?;
+        let network = Network::new(&secrets).from_address(listen.ip());
+        Ok((secrets, network))
+    }
+
+    /// Opens the role's socket and serves its metrics. The token tells it when to stop.
+    pub async fn listen(
+        &self,
+        address: SocketAddr,
+        register: impl FnOnce(&mut Registry),
+    ) -> Result<(TcpListener, CancellationToken)> {
+        let listener = bind(address).await?;
+        if let Some(address) = self.metrics {
+            let mut registry = Registry::with_prefix("shardtide");
+            register(&mut registry);
+            let routes = Router::new().route("/metrics", get(metrics)).with_state(registry.into());
+            tokio::spawn(axum::serve(bind(address).await?, routes).into_future());
+        }
+        let stop = CancellationToken::new();
+        let (interruption, stopper) = (process::interruption()?, stop.clone());
+        tokio::spawn(async move {
+            interruption.await;
+            tracing::info!("stopping");
+            stopper.cancel();
+        });
+        tracing::info!(%address, version = env!("CARGO_PKG_VERSION"), "listening");
+        Ok((listener, stop))
+    }
+}
+
+async fn bind(address: SocketAddr) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("can't listen on {address}"))
+}
+
+async fn metrics(State(registry): State<Arc<Registry>>) -> impl IntoResponse {
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("a String takes any text");
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page)
+}
+
+/// The only line on standard output. Whoever started the process may be waiting for it, or gone.
+pub fn announce_ready() {
+    writeln!(io::stdout(), "ready").ok();
+}

@@ -1,0 +1,100 @@
+//! `token create`, `token list` and `token revoke`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use protocol::{Grant, Role, TokenHash, to_coordinator::GrantToken};
+use reqwest::{Method, Url};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use wire::{AnyOf, Network};
+
+use crate::{
+    api::Connection,
+    output::{Output, table},
+    roles::secret,
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a token and print it. The cluster keeps only its hash
+    Create {
+        /// Whose it is
+        name: String,
+        #[arg(long, default_value = "write", value_parser = roles())]
+        role: Role,
+        /// Ask the coordinators directly, with the join secret: for a cluster's first token
+        #[arg(long, value_name = "FILE", requires = "coordinators")]
+        secret_file: Option<PathBuf>,
+        /// Goes with --secret-file
+        #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+        coordinators: Vec<String>,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+    /// Show the tokens' names and roles
+    List {
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+    /// Make a token stop working
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+}
+
+fn roles() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(["read", "write", "admin"])
+        .try_map(|role| serde_json::from_value(role.into()))
+}
+
+#[derive(Serialize, Deserialize)]
+struct Created {
+    token: String,
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::Create { name, role, secret_file, coordinators, output, cluster } => {
+                let grant = Grant { name, role };
+                let created = match secret_file {
+                    None => cluster.open()?.post("/v1/tokens", &grant).await?,
+                    Some(path) => {
+                        let (token, network) = (random(), Network::new(&secret::read(&path)?));
+                        let call = GrantToken(TokenHash::of(&token), grant);
+                        AnyOf::new(&network, &coordinators).call(&call).await?;
+                        Created { token }
+                    }
+                };
+                output.show(&created, &created.token)
+            }
+            Command::List { output, cluster } => {
+                let mut grants: Vec<Grant> = cluster.open()?.get("/v1/tokens").await?;
+                grants.sort_by(|a, b| a.name.cmp(&b.name));
+                let row = |g: &Grant| [g.name.clone(), format!("{:?}", g.role).to_lowercase()];
+                output.show(&grants, table(&grants.iter().map(row).collect::<Vec<_>>()))
+            }
+            Command::Revoke { name, output, cluster } => {
+                // A name may hold characters that a path must escape.
+                let mut url = Url::parse("http://gateway/v1/tokens")?;
+                url.path_segments_mut().expect("it has a path").push(&name);
+                cluster.open()?.tell(Method::DELETE, url.path(), &()).await?;
+                output.show(&json!({"revoked": name}), format!("{name} is revoked."))
+            }
+        }
+    }
+}
+
+pub fn random() -> String {
+    hex::encode(rand::random::<[u8; 24]>())
+}
