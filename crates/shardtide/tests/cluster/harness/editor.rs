@@ -1,0 +1,140 @@
+//! An editor, who speaks plain HTTP and never retries.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use protocol::{Code, Stripe, report::Saved};
+use reqwest::{
+    Method,
+    blocking::{RequestBuilder, Response},
+};
+
+use super::{Cluster, Listing, eventually};
+
+/// Bytes that are made again whenever they are needed.
+#[derive(Clone, Debug)]
+pub struct Blob {
+    seed: [u8; 32],
+    pub len: usize,
+    pub id: String,
+}
+
+impl Blob {
+    pub fn random(len: usize) -> Blob {
+        let blob = Blob { seed: rand::random(), len, id: String::new() };
+        Blob { id: blake3::hash(&blob.bytes()).to_string(), ..blob }
+    }
+
+    /// The most that one stripe takes.
+    pub fn stripe() -> usize {
+        Stripe::capacity(Code::new(1000, 100).unwrap())
+    }
+
+    pub fn bytes(&self) -> Vec<u8> {
+        let mut bytes = vec![0; self.len];
+        blake3::Hasher::new_keyed(&self.seed).finalize_xof().fill(&mut bytes);
+        bytes
+    }
+
+    pub fn path(&self) -> String {
+        format!("/v1/blobs/{}", self.id)
+    }
+}
+
+/// Editors at work beside a test.
+#[derive(Default)]
+pub struct Traffic {
+    rounds: AtomicUsize,
+    over: AtomicBool,
+}
+
+impl Traffic {
+    /// Waits until at least one whole upload and read has come after this call.
+    #[track_caller]
+    pub fn go_on(&self) {
+        let before = self.rounds.load(Relaxed);
+        eventually("editors go on", || {
+            assert!(!self.over.load(Relaxed), "an editor's request failed");
+            self.rounds.load(Relaxed) >= before + 2
+        });
+    }
+}
+
+impl Cluster {
+    pub fn anonymous(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.listing().gateways[0]))
+    }
+
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let Listing { token, .. } = self.listing();
+        self.anonymous(method, path).bearer_auth(token)
+    }
+
+    pub fn try_put(&self, blob: &Blob) -> reqwest::Result<Response> {
+        self.request(Method::PUT, "/v1/blobs").body(blob.bytes()).send()
+    }
+
+    #[track_caller]
+    pub fn put(&self, blob: &Blob) -> Saved {
+        let response = self.try_put(blob).unwrap();
+        assert!(response.status().is_success(), "{}", response.text().unwrap());
+        let saved: Saved = response.json().unwrap();
+        assert_eq!((saved.id.to_string(), saved.size), (blob.id.clone(), blob.len as u64));
+        saved
+    }
+
+    /// Saves about 30 MB, in blobs from tiny to several megabytes.
+    #[track_caller]
+    pub fn fill(&self) -> Vec<Blob> {
+        let lens = [1, 70_000].into_iter().chain((1..=8).map(|i| i * 800_000 + 17));
+        let blobs: Vec<_> = lens.map(Blob::random).collect();
+        for blob in &blobs {
+            self.put(blob);
+        }
+        blobs
+    }
+
+    pub fn get(&self, blob: &Blob) -> Response {
+        self.request(Method::GET, &blob.path()).send().unwrap()
+    }
+
+    #[track_caller]
+    pub fn read_back(&self, blobs: &[Blob]) {
+        for blob in blobs {
+            let response = self.get(blob);
+            assert_eq!(response.status(), 200, "{} bytes: {}", blob.len, response.text().unwrap());
+            assert!(response.bytes().unwrap() == blob.bytes(), "{} came back wrong", blob.id);
+        }
+    }
+
+    /// Uploads more blobs and reads old and new ones while `work` runs. No request may fail.
+    pub fn under_load<T>(&self, blobs: &mut Vec<Blob>, work: impl FnOnce(&Traffic) -> T) -> T {
+        let traffic = Traffic::default();
+        let edit = || {
+            while !traffic.over.load(Relaxed) {
+                let blob = Blob::random(rand::random_range(100_000..1_000_000));
+                self.put(&blob);
+                blobs.push(blob.clone());
+                self.read_back(&[blob, blobs[rand::random_range(..blobs.len())].clone()]);
+                traffic.rounds.fetch_add(1, Relaxed);
+                thread::sleep(Duration::from_millis(100));
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| traffic.ends_with(edit));
+            traffic.ends_with(|| work(&traffic))
+        })
+    }
+}
+
+impl Traffic {
+    fn ends_with<T>(&self, work: impl FnOnce() -> T) -> T {
+        let outcome = catch_unwind(AssertUnwindSafe(work));
+        self.over.store(true, Relaxed);
+        outcome.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+}

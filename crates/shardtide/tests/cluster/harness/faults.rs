@@ -1,0 +1,85 @@
+//! Things that go wrong with processes and disks.
+
+use std::{fs, os::unix::fs::FileExt, path::Path, process::Command};
+
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+
+use super::{Cluster, Process, Ran, eventually, files};
+
+impl Process {
+    /// As `ps` shows it; `None` once its last thread has ended.
+    fn state(&self) -> Option<char> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        fields[0].chars().next().filter(|&state| state != 'Z' || fields[17] != "1")
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.state().is_some()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.state().is_some_and(|state| state != 'T')
+    }
+}
+
+impl Cluster {
+    fn signal(&self, names: &[String], signal: Signal, taken: fn(&Process) -> bool) {
+        let processes: Vec<_> = names.iter().map(|name| self.process(name)).collect();
+        for process in &processes {
+            assert!(process.is_alive(), "{} ended by itself", process.name);
+            kill(Pid::from_raw(process.pid), signal).unwrap();
+        }
+        eventually("the signal takes effect", || processes.iter().all(taken));
+    }
+
+    pub fn kill(&self, names: &[String]) {
+        self.signal(names, Signal::SIGKILL, |process| !process.is_alive());
+    }
+
+    pub fn freeze(&self, names: &[String]) {
+        self.signal(names, Signal::SIGSTOP, |process| !process.is_running());
+    }
+
+    pub fn thaw(&self, names: &[String]) {
+        self.signal(names, Signal::SIGCONT, Process::is_running);
+    }
+
+    /// Kills nodes and empties their folders.
+    pub fn wipe(&self, names: &[String]) {
+        self.kill(names);
+        for name in names {
+            let dir = self.process(name).data_dir;
+            fs::remove_dir_all(&dir).unwrap();
+            fs::create_dir(&dir).unwrap();
+        }
+    }
+
+    /// Copies a node's folder as it is at one instant.
+    pub fn snapshot(&self, name: &str, to: &Path) {
+        self.freeze(&[name.into()]);
+        Ran::of(Command::new("cp").arg("-a").arg(self.process(name).data_dir).arg(to)).ok();
+        self.thaw(&[name.into()]);
+    }
+
+    /// Kills a node and puts another folder in the place of its own.
+    pub fn swap_disk(&self, name: &str, from: &Path) {
+        self.wipe(&[name.into()]);
+        fs::rename(from, self.process(name).data_dir).unwrap();
+    }
+
+    /// Flips a bit every 100 KB in a node's files.
+    pub fn rot(&self, name: &str) {
+        for path in files(&self.process(name).data_dir) {
+            let file = fs::File::options().read(true).write(true).open(path).unwrap();
+            for at in (5_000..file.metadata().unwrap().len()).step_by(100_000) {
+                let mut byte = [0];
+                file.read_exact_at(&mut byte, at).unwrap();
+                file.write_all_at(&[byte[0] ^ 0x10], at).unwrap();
+            }
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! The promises, checked from the outside: real processes, sockets and disks.
+//!
+//! Unless a test says otherwise there are 1,000 shards on 20 nodes, so two nodes hold exactly f.
+
+#[macro_use]
+mod harness;
+
+mod bad_input;
+mod blobs;
+mod failures;
+mod handoff;
+mod healing;
+mod operating;

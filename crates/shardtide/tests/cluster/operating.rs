@@ -1,0 +1,142 @@
+//! What an operator does by hand: tokens, configuration files, starting and stopping.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    os::unix::fs::PermissionsExt,
+    process::{Command, Stdio},
+    thread,
+};
+
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use protocol::Grant;
+
+use crate::harness::{Blob, Cluster, Ledger, Ran, eventually, files, nodes};
+
+const SMALL: &str = "--nodes 4 --shards 4 --tolerate 1";
+
+#[test]
+fn a_token_can_do_only_what_its_role_allows_until_it_is_revoked() {
+    let cluster = Cluster::up(SMALL);
+    fs::write(cluster.path("in"), "a master").unwrap();
+    let [editor, viewer] = ["editor", "viewer --role read"]
+        .map(|whose| cluster.run(&format!("token create {whose}")).ok());
+    let with = |token: &str, args: &str| cluster.run(&format!("{args} --token {token}"));
+
+    let get = format!("get {} -o out", with(&editor, "put in").ok());
+    with(&viewer, &get).ok();
+    with(&viewer, "put in").fails(1, "token");
+    with(&editor, "retire node-0").fails(1, "token");
+    with(&editor, "token create more --role admin").fails(1, "token");
+    cluster.run("token create editor").fails(1, "already");
+
+    cluster.run("token revoke viewer").ok();
+    eventually("the token stops working", || with(&viewer, &get).code == 1);
+    let grants: Vec<Grant> = cluster.operate("token list").json();
+    assert_eq!(grants.iter().map(|grant| &grant.name).collect::<Vec<_>>(), ["editor", "local"]);
+}
+
+#[test]
+fn a_flag_beats_the_environment_which_beats_the_file() {
+    let cluster = Cluster::up(SMALL);
+    let listing = cluster.listing();
+    let status = |text: &str, flags: &str, environment: bool| {
+        fs::write(cluster.path("editor.toml"), text).unwrap();
+        let mut command = cluster.command(&format!("status --config editor.toml {flags}"));
+        Ran::of(if environment { &mut command } else { command.env_clear() })
+    };
+    let right = format!("endpoint = {:?}\ntoken = {:?}", listing.gateways, listing.token);
+    assert!(status(&right, "", false).ok().contains("4 active"));
+    status("token = 'wrong'", "", true).ok();
+    status(&right, "--token wrong", true).fails(1, "token");
+    status("tokken = 'x'", "", true).fails(2, "--tokken");
+    let broken = status("\ntoken = 'hunter2", "", true);
+    assert!(!broken.stderr.contains("hunter2"));
+    broken.fails(2, "line 2");
+}
+
+#[test]
+fn secrets_stay_off_command_lines_and_out_of_logs() {
+    let cluster = Cluster::up_on(Ledger::Postgres, SMALL);
+    cluster.put(&Blob::random(1000));
+    let listing = cluster.listing();
+    let secret = fs::read_to_string(cluster.path("cluster/secret")).unwrap();
+    let command_lines = listing.processes.iter().map(|p| format!("/proc/{}/cmdline", p.pid).into());
+    for public in command_lines.chain(files(&cluster.path("cluster/logs"))) {
+        let text = fs::read_to_string(&public).unwrap();
+        for secret in [secret.trim(), &listing.token, "postgres://"] {
+            assert!(!text.contains(secret), "{} has {secret}", public.display());
+        }
+    }
+    let others = ["secret", "token", "cluster.json", "local.json"];
+    let others = others.map(|name| cluster.path("cluster").join(name));
+    for private in files(&cluster.path("cluster/config")).into_iter().chain(others) {
+        assert_eq!(private.metadata().unwrap().permissions().mode() & 0o77, 0);
+    }
+    cluster.run("secret cluster/secret").fails(1, "exists");
+}
+
+#[test]
+fn down_stops_frozen_processes_and_spares_strangers() {
+    let cluster = Cluster::up(SMALL);
+    cluster.freeze(&nodes(0..1));
+    cluster.kill(&nodes(1..2));
+    // As if the dead node's pid had gone to another program.
+    let mut stranger = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    let state = cluster.path("cluster/local.json");
+    let [dead, reused] = [cluster.process("node-1").pid as u32, stranger.id()]
+        .map(|pid| format!("\"number\": {pid},"));
+    let before = fs::read_to_string(&state).unwrap();
+    assert!(before.contains(&dead));
+    fs::write(&state, before.replace(&dead, &reused)).unwrap();
+
+    cluster.local("down").ok();
+    assert!(cluster.listing().processes.iter().all(|process| !process.is_alive()));
+    drop(stranger.stdin.take());
+    assert!(stranger.wait().unwrap().success());
+}
+
+#[test]
+fn clusters_start_side_by_side() {
+    let clusters = [(); 4].map(|()| Cluster::unstarted());
+    thread::scope(|scope| {
+        for cluster in &clusters {
+            scope.spawn(|| cluster.local(&format!("up --detach --gateways 2 {SMALL}")).ok());
+        }
+    });
+    // Not even the port of a gateway that is down is taken from it.
+    let gateways = clusters[0].listing().gateways;
+    clusters[0].kill(&["gateway-0".into()]);
+    let late = Cluster::unstarted();
+    late.local(&format!("up --detach {SMALL}")).ok();
+    clusters[0].start(&["gateway-0".into()]);
+    assert_eq!(clusters[0].listing().gateways, gateways);
+
+    for cluster in clusters.iter().chain([&late]) {
+        cluster.operate("put cluster/cluster.json").ok();
+        assert_eq!(cluster.status().blobs, 1);
+    }
+}
+
+#[test]
+fn without_detach_an_interruption_stops_the_cluster() {
+    let cluster = Cluster::unstarted();
+    let mut up = cluster.command(&format!("local up --dir cluster {SMALL}"));
+    let mut up = up.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("Ctrl-C")));
+    assert_eq!(cluster.add(1), ["node-4"]);
+
+    kill(Pid::from_raw(up.id() as i32), Signal::SIGINT).unwrap();
+    assert!(up.wait().unwrap().success());
+    assert!(cluster.listing().processes.iter().all(|process| !process.is_alive()));
+}
+
+#[test]
+fn the_demo_runs_to_its_end() {
+    let story = Cluster::unstarted().run("demo").ok();
+    assert!(story.contains("0 unreadable") && story.contains("node-0 is retired"), "{story}");
+}
