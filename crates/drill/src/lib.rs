@@ -7,8 +7,8 @@
 pub mod bench;
 mod check;
 mod cluster;
+mod command;
 mod conductor;
-pub mod drill;
 mod faults;
 mod history;
 mod latency;
@@ -19,6 +19,8 @@ mod schedule;
 use std::{ops::RangeInclusive, str::FromStr};
 
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+
+pub use crate::command::{Args, run};
 
 /// A named algorithm, so that a seed means the same on every machine.
 type Dice = Xoshiro256PlusPlus;

@@ -42,6 +42,10 @@ enum Command {
     /// Run a whole cluster on this machine
     #[command(subcommand)]
     Local(local::Command),
+    /// Put a cluster of its own through changes and faults under load, and check every promise
+    Drill(drill::Args),
+    /// Measure a cluster under the load of many editors
+    Bench(drill::bench::Args),
     #[command(flatten)]
     Role(roles::Command),
 }
@@ -55,6 +59,8 @@ fn main() -> ExitCode {
         Command::Epoch(command) => block_on(command.run()),
         Command::Token(command) => block_on(command.run()),
         Command::Local(command) => block_on(command.run()),
+        Command::Drill(args) => drill::run(args),
+        Command::Bench(args) => drill::bench::run(args),
         Command::Role(command) => command.run(),
     }))
 }

@@ -23,6 +23,7 @@ pub async fn empty(dir: &Path) -> Result<()> {
 }
 
 pub async fn copy(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
     run(Command::new("cp").args(["-aT", "--sparse=always"]).arg(from).arg(to)).await.map(drop)
 }
 

@@ -102,7 +102,6 @@ impl Saboteur<'_> {
         let process = self.cluster.find((Role::Node, node))?;
         let backup = self.attic.join(&process.name);
         if !backup.exists() {
-            fs::create_dir_all(&backup)?;
             _ = disk::copy(&process.data_dir, &backup).await;
         }
         Ok(())
