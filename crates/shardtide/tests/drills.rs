@@ -140,7 +140,9 @@ async fn sabotage(bug: Bug, method: Method, answer: Response) -> Response {
             head.status = StatusCode::NOT_FOUND;
             head.headers.insert(header::CONTENT_TYPE, "application/problem+json".parse().unwrap());
         }
-        Bug::FindsAnything if head.status == StatusCode::NOT_FOUND => head.status = StatusCode::OK,
+        Bug::FindsAnything if method == Method::HEAD && head.status == StatusCode::NOT_FOUND => {
+            head.status = StatusCode::OK
+        }
         Bug::AltersCertificates if method == Method::PUT && head.status.is_success() => {
             let mut saved: Value = serde_json::from_slice(&body).unwrap();
             saved["certificate"]["stripes"][0]["epoch"] = 99.into();
