@@ -53,6 +53,7 @@ pub struct Saboteur<'a> {
 #[derive(Default)]
 pub struct Condition {
     on_tmpfs: bool,
+    rotten: bool,
     /// A fault that was left in place.
     lasting: Option<Remedy>,
 }
@@ -90,7 +91,7 @@ impl Saboteur<'_> {
                 if blow.kind != Kind::Stale {
                     sleep(lasts).await;
                 }
-                self.mend(blow.target, remedy).await.with_context(context)?;
+                self.mend(blow.target, remedy, &condition).await.with_context(context)?;
                 self.recorder.record(Event::Healed { at: now(), name: process.name });
             }
         }
@@ -145,7 +146,10 @@ impl Saboteur<'_> {
                 }
                 Remedy::Start
             }
-            Kind::Rot => disk::rot(dir, dice).map(|()| Remedy::Nothing)?,
+            Kind::Rot => {
+                condition.rotten = true;
+                disk::rot(dir, dice).map(|()| Remedy::Nothing)?
+            }
             Kind::SlowDisk => {
                 Remedy::Release(Brake::apply(process, dice.random_range(20..800)).await?)
             }
@@ -154,7 +158,7 @@ impl Saboteur<'_> {
                     cluster.stop(process, Signal::KILL).await?;
                     disk::move_to_tmpfs(dir, &self.attic.join(format!("{}-moving", process.name)))
                         .await?;
-                    cluster.start(process, &[]).await?;
+                    self.start(process, condition, &[]).await?;
                 }
                 disk::fill(dir).await.map(|()| Remedy::MakeRoom)?
             }
@@ -164,7 +168,7 @@ impl Saboteur<'_> {
             }
             Kind::Clock => {
                 let offset = ["+3h", "-3h", "+40d", "-40d", "+11y", "-11y"].choose(dice);
-                self.skew(blow.target, offset.expect("not empty"))
+                self.skew(blow.target, offset.expect("not empty"), condition)
                     .await
                     .map(|()| Remedy::Restart)?
             }
@@ -175,15 +179,15 @@ impl Saboteur<'_> {
         })
     }
 
-    async fn mend(&self, target: Target, remedy: Remedy) -> Result<()> {
+    async fn mend(&self, target: Target, remedy: Remedy, condition: &Condition) -> Result<()> {
         let process = self.cluster.find(target)?;
         match remedy {
             Remedy::Nothing => Ok(()),
-            Remedy::Start => self.cluster.start(&process, &[]).await,
+            Remedy::Start => self.start(&process, condition, &[]).await,
             Remedy::Thaw => process.signal(Signal::CONT),
             Remedy::Restart => {
                 self.cluster.stop(&process, Signal::KILL).await?;
-                self.cluster.start(&process, &[]).await
+                self.start(&process, condition, &[]).await
             }
             Remedy::Release(brake) => brake.release().await,
             Remedy::MakeRoom => disk::make_room(&process.data_dir).await,
@@ -191,8 +195,27 @@ impl Saboteur<'_> {
         }
     }
 
+    /// Rot can reach every copy of what a node needs to know its own folder. It may then refuse
+    /// to start, if it tells the operator what to do. No other refusal is put up with.
+    async fn start(
+        &self,
+        process: &Process,
+        condition: &Condition,
+        environment: &[(&str, &str)],
+    ) -> Result<()> {
+        match self.cluster.start(process, environment).await {
+            Err(refusal) if condition.rotten && refusal.to_string().contains("empty it") => {
+                let text = format!("{} was emptied, as it asked to be after rot", process.name);
+                self.recorder.record(Event::Remark { text });
+                disk::empty(&process.data_dir).await?;
+                self.cluster.start(process, environment).await
+            }
+            started => started,
+        }
+    }
+
     /// Starts a process again with its wall clock off.
-    async fn skew(&self, target: Target, offset: &str) -> Result<()> {
+    async fn skew(&self, target: Target, offset: &str, condition: &Condition) -> Result<()> {
         // The wrapper would wait for the process to end, so only its library is borrowed.
         let library =
             run(Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]))
@@ -204,7 +227,7 @@ impl Saboteur<'_> {
         ];
         let process = self.cluster.find(target)?;
         self.cluster.stop(&process, Signal::KILL).await?;
-        self.cluster.start(&process, &environment).await?;
+        self.start(&process, condition, &environment).await?;
         let pid = self.cluster.find(target)?.pid()?.as_raw_nonzero();
         let maps = fs::read_to_string(format!("/proc/{pid}/maps"))?;
         ensure!(maps.contains("libfaketime"), "its clock can't be set; pass --without clock");
