@@ -1,25 +1,33 @@
 //! Power cuts, kills and failed calls at every step, and a full disk.
 
-use std::{ops::Range, thread};
+use std::{
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    thread,
+};
 
 use super::*;
 use crate::{BLOCK, Cache, Disk};
 
 const SEEDS: u64 = 8;
 const ACTIONS: usize = 40;
-/// More than `ACTIONS` take, as each run checks.
+/// About what `ACTIONS` take. It varies with how the writer's chores fall between them.
 const STEPS: u64 = 500;
 
-/// Runs `trial` with a fresh disk for every seed and step. A failure names them.
-fn at_every_step(trial: fn(&MemoryDisk, &mut Model, u64)) {
+/// Runs `trial` with a fresh disk for every seed and step. A trial says how many steps its
+/// first life took, and the sweep goes on past the longest. A failure names the seed and step.
+fn at_every_step(trial: fn(&MemoryDisk, &mut Model, u64) -> u64) {
     thread::scope(|scope| {
         for seed in 0..SEEDS {
             let sweep = move || {
-                for step in 0..STEPS {
+                let (mut step, mut longest) = (0, STEPS);
+                while step <= longest {
                     let disk = MemoryDisk::new(seed * STEPS + step);
-                    let run = || trial(&disk, &mut Model::new(seed), step);
-                    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run));
-                    assert!(outcome.is_ok(), "seed {seed}, step {step}");
+                    let run = AssertUnwindSafe(|| trial(&disk, &mut Model::new(seed), step));
+                    let taken =
+                        catch_unwind(run).unwrap_or_else(|_| panic!("seed {seed}, step {step}"));
+                    longest = longest.max(taken);
+                    step += 1;
                 }
             };
             scope.spawn(sweep);
@@ -28,7 +36,8 @@ fn at_every_step(trial: fn(&MemoryDisk, &mut Model, u64)) {
 }
 
 /// One life of a process: it starts, finds its promises kept, and works until it is halted.
-fn live(disk: &MemoryDisk, model: &mut Model, actions: usize, halt_after: Option<u64>) {
+/// Gives the number of steps that it took.
+fn live(disk: &MemoryDisk, model: &mut Model, actions: usize, halt_after: Option<u64>) -> u64 {
     let start = disk.state().steps;
     disk.state().halt_at = halt_after.map(|steps| start + steps);
     let is_faulty = || disk.state().is_halted() || disk.state().fail_at >= Some(start);
@@ -43,7 +52,7 @@ fn live(disk: &MemoryDisk, model: &mut Model, actions: usize, halt_after: Option
         }
         Err(error) => assert!(is_faulty(), "{error}"),
     }
-    assert!(disk.state().steps - start < STEPS, "some steps are never tried");
+    disk.state().steps - start
 }
 
 /// The store still works, and once everything is removed no sliver's bytes are left.
@@ -71,21 +80,23 @@ fn assert_recovers(disk: &MemoryDisk, model: &mut Model) {
 #[test]
 fn a_power_cut_at_any_step_breaks_no_promise_nor_does_another_while_recovering() {
     at_every_step(|disk, model, step| {
-        live(disk, model, ACTIONS, Some(step));
+        let taken = live(disk, model, ACTIONS, Some(step));
         disk.state().cut_power();
         live(disk, model, 3, Some(step % 23));
         disk.state().cut_power();
         assert_recovers(disk, model);
+        taken
     });
 }
 
 #[test]
 fn what_is_claimed_after_a_kill_at_any_step_survives_a_power_cut() {
     at_every_step(|disk, model, step| {
-        live(disk, model, ACTIONS, Some(step));
+        let taken = live(disk, model, ACTIONS, Some(step));
         live(disk, model, step as usize % 3, None);
         disk.state().cut_power();
         assert_recovers(disk, model);
+        taken
     });
 }
 
@@ -93,9 +104,10 @@ fn what_is_claimed_after_a_kill_at_any_step_survives_a_power_cut() {
 fn a_call_that_fails_at_any_step_is_never_taken_to_have_worked() {
     at_every_step(|disk, model, step| {
         disk.state().fail_at = Some(step);
-        live(disk, model, ACTIONS, None);
+        let taken = live(disk, model, ACTIONS, None);
         disk.state().cut_power();
         assert_recovers(disk, model);
+        taken
     });
 }
 
@@ -103,10 +115,11 @@ fn a_call_that_fails_at_any_step_is_never_taken_to_have_worked() {
 fn a_failed_sync_is_not_believed_by_the_next_process() {
     at_every_step(|disk, model, step| {
         disk.state().fail_at = Some(step);
-        live(disk, model, ACTIONS, Some(step + 1));
+        let taken = live(disk, model, ACTIONS, Some(step + 1));
         live(disk, model, step as usize % 3, None);
         disk.state().cut_power();
         assert_recovers(disk, model);
+        taken
     });
 }
 
