@@ -16,7 +16,7 @@ use crate::{
     record::{Position, Record},
 };
 
-/// Few enough that an upload hardly notices, with a punch taking up to a millisecond.
+/// What an upload may have to wait behind. With one, a busy store would free too slowly.
 const RECORDS_PER_STEP: usize = 4;
 
 #[derive(Default)]
