@@ -1,6 +1,6 @@
 //! Who may use the HTTP API, and for what.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub struct Grant {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     tokens: BTreeMap<TokenHash, Grant>,
+    /// So that a late copy of the call that granted one can't bring it back.
+    revoked: BTreeSet<TokenHash>,
 }
 
 impl Access {
@@ -47,6 +49,14 @@ impl Access {
     }
 
     pub fn grant(&mut self, token: TokenHash, grant: Grant) -> Result<(), Refusal> {
+        // Revoking puts the name in a URL's path, and every upload puts it in a row of the ledger.
+        let name = &grant.name;
+        if name.len() > 200 || name.chars().all(|c| c == '.') || name.contains(char::is_control) {
+            return Err(Refusal::invalid("a token's name must be a short line of text"));
+        }
+        if self.revoked.contains(&token) {
+            return Err(Refusal::invalid("that token has been revoked"));
+        }
         if self.tokens.iter().any(|(hash, other)| other.name == grant.name && *hash != token) {
             let why = format!("a token is already called {}; revoke it first", grant.name);
             return Err(Refusal::Invalid(why));
@@ -57,6 +67,32 @@ impl Access {
 
     pub fn revoke(&mut self, name: &str) -> Result<(), Refusal> {
         let revoked = self.tokens.extract_if(.., |_, grant| grant.name == name).next();
-        revoked.map(drop).ok_or_else(|| Refusal::Invalid(format!("no token is called {name}")))
+        let unknown = || Refusal::Invalid(format!("no token is called {name}"));
+        self.revoked.insert(revoked.ok_or_else(unknown)?.0);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn grant(access: &mut Access, name: &str) -> Result<(), Refusal> {
+        access.grant(TokenHash::of("token"), Grant { name: name.into(), role: Role::Admin })
+    }
+
+    #[test]
+    fn a_repeated_grant_does_not_undo_a_revocation() {
+        let mut access = Access::default();
+        grant(&mut access, "ada").unwrap();
+        access.revoke("ada").unwrap();
+        assert!(grant(&mut access, "ada").is_err() && access.check("token").is_none());
+    }
+
+    #[test]
+    fn no_token_gets_a_name_that_it_could_not_be_revoked_by() {
+        for name in ["", ".", "..", "a\0b", &"a".repeat(1 << 20)] {
+            assert!(grant(&mut Access::default(), name).is_err());
+        }
     }
 }
