@@ -102,9 +102,11 @@ impl Fleet {
     /// Marks the silent nodes dead, and the others alive.
     pub fn observe(&mut self, silent: impl Fn(NodeId) -> bool, now: Duration) {
         // Nodes that come back one by one after a blindness haven't been dead for all that time.
-        let blind = self.is_blind(&silent);
+        // Nothing is noted while it lasts, or a restored ledger that no node has reached yet
+        // would tick on until it passed for the newest (rule 6).
+        let recovering = self.is_blind(|n| self.member(n).is_dead()) && !self.is_blind(&silent);
         for (node, member) in (0..).map(NodeId).zip(&mut self.members) {
-            let since = member.dead_since.filter(|_| !blind).unwrap_or(now);
+            let since = member.dead_since.filter(|_| !recovering).unwrap_or(now);
             member.dead_since = silent(node).then_some(since);
         }
     }

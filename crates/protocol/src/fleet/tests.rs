@@ -167,6 +167,15 @@ fn changes_start_on_schedule_and_for_lasting_deaths_but_not_for_blips_or_blindne
 }
 
 #[test]
+fn a_fleet_that_hears_nobody_stays_as_it_is() {
+    let mut fleet = formed();
+    fleet.observe(|_| true, NOW);
+    let before = fleet.clone();
+    fleet.observe(|_| true, LATE);
+    assert_eq!(fleet, before);
+}
+
+#[test]
 fn the_margin_shrinks_with_each_death() {
     let mut fleet = formed();
     assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (4, 2));
