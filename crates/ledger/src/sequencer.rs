@@ -1,6 +1,6 @@
 //! Group commit: the decisions that arrive during one transaction share the next.
 
-use std::{sync::Arc, time::Duration};
+use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::{RwLock, RwLockReadGuard};
@@ -142,6 +142,10 @@ impl Shared {
                 db = Some(self.commit(txn).await?);
                 if self.mirror.read().is_restored() { Err(Error::Restored) } else { Ok(()) }
             };
+            // A decision that panics must not end this loop, in a process that would live on.
+            let panicked = |_| Err(Error::Unusable("a decision panicked".into()));
+            let transaction = AssertUnwindSafe(transaction).catch_unwind();
+            let transaction = transaction.map(|ended| ended.unwrap_or_else(panicked));
             // A transaction that fails takes its connection with it, which rolls it back.
             let end = timeout(COMMIT_WITHIN, transaction).await.map_err(Error::from).flatten();
             if end.is_err() {
@@ -175,5 +179,28 @@ impl Shared {
         self.mirror.write().apply(update);
         self.views.send_if_modified(|old| std::mem::replace(old, view).tick != old.tick);
         Ok(db)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{ClusterId, Code, fleet::Settings};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_decision_that_panics_is_undone_and_the_next_is_served() {
+        let dir = tempfile::tempdir().unwrap();
+        let settings = Settings { repair_rate: 1, dead_after: Duration::MAX, auto_epoch: None };
+        let fleet = Fleet::new(ClusterId([0; 16]), Code::new(4, 1).unwrap(), settings);
+        let url = format!("sqlite://{}/ledger", dir.path().display());
+        let ledger = Ledger::open(&url, fleet).await.unwrap();
+
+        let faulty = ledger.decide(|txn| -> Result<(), _> {
+            txn.fleet_mut().settings.repair_rate = 2;
+            panic!("a bug");
+        });
+        assert!(faulty.await.is_err());
+        assert_eq!(ledger.decide(|txn| Ok(txn.fleet().settings.repair_rate)).await.unwrap(), 1);
     }
 }
