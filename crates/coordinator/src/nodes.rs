@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledger::Mirror;
 use protocol::{
-    ClusterId, Refusal, Stripe, Tick,
+    ClusterId, Incarnation, Refusal, Stripe, Tick, check_stripe_count,
     fleet::Duties,
     to_coordinator::{Describe, GetRoster, Heartbeat, Join, Joined, Orders, Roster},
 };
@@ -29,24 +29,28 @@ fn same_cluster(nodes: ClusterId, ledgers: ClusterId) -> Result<(), Refusal> {
 }
 
 impl Coordinator {
-    pub(crate) async fn join(self: Arc<Self>, call: Join) -> Result<Joined, Refusal> {
+    pub(crate) async fn join(
+        self: Arc<Self>,
+        call: Join,
+    ) -> Result<Result<Joined, Incarnation>, Refusal> {
         let admit = self.ledger.decide(move |txn| {
             if let Some((cluster, seen)) = call.witness {
                 same_cluster(cluster, txn.fleet().cluster)?;
                 txn.witness(seen);
             }
-            Ok(txn.fleet_mut().join(call.profile))
+            let next = txn.fleet().next_incarnation(&call.profile.name);
+            Ok((call.incarnation == next).then(|| txn.fleet_mut().join(call.profile)).ok_or(next))
         });
-        let (node, incarnation) = admit.await?;
+        let admitted = admit.await?;
         self.mirrored(|mirror| {
             let fleet = &mirror.view().fleet;
-            Joined {
+            admitted.map(|(node, incarnation)| Joined {
                 node,
                 incarnation,
                 cluster: fleet.cluster,
                 code: fleet.code,
                 tick: mirror.tick(),
-            }
+            })
         })
     }
 
@@ -105,6 +109,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, Refusal> {
+        check_stripe_count(&call.1)?;
         let found = self.ledger.reader().stripes(call.0, call.1).await?;
         Ok(found.into_iter().map(|(stripe, _)| stripe).collect())
     }

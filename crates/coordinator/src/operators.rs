@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledger::{Mirror, Owner, Txn};
 use protocol::{
-    ContentId, Epoch, Refusal, StripeSet,
+    ContentId, Epoch, Refusal, StripeSet, check_stripe_count,
     report::Forecast,
     to_coordinator::{
         Advance, BlobsOf, GetLive, GrantToken, PlanEpoch, Retire, RevokeToken, SetRepairRate,
@@ -102,6 +102,7 @@ impl Coordinator {
         self: Arc<Self>,
         call: BlobsOf,
     ) -> Result<Vec<ContentId>, Refusal> {
+        check_stripe_count(&call.1)?;
         let found = self.ledger.reader().stripes(call.0, call.1).await?;
         let blobs = found.into_iter().filter_map(|(_, owner)| match owner {
             Owner::Blob(id) => Some(id),

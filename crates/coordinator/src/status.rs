@@ -59,7 +59,8 @@ fn progress(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Option<Progre
     let slivers = 2 * fleet.code.shards() as u64 * mirror.live_stripes();
     let sliver_bytes = mirror.volume_bytes().iter().sum::<u64>() / slivers.max(1);
     let living = fleet.nodes().filter(|(_, member)| !member.is_dead());
-    let owed: Vec<_> = living.map(|(node, _)| vitals(node).owed_slivers * sliver_bytes).collect();
+    let owed: Vec<_> =
+        living.map(|(node, _)| vitals(node).owed_slivers.saturating_mul(sliver_bytes)).collect();
     let total_bytes = change.move_bytes + change.rebuild_bytes;
     let waiting_for = match fleet.hindrance(mirror.now()) {
         None => "the ledger to record that it has finished".into(),
@@ -76,7 +77,7 @@ fn progress(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Option<Progre
         bound_seconds: change.due.saturating_sub(change.began).as_secs_f64(),
         left_seconds: *owed.iter().max()? as f64 / fleet.settings.repair_rate as f64,
         total_bytes,
-        left_bytes: owed.iter().sum::<u64>().min(total_bytes),
+        left_bytes: owed.iter().copied().fold(0, u64::saturating_add).min(total_bytes),
         waiting_for,
     })
 }

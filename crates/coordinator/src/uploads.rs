@@ -96,10 +96,8 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32
             txn.close_lease(lease).await?;
         }
     }
-    for volume in wanted {
-        if !txn.fleet().seats(volume).is_empty() {
-            open.insert(txn.grant_lease(session, volume).await?, 0);
-        }
+    for volume in txn.fleet().volumes().filter(|volume| wanted.contains(volume)) {
+        open.insert(txn.grant_lease(session, volume).await?, 0);
     }
     Ok(open)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use protocol::{
-    Refusal, Tick,
+    Incarnation, Refusal, Tick,
     to_coordinator::{Heartbeat, Join, Joined, Vitals},
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -25,11 +25,16 @@ fn jittered(period: Duration) -> Duration {
 
 impl Node {
     pub(crate) async fn join(&self) -> anyhow::Result<Joined> {
-        let join = Join { profile: self.profile.clone(), witness: self.store.witness() };
+        let (profile, witness) = (self.profile.clone(), self.store.witness());
+        let mut join = Join { profile, incarnation: Incarnation(0), witness };
         let mut told = false;
         let joined = loop {
             match self.coordinators.call(&join).await {
-                Ok(joined) => break joined,
+                Ok(Ok(joined)) => break joined,
+                Ok(Err(next)) => {
+                    join.incarnation = next;
+                    continue;
+                }
                 Err(Refusal::Invalid(why)) => bail!(why),
                 Err(why) if !told => tracing::warn!("waiting to join: {why}"),
                 Err(_) => {}

@@ -13,14 +13,17 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Purpose, Refusal, Shard, ShardSet, Stripe, StripeId, Volume,
+    Axis, Code, Purpose, Refusal, Shard, ShardSet, Stripe, StripeId, Volume, check_stripe_count,
     to_node::{Gave, Symbols},
 };
 use redstuff::Source;
 use store::Store;
 use tokio::time::Instant;
 
-use crate::{Node, background, serve::Answer};
+use crate::{
+    Node, background,
+    serve::{Answer, distinct, fits_a_reply},
+};
 
 /// With f shards lost this is the symbols of over 2 GB of slivers, which is how far one rebuilder
 /// can fall behind another before it needs a scan of its own.
@@ -105,6 +108,8 @@ impl Node {
         if named.max().is_some_and(|shard| shard.index() >= code.shards()) {
             return Err(Refusal::invalid("there is no such shard"));
         }
+        check_stripe_count(&call.stripes)?;
+        distinct(&call.from).and(distinct(&call.targets))?;
         self.scans.note(&call);
         let (mut gave, mut body) = (Gave::default(), vec![]);
         for number in &call.stripes {
@@ -120,6 +125,7 @@ impl Node {
                 Some(scan) => scan.give(code, &call, &mut gave, &mut body),
                 None => gave.absent.extend(call.from.iter().map(|&shard| (number, shard))),
             }
+            fits_a_reply(body.len() + size_of_val(&gave.absent[..]))?;
         }
         Ok((gave, vec![body.into()]))
     }

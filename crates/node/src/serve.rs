@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::{
-    Ack, Axis, Purpose, Refusal, Shard, Slice, Volume,
+    Ack, Axis, Purpose, Refusal, Shard, ShardSet, Slice, Volume,
     to_node::{Audit, Fetch, Fetched, Handoff, Holding, Put, Salvage, Survey},
 };
 use store::{Durable, Sliver, Store};
@@ -19,6 +19,8 @@ impl Node {
     /// ledger to say, so a switch needn't reach the nodes before uploads can use it.
     pub(crate) async fn put(self: Arc<Self>, call: Put, mut body: Bytes) -> Answer<Ack> {
         let code = self.joined()?.code;
+        distinct(&call.sent)?;
+        distinct(&call.sent_before)?;
         let (stripe, layout) = (call.stripe, call.stripe.layout(code));
         let mut slivers = vec![];
         for axis in Axis::BOTH {
@@ -79,7 +81,7 @@ impl Node {
     }
 
     pub(crate) async fn fetch(self: Arc<Self>, call: Fetch, _: Bytes) -> Answer<Fetched> {
-        unblock(move || read(&self.store, &call, Purpose::Download)).await
+        unblock(move || read(&self.store, &call, Purpose::Download)).await?
     }
 
     pub(crate) async fn handoff(self: Arc<Self>, call: Handoff, _: Bytes) -> Answer<Fetched> {
@@ -91,8 +93,10 @@ impl Node {
     }
 
     async fn fetch_for_repair(self: Arc<Self>, call: Fetch, purpose: Purpose) -> Answer<Fetched> {
-        self.reading.take(call.bytes(self.joined()?.code)).await;
-        Ok(background::run(move || read(&self.store, &call, purpose)).await)
+        let bytes = call.bytes(self.joined()?.code);
+        fits_a_reply(bytes)?;
+        self.reading.take(bytes).await;
+        background::run(move || read(&self.store, &call, purpose)).await
     }
 
     pub(crate) async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
@@ -131,14 +135,33 @@ impl Node {
     }
 }
 
-fn read(store: &Store, call: &Fetch, purpose: Purpose) -> (Fetched, Vec<Bytes>) {
-    let read = call
-        .wanted
-        .iter()
-        .flat_map(|(stripe, shards)| store.read(stripe, call.axis, shards, purpose));
-    let slivers: Vec<_> = read.collect();
+/// Each mention of a shard costs memory, so a list that repeats one could cost any amount.
+pub fn distinct(shards: &[Shard]) -> Result<(), Refusal> {
+    match shards.iter().copied().collect::<ShardSet>().len() == shards.len() {
+        true => Ok(()),
+        false => Err(Refusal::invalid("a shard is named twice")),
+    }
+}
+
+pub fn fits_a_reply(bytes: usize) -> Result<(), Refusal> {
+    match bytes {
+        ..=wire::MAX_BODY => Ok(()),
+        _ => Err(Refusal::invalid("that is too much to ask for in one call")),
+    }
+}
+
+fn read(store: &Store, call: &Fetch, purpose: Purpose) -> Answer<Fetched> {
+    let (mut slivers, mut bytes) = (vec![], 0);
+    for (stripe, shards) in &call.wanted {
+        distinct(shards)?;
+        for sliver in store.read(stripe, call.axis, shards, purpose) {
+            bytes += size_of_val(&sliver) + sliver.as_ref().map_or(0, Bytes::len);
+            slivers.push(sliver);
+        }
+        fits_a_reply(bytes)?;
+    }
     let lens = slivers.iter().map(|sliver| sliver.as_ref().map(|bytes| bytes.len() as u32));
-    (Fetched(lens.collect()), slivers.into_iter().flatten().collect())
+    Ok((Fetched(lens.collect()), slivers.into_iter().flatten().collect()))
 }
 
 async fn unblock<T: Send + 'static>(

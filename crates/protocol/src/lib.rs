@@ -19,7 +19,7 @@ mod stripe;
 
 pub use access::{Access, Grant, Role, TokenHash};
 pub use ack::{Ack, AckKey};
-pub use call::{Call, Purpose, Refusal};
+pub use call::{Call, Purpose, Refusal, check_stripe_count};
 pub use certificate::{BadCertificate, Blob, Certificate, CertifiedStripe, Notary};
 pub use losses::Losses;
 pub use names::*;

@@ -15,7 +15,7 @@ use crate::{
 
 calls! {
     // From nodes.
-    1: Join => Joined, Control;
+    1: Join => Result<Joined, Incarnation>, Control;
     2: Heartbeat => Option<Orders>, Control;
     3: GetRoster => Roster, Control;
     4: Describe => Vec<Stripe>, Control;
@@ -38,10 +38,13 @@ calls! {
     48: BlobsOf => Vec<ContentId>, Control;
 }
 
-/// A node's first call after it starts.
+/// A node's first call after it starts. If it doesn't name the node's next incarnation, it does
+/// nothing and is told which that is. So a copy that arrives late, as from a coordinator that was
+/// frozen, can't take the place of the node that is running.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Join {
     pub profile: Profile,
+    pub incarnation: Incarnation,
     /// The ledger that the node's folder last saw.
     pub witness: Option<(ClusterId, Tick)>,
 }

@@ -187,11 +187,16 @@ impl Fleet {
         all
     }
 
+    /// The incarnation that a node of this name gets when it next joins.
+    pub fn next_incarnation(&self, name: &str) -> Incarnation {
+        self.find(name).map_or(Incarnation(0), |node| self.member(node).incarnation.next())
+    }
+
     /// Takes in a node that has started, for the first time or again.
     pub fn join(&mut self, profile: Profile) -> (NodeId, Incarnation) {
         let node = self.find(&profile.name).unwrap_or(NodeId(self.members.len() as u32));
         let earlier = self.members.get(node.index());
-        let incarnation = earlier.map_or(Incarnation(0), |member| member.incarnation.next());
+        let incarnation = self.next_incarnation(&profile.name);
         let leaving = earlier.is_some_and(|member| member.leaving);
         let member = Member { profile, incarnation, leaving, dead_since: None, stuck: false };
         match self.members.get_mut(node.index()) {
