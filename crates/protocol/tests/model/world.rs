@@ -1,0 +1,262 @@
+//! One stripe, four shards with f = 1, six nodes, a gateway and the ledger.
+//!
+//! Every decision is the shipped code's: [`Fleet`], [`Duties::releases`] and [`Stock::garbage`].
+//! Modelled here is only what carries them out: disks, messages and failures.
+
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use protocol::{
+    AckKey, ClusterId, Code, Epoch, Incarnation, NodeId, Root, Secret, Shard, Slice, Stock, Stripe,
+    StripeId, Volume,
+    fleet::{Duties, Fleet, Plan, Profile, Readiness, Settings},
+    report::Forecast,
+};
+
+pub const NODES: usize = 6;
+const VOLUME: Volume = Volume(0);
+static ACK_KEY: LazyLock<AckKey> = LazyLock::new(|| AckKey::new(&Secret([0; 32])));
+
+/// Early in a change, and when it has stopped waiting for slow holders.
+pub const EARLY: Duration = Duration::ZERO;
+pub const LATE: Duration = Duration::from_secs(1000);
+
+/// Holders by shard. Node `i` only ever holds shard `i % 4`.
+pub type Committee = [u32; 4];
+
+pub fn nodes() -> impl Iterator<Item = NodeId> {
+    (0..NODES as u32).map(NodeId)
+}
+
+fn slice_of(node: NodeId) -> Slice {
+    Slice { volume: VOLUME, shard: Shard(node.0 as u16 % 4) }
+}
+
+/// What the ledger has on the stripe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Books {
+    pub live: bool,
+    pub lease_closed: bool,
+}
+
+impl Books {
+    pub fn is_garbage(self) -> bool {
+        let set = |has: bool| has.then_some(0).into_iter().collect();
+        !Stock { live: set(self.live), closed: set(self.lease_closed) }
+            .garbage(&[0].into())
+            .is_empty()
+    }
+}
+
+/// One snapshot of the ledger, as a node has it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Orders {
+    pub duties: Duties,
+    pub books: Books,
+    /// The stripe was live when the node first saw this epoch.
+    pub owed: bool,
+}
+
+impl Orders {
+    pub fn releases(&self, node: NodeId, acknowledged: Epoch) -> bool {
+        self.duties.releases(slice_of(node), acknowledged)
+    }
+}
+
+/// The one node whose orders, reports and deletions can all be held up for any length of time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Laggard {
+    pub node: NodeId,
+    /// `None` from a start until its first orders.
+    pub orders: Option<Orders>,
+    pub acknowledged: Epoch,
+    /// It has decided to delete, and hasn't yet.
+    pub dropping: bool,
+    /// On its way, even after the node has gone.
+    pub report: Option<(Incarnation, Readiness)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    pub fleet: Arc<Fleet>,
+    pub books: Books,
+    pub live_at_switch: bool,
+    /// Whose disk has its slivers of the stripe.
+    pub stored: [bool; NODES],
+    pub down: [bool; NODES],
+    pub laggard: Laggard,
+    /// The epoch that the gateway believes in, and who has acknowledged in it.
+    pub gateway: (Epoch, [bool; NODES]),
+    /// For each committee that failures still count against, the one holder that has failed.
+    pub charged: Vec<(Committee, Option<NodeId>)>,
+}
+
+impl World {
+    pub fn new(first: Committee, laggard: NodeId) -> World {
+        let settings = Settings { repair_rate: 1, dead_after: LATE, auto_epoch: None };
+        let mut world = World {
+            fleet: Arc::new(Fleet::new(ClusterId([0; 16]), Code::new(4, 1).unwrap(), settings)),
+            books: Books::default(),
+            live_at_switch: false,
+            stored: [false; NODES],
+            down: [false; NODES],
+            laggard: Laggard { node: laggard, ..Laggard::default() },
+            gateway: (Epoch(1), [false; NODES]),
+            charged: vec![],
+        };
+        nodes().for_each(|node| world.start(node));
+        world.switch(first);
+        world.settle(LATE);
+        world.hear();
+        world
+    }
+
+    pub fn fleet_mut(&mut self) -> &mut Fleet {
+        Arc::make_mut(&mut self.fleet)
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        !self.down[node.index()]
+    }
+
+    pub fn lags(&self, node: NodeId) -> bool {
+        node == self.laggard.node
+    }
+
+    /// Whether a reader that follows the committee would get this node's shard.
+    fn can_read(&self, shard_of: NodeId) -> bool {
+        let seat = &self.fleet.seats(VOLUME)[slice_of(shard_of).shard.index()];
+        seat.sources(Epoch(1)).any(|node| self.is_up(node) && self.stored[node.index()])
+    }
+
+    pub fn readable_shards(&self) -> usize {
+        nodes().take(4).filter(|&node| self.can_read(node)).count()
+    }
+
+    /// What the ledger would tell each node now.
+    pub fn fresh_orders(&self) -> Vec<Orders> {
+        let orders = |duties| Orders { duties, books: self.books, owed: self.live_at_switch };
+        self.fleet.duties().into_iter().map(orders).collect()
+    }
+
+    pub fn hear(&mut self) {
+        let mut orders = self.fresh_orders().swap_remove(self.laggard.node.index());
+        orders.owed = match &self.laggard.orders {
+            Some(before) if before.duties.epoch == orders.duties.epoch => before.owed,
+            _ => orders.books.live,
+        };
+        self.laggard.orders = Some(orders);
+    }
+
+    /// It lacks the stripe, and can copy or rebuild it.
+    pub fn can_heal(&self, node: NodeId, orders: &Orders) -> bool {
+        let lacks =
+            orders.books.live && !orders.duties.held.is_empty() && !self.stored[node.index()];
+        lacks && (self.can_read(node) || self.readable_shards() >= self.fleet.code.rows())
+    }
+
+    pub fn readiness(&self, node: NodeId, orders: &Orders) -> (Incarnation, Readiness) {
+        let lacks = orders.owed && !self.stored[node.index()];
+        let unready = lacks || self.lags(node) && self.laggard.dropping;
+        let unready = if unready { orders.duties.held.clone() } else { vec![] };
+        let readiness = Readiness { epoch: orders.duties.epoch, unready, stuck: false };
+        (self.fleet.member(node).incarnation, readiness)
+    }
+
+    pub fn report(&mut self, node: NodeId, report: (Incarnation, Readiness)) {
+        self.fleet_mut().report(&[(node, report)].into());
+    }
+
+    /// The node stores and acknowledges, in whatever epoch the gateway names.
+    pub fn put(&mut self, node: NodeId) {
+        self.stored[node.index()] = true;
+        if self.lags(node) {
+            self.laggard.acknowledged = self.laggard.acknowledged.max(self.gateway.0);
+        }
+        self.gateway.1[node.index()] = !(self.lags(node) && self.laggard.dropping);
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        let (epoch, acknowledged) = self.gateway;
+        let acknowledged = nodes().filter(|node| acknowledged[node.index()]);
+        let (id, key) = (StripeId { volume: VOLUME, number: 0 }, &*ACK_KEY);
+        let stripe = &Stripe { id, root: Root([0; 32]), data_len: 1, manifest_len: 0 };
+        let vouch = |node| key.vouch(node, epoch, stripe, vec![slice_of(node).shard]);
+        self.fleet.quorum(VOLUME, epoch, &acknowledged.map(vouch).collect::<Vec<_>>()).is_ok()
+    }
+
+    pub fn switch(&mut self, committee: Committee) {
+        let forecast = Forecast { bound_seconds: 100.0, ..Forecast::default() };
+        let plan = Plan { holders: vec![committee.map(NodeId).into()], forecast };
+        self.fleet_mut().switch(&plan, EARLY);
+        self.live_at_switch = self.books.live;
+        let down = committee.map(NodeId).into_iter().find(|&node| !self.is_up(node));
+        self.charged.push((committee, down));
+    }
+
+    pub fn settle(&mut self, now: Duration) {
+        self.fleet_mut().settle(now);
+        if self.fleet.change().is_none() {
+            self.charged.drain(..self.charged.len() - 1);
+        }
+    }
+
+    pub fn take_census(&mut self) {
+        let down = self.down;
+        self.fleet_mut().observe(|node| down[node.index()], EARLY);
+    }
+
+    /// f counts for each committee, from its switch until a later change has finished.
+    pub fn may_fail(&self, node: NodeId) -> bool {
+        self.charged.iter().all(|(committee, failed)| {
+            !committee.contains(&node.0) || failed.is_none_or(|failed| failed == node)
+        })
+    }
+
+    pub fn fail(&mut self, node: NodeId) {
+        self.down[node.index()] = true;
+        for (_, failed) in self.charged.iter_mut().filter(|(c, _)| c.contains(&node.0)) {
+            *failed = Some(node);
+        }
+        self.forget(node);
+    }
+
+    pub fn start(&mut self, node: NodeId) {
+        let (name, address, domain) = (node.to_string(), String::new(), String::new());
+        self.fleet_mut().join(Profile { name, address, domain, capacity: 1 });
+        self.down[node.index()] = false;
+        self.forget(node);
+    }
+
+    /// A report may be overtaken by one restart. A second would show nothing new, without end.
+    pub fn may_start(&self, node: NodeId) -> bool {
+        self.fleet.member(node).incarnation == Incarnation(0)
+    }
+
+    /// Makes one state of those that differ only in how they came about. So the states are finite
+    /// though the failures are not.
+    pub fn forget_history(&mut self) {
+        let Laggard { node: laggard, orders, acknowledged, report, .. } = &mut self.laggard;
+        if orders.as_ref().is_some_and(|orders| *acknowledged <= orders.duties.epoch) {
+            *acknowledged = Epoch(0);
+        }
+        let awaited = report.is_some().then_some(*laggard);
+        for node in nodes().filter(|&node| Some(node) != awaited) {
+            if !self.may_start(node) {
+                self.fleet_mut().members[node.index()].incarnation = Incarnation(0);
+            }
+        }
+        if self.fleet.changes.len() > 1 {
+            self.fleet_mut().changes.remove(0);
+        }
+    }
+
+    fn forget(&mut self, node: NodeId) {
+        if self.lags(node) {
+            self.laggard =
+                Laggard { node, report: self.laggard.report.take(), ..Laggard::default() };
+        }
+    }
+}
