@@ -33,7 +33,21 @@ fn within(spec: &str, size: u64) -> Option<Range<u64>> {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::{Wanted::*, *};
+
+    proptest! {
+        #[test]
+        fn a_part_lies_within_the_blob(
+            header in prop_oneof![" ?bytes= ?[0-9]{0,22}-[0-9]{0,22}", "bytes=[-0-9, +é]{0,9}", ".*"],
+            size in prop_oneof![0..20u64, any::<u64>(), Just(u64::MAX)],
+        ) {
+            if let Part(range) = parse(&header, size) {
+                prop_assert!(range.start < range.end && range.end <= size);
+            }
+        }
+    }
 
     #[test]
     fn each_form() {

@@ -1,0 +1,162 @@
+//! A coordinator and four nodes in this process, and a member that may send them anything.
+
+use std::{
+    panic,
+    sync::{
+        Once,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use protocol::{
+    Call, Code, Refusal, Secrets,
+    fleet::Settings,
+    to_coordinator::{Advance, GetStatus, Heartbeat, Join, Renew},
+};
+use tempfile::TempDir;
+use tokio::{
+    net::TcpListener,
+    runtime::{Builder, Runtime},
+    time::timeout,
+};
+use tokio_util::sync::CancellationToken;
+use wire::{Network, Peer};
+
+use crate::{each_call, seeds};
+
+/// Some calls wait by design. They are left to go on, and a later check counts their panics.
+const ANSWER_WITHIN: Duration = Duration::from_millis(50);
+
+/// Servers catch their handlers' panics, so only a hook sees them all.
+static PANICS: AtomicUsize = AtomicUsize::new(0);
+
+pub struct Rig {
+    pub coordinator: Peer,
+    /// The node that holds shard 0.
+    pub node: Peer,
+    panics_before: usize,
+    runtime: Runtime,
+    _dir: TempDir,
+}
+
+impl Rig {
+    /// The cluster has a committee, and an open lease for the seeds' session.
+    pub fn start() -> Rig {
+        count_panics();
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let dir = TempDir::with_prefix("shardtide-fuzz-").unwrap();
+        let (coordinator, node) = runtime.block_on(found(&dir));
+        let rig =
+            Rig { coordinator, node, panics_before: PANICS.load(Relaxed), runtime, _dir: dir };
+        rig.call(&rig.coordinator, &Advance::default()).unwrap();
+        let renew = Renew { leases: vec![], ..seeds::renew() };
+        while rig.call(&rig.coordinator, &renew).is_err() {
+            std::thread::sleep(ANSWER_WITHIN);
+        }
+        rig
+    }
+
+    /// Sends a body of zeros that is enough for any of the seeds.
+    pub fn call<C: Call>(&self, to: &Peer, call: &C) -> Result<C::Reply, Refusal> {
+        Ok(self.runtime.block_on(to.exchange(call, body()))?.0)
+    }
+
+    /// Makes the call that these bytes spell, if they do: a role, a kind and a head.
+    /// Panics if any server has, and gives the reply's head if one came in time.
+    pub fn offer(&self, input: &[u8]) -> Option<Vec<u8>> {
+        let [role, kind, head @ ..] = input else { return None };
+        macro_rules! dispatch {
+            ($($to:ident: $($call:ident)*;)*) => {$($(
+                if (*role, *kind) == (stringify!($to).as_bytes()[0], $call::KIND) {
+                    return self.offer_as::<$call>(&self.$to, head);
+                }
+            )*)*};
+        }
+        if !claims_a_later_tick(*kind, head) {
+            each_call!(dispatch);
+        }
+        None
+    }
+
+    fn offer_as<C: Call>(&self, to: &Peer, head: &[u8]) -> Option<Vec<u8>> {
+        let call: C = postcard::from_bytes(head).ok()?;
+        let exchange = async { timeout(ANSWER_WITHIN, to.exchange(&call, body())).await };
+        let answer = self.runtime.block_on(exchange);
+        assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
+        postcard::to_stdvec(&answer.ok()?.map(|(reply, _)| reply).map_err(Refusal::from)).ok()
+    }
+
+    /// Panics unless the ledger still commits, the node still answers, and nothing has panicked.
+    pub fn assert_sound(&self) {
+        self.call(&self.coordinator, &GetStatus).unwrap();
+        self.call(&self.node, &seeds::survey()).unwrap();
+        assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
+    }
+}
+
+fn body() -> Vec<Bytes> {
+    vec![Bytes::from_static(&[0; 1 << 14])]
+}
+
+/// Any member can stop the ledger by that, as rule 6 means it to, and no later call would get far.
+fn claims_a_later_tick(kind: u8, head: &[u8]) -> bool {
+    let tick = match kind {
+        Join::KIND => postcard::from_bytes(head).ok().and_then(|j: Join| Some(j.witness?.1)),
+        Heartbeat::KIND => postcard::from_bytes(head).ok().map(|beat: Heartbeat| beat.tick),
+        _ => None,
+    };
+    tick.is_some_and(|tick| tick.0 > 1)
+}
+
+fn count_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            let on_a_server = tokio::runtime::Handle::try_current().is_ok();
+            PANICS.fetch_add(usize::from(on_a_server), Relaxed);
+            report(panic);
+        }));
+    });
+}
+
+async fn found(dir: &TempDir) -> (Peer, Peer) {
+    let secrets = Secrets::from(seeds::SECRET);
+    let (network, stop) = (Network::new(&secrets), CancellationToken::new());
+    let listen = async || {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        (listener.local_addr().unwrap().to_string(), listener)
+    };
+    let config = coordinator::Config {
+        ledger: format!("sqlite://{}/ledger", dir.path().display()),
+        code: Code::new(4, 1).unwrap(),
+        settings: Settings {
+            repair_rate: 1 << 40,
+            dead_after: Duration::from_secs(3600),
+            auto_epoch: None,
+        },
+    };
+    let (coordinator, listener) = listen().await;
+    let opened = coordinator::Coordinator::open(config, &secrets, network.clone()).await.unwrap();
+    tokio::spawn(opened.run(listener, stop.clone()));
+
+    let mut addresses = vec![];
+    for name in ["node-a", "node-b", "node-c", "node-d"] {
+        let (address, listener) = listen().await;
+        addresses.push(address.clone());
+        let config = node::Config {
+            name: name.into(),
+            data_dir: dir.path().join(name),
+            address,
+            domain: name.into(),
+            capacity: Some(1 << 40),
+            coordinators: vec![coordinator.clone()],
+        };
+        let node = node::Node::open(config, &secrets, network.clone()).unwrap();
+        tokio::spawn(node.clone().run(listener, stop.clone()));
+        node.wait_until_joined().await;
+    }
+    (network.peer(&coordinator), network.peer(&addresses[0]))
+}

@@ -1,0 +1,145 @@
+//! Sound input of every kind, for mutation to start from.
+
+use protocol::{
+    AckKey, Axis, Blob, Call, Certificate, CertifiedStripe, ClusterId, Code, ContentId, Epoch,
+    Grant, Incarnation, Lease, Manifest, NodeId, Notary, Role, Sealed, Secret, Session, Shard,
+    Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId, Volume,
+    fleet::{Profile, Readiness},
+    to_coordinator::*,
+    to_node::*,
+};
+
+use crate::Rig;
+
+pub const SECRET: Secret = Secret([1; 32]);
+const VOLUME: Volume = Volume(0);
+const BLOB: ContentId = ContentId([2; 32]);
+const UPLOAD: UploadId = UploadId { session: Session(1), serial: 0 };
+
+fn stripe() -> Stripe {
+    Sealed::new(vec![0; 1000], None).named(StripeId { volume: VOLUME, number: 0 })
+}
+
+fn shards() -> Vec<Shard> {
+    (0..4).map(Shard).collect()
+}
+
+/// With a run in it, and a list.
+fn numbers() -> StripeSet {
+    let mut numbers: StripeSet = (0..9).chain([70_000]).collect();
+    numbers.optimize();
+    numbers
+}
+
+pub fn survey() -> Survey {
+    Survey { volume: VOLUME, stripes: numbers() }
+}
+
+pub fn renew() -> Renew {
+    Renew {
+        session: UPLOAD.session,
+        leases: vec![Lease::of(stripe().id)],
+        wanted: vec![VOLUME],
+        uploads: vec![UPLOAD.serial],
+        next_upload: 1,
+    }
+}
+
+pub fn certificate() -> Certificate {
+    let shards = shards().into_iter().collect();
+    let stripes = vec![CertifiedStripe { stripe: stripe(), epoch: Epoch(1), shards }];
+    let blob = Blob { id: BLOB, size: 1000, stripes };
+    Notary::new(&SECRET).sign(ClusterId([3; 16]), Code::new(4, 1).unwrap(), blob)
+}
+
+fn spell<C: Call>(role: u8, call: C) -> Vec<u8> {
+    postcard::to_extend(&call, vec![role, C::KIND]).unwrap()
+}
+
+fn to_node() -> Vec<Vec<u8>> {
+    let fetch = || Fetch { axis: Axis::Primary, wanted: vec![(stripe(), shards())] };
+    let symbols = Symbols {
+        volume: VOLUME,
+        axis: Axis::Secondary,
+        stripes: numbers(),
+        from: vec![Shard(0), Shard(1)],
+        targets: vec![Shard(2)],
+        lost: [Shard(3)].into_iter().collect(),
+    };
+    let (sent, sent_before) = (shards()[..3].into(), vec![Shard(3)]);
+    vec![
+        spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before }),
+        spell(b'n', fetch()),
+        spell(b'n', Handoff(fetch())),
+        spell(b'n', Salvage(fetch())),
+        spell(b'n', survey()),
+        spell(b'n', symbols),
+        spell(b'n', Scrub),
+        spell(b'n', Audit(survey())),
+    ]
+}
+
+fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
+    let (epoch, incarnation, tick) = (Epoch(1), Incarnation(0), Tick(1));
+    let name = || "x".to_owned();
+    let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
+    let heartbeat = Heartbeat {
+        cluster,
+        node: NodeId(4),
+        incarnation,
+        tick,
+        following: vec![VOLUME],
+        readiness: Readiness { epoch, unready: vec![stripe().id.slice(Shard(0))], stuck: false },
+        vitals: Vitals::default(),
+    };
+    let vouch = |node| AckKey::new(&SECRET).vouch(NodeId(node), epoch, &stripe(), shards());
+    let acks = (0..4).map(vouch).collect();
+    vec![
+        spell(b'c', Join { profile, incarnation, witness: Some((cluster, tick)) }),
+        spell(b'c', heartbeat),
+        spell(b'c', GetRoster(VOLUME)),
+        spell(b'c', Watch { known: tick, at_once: true }),
+        spell(b'c', renew()),
+        spell(b'c', Certify { upload: UPLOAD, stripe: stripe(), epoch, acks }),
+        spell(
+            b'c',
+            Record { upload: UPLOAD, id: BLOB, stripes: vec![stripe().id], holder: name() },
+        ),
+        spell(b'c', Describe(VOLUME, numbers())),
+        spell(b'c', Lookup(BLOB)),
+        spell(b'c', GetCertificate(BLOB)),
+        spell(b'c', GetStatus),
+        spell(b'c', PlanEpoch),
+        spell(b'c', Advance { from: None, supersede: true }),
+        spell(b'c', Retire { names: vec![name()], undo: false }),
+        spell(b'c', SetRepairRate { bytes_per_second: 1 << 40 }),
+        spell(b'c', GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
+        spell(b'c', RevokeToken(name())),
+        spell(b'c', GetLive(VOLUME)),
+        spell(b'c', BlobsOf(VOLUME, numbers())),
+    ]
+}
+
+impl Rig {
+    /// One call of each kind, for [`Rig::offer`]. In this order they save a blob.
+    pub fn calls(&self) -> Vec<Vec<u8>> {
+        let cluster = self.call(&self.coordinator, &GetStatus).unwrap().cluster;
+        [to_node(), to_coordinator(cluster)].concat()
+    }
+
+    /// For [`crate::parse`]: those calls, the replies that they get, and what files hold.
+    pub fn seeds(&self) -> Vec<Vec<u8>> {
+        let exchange = |call: Vec<u8>| self.offer(&call).into_iter().chain([call[2..].into()]);
+        let manifest = Manifest { id: BLOB, size: 1000, earlier: vec![stripe().root] };
+        let view = self.call(&self.coordinator, &Watch { known: Tick(0), at_once: true });
+        let files = [
+            postcard::to_stdvec(&manifest).unwrap(),
+            postcard::to_stdvec(&numbers()).unwrap(),
+            postcard::to_stdvec(&view.unwrap().unwrap().fleet).unwrap(),
+            postcard::to_stdvec(&certificate().stripes[0]).unwrap(),
+            serde_json::to_vec(&certificate()).unwrap(),
+            format!("{0}\n{0}\n", SECRET.reveal()).into(),
+        ];
+        self.calls().into_iter().flat_map(exchange).chain(files).collect()
+    }
+}

@@ -1,0 +1,113 @@
+//! Mutated and extreme input panics nobody, and takes bounded memory.
+
+use std::alloc::System;
+
+use cap::Cap;
+use fuzz::Rig;
+use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
+use protocol::{
+    Axis, Epoch, Incarnation, Refusal, Sealed, Session, Shard, ShardSet, StripeId, StripeSet, Tick,
+    Volume,
+    to_coordinator::{BlobsOf, Describe, Join, Renew, Watch},
+    to_node::{Fetch, Handoff, Put, Symbols},
+};
+
+/// For all the clusters here together. To go beyond it is to abort.
+#[global_allocator]
+static MEMORY: Cap<System> = Cap::new(System, 1 << 30);
+
+/// Where, what to insert, and how many bytes to delete.
+type Edit = (Index, Vec<u8>, usize);
+
+fn mutations() -> impl Strategy<Value = (Index, Vec<Edit>)> {
+    let number = prop_oneof![any::<u64>(), (0..64u32).prop_map(|bits| u64::MAX >> bits), 0..5u64];
+    let varint = number.prop_map(|number| postcard::to_stdvec(&number).unwrap());
+    let insert = prop_oneof![3 => varint, 1 => vec(any::<u8>(), 0..4)];
+    let delete = prop_oneof![3 => Just(1), 1 => 0..7usize];
+    (any::<Index>(), vec((any::<Index>(), insert, delete), 0..3))
+}
+
+fn try_mutations(seeds: &[Vec<u8>], cases: u32, target: impl Fn(&[u8])) {
+    // A cluster remembers earlier input, so shrinking would mislead.
+    let config = ProptestConfig {
+        max_shrink_iters: 0,
+        failure_persistence: None,
+        ..ProptestConfig::with_cases(cases)
+    };
+    let outcome = TestRunner::new(config).run(&mutations(), |(seed, edits)| {
+        let mut bytes = seed.get(seeds).clone();
+        for (at, insert, delete) in edits {
+            let at = at.index(bytes.len() + 1);
+            bytes.splice(at..(at + delete).min(bytes.len()), insert);
+        }
+        target(&bytes);
+        Ok(())
+    });
+    outcome.unwrap();
+}
+
+#[test]
+fn no_parser_panics() {
+    try_mutations(&Rig::start().seeds(), 100_000, fuzz::parse);
+}
+
+#[test]
+fn no_call_panics_a_server() {
+    let rig = Rig::start();
+    let calls = rig.calls();
+    calls.iter().for_each(|call| drop(rig.offer(call)));
+    try_mutations(&calls, 3000, |call| drop(rig.offer(call)));
+    rig.assert_sound();
+}
+
+#[track_caller]
+fn assert_invalid<T>(answer: Result<T, Refusal>) {
+    assert!(matches!(answer.err(), Some(Refusal::Invalid(_))));
+}
+
+#[test]
+fn a_small_call_cannot_make_a_node_do_unbounded_work() {
+    let (rig, volume) = (Rig::start(), Volume(0));
+    let stripe = Sealed::new(vec![0; 10_000], None).named(StripeId { volume, number: 0 });
+    let put = |stripe, sent| Put { epoch: Epoch(1), stripe, sent, sent_before: vec![] };
+    rig.call(&rig.node, &put(stripe, vec![Shard(0)])).unwrap();
+
+    let (again, axis) = (vec![Shard(0); 4 << 20], Axis::Primary);
+    for wanted in [vec![(stripe, again.clone())], vec![(stripe, vec![Shard(0)]); 300_000]] {
+        assert_invalid(rig.call(&rig.node, &Fetch { axis, wanted: wanted.clone() }));
+        assert_invalid(rig.call(&rig.node, &Handoff(Fetch { axis, wanted })));
+    }
+    assert_invalid(rig.call(&rig.node, &Put { sent_before: again.clone(), ..put(stripe, vec![]) }));
+    for (stripes, targets) in [(StripeSet::full(), vec![Shard(1)]), ([0].into(), again)] {
+        let (from, lost) = (vec![Shard(0)], ShardSet::default());
+        assert_invalid(
+            rig.call(&rig.node, &Symbols { volume, axis, stripes, from, targets, lost }),
+        );
+    }
+    rig.assert_sound();
+}
+
+#[test]
+fn a_small_call_cannot_make_a_coordinator_do_unbounded_work() {
+    let (rig, volume) = (Rig::start(), Volume(0));
+    assert_invalid(rig.call(&rig.coordinator, &Describe(volume, StripeSet::full())));
+    assert_invalid(rig.call(&rig.coordinator, &BlobsOf(volume, StripeSet::full())));
+    let (session, wanted) = (Session(2), vec![volume; 1 << 20]);
+    let renew = Renew { session, leases: vec![], wanted, uploads: vec![], next_upload: 0 };
+    assert_eq!(rig.call(&rig.coordinator, &renew).unwrap().leases.len(), 1);
+    rig.assert_sound();
+}
+
+#[test]
+fn a_late_copy_of_its_join_does_not_unseat_a_node() {
+    let rig = Rig::start();
+    let member = || {
+        let view = rig.call(&rig.coordinator, &Watch { known: Tick(0), at_once: true });
+        view.unwrap().unwrap().fleet.members[0].clone()
+    };
+    let before = member();
+    let profile = before.profile.clone();
+    let again = Join { profile, incarnation: Incarnation(0), witness: None };
+    assert_eq!(rig.call(&rig.coordinator, &again).unwrap().err(), Some(Incarnation(1)));
+    assert_eq!(member(), before);
+}
