@@ -8,7 +8,7 @@ use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunn
 use protocol::{
     Axis, Epoch, Incarnation, Refusal, Sealed, Session, Shard, ShardSet, StripeId, StripeSet, Tick,
     Volume,
-    to_coordinator::{BlobsOf, Describe, Join, Renew, Watch},
+    to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
     to_node::{Fetch, Handoff, Put, Symbols},
 };
 
@@ -55,7 +55,10 @@ fn no_parser_panics() {
 fn no_call_panics_a_server() {
     let rig = Rig::start();
     let calls = rig.calls();
-    calls.iter().for_each(|call| drop(rig.offer(call)));
+    for call in &calls {
+        while rig.offer(call).is_none() {} // Each is safe to repeat.
+    }
+    assert_eq!(rig.call(&rig.coordinator, &GetStatus).unwrap().blobs, 1, "the seeds are sound");
     try_mutations(&calls, 3000, |call| drop(rig.offer(call)));
     rig.assert_sound();
 }

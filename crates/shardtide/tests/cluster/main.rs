@@ -11,3 +11,4 @@ mod failures;
 mod handoff;
 mod healing;
 mod operating;
+mod security;

@@ -1,0 +1,222 @@
+//! What somebody without the right token, or without the join secret, can get.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    net::TcpListener,
+    process::{Child, Stdio},
+};
+
+use ledger::testing::Postgres;
+use protocol::{
+    AckKey, Axis, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session, Shard,
+    StripeId, Tick, TokenHash, UploadId, Volume,
+    fleet::Profile,
+    to_coordinator::{Certify, Join, Renew, Verdict, Watch},
+    to_node::{Fetch, Put},
+};
+use reqwest::Method;
+use wire::{Error, Network};
+
+use crate::harness::{Blob, Cluster, Ran, eventually, files};
+
+const SMALL: &str = "--nodes 4 --shards 4 --tolerate 1";
+
+fn coordinator_of(cluster: &Cluster) -> String {
+    let config = fs::read_to_string(cluster.path("cluster/config/coordinator-0.toml")).unwrap();
+    config.parse::<toml::Table>().unwrap()["listen"].as_str().unwrap().to_owned()
+}
+
+fn secret_of(cluster: &Cluster) -> String {
+    fs::read_to_string(cluster.path("cluster/secret")).unwrap().trim().to_owned()
+}
+
+#[test]
+fn every_route_takes_its_role() {
+    let cluster = Cluster::up(SMALL);
+    let blob = Blob::random(10);
+    cluster.put(&blob);
+    let tokens = [(Role::Read, "read"), (Role::Write, "write"), (Role::Admin, "admin")].map(
+        |(role, name)| (role, cluster.run(&format!("token create {name} --role {name}")).ok()),
+    );
+    let certificate = format!("{}/certificate", blob.path());
+    for (method, path, least) in [
+        (Method::GET, &*blob.path(), Role::Read),
+        (Method::HEAD, &blob.path(), Role::Read),
+        (Method::GET, &certificate, Role::Read),
+        (Method::GET, "/v1/status", Role::Read),
+        (Method::GET, "/v1/epoch/plan", Role::Read),
+        (Method::PUT, "/v1/blobs", Role::Write),
+        (Method::PUT, &blob.path(), Role::Write),
+        (Method::POST, "/v1/epoch/advance", Role::Admin),
+        (Method::POST, "/v1/nodes/retire", Role::Admin),
+        (Method::PUT, "/v1/repair-rate", Role::Admin),
+        (Method::POST, "/v1/fsck", Role::Admin),
+        (Method::GET, "/v1/tokens", Role::Admin),
+        (Method::POST, "/v1/tokens", Role::Admin),
+        (Method::DELETE, "/v1/tokens/nobody", Role::Admin),
+    ] {
+        let request = || cluster.anonymous(method.clone(), path);
+        assert_eq!(request().send().unwrap().status(), 401, "{method} {path}");
+        assert_eq!(request().bearer_auth("x").send().unwrap().status(), 401, "{method} {path}");
+        for (role, token) in &tokens {
+            let status = request().bearer_auth(token.trim()).send().unwrap().status();
+            assert_ne!(status, 401, "{method} {path} as {role:?}");
+            assert_eq!(status == 403, *role < least, "{method} {path} as {role:?}");
+        }
+    }
+}
+
+#[test]
+fn the_ledger_has_only_a_tokens_hash_and_every_gateway_hears_of_its_revocation() {
+    let cluster = Cluster::up(&format!("{SMALL} --gateways 2 --coordinators 2"));
+    let token = cluster.run("token create editor").ok().trim().to_owned();
+    let stored = files(&cluster.path("cluster/ledger")).into_iter().map(|f| fs::read(f).unwrap());
+    let stored = stored.collect::<Vec<_>>().concat();
+    let has = |bytes: &[u8]| stored.windows(bytes.len()).any(|window| window == bytes);
+    assert!(has(&postcard::to_stdvec(&TokenHash::of(&token)).unwrap()));
+    assert!(!has(token.as_bytes()) && !has(&hex::decode(&token).unwrap()));
+
+    let gateways = cluster.listing().gateways;
+    let status = |gateway| cluster.run(&format!("status --endpoint {gateway} --token {token}"));
+    gateways.iter().for_each(|gateway| drop(status(gateway).ok()));
+    cluster.run("token revoke editor").ok();
+    for gateway in &gateways {
+        eventually("the token is refused", || status(gateway).stderr.contains("revoked"));
+    }
+}
+
+#[test]
+fn an_outsider_cannot_join_read_acknowledge_or_certify() {
+    let cluster = Cluster::up(SMALL);
+    let stripe = cluster.put(&Blob::random(1000)).certificate.stripes[0].stripe;
+    let (coordinator, node) = (coordinator_of(&cluster), cluster.node("node-0").address);
+    let (ours, theirs): (Secrets, _) = (secret_of(&cluster).parse().unwrap(), Secret([7; 32]));
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        // This outsider trusts the cluster, so any refusal is the cluster's.
+        let trusting = format!("{} {}", theirs.reveal(), ours.current().reveal());
+        let (member, outsider) = (Network::new(&ours), Network::new(&trusting.parse().unwrap()));
+        let turned_away = |error| assert!(matches!(error, Some(Error::Unreachable(_))));
+        let (epoch, shards) = (Epoch(1), || (0..4).map(Shard).collect::<Vec<_>>());
+
+        let [name, address, domain] = ["x"; 3].map(String::from);
+        let profile = Profile { name, address, domain, capacity: 1 << 40 };
+        let join = Join { profile, incarnation: Incarnation(0), witness: None };
+        turned_away(outsider.peer(&coordinator).call(&join).await.err());
+
+        let fetch = Fetch { axis: Axis::Primary, wanted: vec![(stripe, shards())] };
+        turned_away(outsider.peer(&node).call(&fetch).await.err());
+        assert!(!member.peer(&node).exchange(&fetch, vec![]).await.unwrap().1.is_empty());
+
+        let put = Put { epoch, stripe, sent: vec![], sent_before: shards() };
+        turned_away(outsider.peer(&node).call(&put).await.err());
+        assert_eq!(member.peer(&node).call(&put).await.unwrap().shards.len(), 1);
+
+        // Not even a member can pass an outsider's acknowledgements off.
+        let (ledger, session, volume) = (member.peer(&coordinator), Session(1), Volume(0));
+        let (leases, wanted) = (vec![], vec![volume]);
+        let renew = Renew { session, leases, wanted, uploads: vec![], next_upload: 0 };
+        let lease: Lease = ledger.call(&renew).await.unwrap().leases.into_keys().next().unwrap();
+        let id = StripeId { volume, number: *lease.numbers().start() };
+        let stripe = Sealed::new(vec![1], None).named(id);
+        let view = ledger.call(&Watch { known: Tick(0), at_once: true }).await.unwrap().unwrap();
+        let certify = |secret| {
+            let vouch = |(node, _)| AckKey::new(secret).vouch(node, epoch, &stripe, shards());
+            let acks = view.fleet.nodes().map(vouch).collect();
+            Certify { upload: UploadId { session, serial: 0 }, stripe, epoch, acks }
+        };
+        turned_away(outsider.peer(&coordinator).call(&certify(ours.current())).await.err());
+        assert!(matches!(ledger.call(&certify(&theirs)).await, Err(Error::Refused(_))));
+        assert_eq!(ledger.call(&certify(ours.current())).await, Ok(Verdict::Certified));
+    });
+    assert_eq!(cluster.status().nodes.len(), 4);
+}
+
+/// A process outside the local cluster, which logs all that it can to `ROLE.log`.
+struct Extra(Child);
+
+impl Extra {
+    fn spawn(cluster: &Cluster, role: &str, flags: &str) -> Extra {
+        let mut command = cluster.command(&format!("{role} --secret-file cluster/secret {flags}"));
+        let log = fs::File::create(cluster.path(&format!("{role}.log"))).unwrap();
+        Extra(command.env("RUST_LOG", "trace").stdout(Stdio::piped()).stderr(log).spawn().unwrap())
+    }
+
+    fn ready(mut self) -> Extra {
+        let said = BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next();
+        assert_eq!(said.unwrap().unwrap(), "ready");
+        self
+    }
+}
+
+impl Drop for Extra {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+fn free_address() -> String {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+}
+
+#[track_caller]
+fn assert_keeps(log: &str, secrets: &[&str]) {
+    assert!(!log.is_empty());
+    for secret in secrets {
+        assert_eq!(log.lines().find(|line| line.contains(secret)), None);
+    }
+}
+
+#[test]
+fn https_serves_only_those_who_trust_it_and_logs_no_secret() {
+    let cluster = Cluster::up(SMALL);
+    for name in ["gateway", "impostor"] {
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        fs::write(cluster.path(&format!("{name}.pem")), made.cert.pem()).unwrap();
+        fs::write(cluster.path(&format!("{name}.key")), made.signing_key.serialize_pem()).unwrap();
+    }
+    let (listen, coordinator) = (free_address(), coordinator_of(&cluster));
+    let tls = "--tls-certificate gateway.pem --tls-key gateway.key";
+    let flags = format!("--listen {listen} --coordinators {coordinator} {tls}");
+    let _gateway = Extra::spawn(&cluster, "gateway", &flags).ready();
+
+    let blob = Blob::random(100_000);
+    fs::write(cluster.path("in"), blob.bytes()).unwrap();
+    let https = format!("--endpoint https://{listen} --ca-file");
+    cluster.operate(&format!("put in {https} gateway.pem")).ok();
+    cluster.operate(&format!("get {} -o out {https} gateway.pem", blob.id)).ok();
+    assert!(fs::read(cluster.path("out")).unwrap() == blob.bytes());
+    let Ran { code, stderr, .. } = cluster.run(&format!("status {https} impostor.pem"));
+    assert!(code != 0 && stderr.contains("certificate"), "{stderr}");
+    assert_ne!(cluster.run(&format!("status --endpoint http://{listen}")).code, 0);
+    cluster.run(&format!("status {https} gateway.pem --token mistyped")).fails(1, "token");
+
+    let created = cluster.run(&format!("token create editor {https} gateway.pem")).ok();
+    let key = fs::read_to_string(cluster.path("gateway.key")).unwrap();
+    let (secret, token, key) = (secret_of(&cluster), cluster.listing().token, key.lines().nth(1));
+    let log = fs::read_to_string(cluster.path("gateway.log")).unwrap();
+    assert_keeps(&log, &[&secret, &token, "mistyped", created.trim(), key.unwrap()]);
+}
+
+#[test]
+fn the_ledgers_password_is_never_logged_however_connecting_goes() {
+    let (cluster, postgres) = (Cluster::unstarted(), Postgres::start());
+    fs::create_dir(cluster.path("cluster")).unwrap();
+    cluster.run("secret cluster/secret").ok();
+    for url in [
+        postgres.url().replace("shardtide@", "shardtide:hunter2@"),
+        postgres.url().replace("shardtide@", "nobody:hunter2@"),
+        format!("postgres://me:hunter2@{}/ledger?password=hunter2", free_address()),
+        "postgres://me:hunter2@[broken/ledger".into(),
+        "postgers://me:hunter2@127.0.0.1/ledger".into(),
+    ] {
+        fs::write(cluster.path("ledger.toml"), format!("ledger = {url:?}")).unwrap();
+        let flags = "--config ledger.toml --listen 127.0.0.1:0";
+        let _coordinator = Extra::spawn(&cluster, "coordinator", flags);
+        let log = || fs::read_to_string(cluster.path("coordinator.log")).unwrap();
+        let decided = || ["listening", "the ledger"].iter().any(|word| log().contains(word));
+        eventually("it has connected, or said why not", decided);
+        assert_keeps(&log(), &["hunter2", &secret_of(&cluster)]);
+    }
+}
