@@ -21,7 +21,7 @@ use store::Store;
 use tokio::time::Instant;
 
 use crate::{
-    Node, background,
+    Node,
     serve::{Answer, distinct, fits_a_reply},
 };
 
@@ -117,7 +117,7 @@ impl Node {
             let slot = self.scans.slot(id, call.axis);
             let mut scan = slot.lock().await;
             if !scan.as_ref().is_some_and(|scan| scan.serves(code, &call)) {
-                *scan = self.scan(code, id, &call).await;
+                *scan = self.scan(code, id, &call).await?;
                 let symbols = scan.iter().flat_map(|scan| scan.symbols.values());
                 self.scans.charge(id, call.axis, OVERHEAD + symbols.map(Vec::len).sum::<usize>());
             }
@@ -130,13 +130,19 @@ impl Node {
         Ok((gave, vec![body.into()]))
     }
 
-    async fn scan(&self, code: Code, id: StripeId, call: &Symbols) -> Option<Scan> {
+    async fn scan(
+        &self,
+        code: Code,
+        id: StripeId,
+        call: &Symbols,
+    ) -> Result<Option<Scan>, Refusal> {
         let (store, from, axis) = (self.store.clone(), call.from.clone(), call.axis);
         let lost = self.scans.lost(call);
-        let scan = background::run(move || Scan::read(&store, code, id, axis, &from, lost)).await?;
+        let scan = self.watchdog.read(move || Scan::read(&store, code, id, axis, &from, lost));
+        let Some(scan) = scan.await? else { return Ok(None) };
         // Paid for afterwards, since only the disk knew the stripe's size.
         self.reading.take(scan.stripe.bytes_on(code, axis.other(), &call.from)).await;
-        Some(scan)
+        Ok(Some(scan))
     }
 }
 

@@ -10,13 +10,14 @@ mod serve;
 mod standing;
 mod sweep;
 mod throttle;
+mod watchdog;
 
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use protocol::{AckKey, Refusal, Secrets, fleet::Profile, to_coordinator::Joined};
-use store::{OsDisk, Store};
+use store::{Disk, OsDisk, Store};
 use tokio::{
     net::TcpListener,
     sync::{Notify, SetOnce},
@@ -49,6 +50,7 @@ pub struct Node {
     reading: Throttle,
     receiving: Throttle,
     scans: help::Scans,
+    watchdog: watchdog::Watchdog,
     scrubbing: tokio::sync::Mutex<()>,
     /// Wakes the healing loop.
     work_found: Notify,
@@ -59,8 +61,18 @@ pub struct Node {
 
 impl Node {
     pub fn open(config: Config, secrets: &Secrets, network: Network) -> anyhow::Result<Arc<Node>> {
+        Node::open_on(OsDisk::new(&config.data_dir), config, secrets, network)
+    }
+
+    /// Reaches its folder through `disk`.
+    pub fn open_on(
+        disk: impl Disk,
+        config: Config,
+        secrets: &Secrets,
+        network: Network,
+    ) -> anyhow::Result<Arc<Node>> {
         let Config { name, data_dir, address, domain, capacity, coordinators } = config;
-        let store = Store::open(OsDisk::new(&data_dir), &name)
+        let store = Store::open(disk, &name)
             .with_context(|| format!("can't use {}", data_dir.display()))?;
         let capacity = capacity.map_or_else(|| store.capacity(), Ok)?;
         Ok(Arc::new(Node {
@@ -74,6 +86,7 @@ impl Node {
             reading: Throttle::new(),
             receiving: Throttle::new(),
             scans: help::Scans::default(),
+            watchdog: watchdog::Watchdog::default(),
             scrubbing: tokio::sync::Mutex::default(),
             work_found: Notify::new(),
             news: Notify::new(),

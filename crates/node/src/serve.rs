@@ -10,7 +10,7 @@ use protocol::{
 use store::{Durable, Sliver, Store};
 use tokio::time::Instant;
 
-use crate::{Node, background};
+use crate::Node;
 
 pub type Answer<T> = Result<(T, Vec<Bytes>), Refusal>;
 
@@ -96,11 +96,13 @@ impl Node {
         let bytes = call.bytes(self.joined()?.code);
         fits_a_reply(bytes)?;
         self.reading.take(bytes).await;
-        background::run(move || read(&self.store, &call, purpose)).await
+        let store = self.store.clone();
+        self.watchdog.read(move || read(&store, &call, purpose)).await?
     }
 
     pub(crate) async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
         self.joined()?;
+        self.watchdog.check()?;
         let mut alike: Vec<Holding> = vec![];
         for slice in self.slices_of(call.volume) {
             let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));

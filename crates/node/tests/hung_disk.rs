@@ -1,0 +1,148 @@
+//! A disk that stops answering, under a node that goes on beating. No signal can do that to a
+//! process, so this cluster runs in one.
+
+use std::{io, ops::Range, sync::Arc, time::Duration};
+
+use client::Client;
+use coordinator::Coordinator;
+use node::Node;
+use protocol::{
+    Code, Secret,
+    fleet::Settings,
+    report::NodeState,
+    to_coordinator::{Advance, GetStatus, Retire},
+};
+use store::{Cache, Disk, File, OsDisk};
+use tokio::{
+    net::TcpListener,
+    sync::RwLock,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+use wire::Network;
+
+/// Reads wait for as long as the gate is locked.
+struct Gated<T> {
+    inner: T,
+    gate: Arc<RwLock<()>>,
+}
+
+impl Disk for Gated<OsDisk> {
+    fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Gated { inner: self.inner.open(name, create)?, gate: self.gate.clone() }))
+    }
+
+    fn lock(&mut self) -> io::Result<()> {
+        self.inner.lock()
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.inner.list()
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.inner.delete(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.inner.sync_names()
+    }
+
+    fn capacity(&self) -> io::Result<u64> {
+        self.inner.capacity()
+    }
+}
+
+impl File for Gated<Arc<dyn File>> {
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
+        drop(futures::executor::block_on(self.gate.read()));
+        self.inner.read(offset, len, cache)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.inner.size()
+    }
+
+    fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        self.inner.write(offset, parts)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.inner.sync()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.inner.truncate(size)
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.inner.allocate(size)
+    }
+
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        self.inner.punch(range)
+    }
+
+    fn next_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        self.inner.next_data(offset)
+    }
+}
+
+async fn listen() -> (String, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    (listener.local_addr().unwrap().to_string(), listener)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_successor_rebuilds_what_a_hung_disk_cannot_hand_over() {
+    let (dir, secrets) = (tempfile::tempdir().unwrap(), Secret([1; 32]).into());
+    let (network, stop) = (Network::new(&secrets), CancellationToken::new());
+    let dead_after = Duration::from_secs(10);
+    let config = coordinator::Config {
+        ledger: format!("sqlite://{}/ledger", dir.path().display()),
+        code: Code::new(4, 1).unwrap(),
+        settings: Settings { repair_rate: 1 << 30, dead_after, auto_epoch: None },
+    };
+    let (address, listener) = listen().await;
+    let coordinators = [address];
+    let coordinator = Coordinator::open(config, &secrets, network.clone()).await.unwrap();
+    tokio::spawn(coordinator.run(listener, stop.clone()));
+    let start = async |name: &str| {
+        let (address, listener) = listen().await;
+        let (name, domain, gate) = (name.to_owned(), name.to_owned(), Arc::<RwLock<()>>::default());
+        let (data_dir, coordinators) = (dir.path().join(&name), coordinators.to_vec());
+        let disk = Gated { inner: OsDisk::new(&data_dir), gate: gate.clone() };
+        let config = node::Config { name, data_dir, address, domain, capacity: None, coordinators };
+        let node = Node::open_on(disk, config, &secrets, network.clone()).unwrap();
+        tokio::spawn(node.clone().run(listener, stop.clone()));
+        node.wait_until_joined().await;
+        gate
+    };
+    let leavers_gate = start("leaver").await;
+    for name in ["b", "c", "d"] {
+        start(name).await;
+    }
+    let client = Client::new(network.clone(), &coordinators, 1 << 28);
+    tokio::spawn({
+        let client = client.clone();
+        async move { client.run().await }
+    });
+    let advance = Advance { from: None, supersede: true };
+    client.call(&advance).await.unwrap();
+    client.refresh_view().await.unwrap();
+    let mut upload = client.upload().await.unwrap();
+    upload.write(vec![7; 100_000].into()).await.unwrap();
+    upload.finish(None, "editor").await.unwrap();
+    while client.fsck().await.unwrap().degraded > 0 {}
+
+    let _hung = leavers_gate.write().await;
+    start("successor").await;
+    client.call(&Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    client.call(&advance).await.unwrap();
+    let retired = async {
+        while client.call(&GetStatus).await.unwrap().nodes[0].state != NodeState::Retired {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), retired).await.expect("the successor becomes ready");
+}
