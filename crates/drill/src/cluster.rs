@@ -2,12 +2,16 @@
 
 use std::{collections::HashSet, fs, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use reqwest::Url;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
-use tokio::{net::TcpStream, process::Command, time::sleep};
+use tokio::{
+    net::TcpStream,
+    process::Command,
+    time::{sleep, timeout},
+};
 
 use crate::{
     operator::{Access, run},
@@ -139,11 +143,11 @@ impl Process {
 }
 
 pub async fn wait_for(what: &str, done: impl AsyncFn() -> bool) -> Result<()> {
-    for _ in 0..1500 {
-        if done().await {
-            return Ok(());
+    const PATIENCE: Duration = Duration::from_secs(30);
+    let poll = async {
+        while !done().await {
+            sleep(Duration::from_millis(20)).await;
         }
-        sleep(Duration::from_millis(20)).await;
-    }
-    bail!("waited 30 s for {what}")
+    };
+    timeout(PATIENCE, poll).await.with_context(|| format!("waited {PATIENCE:?} for {what}"))
 }

@@ -70,8 +70,8 @@ enum Remedy {
 
 impl Saboteur<'_> {
     pub async fn deal(&self, blow: &Blow) -> Result<()> {
-        sleep(blow.delay).await;
-        let mut condition = self.turn(blow.target).await;
+        // It joins the queue at once, so that a later stage's blow can't overtake it.
+        let (mut condition, ()) = tokio::join!(self.turn(blow.target), sleep(blow.delay));
         let process = self.cluster.find(blow.target)?;
         let gateways = self.cluster.listing()?.access.gateways;
         self.recorder.record(Event::Fault(Fault {
@@ -87,10 +87,9 @@ impl Saboteur<'_> {
         let remedy = self.strike(blow, &process, &mut condition).await.with_context(context)?;
         match blow.lasts {
             None => condition.lasting = Some(remedy),
+            Some(_) if blow.kind == Kind::Stale => {}
             Some(lasts) => {
-                if blow.kind != Kind::Stale {
-                    sleep(lasts).await;
-                }
+                sleep(lasts).await;
                 self.mend(blow.target, remedy, &condition).await.with_context(context)?;
                 self.recorder.record(Event::Healed { at: now(), name: process.name });
             }
