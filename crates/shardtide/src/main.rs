@@ -8,6 +8,7 @@ mod epoch;
 mod failure;
 mod fleet;
 mod local;
+mod memory;
 mod output;
 mod process;
 mod roles;
@@ -19,9 +20,6 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::process::block_on;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A blob store that stays readable and writable while its machines change.
 #[derive(Parser)]
@@ -51,6 +49,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    memory::use_huge_pages(false);
     process::raise_file_limit();
     failure::exit_code(config::parse().and_then(|command| match command {
         Command::Demo => block_on(demo::run()),

@@ -11,7 +11,7 @@ use protocol::{Code, fleet::Settings};
 use serde::{Deserialize, Serialize};
 
 use self::service::{Service, announce_ready};
-use crate::failure::usage;
+use crate::{failure::usage, memory};
 
 /// Beyond one for each worker: a node's disk work must go on while a scan or a sync is slow.
 const SPARE_DISK_THREADS: usize = 3;
@@ -209,6 +209,7 @@ impl Gateway {
             _ => return Err(usage("--tls-certificate and --tls-key go together")),
         };
         let config = gateway::Config { coordinators, memory: memory.0.try_into()?, tls };
+        memory::use_huge_pages(true);
         service.runtime().build()?.block_on(async {
             let (_, network) = service.network(listen)?;
             let gateway = gateway::Gateway::open(config, network)?;

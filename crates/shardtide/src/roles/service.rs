@@ -20,7 +20,7 @@ use tracing_subscriber::EnvFilter;
 use wire::Network;
 
 use super::secret;
-use crate::process;
+use crate::{memory, process};
 
 #[derive(clap::Args)]
 pub struct Service {
@@ -47,7 +47,10 @@ impl Service {
         log.with_ansi(io::stderr().is_terminal()).init();
 
         let mut runtime = runtime::Builder::new_multi_thread();
-        runtime.worker_threads(self.threads()).enable_all();
+        runtime
+            .worker_threads(self.threads())
+            .enable_all()
+            .on_thread_park(memory::tidy_now_and_then);
         runtime
     }
 

@@ -1,0 +1,24 @@
+//! The allocator. A gateway churns through buffers of many megabytes, and thousands of nodes must
+//! fit on one machine; `journal/allocator.md` has the figures.
+
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Huge pages spare a busy process most of its page faults, and cost an idle one 10 MB.
+pub fn use_huge_pages(wanted: bool) {
+    nix::sys::prctl::set_thp_disable(!wanted).ok();
+}
+
+/// Returns memory that has long been free. Left alone, the allocator does so only while it is busy.
+pub fn tidy_now_and_then() {
+    thread_local!(static TIDIED: Cell<Instant> = Cell::new(Instant::now()));
+    if TIDIED.get().elapsed() >= Duration::from_secs(1) {
+        mimalloc::collect(false);
+        TIDIED.set(Instant::now());
+    }
+}
