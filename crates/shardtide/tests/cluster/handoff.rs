@@ -55,7 +55,7 @@ fn leavers_with_f_shards_crash_mid_handoff(ledger: Ledger) {
 
     let rebuilt = cluster.count("node", "sliver_written_bytes", "rebuild");
     let received = cluster.count("node", "network_received_bytes", "rebuild");
-    assert!(rebuilt > 0 && received < 2 * rebuilt, "received {received} to rebuild {rebuilt}");
+    assert!(rebuilt > 0 && 4 * received <= 5 * rebuilt, "received {received} to rebuild {rebuilt}");
     assert_eq!(cluster.count("node", "whole_stripe_decodes", ""), 0);
     cluster.kill(&nodes(2..6));
     cluster.read_back(&blobs);

@@ -150,5 +150,7 @@ fn garbage_gives_its_space_back() {
     cluster.change();
     eventually("released slices are deleted", || cluster.disk_bytes(&nodes(0..1)) < full / 4);
     cluster.await_healed(&blobs);
+    let ratio = cluster.disk_bytes(&nodes(1..21)) as f64 / data as f64;
+    assert!(ratio < 2.6, "the disks hold {ratio} times the data");
     cluster.read_back(&blobs);
 }

@@ -7,6 +7,7 @@ mod harness;
 
 mod bad_input;
 mod blobs;
+mod by_hand;
 mod failures;
 mod handoff;
 mod healing;

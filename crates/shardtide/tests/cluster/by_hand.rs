@@ -1,0 +1,61 @@
+//! A fleet that is started as the README says, a command for each process, and serves HTTPS.
+
+use std::{
+    fs,
+    process::{Child, Stdio},
+};
+
+use protocol::report::Status;
+
+use crate::harness::{Blob, Cluster, wait_for};
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+#[test]
+fn a_fleet_started_by_hand_serves_https() {
+    let machine = Cluster::unstarted();
+    let spawn = |args: String| {
+        let mut command = machine.command(&format!("{args} --threads 2"));
+        Running(command.env("RUST_LOG", "error").stdout(Stdio::null()).spawn().unwrap())
+    };
+    // No local cluster has addresses that begin 127.255.
+    let ip = format!("127.255.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
+    let tls = rcgen::generate_simple_self_signed([ip.clone()]).unwrap();
+    fs::write(machine.path("chain.pem"), tls.cert.pem()).unwrap();
+    fs::write(machine.path("key.pem"), tls.signing_key.serialize_pem()).unwrap();
+
+    machine.run("secret secret").ok();
+    let join = format!("--secret-file secret --coordinators {ip}:7410");
+    let ledger = "--ledger sqlite://ledger.db --shards 8 --tolerate 2";
+    let https = "--tls-certificate chain.pem --tls-key key.pem";
+    let mut fleet = vec![
+        spawn(format!("coordinator --secret-file secret --listen {ip}:7410 {ledger}")),
+        spawn(format!("gateway {join} --listen {ip}:7400 {https}")),
+    ];
+    fleet.extend((0..4).map(|disk| {
+        spawn(format!("node {join} --listen {ip}:742{disk} --name d{disk} --data-dir d{disk}"))
+    }));
+
+    let created = machine.operate(&format!("token create admin --role admin {join}"));
+    let token = created.json::<serde_json::Value>()["token"].as_str().unwrap().to_owned();
+    let untrusting = format!("--endpoint https://{ip}:7400 --token {token}");
+    let operate = |args: &str| machine.operate(&format!("{args} {untrusting} --ca-file chain.pem"));
+    wait_for("the nodes have joined", || {
+        Some(operate("status").json::<Status>()).filter(|status| status.nodes.len() == 4)
+    });
+    operate("epoch advance --wait").ok();
+
+    let blob = Blob::random(3_000_000);
+    fs::write(machine.path("in"), blob.bytes()).unwrap();
+    operate("put in").ok();
+    operate(&format!("get {} -o out", blob.id)).ok();
+    assert!(fs::read(machine.path("out")).unwrap() == blob.bytes());
+    machine.run(&format!("status {untrusting}")).fails(75, "certificate");
+}
