@@ -14,8 +14,11 @@ use crate::{
 /// Two slices move to new nodes, and one of them comes back.
 const OUT_AND_BACK: &[Committee] = &[[0, 1, 2, 3], [4, 5, 2, 3], [0, 5, 2, 3]];
 
-fn assert_holds(laggard: u32) {
-    let scenario = Scenario { committees: OUT_AND_BACK, laggard, lapse: None };
+/// Or it moves on to a third node, and two earlier holders may have to keep it.
+const ONWARD: &[Committee] = &[[0, 1, 2, 3], [4, 5, 2, 3], [6, 5, 2, 3]];
+
+fn assert_holds(committees: &'static [Committee], laggard: u32) {
+    let scenario = Scenario { committees, laggard, lapse: None };
     let checker = scenario.checker().threads(4).spawn_bfs().join();
     println!("node {laggard} lagging: {} states", checker.unique_state_count());
     if let Some((property, path)) = checker.discoveries().into_iter().next() {
@@ -33,17 +36,17 @@ fn assert_breaks(lapse: Lapse, property: &'static str) {
 
 #[test]
 fn the_rules_hold_while_a_node_that_leaves_and_returns_lags() {
-    assert_holds(0);
+    assert_holds(OUT_AND_BACK, 0);
 }
 
 #[test]
 fn the_rules_hold_while_a_node_that_comes_and_goes_lags() {
-    assert_holds(4);
+    assert_holds(ONWARD, 4);
 }
 
 #[test]
 fn the_rules_hold_while_a_node_that_stays_lags() {
-    assert_holds(2);
+    assert_holds(OUT_AND_BACK, 2);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! One stripe, four shards with f = 1, six nodes, a gateway and the ledger.
+//! One stripe, four shards with f = 1, seven nodes, a gateway and the ledger.
 //!
 //! Every decision is the shipped code's: [`Fleet`], [`Duties::releases`] and [`Stock::garbage`].
 //! Modelled here is only what carries them out: disks, messages and failures.
@@ -15,7 +15,9 @@ use protocol::{
     report::Forecast,
 };
 
-pub const NODES: usize = 6;
+/// The one shard that each node ever holds.
+const SHARDS: [u16; 7] = [0, 1, 2, 3, 0, 1, 0];
+pub const NODES: usize = SHARDS.len();
 const VOLUME: Volume = Volume(0);
 static ACK_KEY: LazyLock<AckKey> = LazyLock::new(|| AckKey::new(&Secret([0; 32])));
 
@@ -23,7 +25,7 @@ static ACK_KEY: LazyLock<AckKey> = LazyLock::new(|| AckKey::new(&Secret([0; 32])
 pub const EARLY: Duration = Duration::ZERO;
 pub const LATE: Duration = Duration::from_secs(1000);
 
-/// Holders by shard. Node `i` only ever holds shard `i % 4`.
+/// Holders by shard.
 pub type Committee = [u32; 4];
 
 pub fn nodes() -> impl Iterator<Item = NodeId> {
@@ -31,7 +33,7 @@ pub fn nodes() -> impl Iterator<Item = NodeId> {
 }
 
 fn slice_of(node: NodeId) -> Slice {
-    Slice { volume: VOLUME, shard: Shard(node.0 as u16 % 4) }
+    Slice { volume: VOLUME, shard: Shard(SHARDS[node.index()]) }
 }
 
 /// What the ledger has on the stripe.
