@@ -1,12 +1,14 @@
 //! Finding blobs, and remembering them for when the ledger is away.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use protocol::{Blob, ContentId, to_coordinator::Lookup};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use protocol::{Blob, ContentId, catalog::GetStanding, to_coordinator::Lookup};
 use quick_cache::{Weighter, sync::Cache};
 use tokio::time::{Instant, timeout};
 
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// At about 200 bytes each, 50 MB, which describes 6 TB of blobs.
 const STRIPES_REMEMBERED: u64 = 256 << 10;
@@ -35,25 +37,63 @@ impl Catalog {
     pub fn new() -> Catalog {
         Catalog(Cache::with_weighter(4096, STRIPES_REMEMBERED, ByStripes))
     }
+
+    /// A blob that is deleted and uploaded again has other stripes.
+    pub fn forget(&self, id: ContentId) {
+        self.0.remove(&id);
+    }
 }
 
 impl Client {
-    /// `None` only if the ledger has proved that there is no such blob.
-    pub async fn find(&self, id: ContentId) -> Result<Option<Arc<Blob>>> {
-        let lookup = Lookup(id);
-        let found = match self.catalog.0.get(&id) {
-            None => self.call(&lookup).await?,
-            Some((when, blob)) if when.elapsed() < FRESH_FOR => return Ok(Some(blob)),
-            Some((_, blob)) => match timeout(REFRESH_WITHIN, self.call(&lookup)).await {
-                Ok(Ok(found)) => found,
-                _ => return Ok(Some(blob)),
-            },
-        };
-        let found = found.map(Arc::new);
-        match &found {
-            Some(blob) => self.catalog.0.insert(id, (Instant::now(), blob.clone())),
-            None => drop(self.catalog.0.remove(&id)),
+    /// Is denied only if the ledger has proved that there is no such blob.
+    pub async fn find(self: &Arc<Self>, id: ContentId) -> Result<Arc<Blob>> {
+        match self.catalog.0.get(&id) {
+            None => self.clone().look_up(id).await,
+            Some((when, blob)) if when.elapsed() < FRESH_FOR => Ok(blob),
+            // The lookup goes on without this read, so even a slow ledger's deletions get known.
+            Some((_, blob)) => {
+                match timeout(REFRESH_WITHIN, tokio::spawn(self.clone().look_up(id))).await {
+                    Ok(Ok(certain @ (Ok(_) | Err(Error::Denied(_))))) => certain,
+                    _ => Ok(blob),
+                }
+            }
         }
-        Ok(found)
+    }
+
+    async fn look_up(self: Arc<Self>, id: ContentId) -> Result<Arc<Blob>> {
+        let Some(blob) = self.call(&Lookup(id)).await?.map(Arc::new) else {
+            self.catalog.forget(id);
+            return Err(self.why_absent(id).await);
+        };
+        self.catalog.0.insert(id, (Instant::now(), blob.clone()));
+        Ok(blob)
+    }
+
+    /// Whether a blob that wasn't found has been deleted, or never was.
+    pub async fn why_absent(&self, id: ContentId) -> Error {
+        let arrived = || Error::unavailable("the blob was certified only this moment");
+        self.ask(&GetStanding(id)).await.err().unwrap_or_else(arrived)
+    }
+
+    /// Starts a download and waits for its first bytes, so that one that can't begin fails here,
+    /// while there is still time to say so with a status.
+    pub async fn open(
+        self: &Arc<Self>,
+        mut blob: Arc<Blob>,
+        range: Range<u64>,
+    ) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
+        loop {
+            let mut download = self.download(blob.clone(), range.clone());
+            let why = match download.next().await.transpose() {
+                Ok(first) => return Ok(stream::iter(first.map(Ok)).chain(download)),
+                Err(why) => why,
+            };
+            // What was remembered may since have been deleted, or even revived.
+            match timeout(FRESH_FOR, self.clone().look_up(blob.id)).await {
+                Ok(Ok(revived)) if revived != blob => blob = revived,
+                Ok(Err(denied @ Error::Denied(_))) => return Err(denied),
+                _ => return Err(why),
+            }
+        }
     }
 }

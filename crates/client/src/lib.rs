@@ -7,15 +7,20 @@ mod deliver;
 mod download;
 mod fetch;
 mod fsck;
+mod keep;
 mod memory;
+mod parts;
 mod session;
 mod upload;
 
 use std::{sync::Arc, time::Duration};
 
 pub use download::Download;
+pub use keep::Staged;
+pub use parts::PartUpload;
 use protocol::{
-    Call, ContentId, Epoch, Grant, Refusal, Tick,
+    Access, Call, ContentId, Epoch, Grant, Refusal, Tick,
+    catalog::Denial,
     report::NodeState,
     to_coordinator::{View, Watch},
 };
@@ -46,6 +51,8 @@ pub enum Error {
     Invalid(String),
     #[error("the bytes hash to {actual}, not to {expected}")]
     WrongId { expected: ContentId, actual: ContentId },
+    #[error(transparent)]
+    Denied(#[from] Denial),
 }
 
 impl Error {
@@ -119,9 +126,14 @@ impl Client {
         self.view()
     }
 
-    /// What a token stands for. One that is too new for the view is not called wrong.
+    /// What a token stands for.
     pub async fn grant_of(&self, token: &str) -> Result<Option<Grant>> {
-        let known = || self.view().ok()?.access.check(token).cloned();
+        self.recognise(|access| access.check(token).cloned()).await
+    }
+
+    /// Looks for a token or a key. One that is too new for the view is not called wrong.
+    pub async fn recognise<T>(&self, find: impl Fn(&Access) -> Option<T>) -> Result<Option<T>> {
+        let known = || find(&self.view().ok()?.access);
         if known().is_none() {
             // Wrong tokens share one refresh, and one follows another only after a pause, so an
             // outsider can't load the ledger.

@@ -14,7 +14,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Client, Error, Result, compute,
+    Client, Error, Result, Staged, compute,
     memory::{self, Room},
     session::Claim,
 };
@@ -113,8 +113,12 @@ impl Client {
 }
 
 impl Upload {
-    pub async fn write(&mut self, mut bytes: Bytes) -> Result<()> {
+    pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
         self.hasher.update(&bytes);
+        self.write_unhashed(bytes).await
+    }
+
+    pub(crate) async fn write_unhashed(&mut self, mut bytes: Bytes) -> Result<()> {
         let client = self.client.clone();
         let pool = &client.memory.filling;
         while !bytes.is_empty() {
@@ -137,7 +141,14 @@ impl Upload {
     }
 
     /// Saves the rest and has the blob recorded, under a hold in the name of `holder`.
-    pub async fn finish(mut self, expected: Option<ContentId>, holder: &str) -> Result<Recorded> {
+    pub async fn finish(self, expected: Option<ContentId>, holder: &str) -> Result<Recorded> {
+        let Staged { client, claim, id, stripes, .. } = self.stage(expected).await?;
+        let record = Record { upload: claim.id, id, stripes, holder: holder.into() };
+        client.call_patiently(&record).await.inspect(|_| client.catalog.forget(id))
+    }
+
+    /// Saves the rest, with the manifest.
+    pub async fn stage(mut self, expected: Option<ContentId>) -> Result<Staged> {
         let id = ContentId(self.hasher.finalize().into());
         if let Some(expected) = expected.filter(|&expected| expected != id) {
             return Err(Error::WrongId { expected, actual: id });
@@ -146,10 +157,20 @@ impl Upload {
         for root in self.roots.drain(..) {
             earlier.push(root.await.map_err(Error::unavailable)?);
         }
-        self.cut(Some(Manifest { id, size: self.hasher.count(), earlier })).await?;
+        let (client, size) = (self.client.clone(), self.hasher.count());
+        let (claim, stripes) = self.save_rest(Some(Manifest { id, size, earlier })).await?;
+        Ok(Staged { id, size, client, claim, stripes, multipart: None })
+    }
+
+    pub(crate) async fn save_rest(
+        mut self,
+        manifest: Option<Manifest>,
+    ) -> Result<(Claim, Vec<StripeId>)> {
+        if manifest.is_some() || self.filling.len > 0 {
+            self.cut(manifest).await?;
+        }
         self.wait_until_saving(0).await?;
-        let (upload, holder) = (self.claim.id, holder.to_owned());
-        self.client.call_patiently(&Record { upload, id, stripes: self.saved, holder }).await
+        Ok((self.claim, self.saved))
     }
 
     /// Starts saving what has arrived as a stripe.

@@ -3,9 +3,12 @@
 //! It keeps nothing that matters. Any coordinator serves any call, and every decision is one
 //! transaction, so safety needs no leader and no clock.
 
+mod catalog;
+mod edits;
 mod metrics;
 mod nodes;
 mod operators;
+mod retention;
 mod rounds;
 mod status;
 mod uploads;
@@ -71,7 +74,7 @@ impl Coordinator {
         listener: TcpListener,
         stop: CancellationToken,
     ) -> anyhow::Result<()> {
-        let router = Router::new(self.clone())
+        let router = catalog::routes(Router::new(self.clone()))
             .call(Self::join)
             .call(Self::heartbeat)
             .call(Self::roster)

@@ -13,7 +13,7 @@ use protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::{Coordinator, operators};
+use crate::{Coordinator, operators, retention};
 
 /// Also the longest that a coordinator takes to learn of what another has decided.
 const ROUND: Duration = Duration::from_millis(200);
@@ -155,6 +155,7 @@ impl Round {
                 txn.end_session(session).await?;
             }
         }
+        retention::collect(txn).await?;
         Ok(census)
     }
 }

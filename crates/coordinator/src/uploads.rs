@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::{Mirror, Txn};
 use protocol::{
-    Blob, Certificate, CertifiedStripe, ContentId, Lease, Refusal, UploadId,
+    Blob, Certificate, CertifiedStripe, ContentId, Lease, Refusal, StripeId, UploadId,
     fleet::NoQuorum,
     to_coordinator::{
         Certify, GetCertificate, Lookup, Record, Recorded, Renew, Renewed, Verdict, View, Watch,
@@ -124,24 +124,48 @@ async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Verdict> {
 
 /// Gives the blob, and whether it is new.
 async fn record(txn: &mut Txn, call: Record) -> ledger::Result<(Blob, bool)> {
-    let Record { upload, id, stripes, holder } = call;
+    let recorded = enter_blob(txn, call.upload, call.id, &call.stripes).await?;
+    txn.add_hold(call.id, &call.holder).await?;
+    Ok(recorded)
+}
+
+/// Makes a blob of an upload's stripes, unless it exists. The caller must see that it is kept.
+pub async fn enter_blob(
+    txn: &mut Txn,
+    upload: UploadId,
+    id: ContentId,
+    stripes: &[StripeId],
+) -> ledger::Result<(Blob, bool)> {
     if let Some(blob) = txn.blob(id).await? {
         txn.drop_stripes_of(upload.into()).await?;
-        txn.add_hold(id, &holder).await?;
         return Ok((blob, false));
     }
-    let owned = txn.stripes_of(upload.into()).await?;
-    let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
-    let stripes: Option<Vec<_>> = stripes.iter().map(|id| owned.remove(id)).collect();
-    let expired =
-        || Refusal::unavailable("the gateway was silent for so long that the upload expired");
-    let stripes = stripes.filter(|stripes| !stripes.is_empty()).ok_or_else(expired)?;
-    for unused in owned.values() {
-        txn.drop_stripe(&unused.stripe).await?;
+    if stripes.is_empty() {
+        return Err(Refusal::invalid("a blob has at least the stripe with its manifest").into());
     }
+    let stripes = choose_stripes(txn, upload, stripes).await?;
     let size = stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
     let blob = Blob { id, size, stripes };
     txn.add_blob(&blob, upload.into()).await?;
-    txn.add_hold(id, &holder).await?;
     Ok((blob, true))
+}
+
+/// Leaves an upload with exactly these stripes, or refuses if it has lost any.
+pub async fn choose_stripes(
+    txn: &mut Txn,
+    upload: UploadId,
+    stripes: &[StripeId],
+) -> ledger::Result<Vec<CertifiedStripe>> {
+    let owned = txn.stripes_of(upload.into()).await?;
+    let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
+    let stripes: Option<Vec<_>> = stripes.iter().map(|id| owned.remove(id)).collect();
+    let stripes = stripes.ok_or_else(expired)?;
+    for unused in owned.values() {
+        txn.drop_stripe(&unused.stripe).await?;
+    }
+    Ok(stripes)
+}
+
+pub fn expired() -> Refusal {
+    Refusal::unavailable("the gateway was silent for so long that the upload expired")
 }

@@ -1,50 +1,75 @@
 //! What operators ask for. Nearly all of it is passed on to a coordinator.
 
-use std::sync::Arc;
-
 use axum::{
     Json,
     extract::{Path, State},
+    http::HeaderMap,
 };
 use protocol::{
-    Grant, TokenHash,
+    AccessKey, Epoch, Grant, TokenHash,
     report::{Forecast, Fsck, Status},
     to_coordinator::{
         Advance, GetStatus, GrantToken, PlanEpoch, Retire, RevokeToken, SetRepairRate,
     },
 };
-use serde_json::{Value, json};
+use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::{
-    Gateway,
-    auth::{Admin, Reader},
-    problem::Problem,
+    Answer, Via,
+    auth::{Admin, Reader, token_in},
 };
 
-type Via = State<Arc<Gateway>>;
-type Answer<T = Value> = Result<Json<T>, Problem>;
+#[derive(Serialize, ToSchema)]
+pub struct Advanced {
+    epoch: Epoch,
+}
 
+#[derive(Serialize, ToSchema)]
+pub struct Created {
+    token: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Revoked {
+    revoked: String,
+}
+
+/// See the epoch, the nodes and any change in progress
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
 pub async fn status(State(gateway): Via, _: Reader) -> Answer<Status> {
     Ok(Json(gateway.client.call(&GetStatus).await?))
 }
 
+/// See what the next change would do
+#[utoipa::path(get, path = "/v1/epoch/plan", responses((status = 200, body = Forecast)))]
 pub async fn plan(State(gateway): Via, _: Reader) -> Answer<Forecast> {
     Ok(Json(gateway.client.call(&PlanEpoch).await?))
 }
 
-pub async fn advance(State(gateway): Via, _: Admin, Json(mut call): Json<Advance>) -> Answer {
+/// Start a change
+#[utoipa::path(post, path = "/v1/epoch/advance", responses((status = 200, body = Advanced)))]
+pub async fn advance(
+    State(gateway): Via,
+    _: Admin,
+    Json(mut call): Json<Advance>,
+) -> Answer<Advanced> {
     if call.from.is_none() {
         // The call may go to a second coordinator after the first has carried it out.
         call.from = Some(gateway.client.call(&GetStatus).await?.epoch);
     }
-    Ok(Json(json!({"epoch": gateway.client.call(&call).await?})))
+    Ok(Json(Advanced { epoch: gateway.client.call(&call).await? }))
 }
 
+/// Mark nodes to leave at the next epoch
+#[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retire)))]
 pub async fn retire(State(gateway): Via, _: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
     gateway.client.call(&call).await?;
     Ok(Json(call))
 }
 
+/// Set what each node may spend on handoff and repair
+#[utoipa::path(put, path = "/v1/repair-rate", responses((status = 200, body = SetRepairRate)))]
 pub async fn set_repair_rate(
     State(gateway): Via,
     _: Admin,
@@ -54,22 +79,44 @@ pub async fn set_repair_rate(
     Ok(Json(call))
 }
 
+/// Have the nodes check all that they hold
+#[utoipa::path(post, path = "/v1/fsck", responses((status = 200, body = Fsck)))]
 pub async fn fsck(State(gateway): Via, _: Admin) -> Answer<Fsck> {
     Ok(Json(gateway.client.fsck().await?))
 }
 
+/// List the tokens' names and roles
+#[utoipa::path(get, path = "/v1/tokens", responses((status = 200, body = [Grant])))]
 pub async fn tokens(State(gateway): Via, _: Admin) -> Answer<Vec<Grant>> {
     Ok(Json(gateway.client.refresh_view().await?.access.grants().cloned().collect()))
 }
 
-pub async fn create_token(State(gateway): Via, _: Admin, Json(grant): Json<Grant>) -> Answer {
+/// Make a token
+#[utoipa::path(post, path = "/v1/tokens", responses((status = 200, body = Created)))]
+pub async fn create_token(
+    State(gateway): Via,
+    _: Admin,
+    Json(grant): Json<Grant>,
+) -> Answer<Created> {
     let token = hex::encode(rand::random::<[u8; 32]>());
     gateway.client.call(&GrantToken(TokenHash::of(&token), grant)).await?;
-    Ok(Json(json!({"token": token})))
+    Ok(Json(Created { token }))
 }
 
-pub async fn revoke_token(State(gateway): Via, _: Admin, Path(name): Path<String>) -> Answer {
+/// Revoke a token, and its S3 key. Its holds stay
+#[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, body = Revoked)))]
+pub async fn revoke_token(
+    State(gateway): Via,
+    _: Admin,
+    Path(name): Path<String>,
+) -> Answer<Revoked> {
     gateway.client.call(&RevokeToken(name.clone())).await?;
     gateway.client.refresh_view().await?;
-    Ok(Json(json!({"revoked": name})))
+    Ok(Json(Revoked { revoked: name }))
+}
+
+/// Get this token's key for S3, which has the same role
+#[utoipa::path(get, path = "/v1/access-key", responses((status = 200, body = AccessKey)))]
+pub async fn access_key(State(gateway): Via, _: Reader, headers: HeaderMap) -> Answer<AccessKey> {
+    Ok(Json(AccessKey::of(TokenHash::of(token_in(&headers)?), gateway.secrets.current())))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{
     extract::FromRequestParts,
-    http::{StatusCode, header, request::Parts},
+    http::{HeaderMap, StatusCode, header, request::Parts},
 };
 use protocol::{Grant, Role};
 
@@ -24,13 +24,7 @@ impl<const ROLE: u8> FromRequestParts<Arc<Gateway>> for Bearer<ROLE> {
         parts: &mut Parts,
         gateway: &Arc<Gateway>,
     ) -> Result<Self, Problem> {
-        let unauthorized = |why| Problem::new(StatusCode::UNAUTHORIZED, why);
-        let value = parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let (_, token) = value
-            .and_then(|value| value.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(|| unauthorized("send a token, as `Authorization: Bearer TOKEN`"))?;
-        let grant = gateway.client.grant_of(token.trim()).await?;
+        let grant = gateway.client.grant_of(token_in(&parts.headers)?).await?;
         let grant = grant.ok_or_else(|| unauthorized("the token is wrong, or has been revoked"))?;
         if (grant.role as u8) < ROLE {
             let why = format!("the token {} lacks the role that this takes", grant.name);
@@ -38,4 +32,17 @@ impl<const ROLE: u8> FromRequestParts<Arc<Gateway>> for Bearer<ROLE> {
         }
         Ok(Bearer(grant))
     }
+}
+
+pub fn token_in(headers: &HeaderMap) -> Result<&str, Problem> {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let (_, token) = value
+        .and_then(|value| value.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .ok_or_else(|| unauthorized("send a token, as `Authorization: Bearer TOKEN`"))?;
+    Ok(token.trim())
+}
+
+fn unauthorized(why: &str) -> Problem {
+    Problem::new(StatusCode::UNAUTHORIZED, why)
 }

@@ -1,6 +1,6 @@
 //! Uploading and downloading.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use axum::{
     Json,
@@ -9,16 +9,17 @@ use axum::{
     http::{HeaderMap, Method, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use protocol::{
     Certificate, ContentId,
     report::Saved,
     to_coordinator::{GetCertificate, Recorded},
 };
 use tokio::time::timeout;
+use utoipa::ToSchema;
 
 use crate::{
-    Gateway,
+    Answer, Gateway, Via,
     auth::{Reader, Writer},
     problem::Problem,
     range::{self, Wanted},
@@ -31,67 +32,110 @@ const SILENCE: Duration = Duration::from_secs(120);
 /// they have sent everything, and would otherwise see a broken connection instead.
 const LINGER: Duration = Duration::from_secs(2);
 
-pub async fn put(
-    State(gateway): State<Arc<Gateway>>,
-    writer: Writer,
-    body: Body,
-) -> Result<Response, Problem> {
-    upload(&gateway, writer, None, body).await
+/// Any bytes.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub struct Bytes(());
+
+/// An upload's body.
+pub struct Incoming(Option<BodyDataStream>);
+
+impl Incoming {
+    pub fn new(body: Body) -> Incoming {
+        Incoming(Some(body.into_data_stream()))
+    }
+
+    pub async fn next(&mut self) -> Result<Option<bytes::Bytes>, Problem> {
+        let silent = |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload stopped sending");
+        let cut =
+            |why| Problem::new(StatusCode::BAD_REQUEST, format!("the upload was cut short: {why}"));
+        let Some(body) = &mut self.0 else { return Ok(None) };
+        let next = timeout(SILENCE, body.next()).await.map_err(silent)?;
+        if next.is_none() {
+            self.0 = None;
+        }
+        next.transpose().map_err(cut)
+    }
 }
 
+impl Drop for Incoming {
+    fn drop(&mut self) {
+        if let Some(mut body) = self.0.take() {
+            let read_on = async move { while let Some(Ok(_)) = body.next().await {} };
+            tokio::spawn(timeout(LINGER, read_on));
+        }
+    }
+}
+
+/// Save a blob, and hold it
+///
+/// The answer comes only once the blob is certified.
+#[utoipa::path(
+    put, path = "/v1/blobs",
+    request_body(content = Bytes, content_type = "application/octet-stream"),
+    responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
+)]
+pub async fn put(State(gateway): Via, writer: Writer, body: Body) -> Result<Response, Problem> {
+    upload(&gateway, writer, None, Incoming::new(body)).await
+}
+
+/// Save a blob, and hold it, if it hashes to this ID
+#[utoipa::path(
+    put, path = "/v1/blobs/{id}", params(("id" = ContentId, Path)),
+    request_body(content = Bytes, content_type = "application/octet-stream"),
+    responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
+)]
 pub async fn put_as(
-    State(gateway): State<Arc<Gateway>>,
+    State(gateway): Via,
     writer: Writer,
     Path(id): Path<ContentId>,
     body: Body,
 ) -> Result<Response, Problem> {
-    upload(&gateway, writer, Some(id), body).await
+    upload(&gateway, writer, Some(id), Incoming::new(body)).await
 }
 
 async fn upload(
     gateway: &Gateway,
     writer: Writer,
     id: Option<ContentId>,
-    body: Body,
+    mut incoming: Incoming,
 ) -> Result<Response, Problem> {
-    let mut body = body.into_data_stream();
-    let outcome = save(gateway, &writer.0.name, id, &mut body).await;
-    if outcome.is_err() {
-        tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = body.next().await {} }));
+    let mut upload = gateway.client.upload().await?;
+    while let Some(bytes) = incoming.next().await? {
+        upload.write(bytes).await?;
     }
-    let Recorded { certificate, created } = outcome?;
+    let Recorded { certificate, created } = upload.finish(id, &writer.0.name).await?;
+    Ok(saved(gateway, certificate, created))
+}
+
+pub fn saved(gateway: &Gateway, certificate: Certificate, created: bool) -> Response {
+    gateway.meters.uploaded.inc_by(certificate.size);
     let status = if created { StatusCode::CREATED } else { StatusCode::OK };
     let location = [(header::LOCATION, format!("/v1/blobs/{}", certificate.id))];
     let saved = Saved { id: certificate.id, size: certificate.size, certificate };
-    Ok((status, location, Json(saved)).into_response())
+    (status, location, Json(saved)).into_response()
 }
 
-async fn save(
-    gateway: &Gateway,
-    holder: &str,
-    id: Option<ContentId>,
-    body: &mut BodyDataStream,
-) -> Result<Recorded, Problem> {
-    let silent = |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload stopped sending");
-    let cut =
-        |why| Problem::new(StatusCode::BAD_REQUEST, format!("the upload was cut short: {why}"));
-    let mut upload = gateway.client.upload().await?;
-    while let Some(bytes) = timeout(SILENCE, body.next()).await.map_err(silent)? {
-        upload.write(bytes.map_err(cut)?).await?;
-    }
-    let recorded = upload.finish(id, holder).await?;
-    gateway.meters.uploaded.inc_by(recorded.certificate.size);
-    Ok(recorded)
-}
-
+/// Read a blob, or a range of it
+///
+/// Every byte is verified before it is sent. A read that can't go on is cut short of its
+/// `Content-Length`. `HEAD` works too.
+#[utoipa::path(
+    get, path = "/v1/blobs/{id}",
+    params(("id" = ContentId, Path), ("Range" = Option<String>, Header, description = "One range of bytes")),
+    responses(
+        (status = 200, body = Bytes, content_type = "application/octet-stream"),
+        (status = 206, body = Bytes, content_type = "application/octet-stream"),
+    ),
+)]
 pub async fn get(
-    State(gateway): State<Arc<Gateway>>,
+    State(gateway): Via,
     _: Reader,
     Path(id): Path<ContentId>,
     method: Method,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    let blob = gateway.client.find(id).await?.ok_or_else(|| not_found(id))?;
+    let blob = gateway.client.find(id).await?;
     let size = blob.size;
     let asked = headers.get(header::RANGE).and_then(|value| value.to_str().ok());
     let (status, range) = match asked.map_or(Wanted::Whole, |asked| range::parse(asked, size)) {
@@ -118,23 +162,28 @@ pub async fn get(
         Method::HEAD => Body::empty(),
         _ => {
             gateway.meters.downloaded.inc_by(range.end - range.start);
-            // The status waits for the first bytes, so that a read that can't begin is a 503.
-            let mut download = gateway.client.download(blob, range);
-            let first = download.next().await.transpose()?;
-            Body::from_stream(stream::iter(first.map(Ok)).chain(download))
+            Body::from_stream(gateway.client.open(blob, range).await?)
         }
     };
     Ok((status, part, headers, body).into_response())
 }
 
+/// Get a blob's certificate
+#[utoipa::path(
+    get, path = "/v1/blobs/{id}/certificate", params(("id" = ContentId, Path)),
+    responses((status = 200, body = Certificate)),
+)]
 pub async fn certificate(
-    State(gateway): State<Arc<Gateway>>,
+    State(gateway): Via,
     _: Reader,
     Path(id): Path<ContentId>,
-) -> Result<Json<Certificate>, Problem> {
-    gateway.client.call(&GetCertificate(id)).await?.map(Json).ok_or_else(|| not_found(id))
+) -> Answer<Certificate> {
+    Ok(Json(certificate_of(&gateway, id).await?))
 }
 
-fn not_found(id: ContentId) -> Problem {
-    Problem::new(StatusCode::NOT_FOUND, format!("no blob {id} has been certified"))
+pub async fn certificate_of(gateway: &Gateway, id: ContentId) -> client::Result<Certificate> {
+    match gateway.client.call(&GetCertificate(id)).await? {
+        Some(certificate) => Ok(certificate),
+        None => Err(gateway.client.why_absent(id).await),
+    }
 }

@@ -3,27 +3,29 @@
 mod admin;
 mod auth;
 mod blobs;
+mod holds;
 mod metrics;
+mod openapi;
 mod problem;
 mod range;
+mod resumable;
 mod server;
 
 use std::sync::Arc;
 
-use axum::{
-    Router,
-    extract::State,
-    http::StatusCode,
-    middleware,
-    routing::{delete, get, post, put},
-};
+use axum::{Json, Router, extract::State, http::StatusCode, middleware, routing::get};
 use client::Client;
+use protocol::Secrets;
 pub use server::Tls;
 use tokio::net::TcpListener;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use utoipa_axum::{router::OpenApiRouter, routes};
 use wire::Network;
 
 use crate::{problem::Problem, server::Server};
+
+type Via = State<Arc<Gateway>>;
+type Answer<T> = Result<Json<T>, Problem>;
 
 pub struct Config {
     pub coordinators: Vec<String>,
@@ -34,15 +36,21 @@ pub struct Config {
 
 pub struct Gateway {
     client: Arc<Client>,
+    secrets: Secrets,
     network: Network,
     server: Server,
     meters: metrics::Meters,
 }
 
 impl Gateway {
-    pub fn open(config: Config, network: Network) -> anyhow::Result<Arc<Gateway>> {
+    pub fn open(
+        config: Config,
+        secrets: Secrets,
+        network: Network,
+    ) -> anyhow::Result<Arc<Gateway>> {
         Ok(Arc::new(Gateway {
             client: Client::new(network.clone(), &config.coordinators, config.memory),
+            secrets,
             network,
             server: Server::new(config.tls.as_ref())?,
             meters: metrics::Meters::default(),
@@ -53,36 +61,57 @@ impl Gateway {
     pub async fn run(
         self: Arc<Self>,
         listener: TcpListener,
+        s3_listener: TcpListener,
         stop: CancellationToken,
     ) -> anyhow::Result<()> {
         let client = self.client.clone();
         let _client = AbortOnDropHandle::new(tokio::spawn(async move { client.run().await }));
-        self.server.serve(listener, self.routes(), stop).await;
+        let s3 = s3::routes(self.client.clone(), self.secrets.clone())
+            .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3));
+        self.server.serve([(listener, self.routes()), (s3_listener, s3)], stop).await;
         Ok(())
     }
 
     fn routes(self: &Arc<Self>) -> Router {
-        Router::new()
-            .route("/healthz", get(async || "ok\n"))
-            .route("/readyz", get(ready))
-            .route("/v1/blobs", put(blobs::put))
-            .route("/v1/blobs/{id}", put(blobs::put_as).get(blobs::get))
-            .route("/v1/blobs/{id}/certificate", get(blobs::certificate))
-            .route("/v1/status", get(admin::status))
-            .route("/v1/epoch/plan", get(admin::plan))
-            .route("/v1/epoch/advance", post(admin::advance))
-            .route("/v1/nodes/retire", post(admin::retire))
-            .route("/v1/repair-rate", put(admin::set_repair_rate))
-            .route("/v1/fsck", post(admin::fsck))
-            .route("/v1/tokens", get(admin::tokens).post(admin::create_token))
-            .route("/v1/tokens/{name}", delete(admin::revoke_token))
+        let (routes, api) = OpenApiRouter::new()
+            .routes(routes!(healthy))
+            .routes(routes!(ready))
+            .routes(routes!(blobs::put, holds::list))
+            .routes(routes!(blobs::put_as, blobs::get, holds::drop_hold))
+            .routes(routes!(blobs::certificate))
+            .routes(routes!(holds::standing))
+            .routes(routes!(holds::hold))
+            .routes(routes!(holds::retention, holds::change_retention))
+            .routes(routes!(resumable::save_part))
+            .routes(routes!(resumable::parts, resumable::finish, resumable::abort))
+            .routes(routes!(admin::status))
+            .routes(routes!(admin::plan))
+            .routes(routes!(admin::advance))
+            .routes(routes!(admin::retire))
+            .routes(routes!(admin::set_repair_rate))
+            .routes(routes!(admin::fsck))
+            .routes(routes!(admin::tokens, admin::create_token))
+            .routes(routes!(admin::revoke_token))
+            .routes(routes!(admin::access_key))
+            .split_for_parts();
+        let api = Json(Arc::new(openapi::complete(api)));
+        routes
+            .route("/openapi.json", get(async || api))
             .layer(middleware::map_response(problem::from_rejection))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe))
             .with_state(self.clone())
     }
 }
 
-async fn ready(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, Problem> {
+/// See whether the gateway runs
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, body = str)))]
+async fn healthy() -> &'static str {
+    "ok\n"
+}
+
+/// See whether it takes uploads
+#[utoipa::path(get, path = "/readyz", security(()), responses((status = 200, body = str)))]
+async fn ready(State(gateway): Via) -> Result<&'static str, Problem> {
     match gateway.client.is_ready() {
         true => Ok("ready\n"),
         false => Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "it can't take uploads yet")),

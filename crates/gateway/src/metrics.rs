@@ -18,7 +18,7 @@ use prometheus_client::{
 };
 use tokio::time::Instant;
 
-use crate::Gateway;
+use crate::{Gateway, Via};
 
 type Labels = [(&'static str, String); 2];
 
@@ -53,16 +53,20 @@ impl Gateway {
     }
 }
 
-pub async fn observe(
-    State(gateway): State<Arc<Gateway>>,
-    request: Request,
-    next: Next,
-) -> Response {
+pub async fn observe(State(gateway): Via, request: Request, next: Next) -> Response {
     let kind = match (request.uri().path().starts_with("/v1/blobs"), request.method()) {
         (true, &Method::PUT) => "upload",
         (true, &Method::GET) => "read",
         _ => "other",
     };
+    time(&gateway, kind, request, next).await
+}
+
+pub async fn observe_s3(State(gateway): Via, request: Request, next: Next) -> Response {
+    time(&gateway, "s3", request, next).await
+}
+
+async fn time(gateway: &Gateway, kind: &str, request: Request, next: Next) -> Response {
     let began = Instant::now();
     let response = next.run(request).await;
     let labels = [("kind", kind.into()), ("status", response.status().as_str().into())];

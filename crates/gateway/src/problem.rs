@@ -5,12 +5,21 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use protocol::catalog::Denial;
 
-const PROBLEM_JSON: &str = "application/problem+json";
+pub const PROBLEM_JSON: &str = "application/problem+json";
 
 #[derive(Debug)]
 pub struct Problem {
     status: StatusCode,
+    detail: String,
+}
+
+/// The body of an error.
+#[derive(serde::Serialize, utoipa::ToSchema)]
+pub struct Details {
+    title: Option<&'static str>,
+    status: u16,
     detail: String,
 }
 
@@ -25,6 +34,11 @@ impl From<client::Error> for Problem {
         let status = match error {
             client::Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
             client::Error::Invalid(_) | client::Error::WrongId { .. } => StatusCode::BAD_REQUEST,
+            client::Error::Denied(Denial::Deleted) => StatusCode::GONE,
+            client::Error::Denied(Denial::NoSuchBlob | Denial::NoSuchUpload) => {
+                StatusCode::NOT_FOUND
+            }
+            client::Error::Denied(_) => StatusCode::CONFLICT,
         };
         Problem::new(status, error)
     }
@@ -33,10 +47,9 @@ impl From<client::Error> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let Problem { status, detail } = self;
-        let title = status.canonical_reason();
-        let body = serde_json::json!({"title": title, "status": status.as_u16(), "detail": detail});
+        let body = Details { title: status.canonical_reason(), status: status.as_u16(), detail };
         let mut response =
-            (status, [(header::CONTENT_TYPE, PROBLEM_JSON)], body.to_string()).into_response();
+            (status, [(header::CONTENT_TYPE, PROBLEM_JSON)], axum::Json(body)).into_response();
         let advice = match status {
             StatusCode::SERVICE_UNAVAILABLE => Some((header::RETRY_AFTER, "1")),
             StatusCode::UNAUTHORIZED => Some((header::WWW_AUTHENTICATE, "Bearer")),

@@ -52,8 +52,9 @@ impl Server {
         Ok(Server { tls, slots: Arc::new(Semaphore::new(CONNECTIONS as usize)) })
     }
 
-    pub async fn serve(&self, listener: TcpListener, routes: Router, stop: CancellationToken) {
-        stop.run_until_cancelled(self.accept(listener, routes, &stop)).await;
+    pub async fn serve(&self, apis: [(TcpListener, Router); 2], stop: CancellationToken) {
+        let accepting = apis.map(|(listener, routes)| self.accept(listener, routes, &stop));
+        stop.run_until_cancelled(futures::future::join_all(accepting)).await;
         timeout(DRAIN, self.slots.acquire_many(CONNECTIONS)).await.ok();
     }
 

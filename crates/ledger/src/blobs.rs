@@ -41,7 +41,7 @@ impl Txn {
     }
 
     pub async fn add_hold(&mut self, id: ContentId, holder: &str) -> Result<()> {
-        self.changes();
+        self.reprieve(id).await?;
         query("INSERT INTO holds VALUES ($1, $2) ON CONFLICT DO NOTHING")
             .bind(id.0.to_vec())
             .bind(holder)

@@ -8,7 +8,8 @@ use tokio::time::timeout;
 
 use crate::{Error, Result};
 
-const MIGRATIONS: &[&str] = &[include_str!("../migrations/1_archive.sql")];
+const MIGRATIONS: &[&str] =
+    &[include_str!("../migrations/1_archive.sql"), include_str!("../migrations/2_catalog.sql")];
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 

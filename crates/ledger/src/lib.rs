@@ -7,17 +7,22 @@
 
 mod blobs;
 mod database;
+mod holds;
 mod leases;
 mod mirror;
+mod multiparts;
+mod objects;
 mod reader;
+mod receipts;
 mod sequencer;
 mod stripes;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod txn;
+mod walk;
 
 pub use mirror::Mirror;
-use protocol::Refusal;
+use protocol::{Refusal, catalog::Denial};
 pub use reader::Reader;
 pub use sequencer::Ledger;
 use serde::{Serialize, de::DeserializeOwned};
@@ -31,6 +36,9 @@ pub enum Error {
     /// A decision said no, having changed nothing. The others in its transaction go on.
     #[error(transparent)]
     Refused(#[from] Refusal),
+    /// The same, from the catalog.
+    #[error(transparent)]
+    Denied(#[from] Denial),
     /// The transaction may or may not have committed.
     #[error("the ledger is unreachable: {0}")]
     Unreachable(String),

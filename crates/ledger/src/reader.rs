@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use protocol::{Blob, CertifiedStripe, ContentId, Stripe, StripeSet, Volume};
-use sqlx::{AnyConnection, query_as};
+use protocol::{
+    Blob, CertifiedStripe, ContentId, Stripe, StripeSet, Tick, Volume,
+    catalog::{ListBlobs, ListMultiparts, ListObjects, Listed, Multipart, Object, Page},
+};
+use sqlx::{AnyConnection, query_as, query_scalar};
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{Owner, Result, blobs, database::Database, decode, key};
+use crate::{Error, Owner, Result, blobs, database::Database, decode, holds, key, walk};
 
 const CONNECTIONS: usize = 8;
 
@@ -41,6 +44,37 @@ impl Reader {
         numbers: StripeSet,
     ) -> Result<Vec<(Stripe, Owner)>> {
         self.read(|db| stripes(db, volume, numbers).boxed()).await
+    }
+
+    /// This list and the two below miss nothing up to `since`, a tick that a transaction has just
+    /// proved the newest. They take too long to be read under the lock.
+    pub async fn blobs(&self, since: Tick, list: ListBlobs) -> Result<Vec<Listed>> {
+        self.read_since(since, move |db| holds::list(db, list.holder, list.after).boxed()).await
+    }
+
+    pub async fn objects(&self, since: Tick, list: ListObjects) -> Result<Page<Object>> {
+        self.read_since(since, move |db| walk::objects(db, list.0).boxed()).await
+    }
+
+    pub async fn multiparts(&self, since: Tick, list: ListMultiparts) -> Result<Page<Multipart>> {
+        self.read_since(since, move |db| walk::multiparts(db, list.0, list.1).boxed()).await
+    }
+
+    async fn read_since<T>(
+        &self,
+        since: Tick,
+        read: impl FnOnce(&mut AnyConnection) -> BoxFuture<'_, Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.read(move |db| {
+            Box::pin(async move {
+                let tick: i64 = query_scalar("SELECT tick FROM head").fetch_one(&mut *db).await?;
+                if Tick(tick as u64) < since {
+                    return Err(Error::Unreachable("the server is no longer the primary".into()));
+                }
+                read(db).await
+            })
+        })
+        .await
     }
 
     /// Lets go of connections that may lead to a server that has failed.

@@ -84,7 +84,7 @@ impl Ledger {
         let decision = Decision {
             decide: Box::new(|txn| {
                 let keep = |outcome| match outcome {
-                    Ok(_) | Err(Error::Refused(_)) => {
+                    Ok(_) | Err(Error::Refused(_) | Error::Denied(_)) => {
                         decided.send(outcome).ok();
                         Ok(())
                     }

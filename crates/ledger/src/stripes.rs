@@ -1,6 +1,8 @@
 //! Live stripes, and who owns each.
 
-use protocol::{CertifiedStripe, ContentId, Lease, Session, Stripe, StripeId, UploadId};
+use protocol::{
+    CertifiedStripe, ContentId, Lease, MultipartId, Session, Stripe, StripeId, UploadId,
+};
 use serde::{Deserialize, Serialize};
 use sqlx::{AnyConnection, query, query_scalar};
 
@@ -11,6 +13,7 @@ use crate::{Result, Txn, decode, encode, key};
 pub enum Owner {
     Upload(UploadId),
     Blob(ContentId),
+    Multipart(MultipartId),
 }
 
 impl From<UploadId> for Owner {
@@ -49,11 +52,15 @@ impl Txn {
 
     /// Makes a live stripe garbage, as soon as its lease has closed.
     pub async fn drop_stripe(&mut self, stripe: &Stripe) -> Result<()> {
-        let (id, bytes) = (stripe.id, self.stored_len(stripe));
         query("DELETE FROM stripes WHERE id = $1")
-            .bind(key(id.volume, id.number))
+            .bind(key(stripe.id.volume, stripe.id.number))
             .execute(&mut self.db)
             .await?;
+        self.strike_from_lease(stripe).await
+    }
+
+    async fn strike_from_lease(&mut self, stripe: &Stripe) -> Result<()> {
+        let (id, bytes) = (stripe.id, self.stored_len(stripe));
         self.change_lease(Lease::of(id), |row| {
             row.live.remove(id.number);
             row.bytes -= bytes;
@@ -65,11 +72,17 @@ impl Txn {
         owned_by(&mut self.db, owner).await
     }
 
-    pub async fn drop_stripes_of(&mut self, owner: Owner) -> Result<()> {
-        for certified in self.stripes_of(owner).await? {
-            self.drop_stripe(&certified.stripe).await?;
+    /// Says how many they were.
+    pub async fn drop_stripes_of(&mut self, owner: Owner) -> Result<usize> {
+        let rows: Vec<Vec<u8>> =
+            query_scalar("DELETE FROM stripes WHERE owner = $1 RETURNING certified")
+                .bind(encode(&owner))
+                .fetch_all(&mut self.db)
+                .await?;
+        for row in &rows {
+            self.strike_from_lease(&decode::<CertifiedStripe>(row)?.stripe).await?;
         }
-        Ok(())
+        Ok(rows.len())
     }
 
     pub async fn transfer_stripes(&mut self, from: Owner, to: Owner) -> Result<()> {

@@ -69,6 +69,11 @@ impl Txn {
         self.head.now
     }
 
+    /// The ledger's time a while ago, as its tables have it.
+    pub(crate) fn ms_ago(&self, ago: Duration) -> i64 {
+        self.now().saturating_sub(ago).as_millis() as i64
+    }
+
     /// The newest tick that anybody can have seen.
     pub fn tick(&self) -> Tick {
         self.began.tick

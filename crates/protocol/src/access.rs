@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::Refusal;
 
 /// Each role may do all that the ones before it may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Read,
@@ -17,7 +18,7 @@ pub enum Role {
 
 /// All that the cluster keeps of a token. Tokens are random, so a fast hash is enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TokenHash([u8; 32]);
+pub struct TokenHash(pub(crate) [u8; 32]);
 
 impl TokenHash {
     pub fn of(token: &str) -> TokenHash {
@@ -26,7 +27,7 @@ impl TokenHash {
 }
 
 /// What a token stands for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Grant {
     pub name: String,
     pub role: Role,
@@ -34,7 +35,7 @@ pub struct Grant {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
-    tokens: BTreeMap<TokenHash, Grant>,
+    pub(crate) tokens: BTreeMap<TokenHash, Grant>,
     /// So that a late copy of the call that granted one can't bring it back.
     revoked: BTreeSet<TokenHash>,
 }

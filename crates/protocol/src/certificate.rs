@@ -2,11 +2,12 @@
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{ClusterId, Code, ContentId, Epoch, PublicKey, Secret, ShardSet, Stripe};
 
 /// A stripe, and the quorum that acknowledged it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CertifiedStripe {
     pub stripe: Stripe,
@@ -22,17 +23,19 @@ pub struct Blob {
     pub stripes: Vec<CertifiedStripe>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Certificate {
     pub id: ContentId,
     pub size: u64,
     pub cluster: ClusterId,
     /// n and f.
+    #[schema(value_type = Vec<u16>)]
     pub code: Code,
     pub stripes: Vec<CertifiedStripe>,
     pub key: PublicKey,
     #[serde(with = "hex")]
+    #[schema(value_type = String)]
     signature: Vec<u8>,
 }
 

@@ -1,11 +1,13 @@
 //! What every process of a cluster agrees on. Nothing here does I/O or reads a clock.
 
+pub mod catalog;
 pub mod fleet;
 pub mod report;
 pub mod to_coordinator;
 pub mod to_node;
 
 mod access;
+mod access_key;
 mod ack;
 mod call;
 mod certificate;
@@ -16,8 +18,10 @@ mod secret;
 mod shard_set;
 mod stock;
 mod stripe;
+mod subtrees;
 
 pub use access::{Access, Grant, Role, TokenHash};
+pub use access_key::AccessKey;
 pub use ack::{Ack, AckKey};
 pub use call::{Call, Purpose, Refusal, check_stripe_count};
 pub use certificate::{BadCertificate, Blob, Certificate, CertifiedStripe, Notary};
@@ -28,3 +32,4 @@ pub use secret::{Secret, Secrets};
 pub use shard_set::ShardSet;
 pub use stock::{Lease, Stock, StockDelta};
 pub use stripe::{Damaged, Manifest, Sealed, Stripe, Tree};
+pub use subtrees::{SubtreeHasher, Subtrees};

@@ -3,12 +3,13 @@
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
 
 macro_rules! numbers {
     ($($(#[$doc:meta])* $name:ident($int:ty);)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize)]
+        #[derive(Serialize, Deserialize, ToSchema)]
         pub struct $name(pub $int);
 
         impl $name {
@@ -54,7 +55,9 @@ pub struct Slice {
 }
 
 /// A stripe's name. Numbers are dense within a volume and never used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 pub struct StripeId {
     pub volume: Volume,
     pub number: u32,
@@ -90,7 +93,8 @@ pub struct BadHex(usize);
 macro_rules! digests {
     ($($(#[$doc:meta])* $name:ident($len:literal);)*) => {$(
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
+        #[schema(value_type = String, pattern = "^[0-9a-f]+$")]
         pub struct $name(pub [u8; $len]);
 
         impl fmt::Display for $name {
@@ -140,4 +144,8 @@ digests! {
     ClusterId(16);
     /// An Ed25519 key that checks certificates.
     PublicKey(32);
+    /// An upload that comes in parts.
+    MultipartId(16);
+    /// Tells an edit of the catalog from all others but its own repeats.
+    Receipt(16);
 }

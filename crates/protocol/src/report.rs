@@ -1,18 +1,19 @@
 //! Answers for people and scripts. Their JSON is part of the interface.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Certificate, ClusterId, ContentId, Epoch, PublicKey};
 
 /// The answer to an upload.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Saved {
     pub id: ContentId,
     pub size: u64,
     pub certificate: Certificate,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub epoch: Epoch,
     pub changing: bool,
@@ -35,7 +36,7 @@ pub struct Status {
 }
 
 /// How far a change has come.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     pub elapsed_seconds: f64,
     pub bound_seconds: f64,
@@ -45,7 +46,7 @@ pub struct Progress {
     pub waiting_for: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub name: String,
     pub state: NodeState,
@@ -59,7 +60,7 @@ pub struct NodeStatus {
     pub unready_slices: usize,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
     Joining,
@@ -71,7 +72,7 @@ pub enum NodeState {
 }
 
 /// What the next change would do.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Forecast {
     /// To be copied from living nodes.
     pub move_bytes: u64,
@@ -83,7 +84,7 @@ pub struct Forecast {
     pub leaving: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fsck {
     pub blobs: u64,
     /// Blobs of which some shard lacks a sliver.

@@ -1,11 +1,13 @@
 //! A set of shards, as a bitmap.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::Shard;
 
 /// Bit `i % 8` of byte `i / 8` is shard `i`. JSON shows the bytes in hex.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String)]
 pub struct ShardSet(#[serde(with = "hex_if_readable")] Vec<u8>);
 
 impl ShardSet {

@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use redstuff::{Axis, Code, Layout, SliverIndex};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{ContentId, Root, Shard, StripeId};
 
@@ -27,7 +28,7 @@ const MOST_PAYLOAD: usize = 24_000_000;
 const TURNS: usize = 10;
 
 /// All that is needed to find, decode and verify a stripe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Stripe {
     pub id: StripeId,
     pub root: Root,

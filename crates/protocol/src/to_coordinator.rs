@@ -4,6 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{
     Access, Ack, Blob, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation, Lease,
@@ -191,7 +192,7 @@ pub struct GetStatus;
 pub struct PlanEpoch;
 
 /// Starts a change, and answers with its epoch.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Advance {
     /// Does nothing if the epoch is already past this one, which is what makes a repeat safe.
     pub from: Option<Epoch>,
@@ -200,14 +201,14 @@ pub struct Advance {
 }
 
 /// Marks nodes to leave at the next epoch, or takes that back.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Retire {
     pub names: Vec<String>,
     #[serde(default)]
     pub undo: bool,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SetRepairRate {
     pub bytes_per_second: u64,
 }

@@ -1,19 +1,22 @@
 //! An editor's commands: `put`, `get` and `verify`.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File, TryLockError},
     io::{self, Read, Seek},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use protocol::{Certificate, ContentId, PublicKey};
+use protocol::{Certificate, ContentId, PublicKey, report::Saved};
 use serde_json::{Value, json};
+use walkdir::WalkDir;
 
 use crate::{
     api::{Api, Connection},
+    failure::may_pass,
     output::{self, Output},
     process::interruptible,
     transfer,
@@ -21,15 +24,18 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Save files, and print each one's content ID once it is certified
+    /// Save files, and print each one's content ID once it is certified. Run again, it resumes
     Put {
         /// `-` is standard input
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
+        /// Take folders, and print each file's path beside its ID, as `b3sum` does
+        #[arg(short, long)]
+        recursive: bool,
         #[command(flatten)]
         transfer: Transfer,
     },
-    /// Fetch a blob into a file, which appears whole and verified or not at all
+    /// Fetch a blob into a file, which appears whole and verified or not at all. It resumes too
     Get {
         id: ContentId,
         #[arg(short = 'o', long = "output", value_name = "FILE")]
@@ -71,12 +77,23 @@ impl Transfer {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Put { files, transfer } => {
+            Command::Put { files, recursive: false, transfer } => {
                 let (api, output) = transfer.open()?;
                 for path in files {
-                    let put = async { transfer::upload(&api, source(&path)?, &bar(&path)).await };
-                    let saved = put.await.with_context(|| path.display().to_string())?;
+                    let saved = put(&api, &path).await?;
                     output.show(&saved, saved.id)?;
+                }
+                Ok(())
+            }
+            Command::Put { files: folders, recursive: true, transfer } => {
+                let (api, output) = transfer.open()?;
+                for folder in folders {
+                    for path in files_in(&folder)? {
+                        let Saved { id, size, certificate } = put(&api, &path).await?;
+                        let path = path.to_string_lossy();
+                        let saved = json!({"path": path, "id": id, "size": size, "certificate": certificate});
+                        output.show(&saved, format!("{id}  {path}"))?;
+                    }
                 }
                 Ok(())
             }
@@ -99,6 +116,11 @@ impl Command {
             }
         }
     }
+}
+
+async fn put(api: &Api, path: &Path) -> Result<Saved> {
+    let put = async { transfer::upload(api, source(path)?, &bar(path)).await };
+    put.await.with_context(|| path.display().to_string())
 }
 
 fn bar(path: &Path) -> ProgressBar {
@@ -133,15 +155,57 @@ async fn get(api: &Api, id: ContentId, path: &Path) -> Result<u64> {
         return io::copy(&mut whole, &mut device).with_context(unwritable);
     }
     let path = &path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    let partial = tempfile::Builder::new()
-        .prefix(".shardtide-")
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(path.parent().with_context(unwritable)?)
-        .with_context(unwritable)?;
-    let size = transfer::download(api, id, partial.as_file(), &bar(path)).await?;
-    partial.as_file().sync_all().with_context(unwritable)?;
-    partial.persist(path).with_context(unwritable)?;
-    Ok(size)
+    let partial = path.with_file_name(format!(".shardtide-{id}"));
+    let file = open_partial(&partial).await.with_context(unwritable)?;
+    let outcome = fill(api, id, &file, &bar(path)).await;
+    match &outcome {
+        Ok(_) => file.sync_all().and_then(|()| fs::rename(&partial, path)),
+        Err(error) if may_pass(error) && file.metadata()?.len() > 0 => Ok(()),
+        Err(_) => fs::remove_file(&partial),
+    }
+    .with_context(unwritable)?;
+    outcome
+}
+
+/// The file in which a blob gathers. It outlives an interruption, for the next `get` to go on.
+async fn open_partial(path: &Path) -> io::Result<File> {
+    loop {
+        let mut options = File::options();
+        options.read(true).append(true).create(true).custom_flags(nix::libc::O_NOFOLLOW);
+        let file = options.open(path)?;
+        match file.try_lock() {
+            // Another `get` of the same blob may have renamed it meanwhile.
+            Ok(())
+                if fs::metadata(path).ok().map(|now| now.ino()) == Some(file.metadata()?.ino()) =>
+            {
+                return Ok(file);
+            }
+            Err(TryLockError::Error(error)) => return Err(error),
+            _ => tokio::time::sleep(Duration::from_millis(100)).await,
+        }
+    }
+}
+
+async fn fill(api: &Api, id: ContentId, file: &File, bar: &ProgressBar) -> Result<u64> {
+    // Without its last byte it is never whole, so there is always a range to ask for.
+    file.set_len(file.metadata()?.len().saturating_sub(1))?;
+    let mut received = blake3::Hasher::new();
+    let resumed = received.update_reader(file)?.count() > 0;
+    match transfer::download_rest(api, id, received, file, bar).await {
+        // What was there may have been spoiled, as by a power cut.
+        Err(error) if resumed && !may_pass(&error) => {
+            file.set_len(0)?;
+            transfer::download(api, id, file, bar).await
+        }
+        outcome => outcome,
+    }
+}
+
+/// The files in a folder and below it, in order. Links to files count, but not those to folders.
+fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let paths = WalkDir::new(folder).sort_by_file_name().into_iter();
+    let paths: Vec<_> = paths.map(|entry| Ok(entry?.into_path())).collect::<Result<_>>()?;
+    Ok(paths.into_iter().filter(|path| path.is_file()).collect())
 }
 
 fn read_certificate(path: &Path) -> Result<Certificate> {
@@ -150,7 +214,7 @@ fn read_certificate(path: &Path) -> Result<Certificate> {
     if answer.get("certificate").is_none() {
         return Ok(serde_json::from_slice(&text)?);
     }
-    let protocol::report::Saved { id, size, certificate } = serde_json::from_slice(&text)?;
+    let Saved { id, size, certificate } = serde_json::from_slice(&text)?;
     anyhow::ensure!((id, size) == (certificate.id, certificate.size), "it is another blob's");
     Ok(certificate)
 }

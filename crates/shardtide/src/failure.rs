@@ -31,6 +31,10 @@ pub fn may_pass(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)))
 }
 
+pub fn is_not_found(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::NotFound(_)))
+}
+
 /// Reports an error on one line, which is how `local` finds it in a child's log.
 pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };

@@ -7,9 +7,11 @@ mod demo;
 mod epoch;
 mod failure;
 mod fleet;
+mod holds;
 mod local;
 mod memory;
 mod output;
+mod parts;
 mod process;
 mod roles;
 mod tokens;
@@ -29,6 +31,8 @@ enum Command {
     Demo,
     #[command(flatten)]
     Blobs(blobs::Command),
+    #[command(flatten)]
+    Holds(holds::Command),
     #[command(flatten)]
     Fleet(fleet::Command),
     /// Hand the shards to the next committee
@@ -54,6 +58,7 @@ fn main() -> ExitCode {
     failure::exit_code(config::parse().and_then(|command| match command {
         Command::Demo => block_on(demo::run()),
         Command::Blobs(command) => block_on(command.run()),
+        Command::Holds(command) => block_on(command.run()),
         Command::Fleet(command) => block_on(command.run()),
         Command::Epoch(command) => block_on(command.run()),
         Command::Token(command) => block_on(command.run()),

@@ -1,10 +1,10 @@
-//! `token create`, `token list` and `token revoke`.
+//! `token create`, `token list`, `token s3` and `token revoke`.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use protocol::{Grant, Role, TokenHash, to_coordinator::GrantToken};
+use protocol::{AccessKey, Grant, Role, TokenHash, to_coordinator::GrantToken};
 use reqwest::{Method, Url};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -37,6 +37,13 @@ pub enum Command {
     },
     /// Show the tokens' names and roles
     List {
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+    /// Print your token's key for S3, as settings for a shell. It has the token's role
+    S3 {
         #[command(flatten)]
         output: Output,
         #[command(flatten)]
@@ -83,6 +90,16 @@ impl Command {
                 grants.sort_by(|a, b| a.name.cmp(&b.name));
                 let row = |g: &Grant| [g.name.clone(), format!("{:?}", g.role).to_lowercase()];
                 output.show(&grants, table(&grants.iter().map(row).collect::<Vec<_>>()))
+            }
+            Command::S3 { output, cluster } => {
+                let key: AccessKey = cluster.open()?.get("/v1/access-key").await?;
+                let settings = format!(
+                    "export AWS_ACCESS_KEY_ID={} AWS_SECRET_ACCESS_KEY={} AWS_DEFAULT_REGION={}",
+                    key.access_key,
+                    key.secret_key,
+                    s3::REGION
+                );
+                output.show(&key, settings)
             }
             Command::Revoke { name, output, cluster } => {
                 // A name may hold characters that a path must escape.

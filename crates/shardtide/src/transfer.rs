@@ -20,13 +20,18 @@ use reqwest::{
 use crate::{
     api::{Api, Gateway, cut_off, json, send},
     failure::may_pass,
+    parts,
 };
 
 const CHUNK: u64 = 1 << 20;
 
 pub async fn upload(api: &Api, file: File, bar: &ProgressBar) -> Result<Saved> {
-    let (size, file) = (file.metadata()?.len(), Arc::new(file));
+    let size = file.metadata()?.len();
     bar.set_length(size);
+    if size > parts::PART {
+        return parts::upload(api, file, size, bar).await;
+    }
+    let file = Arc::new(file);
     api.attempt(async |gateway| {
         bar.reset();
         let sent = Arc::new(Mutex::new(Ok(blake3::Hasher::new())));
@@ -71,7 +76,18 @@ fn chunks(
 
 /// Writes a blob out and returns its size. Only success says that what was written is the blob.
 pub async fn download(api: &Api, id: ContentId, to: impl Write, bar: &ProgressBar) -> Result<u64> {
-    let mut download = Download { id, to, received: blake3::Hasher::new(), bar };
+    download_rest(api, id, blake3::Hasher::new(), to, bar).await
+}
+
+/// The same, for a blob of which some has been `received` before.
+pub async fn download_rest(
+    api: &Api,
+    id: ContentId,
+    received: blake3::Hasher,
+    to: impl Write,
+    bar: &ProgressBar,
+) -> Result<u64> {
+    let mut download = Download { id, to, received, bar };
     loop {
         let before = download.received.count();
         match api.attempt(async |gateway| download.resume(gateway).await).await {

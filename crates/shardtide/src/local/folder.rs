@@ -17,6 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use protocol::{AccessKey, TokenHash};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -179,6 +180,10 @@ impl Folder {
         self.gateway_ports().map(|port| format!("http://127.0.0.1:{port}")).collect()
     }
 
+    pub fn s3_endpoints(&self) -> Vec<String> {
+        self.gateway_ports().map(|port| format!("http://127.0.0.1:{}", port + 1)).collect()
+    }
+
     pub fn api(&self, gateways: &[String]) -> Result<Api> {
         let urls = gateways.iter().map(|url| Url::parse(url)).collect::<Result<Vec<_>, _>>()?;
         Api::new(&urls, &self.token, None)
@@ -242,8 +247,17 @@ impl Folder {
             }))
         });
         let processes: Vec<_> = processes.collect();
+        let secrets = secret::read(&self.secret_file())?;
+        let key = AccessKey::of(TokenHash::of(&self.token), secrets.current());
+        let s3 = json!({
+            "endpoints": self.s3_endpoints(),
+            "access_key": key.access_key,
+            "secret_key": key.secret_key,
+            "region": s3::REGION,
+        });
+        let (gateways, token) = (self.gateways(), &self.token);
         let public =
-            json!({"gateways": self.gateways(), "token": self.token, "processes": processes});
+            json!({"gateways": gateways, "token": token, "s3": s3, "processes": processes});
         self.replace(STATE, &serde_json::to_vec_pretty(&self.state)?)?;
         self.replace("cluster.json", &serde_json::to_vec_pretty(&public)?)
     }

@@ -131,6 +131,9 @@ fn greet(folder: &Folder, status: &Status) {
     );
     println!("  export SHARDTIDE_ENDPOINT={}", folder.gateways().join(","));
     println!("  export SHARDTIDE_TOKEN=$(cat '{dir}/token')");
+    println!("And for S3, with the keys that are also in cluster.json:");
+    println!("  export AWS_ENDPOINT_URL={}", folder.s3_endpoints()[0]);
+    println!("  eval \"$(shardtide token s3)\"");
     status.warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
 }
 

@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use protocol::{Code, fleet::Settings};
 use serde::{Deserialize, Serialize};
 
-use self::service::{Service, announce_ready};
+use self::service::{Service, announce_ready, bind};
 use crate::{failure::usage, memory};
 
 /// Beyond one for each worker: a node's disk work must go on while a scan or a sync is slow.
@@ -24,7 +24,7 @@ pub enum Command {
     Node(Node),
     /// Run a coordinator, which stands between the cluster and its ledger
     Coordinator(Coordinator),
-    /// Run a gateway, which serves editors over HTTP
+    /// Run a gateway, which serves editors over HTTP and S3
     Gateway(Gateway),
 }
 
@@ -188,6 +188,9 @@ pub struct Gateway {
     coordinators: Vec<String>,
     #[arg(long, default_value = "0.0.0.0:7400", value_name = "IP:PORT")]
     listen: SocketAddr,
+    /// Where it serves S3 [default: the port after --listen]
+    #[arg(long, value_name = "IP:PORT")]
+    s3_listen: Option<SocketAddr>,
     /// For the stripes in transit; transfers beyond it wait their turn
     #[arg(long, default_value = "1GB", value_name = "BYTES")]
     memory: ByteSize,
@@ -202,7 +205,9 @@ pub struct Gateway {
 
 impl Gateway {
     fn run(self) -> Result<()> {
-        let Gateway { coordinators, listen, memory, tls_certificate, tls_key, service } = self;
+        let Gateway { coordinators, listen, s3_listen, memory, tls_certificate, tls_key, service } =
+            self;
+        let s3_listen = s3_listen.unwrap_or((listen.ip(), listen.port().wrapping_add(1)).into());
         let tls = match (tls_certificate, tls_key) {
             (Some(certificate), Some(key)) => Some(gateway::Tls { certificate, key }),
             (None, None) => None,
@@ -211,11 +216,12 @@ impl Gateway {
         let config = gateway::Config { coordinators, memory: memory.0.try_into()?, tls };
         memory::use_huge_pages(true);
         service.runtime().build()?.block_on(async {
-            let (_, network) = service.network(listen)?;
-            let gateway = gateway::Gateway::open(config, network)?;
+            let (secrets, network) = service.network(listen)?;
+            let gateway = gateway::Gateway::open(config, secrets, network)?;
             let (listener, stop) = service.listen(listen, |to| gateway.register(to)).await?;
+            let s3_listener = bind(s3_listen).await?;
             announce_ready();
-            gateway.run(listener, stop).await
+            gateway.run(listener, s3_listener, stop).await
         })
     }
 }

@@ -42,7 +42,8 @@ impl Service {
 
     /// Starts the log, on standard error. `RUST_LOG` sets its level.
     pub fn runtime(&self) -> runtime::Builder {
-        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
+        // `s3s` logs a client's every mistake, even a missing key, as an error.
+        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,s3s=off".into());
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
         log.with_ansi(io::stderr().is_terminal()).init();
 
@@ -85,7 +86,7 @@ impl Service {
     }
 }
 
-async fn bind(address: SocketAddr) -> Result<TcpListener> {
+pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("can't listen on {address}"))
 }
 

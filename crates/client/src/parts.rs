@@ -1,0 +1,158 @@
+//! Uploads that come in parts. A part is a run of stripes, and the blob is its parts' stripes
+//! and one more with the manifest, so putting it together writes nothing else.
+
+use std::{sync::Arc, time::Duration, time::SystemTime};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::{
+    CertifiedStripe, ContentId, Manifest, MultipartId, Sealed, SubtreeHasher, Subtrees,
+    catalog::{AddPart, Checksum, GetMultipart, Multipart, PAGE, Part},
+};
+
+use crate::{Client, Error, Result, Staged, Upload, compute};
+
+/// Stripes that may be on their way back at once, when parts have to be hashed again.
+const WINDOW: usize = 4;
+
+/// As long as an upload that has been let in waits for memory.
+const ROOM_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Dropping it abandons the part.
+pub struct PartUpload {
+    client: Arc<Client>,
+    pub multipart: Multipart,
+    number: u32,
+    size: u64,
+    hasher: SubtreeHasher,
+    upload: Upload,
+}
+
+impl Client {
+    pub async fn upload_part(
+        self: &Arc<Self>,
+        id: MultipartId,
+        number: u32,
+        size: u64,
+    ) -> Result<PartUpload> {
+        if !(1..=Multipart::MOST_PARTS).contains(&number) || size > Multipart::MOST_PART_BYTES {
+            let why = "parts are numbered from 1 to 10,000, and have at most 5 GiB each";
+            return Err(Error::Invalid(why.into()));
+        }
+        let (multipart, first) = self.ask(&GetMultipart { id, after: 0, limit: 1 }).await?;
+        // Clients make all parts but the last the same size. A wrong guess costs only a read.
+        let usual = first.first().map_or(0, |part| part.size).max(size);
+        let hasher = SubtreeHasher::new(u64::from(number - 1) * usual, size);
+        let (client, upload) = (self.clone(), self.upload().await?);
+        Ok(PartUpload { client, multipart, number, size, hasher, upload })
+    }
+
+    /// An upload and all its parts, in order.
+    pub async fn parts(&self, id: MultipartId) -> Result<(Multipart, Vec<Part>)> {
+        let mut parts: Vec<Part> = vec![];
+        loop {
+            let after = parts.last().map_or(0, |part| part.number);
+            let (multipart, page) = self.ask(&GetMultipart { id, after, limit: PAGE }).await?;
+            let last = page.len() < PAGE;
+            parts.extend(page);
+            if last {
+                return Ok((multipart, parts));
+            }
+        }
+    }
+
+    /// Works out the content ID of these parts, and saves the manifest that makes them a blob.
+    pub async fn assemble(
+        self: &Arc<Self>,
+        multipart: MultipartId,
+        parts: &[Part],
+        expected: Option<ContentId>,
+    ) -> Result<Staged> {
+        let size = parts.iter().map(|part| part.size).sum();
+        let id = self.identify(parts, size).await?;
+        if let Some(expected) = expected.filter(|&expected| expected != id) {
+            return Err(Error::WrongId { expected, actual: id });
+        }
+        let earlier =
+            parts.iter().flat_map(|part| &part.stripes).map(|s| (s.stripe.id, s.stripe.root));
+        let (mut stripes, earlier): (Vec<_>, _) = earlier.unzip();
+        let sealed = Sealed::new(vec![], Some(&Manifest { id, size, earlier }));
+        let claim = self.session.begin_upload();
+        stripes.push(self.clone().save(claim.id, Arc::new(sealed)).await?);
+        Ok(Staged { id, size, client: self.clone(), claim, stripes, multipart: Some(multipart) })
+    }
+
+    /// Reads back only those parts whose subtrees don't fit where the parts turned out to lie.
+    async fn identify(self: &Arc<Self>, parts: &[Part], size: u64) -> Result<ContentId> {
+        if size <= Subtrees::TOO_SHORT {
+            let whole = |hasher: &mut blake3::Hasher, bytes: &[u8]| _ = hasher.update(bytes);
+            let hasher = self.read_back(parts, blake3::Hasher::new(), whole).await?;
+            return Ok(ContentId(hasher.finalize().into()));
+        }
+        let (mut stretches, mut offset, mut rest) = (vec![], 0, parts);
+        while let Some(first) = rest.first() {
+            let (mut misfits, mut len) = (0, 0);
+            while let Some(part) = rest.get(misfits).filter(|p| !p.subtrees.fit(offset + len, size))
+            {
+                (misfits, len) = (misfits + 1, len + part.size);
+            }
+            if misfits == 0 {
+                stretches.push(first.subtrees.clone());
+                (offset, rest) = (offset + first.size, &rest[1..]);
+            } else {
+                let hasher = SubtreeHasher::new(offset, len);
+                let hasher =
+                    self.read_back(&rest[..misfits], hasher, SubtreeHasher::update).await?;
+                stretches.push(hasher.finish());
+                (offset, rest) = (offset + len, &rest[misfits..]);
+            }
+        }
+        Ok(Subtrees::merge(&stretches))
+    }
+
+    async fn read_back<H: Send + 'static>(
+        self: &Arc<Self>,
+        parts: &[Part],
+        mut hasher: H,
+        update: fn(&mut H, &[u8]),
+    ) -> Result<H> {
+        let read = |certified: CertifiedStripe| async move {
+            let len = certified.stripe.data_len as usize;
+            // It is held as slivers and as verified bytes at the same time.
+            let room = self.memory.reading.take(2 * len, ROOM_PATIENCE).await?;
+            Result::<_>::Ok((self.clone().read(certified, 0..len).await?, room))
+        };
+        let stripes: Vec<_> = parts.iter().flat_map(|part| part.stripes.clone()).collect();
+        let mut stripes = stream::iter(stripes).map(read).buffered(WINDOW);
+        while let Some((pieces, _room)) = stripes.try_next().await? {
+            let hash = move || {
+                pieces.iter().for_each(|piece| update(&mut hasher, piece));
+                hasher
+            };
+            hasher = compute(hash).await?;
+        }
+        Ok(hasher)
+    }
+}
+
+impl PartUpload {
+    pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
+        if bytes.len() as u64 > self.hasher.left() {
+            return Err(Error::Invalid("the part is longer than it was said to be".into()));
+        }
+        self.hasher.update(&bytes);
+        self.upload.write_unhashed(bytes).await
+    }
+
+    /// Once this returns, the part outlives this gateway.
+    pub async fn finish(self, md5: Option<[u8; 16]>, checksum: Option<Checksum>) -> Result<()> {
+        let PartUpload { client, multipart, number, size, hasher, upload } = self;
+        if hasher.left() > 0 {
+            return Err(Error::Invalid("the part is shorter than it was said to be".into()));
+        }
+        let (claim, stripes) = upload.save_rest(None).await?;
+        let (subtrees, modified) = (hasher.finish(), SystemTime::now());
+        let part = Part { number, size, modified, md5, checksum, subtrees, stripes: vec![] };
+        client.edit(AddPart { multipart: multipart.id, part, upload: claim.id, stripes }).await
+    }
+}

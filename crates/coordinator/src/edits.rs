@@ -1,0 +1,139 @@
+//! What each edit of the catalog does. All its checks come before its first change, since a
+//! denial doesn't roll the transaction back.
+
+use std::collections::BTreeSet;
+
+use ledger::{Owner, Result, Txn};
+use protocol::{MultipartId, catalog::*};
+
+use crate::uploads::{choose_stripes, enter_blob, expired};
+
+pub trait Decide: Edit {
+    fn decide(self, txn: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send;
+}
+
+impl Decide for Keep {
+    async fn decide(self, txn: &mut Txn) -> Result<Kept> {
+        let Keep { id, source, keeper } = self;
+        if let Keeper::Name(naming) = &keeper {
+            txn.require_bucket(&naming.name.bucket).await?;
+            naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref())?;
+        }
+        let created = match source {
+            None => txn.size_of(id).await.map(|_| false)?,
+            Some(source) => {
+                if let Some(multipart) = source.multipart {
+                    absorb(txn, multipart, &source).await?;
+                }
+                enter_blob(txn, source.upload, id, &source.stripes).await?.1
+            }
+        };
+        match keeper {
+            Keeper::Hold(holder) => txn.add_hold(id, &holder).await?,
+            Keeper::Name(naming) => {
+                let object = Object { blob: id, ..naming.object };
+                txn.put_object(&naming.name, &object, &naming.attributes).await?
+            }
+        }
+        Ok(Kept { created })
+    }
+}
+
+/// What a name stands for, if the expectation depends on it.
+async fn found(txn: &mut Txn, name: &Name, expect: &Expect) -> Result<Option<Object>> {
+    Ok(match expect {
+        Expect::Anything => None,
+        _ => txn.object(name).await?.map(|(object, _)| object),
+    })
+}
+
+/// Ends a multipart upload, and gives its stripes to the upload that has saved the manifest.
+async fn absorb(txn: &mut Txn, multipart: MultipartId, source: &Source) -> Result<()> {
+    txn.multipart(multipart).await?;
+    let mut owned_by = async |owner| -> Result<BTreeSet<_>> {
+        Ok(txn.stripes_of(owner).await?.iter().map(|certified| certified.stripe.id).collect())
+    };
+    let (manifest, of_parts) = source.stripes.split_last().ok_or(Denial::NoSuchPart)?;
+    if !owned_by(source.upload.into()).await?.contains(manifest) {
+        return Err(expired().into());
+    }
+    let mut owned = owned_by(Owner::Multipart(multipart)).await?;
+    if !of_parts.iter().all(|stripe| owned.remove(stripe)) {
+        return Err(Denial::NoSuchPart.into());
+    }
+    txn.transfer_stripes(Owner::Multipart(multipart), source.upload.into()).await?;
+    txn.end_multipart(multipart).await.map(drop)
+}
+
+impl Decide for DropHolds {
+    async fn decide(self, txn: &mut Txn) -> Result<Standing> {
+        let DropHolds(id, holder) = self;
+        txn.size_of(id).await?;
+        txn.drop_holds(id, holder).await?;
+        txn.standing(id).await
+    }
+}
+
+impl Decide for ChangeRetention {
+    async fn decide(self, txn: &mut Txn) -> Result<Retention> {
+        let old = txn.retention().await?;
+        let new = Retention {
+            grace_seconds: self.grace_seconds.unwrap_or(old.grace_seconds),
+            abandon_seconds: self.abandon_seconds.unwrap_or(old.abandon_seconds),
+        };
+        txn.set_retention(new).await?;
+        Ok(new)
+    }
+}
+
+impl Decide for CreateBucket {
+    async fn decide(self, txn: &mut Txn) -> Result<()> {
+        txn.create_bucket(&self.0).await
+    }
+}
+
+impl Decide for DeleteBucket {
+    async fn decide(self, txn: &mut Txn) -> Result<()> {
+        txn.delete_bucket(&self.0).await
+    }
+}
+
+impl Decide for DeleteObjects {
+    async fn decide(self, txn: &mut Txn) -> Result<Vec<Answer<()>>> {
+        txn.require_bucket(&self.bucket).await?;
+        let mut answers = vec![];
+        for (key, expect) in self.keys {
+            let name = Name { bucket: self.bucket.clone(), key };
+            let answer = expect.check(found(txn, &name, &expect).await?.as_ref());
+            if answer.is_ok() {
+                txn.delete_object(&name).await?;
+            }
+            answers.push(answer);
+        }
+        Ok(answers)
+    }
+}
+
+impl Decide for BeginMultipart {
+    async fn decide(self, txn: &mut Txn) -> Result<()> {
+        if let Some(name) = &self.0.name {
+            txn.require_bucket(&name.bucket).await?;
+        }
+        txn.begin_multipart(&self.0).await
+    }
+}
+
+impl Decide for AddPart {
+    async fn decide(self, txn: &mut Txn) -> Result<()> {
+        txn.multipart(self.multipart).await?;
+        let stripes = choose_stripes(txn, self.upload, &self.stripes).await?;
+        txn.add_part(self.multipart, &Part { stripes, ..self.part }, self.upload.into()).await
+    }
+}
+
+impl Decide for AbortMultipart {
+    async fn decide(self, txn: &mut Txn) -> Result<()> {
+        txn.multipart(self.0).await?;
+        txn.end_multipart(self.0).await.map(drop)
+    }
+}

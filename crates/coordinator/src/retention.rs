@@ -1,0 +1,24 @@
+//! Letting go of what nobody wants: blobs past their grace, and abandoned uploads.
+
+use ledger::Txn;
+
+/// A round stops deleting once it has dropped this many stripes, since uploads wait for its lock.
+const STRIPES_A_ROUND: usize = 512;
+
+/// A blob's or an upload's own statements cost about as much as this many stripes. So five rounds
+/// a second delete 150 small blobs, where the archive takes in 7.
+const OVERHEAD: usize = 16;
+
+pub async fn collect(txn: &mut Txn) -> ledger::Result<()> {
+    let retention = txn.retention().await?;
+    let mut work = 0;
+    while work < STRIPES_A_ROUND {
+        let blob = txn.delete_a_blob(retention.grace()).await?;
+        let upload = txn.expire_a_multipart(retention.abandon_after()).await?;
+        if blob.is_none() && upload.is_none() {
+            break;
+        }
+        work += blob.into_iter().chain(upload).map(|stripes| OVERHEAD + stripes).sum::<usize>();
+    }
+    txn.forget_old_answers().await
+}

@@ -1,0 +1,133 @@
+//! What keeps blobs: holds, their dropping, and the grace in which that can be undone.
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+    http::StatusCode,
+};
+use protocol::{
+    ContentId, Grant, Role,
+    catalog::{
+        ChangeRetention, DropHolds, GetRetention, GetStanding, Keep, Keeper, ListBlobs, Listed,
+        Retention, Standing,
+    },
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::{
+    Answer, Via,
+    auth::{Admin, Reader, Writer},
+    problem::Problem,
+};
+
+/// Whose holds a request is about, if not its own token's.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Whose {
+    /// Another token's name.
+    holder: Option<String>,
+    /// Everybody's.
+    #[serde(default)]
+    all: bool,
+}
+
+impl Whose {
+    fn or(self, own: &Grant) -> Option<String> {
+        (!self.all).then(|| self.holder.unwrap_or_else(|| own.name.clone()))
+    }
+}
+
+/// Drop a hold
+///
+/// A blob with no hold and no S3 name stays readable for a grace period, and is then deleted.
+/// Only an admin may drop another token's hold.
+#[utoipa::path(
+    delete, path = "/v1/blobs/{id}", params(("id" = ContentId, Path), Whose),
+    responses((status = 200, body = Standing, description = "What still keeps the blob")),
+)]
+pub async fn drop_hold(
+    State(gateway): Via,
+    writer: Writer,
+    Path(id): Path<ContentId>,
+    Query(whose): Query<Whose>,
+) -> Answer<Standing> {
+    let holder = whose.or(&writer.0);
+    if holder.as_ref() != Some(&writer.0.name) && writer.0.role < Role::Admin {
+        return Err(Problem::new(StatusCode::FORBIDDEN, "only an admin may drop others' holds"));
+    }
+    Ok(Json(gateway.client.edit(DropHolds(id, holder)).await?))
+}
+
+/// Hold a blob that exists
+///
+/// This restores one that is in its grace period.
+#[utoipa::path(
+    put, path = "/v1/blobs/{id}/hold", params(("id" = ContentId, Path)),
+    responses((status = 200, body = Standing)),
+)]
+pub async fn hold(
+    State(gateway): Via,
+    writer: Writer,
+    Path(id): Path<ContentId>,
+) -> Answer<Standing> {
+    gateway.client.edit(Keep { id, source: None, keeper: Keeper::Hold(writer.0.name) }).await?;
+    Ok(Json(gateway.client.ask(&GetStanding(id)).await?))
+}
+
+/// See what keeps a blob
+#[utoipa::path(
+    get, path = "/v1/blobs/{id}/standing", params(("id" = ContentId, Path)),
+    responses((status = 200, body = Standing)),
+)]
+pub async fn standing(
+    State(gateway): Via,
+    _: Reader,
+    Path(id): Path<ContentId>,
+) -> Answer<Standing> {
+    Ok(Json(gateway.client.ask(&GetStanding(id)).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Which {
+    /// Another token's name.
+    holder: Option<String>,
+    /// Every blob, held or not.
+    #[serde(default)]
+    all: bool,
+    /// The last ID of the page before.
+    after: Option<ContentId>,
+}
+
+/// List the blobs that a token holds
+#[utoipa::path(
+    get, path = "/v1/blobs", params(Which),
+    responses((status = 200, body = [Listed], description = "Up to 1,000, in the order of their IDs")),
+)]
+pub async fn list(
+    State(gateway): Via,
+    reader: Reader,
+    Query(Which { holder, all, after }): Query<Which>,
+) -> Answer<Vec<Listed>> {
+    let holder = Whose { holder, all }.or(&reader.0);
+    Ok(Json(gateway.client.ask(&ListBlobs { holder, after }).await?))
+}
+
+/// See how long unwanted blobs and unfinished uploads are kept
+#[utoipa::path(get, path = "/v1/retention", responses((status = 200, body = Retention)))]
+pub async fn retention(State(gateway): Via, _: Reader) -> Answer<Retention> {
+    Ok(Json(gateway.client.ask(&GetRetention).await?))
+}
+
+/// Change how long they are kept, those that are already waiting too
+#[utoipa::path(patch, path = "/v1/retention", responses((status = 200, body = Retention)))]
+pub async fn change_retention(
+    State(gateway): Via,
+    _: Admin,
+    Json(change): Json<ChangeRetention>,
+) -> Answer<Retention> {
+    Ok(Json(gateway.client.edit(change).await?))
+}

@@ -1,0 +1,132 @@
+//! Uploads in parts, which can be resumed through any gateway.
+//!
+//! One is named by its token and the blob's content ID. So a client needs to remember nothing:
+//! it hashes its file, and asks what has arrived.
+
+use std::time::SystemTime;
+
+use axum::{
+    Json,
+    body::{Body, HttpBody},
+    extract::{Path, State},
+    http::StatusCode,
+    response::Response,
+};
+use protocol::{
+    ContentId, MultipartId,
+    catalog::{AbortMultipart, BeginMultipart, Denial, Keeper, Kept, Multipart, SavedPart},
+    report::Saved,
+};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use crate::{
+    Answer, Via,
+    auth::Writer,
+    blobs::{self, Bytes, Incoming},
+    problem::Problem,
+};
+
+fn upload_of(writer: &Writer, blob: ContentId) -> MultipartId {
+    let mut id = MultipartId([0; 16]);
+    blake3::Hasher::new_keyed(&blob.0)
+        .update(writer.0.name.as_bytes())
+        .finalize_xof()
+        .fill(&mut id.0);
+    id
+}
+
+/// Save a part of a blob
+///
+/// Parts are numbered from 1 to 10,000, and may come in any order, or again. Finishing is quickest
+/// if all but the last have one size, a multiple of 1,024 bytes.
+#[utoipa::path(
+    put, path = "/v1/uploads/{id}/parts/{number}",
+    params(("id" = ContentId, Path), ("number" = u32, Path)),
+    request_body(content = Bytes, content_type = "application/octet-stream"),
+    responses((status = 204, description = "It is kept until the upload ends or expires")),
+)]
+pub async fn save_part(
+    State(gateway): Via,
+    writer: Writer,
+    Path((id, number)): Path<(ContentId, u32)>,
+    body: Body,
+) -> Result<StatusCode, Problem> {
+    let (id, size, mut incoming) =
+        (upload_of(&writer, id), body.size_hint().exact(), Incoming::new(body));
+    let size = size.ok_or(Problem::new(StatusCode::LENGTH_REQUIRED, "a part needs a length"))?;
+    let (began, attributes) = (SystemTime::now(), Default::default());
+    let upload = Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
+    gateway.client.edit(BeginMultipart(upload)).await?;
+    let mut part = gateway.client.upload_part(id, number, size).await?;
+    while let Some(bytes) = incoming.next().await? {
+        part.write(bytes).await?;
+    }
+    part.finish(None, None).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// See which parts of a blob this token has saved
+#[utoipa::path(
+    get, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
+    responses((status = 200, body = [SavedPart])),
+)]
+pub async fn parts(
+    State(gateway): Via,
+    writer: Writer,
+    Path(id): Path<ContentId>,
+) -> Answer<Vec<SavedPart>> {
+    let parts = match gateway.client.parts(upload_of(&writer, id)).await {
+        Err(client::Error::Denied(Denial::NoSuchUpload)) => vec![],
+        found => found?.1,
+    };
+    Ok(Json(parts.iter().map(|part| SavedPart { number: part.number, size: part.size }).collect()))
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct Finish {
+    /// The blob is the parts from 1 to this.
+    parts: u32,
+}
+
+/// Make a blob of the parts, and hold it
+///
+/// If they don't hash to the ID, the answer is 400 and they are dropped.
+#[utoipa::path(
+    post, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
+    responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
+)]
+pub async fn finish(
+    State(gateway): Via,
+    writer: Writer,
+    Path(id): Path<ContentId>,
+    Json(finish): Json<Finish>,
+) -> Result<Response, Problem> {
+    let (client, upload) = (&gateway.client, upload_of(&writer, id));
+    let (_, mut parts) = client.parts(upload).await?;
+    parts.retain(|part| part.number <= finish.parts);
+    if parts.len() != finish.parts as usize {
+        return Err(client::Error::from(Denial::NoSuchPart).into());
+    }
+    let staged = client.assemble(upload, &parts, Some(id)).await;
+    if let Err(client::Error::WrongId { .. }) = staged {
+        // Nobody can tell which part is wrong, and a client that resumed would send none again.
+        client.edit(AbortMultipart(upload)).await?;
+    }
+    let Kept { created } = staged?.keep(Keeper::Hold(writer.0.name)).await?;
+    Ok(blobs::saved(&gateway, blobs::certificate_of(&gateway, id).await?, created))
+}
+
+/// Drop the parts that this token has saved of a blob
+#[utoipa::path(
+    delete, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
+    responses((status = 204)),
+)]
+pub async fn abort(
+    State(gateway): Via,
+    writer: Writer,
+    Path(id): Path<ContentId>,
+) -> Result<StatusCode, Problem> {
+    gateway.client.edit(AbortMultipart(upload_of(&writer, id))).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,244 @@
+//! The calls with which gateways read and edit the catalog.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use utoipa::ToSchema;
+
+use super::records::*;
+use crate::{Call, ContentId, MultipartId, Purpose, Receipt, StripeId, UploadId, call::calls};
+
+/// The ledger's considered no, which is as certain as a yes (rule 5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denial {
+    #[error("no such blob has been certified")]
+    NoSuchBlob,
+    #[error("the blob has been deleted; uploading it again revives it")]
+    Deleted,
+    #[error("there is no such bucket")]
+    NoSuchBucket,
+    #[error("the bucket has no such key")]
+    NoSuchKey,
+    #[error("there is no such upload: it has been completed or aborted, or has expired")]
+    NoSuchUpload,
+    #[error("a part is missing, or has been replaced")]
+    NoSuchPart,
+    #[error("the bucket exists")]
+    BucketExists,
+    #[error("the bucket is not empty")]
+    BucketNotEmpty,
+    #[error("there are as many buckets as there may be")]
+    TooManyBuckets,
+    #[error("the object is not as the request's condition says")]
+    Unexpected,
+}
+
+pub type Answer<T> = Result<T, Denial>;
+
+/// A change to the catalog. It travels only inside a [`Once`].
+pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const KIND: u8;
+    type Outcome: Serialize + DeserializeOwned + Send + Sync + 'static;
+}
+
+/// An edit whose repeats get the first one's answer. Carried out again, a put or a delete might
+/// undo a later write, or fail the condition that it had itself made false.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Once<E>(pub Receipt, pub E);
+
+impl<E: Edit> Call for Once<E> {
+    const KIND: u8 = E::KIND;
+    const PURPOSE: Purpose = Purpose::Control;
+    type Reply = Answer<E::Outcome>;
+}
+
+macro_rules! edits {
+    ($($kind:literal: $edit:ty => $outcome:ty;)*) => {$(
+        impl Edit for $edit {
+            const KIND: u8 = $kind;
+            type Outcome = $outcome;
+        }
+    )*};
+}
+
+edits! {
+    60: Keep => Kept;
+    61: DropHolds => Standing;
+    62: ChangeRetention => Retention;
+    63: CreateBucket => ();
+    64: DeleteBucket => ();
+    65: DeleteObjects => Vec<Answer<()>>;
+    66: BeginMultipart => ();
+    67: AddPart => ();
+    68: AbortMultipart => ();
+}
+
+calls! {
+    80: GetStanding => Answer<Standing>, Control;
+    81: ListBlobs => Answer<Vec<Listed>>, Control;
+    82: GetRetention => Answer<Retention>, Control;
+    83: ListBuckets => Answer<Vec<Bucket>>, Control;
+    84: GetBucket => Answer<()>, Control;
+    85: GetObject => Answer<(Object, Attributes)>, Control;
+    86: ListObjects => Answer<Page<Object>>, Control;
+    87: ListMultiparts => Answer<Page<Multipart>>, Control;
+    88: GetMultipart => Answer<(Multipart, Vec<Part>)>, Control;
+}
+
+/// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a
+/// blob comes to be wanted is this one transaction, so none can race with its deletion.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Keep {
+    pub id: ContentId,
+    /// `None` if the blob must exist: a copy, or a restoration.
+    pub source: Option<Source>,
+    pub keeper: Keeper,
+}
+
+/// Certified stripes that make a blob.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Source {
+    pub stripes: Vec<StripeId>,
+    /// Each is owned by one of these two. What else they own is dropped.
+    pub upload: UploadId,
+    pub multipart: Option<MultipartId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Keeper {
+    /// That of the token with this name.
+    Hold(String),
+    Name(Box<Naming>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Naming {
+    pub name: Name,
+    pub object: Object,
+    pub attributes: Attributes,
+    pub expect: Expect,
+}
+
+/// What a name must stand for, for a write to go ahead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Expect {
+    Anything,
+    Nothing,
+    Something,
+    Etag(String),
+}
+
+impl Expect {
+    pub fn check(&self, found: Option<&Object>) -> Answer<()> {
+        match (self, found) {
+            (Expect::Something | Expect::Etag(_), None) => Err(Denial::NoSuchKey),
+            (Expect::Nothing, Some(_)) => Err(Denial::Unexpected),
+            (Expect::Etag(etag), Some(object)) if *etag != object.etag => Err(Denial::Unexpected),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    pub created: bool,
+}
+
+/// Drops one token's hold, or with `None` everybody's.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DropHolds(pub ContentId, pub Option<String>);
+
+/// What is left out stays as it is.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeRetention {
+    pub grace_seconds: Option<u64>,
+    pub abandon_seconds: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CreateBucket(pub Bucket);
+
+/// Also abandons the bucket's multipart uploads.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeleteBucket(pub String);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeleteObjects {
+    pub bucket: String,
+    pub keys: Vec<(String, Expect)>,
+}
+
+/// Does nothing if the upload has begun.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BeginMultipart(pub Multipart);
+
+/// Moves a part's stripes from a gateway's upload to the multipart one, in the place of any part
+/// of the same number. The coordinator fills in `part.stripes`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AddPart {
+    pub multipart: MultipartId,
+    pub part: Part,
+    pub upload: UploadId,
+    pub stripes: Vec<StripeId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AbortMultipart(pub MultipartId);
+
+/// The most entries that any list gives in one answer.
+pub const PAGE: usize = 1000;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetStanding(pub ContentId);
+
+/// A page of the blobs that a token holds, or of all, in the order of their IDs.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListBlobs {
+    pub holder: Option<String>,
+    pub after: Option<ContentId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetRetention;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListBuckets;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetBucket(pub String);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetObject(pub Name);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListObjects(pub Walk);
+
+/// With an ID, the walk also gives those uploads of the key `after` that began later than it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListMultiparts(pub Walk, pub Option<MultipartId>);
+
+/// An upload, and up to `limit` of its parts whose numbers are above `after`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetMultipart {
+    pub id: MultipartId,
+    pub after: u32,
+    pub limit: usize,
+}
+
+/// A walk through a bucket's keys, in the order of their bytes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Walk {
+    pub bucket: String,
+    pub prefix: String,
+    /// Keys that have it beyond the prefix are rolled up into folders. It may be empty.
+    pub delimiter: String,
+    /// Only keys and folders that sort after this are given.
+    pub after: String,
+    pub limit: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page<T> {
+    /// Keys, and folders, which have no value.
+    pub entries: Vec<(String, Option<T>)>,
+    pub truncated: bool,
+}

@@ -1,0 +1,7 @@
+//! What keeps blobs and finds them: holds, names in buckets, and uploads that come in parts.
+
+mod calls;
+mod records;
+
+pub use calls::*;
+pub use records::*;

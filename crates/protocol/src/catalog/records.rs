@@ -1,0 +1,149 @@
+//! What the ledger records besides stripes and blobs.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{CertifiedStripe, ContentId, MultipartId, Subtrees};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bucket {
+    pub name: String,
+    pub created: SystemTime,
+}
+
+/// An object's name. The bucket has no `/`, and neither part has a NUL.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Name {
+    pub bucket: String,
+    pub key: String,
+}
+
+/// What a name stands for, as far as a listing shows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Object {
+    pub blob: ContentId,
+    pub size: u64,
+    pub etag: String,
+    pub checksum: Option<Checksum>,
+    /// By the clock of the gateway that wrote it. It orders nothing.
+    pub modified: SystemTime,
+    /// The upload that it came from, by which a repeated completion is recognised.
+    pub multipart: Option<MultipartId>,
+}
+
+/// What an object's writer wants its readers to be told.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Attributes {
+    /// Such as `content-type`.
+    pub headers: BTreeMap<String, String>,
+    pub metadata: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Algorithm {
+    Crc32,
+    Crc32c,
+    Crc64Nvme,
+    Sha1,
+    Sha256,
+}
+
+/// A checksum that an S3 client asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    pub algorithm: Algorithm,
+    pub digest: Vec<u8>,
+    /// If it is of this many parts' checksums, and not of the bytes.
+    pub parts: Option<u32>,
+}
+
+/// An upload that comes in parts, through any gateways, and outlives all of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Multipart {
+    pub id: MultipartId,
+    /// `None` for an upload through the native API.
+    pub name: Option<Name>,
+    pub began: SystemTime,
+    pub attributes: Attributes,
+    pub algorithm: Option<Algorithm>,
+    /// Whether the object's checksum is to be of its parts' checksums.
+    pub composite: bool,
+}
+
+impl Multipart {
+    /// S3's limits. Parts are numbered from 1.
+    pub const MOST_PARTS: u32 = 10_000;
+    pub const MOST_PART_BYTES: u64 = 5 << 30;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub number: u32,
+    pub size: u64,
+    pub modified: SystemTime,
+    /// Only for S3, as is the checksum.
+    pub md5: Option<[u8; 16]>,
+    pub checksum: Option<Checksum>,
+    /// Its share of the content ID, if it lies in the blob where it was expected to.
+    pub subtrees: Subtrees,
+    pub stripes: Vec<CertifiedStripe>,
+}
+
+/// How long things are kept that nobody seems to want, in the ledger's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Retention {
+    /// From a blob's losing its last hold or name to its deletion.
+    pub grace_seconds: u64,
+    /// From an unfinished upload's last part to its expiry.
+    pub abandon_seconds: u64,
+}
+
+impl Retention {
+    pub fn grace(&self) -> Duration {
+        Duration::from_secs(self.grace_seconds)
+    }
+
+    pub fn abandon_after(&self) -> Duration {
+        Duration::from_secs(self.abandon_seconds)
+    }
+}
+
+impl Default for Retention {
+    /// A week each, which outlasts a long weekend.
+    fn default() -> Retention {
+        let week = 7 * 24 * 3600;
+        Retention { grace_seconds: week, abandon_seconds: week }
+    }
+}
+
+/// A blob, and what keeps it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Standing {
+    pub id: ContentId,
+    pub size: u64,
+    /// The tokens that hold it; the first 100.
+    pub holds: Vec<String>,
+    /// Its names, as `BUCKET/KEY`; at most 100.
+    pub names: Vec<String>,
+    /// If nothing keeps it, how long it can still be read and restored.
+    pub grace_left_seconds: Option<u64>,
+}
+
+/// A line of a list of blobs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Listed {
+    pub id: ContentId,
+    pub size: u64,
+}
+
+/// A part of a resumable upload that need not be sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SavedPart {
+    pub number: u32,
+    pub size: u64,
+}

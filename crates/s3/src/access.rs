@@ -1,0 +1,103 @@
+//! Who is asking, whether they may, and whether all that they ask was signed and is supported.
+
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, Uri, header::AUTHORIZATION};
+use client::Client;
+use protocol::{AccessKey, Grant, Secrets};
+use s3s::{
+    S3Result,
+    access::{S3Access, S3AccessContext},
+    auth::{S3Auth, SecretKey},
+    s3_error,
+};
+
+use crate::{
+    operations::{self, ONLY, Operation},
+    terms::{Result, fail, header, parameters},
+};
+
+#[derive(Clone)]
+pub struct Keys {
+    pub client: Arc<Client>,
+    pub secrets: Secrets,
+}
+
+impl Keys {
+    async fn find(&self, key: &str) -> Result<(AccessKey, Grant)> {
+        match self.client.recognise(|access| access.check_key(key, &self.secrets)).await? {
+            Some(found) => Ok(found),
+            None => fail!(InvalidAccessKeyId, "the access key is wrong, or has been revoked"),
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Auth for Keys {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        Ok(self.find(access_key).await?.0.secret_key.into())
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Access for Keys {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let signer = request.credentials().ok_or(s3_error!(AccessDenied, "sign the request"))?;
+        let (_, Grant { name, role }) = self.find(&signer.access_key).await?;
+        require_signed(request.headers(), request.uri())?;
+        let asked = request.s3_op().name();
+        let Some(operation) = operations::find(asked) else {
+            fail!(NotImplemented, "{asked} is not supported");
+        };
+        if role < operation.role {
+            fail!(AccessDenied, "the key of the token {name} lacks the role that {asked} takes");
+        }
+        Ok(require_supported(&operation, request.headers(), request.uri())?)
+    }
+}
+
+/// `s3s` verifies the headers that a signature lists, and then obeys the others too. With an
+/// unsigned `x-amz-copy-source`, a URL for uploading one key could fetch any other into it.
+fn require_signed(headers: &HeaderMap, uri: &Uri) -> Result<()> {
+    let parameter = |wanted| parameters(uri).find(|(name, _)| name == wanted).map(|(_, v)| v);
+    let ways =
+        (header(headers, AUTHORIZATION), parameter("X-Amz-Signature"), parameter("Signature"));
+    let listed = match ways {
+        (Some(value), None, None) => match value.split("SignedHeaders=").collect::<Vec<_>>()[..] {
+            [before, list] if before.starts_with("AWS4-") => list.split(',').next().map(Into::into),
+            // `s3s` would take a version 2 header of any age.
+            _ => fail!(InvalidRequest, "sign the request with AWS4-HMAC-SHA256"),
+        },
+        (None, Some(_), None) => parameter("X-Amz-SignedHeaders"),
+        // A version 2 URL, which boto3 makes unless told otherwise, signs every `x-amz-` header.
+        (None, None, Some(_)) => None,
+        _ => fail!(InvalidArgument, "a request may be signed in only one way"),
+    };
+    let is_listed = |name| listed.as_ref().is_none_or(|list| list.split(';').any(|n| n == name));
+    for (name, value) in headers.iter().map(|(name, value)| (name.as_str(), value)) {
+        // The payload's hash is signed in a place of its own, or can only add a check.
+        let needed = name == "host" || name.starts_with("x-amz-") && name != "x-amz-content-sha256";
+        // A value that isn't text is left out of what `s3s` verifies.
+        if needed && !(is_listed(name) && str::from_utf8(value.as_bytes()).is_ok()) {
+            fail!(AccessDenied, "the header {name} is not signed");
+        }
+    }
+    Ok(())
+}
+
+fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> Result<()> {
+    let headers = headers.iter().map(|(name, value)| (name.to_string(), value.as_bytes().into()));
+    let headers = headers.filter(|(name, _)| name.starts_with("x-amz-") || name.starts_with("if-"));
+    let parameters = parameters(uri).map(|(name, v)| (format!("?{name}"), v.as_bytes().to_vec()));
+    for (word, value) in headers.chain(parameters) {
+        if !operation.knows(&word) {
+            fail!(NotImplemented, "{word} is not supported here");
+        }
+        if let Some((_, only)) = ONLY.iter().find(|(setting, _)| *setting == word)
+            && !only.iter().any(|allowed| allowed.as_bytes() == value)
+        {
+            fail!(NotImplemented, "{word} can only be {}", only[0]);
+        }
+    }
+    Ok(())
+}

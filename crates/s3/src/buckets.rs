@@ -1,0 +1,93 @@
+//! Buckets.
+
+use std::time::SystemTime;
+
+use protocol::catalog::{self, CreateBucket, DeleteBucket, GetBucket, ListBuckets};
+use s3s::{S3Request, S3Response, dto::*};
+
+use crate::{
+    Archive, REGION,
+    terms::{Reply, fail, owner},
+};
+
+impl Archive {
+    pub async fn create_bucket(
+        &self,
+        S3Request { input, .. }: S3Request<CreateBucketInput>,
+    ) -> Reply<CreateBucketOutput> {
+        let CreateBucketConfiguration { bucket, location, location_constraint } =
+            input.create_bucket_configuration.unwrap_or_default();
+        if bucket.is_some() || location.is_some() {
+            fail!(NotImplemented, "directory buckets are not supported");
+        }
+        if location_constraint.is_some_and(|region| !["", REGION].contains(&region.as_str())) {
+            fail!(InvalidLocationConstraint, "the only region is {REGION}");
+        }
+        let location = Some(format!("/{}", input.bucket));
+        let bucket = catalog::Bucket { name: input.bucket, created: SystemTime::now() };
+        self.client.edit(CreateBucket(bucket)).await?;
+        Ok(S3Response::new(CreateBucketOutput { location }))
+    }
+
+    pub async fn delete_bucket(
+        &self,
+        request: S3Request<DeleteBucketInput>,
+    ) -> Reply<DeleteBucketOutput> {
+        self.client.edit(DeleteBucket(request.input.bucket)).await?;
+        Ok(S3Response::new(DeleteBucketOutput {}))
+    }
+
+    pub async fn head_bucket(
+        &self,
+        request: S3Request<HeadBucketInput>,
+    ) -> Reply<HeadBucketOutput> {
+        self.client.ask(&GetBucket(request.input.bucket)).await?;
+        let bucket_region = Some(REGION.into());
+        Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
+    }
+
+    /// S3 names this region by leaving it out.
+    pub async fn get_bucket_location(
+        &self,
+        request: S3Request<GetBucketLocationInput>,
+    ) -> Reply<GetBucketLocationOutput> {
+        self.client.ask(&GetBucket(request.input.bucket)).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    /// It has never been turned on.
+    pub async fn get_bucket_versioning(
+        &self,
+        request: S3Request<GetBucketVersioningInput>,
+    ) -> Reply<GetBucketVersioningOutput> {
+        self.client.ask(&GetBucket(request.input.bucket)).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    pub async fn list_buckets(
+        &self,
+        S3Request { input, .. }: S3Request<ListBucketsInput>,
+    ) -> Reply<ListBucketsOutput> {
+        let limit = match input.max_buckets {
+            None => usize::MAX,
+            Some(limit @ 1..) => limit as usize,
+            Some(_) => fail!(InvalidArgument, "max-buckets must be at least 1"),
+        };
+        let mut buckets = self.client.ask(&ListBuckets).await?;
+        let (prefix, after) = (input.prefix.as_deref(), input.continuation_token.as_deref());
+        buckets.retain(|b| b.name.starts_with(prefix.unwrap_or("")) && Some(&*b.name) > after);
+        let continuation_token = (buckets.len() > limit).then(|| buckets[limit - 1].name.clone());
+        let buckets = buckets.into_iter().take(limit).map(|bucket| Bucket {
+            name: Some(bucket.name),
+            creation_date: Some(bucket.created.into()),
+            bucket_region: Some(REGION.into()),
+        });
+        let (buckets, prefix) = (Some(buckets.collect()), input.prefix);
+        Ok(S3Response::new(ListBucketsOutput {
+            buckets,
+            continuation_token,
+            owner: owner(),
+            prefix,
+        }))
+    }
+}

@@ -1,0 +1,137 @@
+//! Bounding the chunks of an `aws-chunked` body, each of which `s3s` gathers whole in memory.
+//!
+//! ```text
+//! SIZE[;chunk-signature=…]\r\n DATA\r\n … 0[;chunk-signature=…]\r\n TRAILERS
+//! ```
+//!
+//! A signed chunk can't be used until it has all arrived, so a large one is refused. An unsigned
+//! one is cut into smaller ones, since some SDKs send a whole object as one.
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+
+/// SDKs sign chunks of 64 KiB to 1 MiB.
+const MOST_SIGNED: u64 = 8 << 20;
+
+/// Of a chunk's first line, which has at most 99 bytes.
+const MOST_LINE: usize = 128;
+
+/// How [`crate::incoming`] knows this error when `s3s` hands it back.
+pub const TOO_LARGE: &str = "a signed chunk has at most 8 MiB";
+
+type Error = Box<dyn std::error::Error + Send + Sync>;
+
+pub fn bounded<E: Into<Error>>(
+    body: impl Stream<Item = Result<Bytes, E>>,
+) -> impl Stream<Item = Result<Bytes, Error>> {
+    let mut state = State::Line(vec![]);
+    let pieces = body.map(Some).chain(stream::iter([None])).map(move |bytes| match bytes {
+        Some(bytes) => state.pass(bytes.map_err(Into::into)?),
+        None if matches!(state, State::Trailers) => Ok(vec![]),
+        // To `s3s`, a body that stops between two chunks looks whole.
+        None => Err("the last chunk is missing".into()),
+    });
+    pieces.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten()
+}
+
+enum State {
+    Line(Vec<u8>),
+    /// With the bytes that are left, the closing `\r\n` among them.
+    Signed(u64),
+    Unsigned(u64),
+    /// `s3s` bounds these itself.
+    Trailers,
+}
+
+impl State {
+    fn pass(&mut self, mut bytes: Bytes) -> Result<Vec<Bytes>, Error> {
+        let mut passed = vec![];
+        while !bytes.is_empty() {
+            let mut take = |most: u64| bytes.split_to(most.min(bytes.len() as u64) as usize);
+            match self {
+                State::Signed(0) | State::Unsigned(0) => *self = State::Line(vec![]),
+                State::Line(line) if line.len() >= MOST_LINE => Err("a chunk has no size")?,
+                State::Line(line) => {
+                    line.push(take(1)[0]);
+                    if line.ends_with(b"\n") {
+                        let line = Bytes::from(std::mem::take(line));
+                        *self = State::after(&line)?;
+                        passed.extend((!matches!(self, State::Unsigned(_))).then_some(line));
+                    }
+                }
+                State::Signed(left) => {
+                    let piece = take(*left);
+                    *left -= piece.len() as u64;
+                    passed.push(piece);
+                }
+                State::Unsigned(left @ ..=2) => {
+                    if take(1)[0] != b"\r\n"[2 - *left as usize] {
+                        Err("a chunk is longer than it says")?;
+                    }
+                    *left -= 1;
+                }
+                State::Unsigned(left) => {
+                    let piece = take(*left - 2);
+                    *left -= piece.len() as u64;
+                    passed.extend([format!("{:x}\r\n", piece.len()).into(), piece, "\r\n".into()]);
+                }
+                State::Trailers => passed.push(take(u64::MAX)),
+            }
+        }
+        Ok(passed)
+    }
+
+    fn after(line: &[u8]) -> Result<State, Error> {
+        let digits = line.iter().take_while(|byte| byte.is_ascii_hexdigit()).count();
+        let size = u64::from_str_radix(str::from_utf8(&line[..digits])?, 16)?;
+        match &line[digits..] {
+            _ if size == 0 => Ok(State::Trailers),
+            b"\r\n" => Ok(State::Unsigned(size.saturating_add(2))),
+            // `s3s` reads only eight digits, and the two of us must agree where a chunk ends.
+            _ if size > MOST_SIGNED || digits > 8 => Err(TOO_LARGE.into()),
+            _ => Ok(State::Signed(size + 2)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn pass(body: &str, step: usize) -> Result<String, String> {
+        let pieces = body.as_bytes().chunks(step).map(Bytes::copy_from_slice).map(Ok::<_, Error>);
+        let passed = block_on(bounded(stream::iter(pieces)).try_collect::<Vec<_>>());
+        passed.map(|pieces| String::from_utf8(pieces.concat()).unwrap()).map_err(|e| e.to_string())
+    }
+
+    proptest! {
+        #[test]
+        fn signed_chunks_pass_unchanged(data in "[0a\r\n]{1,40}", step in 1..60usize) {
+            let body = format!("{:x};s=1\r\n{data}\r\n0;s=2\r\nt:1\r\n\r\n", data.len());
+            prop_assert_eq!(pass(&body, step), Ok(body));
+        }
+
+        #[test]
+        fn unsigned_ones_are_no_larger_than_what_has_arrived(data in "[g-z]{1,99}", step in 1..16usize) {
+            let passed = pass(&format!("{:x}\r\n{data}\r\n0\r\n", data.len()), step).unwrap();
+            let lines: Vec<_> = passed.strip_suffix("0\r\n").unwrap().lines().collect();
+            for chunk in lines.chunks(2) {
+                prop_assert_eq!(usize::from_str_radix(chunk[0], 16), Ok(chunk[1].len()));
+                prop_assert!(chunk[1].len() <= step);
+            }
+            prop_assert_eq!(lines.chunks(2).map(|chunk| chunk[1]).collect::<String>(), data);
+        }
+    }
+
+    #[test]
+    fn bad_bodies_are_refused() {
+        assert_eq!(pass("800001;s=1\r\n", 5), Err(TOO_LARGE.into()));
+        assert_eq!(pass("0000000001;s=1\r\n", 5), Err(TOO_LARGE.into()));
+        for body in ["1\r\na\r\n", "1\r\nab\r\n0\r\n", "x\r\n", &"1".repeat(200), ""] {
+            assert!(pass(body, 3).is_err(), "{body}");
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Completing a multipart upload.
+
+use std::time::{Duration, SystemTime};
+
+use futures::{FutureExt, TryFutureExt};
+use md5::{Digest, Md5};
+use protocol::catalog::{Checksum, Denial, GetObject, Keeper, Multipart, Naming, Object, Part};
+use s3s::{
+    S3Error, S3Request, S3Response,
+    dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart},
+};
+use tokio::time::timeout;
+
+use crate::{
+    Archive,
+    checksum::{self, ALGORITHMS, fields},
+    multipart::Target,
+    terms::{self, Error, Reply, Result, about, etag, fail},
+};
+
+/// Of every part but the last, as in S3.
+const LEAST_PART: u64 = 5 << 20;
+
+/// A completion that has to read its parts back may take longer than a client waits in silence.
+/// After this long the answer begins, and is blanks until the outcome is known, as S3's is.
+const SILENT_FOR: Duration = Duration::from_secs(2);
+
+impl Archive {
+    pub async fn complete_multipart_upload(
+        &self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> Reply<CompleteMultipartUploadOutput> {
+        let (bucket, key) = (request.input.bucket.clone(), request.input.key.clone());
+        let output = move |object: &Object| {
+            let mut output = CompleteMultipartUploadOutput {
+                location: Some(format!("/{bucket}/{key}")),
+                bucket: Some(bucket),
+                key: Some(key),
+                e_tag: etag(&object.etag),
+                checksum_type: object.checksum.as_ref().map(|c| checksum::kind(c.parts.is_some())),
+                ..Default::default()
+            };
+            checksum::fill(fields!(output &mut), object.checksum.as_ref());
+            output
+        };
+        let mut completion = self.clone().complete_once(request).boxed();
+        match timeout(SILENT_FOR, &mut completion).await {
+            Ok(object) => object.map(|object| about(object.blob, output(&object))),
+            Err(_) => {
+                let late = completion.map_ok(|object| output(&object)).map_err(S3Error::from);
+                let future = Some(late.boxed());
+                Ok(S3Response::new(CompleteMultipartUploadOutput { future, ..Default::default() }))
+            }
+        }
+    }
+
+    /// A client whose answer was lost asks again, and gets the same.
+    async fn complete_once(
+        self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> Result<Object> {
+        let input = &request.input;
+        let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
+        let refusal = match self.complete(&target, request).await {
+            Err(Error(why)) if why.status_code().is_some_and(|code| code.is_client_error()) => why,
+            outcome => return outcome,
+        };
+        match self.client.ask(&GetObject(target.name)).await {
+            Ok((object, _)) if object.multipart == Some(target.id) => Ok(object),
+            Ok(_) | Err(client::Error::Denied(_)) => Err(refusal.into()),
+            Err(unknown) => Err(unknown.into()),
+        }
+    }
+
+    async fn complete(
+        &self,
+        target: &Target,
+        S3Request { input, headers, .. }: S3Request<CompleteMultipartUploadInput>,
+    ) -> Result<Object> {
+        let (upload, saved) = self.client.parts(target.id).await?;
+        target.check(&upload)?;
+        let listed = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
+        let parts = choose(&saved, &listed)?;
+        let size: u64 = parts.iter().map(|part| part.size).sum();
+        if input.mpu_object_size.is_some_and(|claimed| claimed != size as i64) {
+            fail!(InvalidRequest, "the parts have {size} bytes, not what the request says");
+        }
+        let checksum = checksum_of(&upload, &parts);
+        if input.checksum_type.is_some_and(|kind| kind != checksum::kind(upload.composite)) {
+            fail!(InvalidRequest, "the upload was begun with another type of checksum");
+        }
+        if let Some((algorithm, claimed)) = checksum::given(&headers)?
+            && !checksum.iter().any(|c| c.algorithm == algorithm && checksum::is(c, &claimed))
+        {
+            fail!(BadDigest, "the parts don't match the object's checksum");
+        }
+        let (name, expect) = (target.name.clone(), terms::expect(&headers)?);
+        self.foresee(&name, &expect).await?;
+
+        let staged = self.client.assemble(target.id, &parts, None).await?;
+        let md5s: Vec<u8> = parts.iter().filter_map(|part| part.md5).flatten().collect();
+        let object = Object {
+            blob: staged.id,
+            size,
+            etag: format!("{}-{}", hex::encode(Md5::digest(md5s)), parts.len()),
+            checksum,
+            modified: SystemTime::now(),
+            multipart: Some(target.id),
+        };
+        let naming = Naming { name, object: object.clone(), attributes: upload.attributes, expect };
+        staged.keep(Keeper::Name(naming.into())).await?;
+        Ok(object)
+    }
+}
+
+/// The parts that the request lists, if each is as it says.
+fn choose(saved: &[Part], listed: &[CompletedPart]) -> Result<Vec<Part>> {
+    if listed.is_empty() || listed.iter().any(|p| p.part_number.is_none() || p.e_tag.is_none()) {
+        fail!(MalformedXML, "the request must list parts, each with its number and its ETag");
+    }
+    if !listed.is_sorted_by(|a, b| a.part_number < b.part_number) {
+        fail!(InvalidPartOrder, "the parts must be listed by rising number");
+    }
+    let find = |listed: &CompletedPart| {
+        let at = saved.binary_search_by_key(&listed.part_number, |part| Some(part.number as i32));
+        let part = &saved[at.ok()?];
+        let agrees = |(claimed, algorithm): (&Option<String>, _)| {
+            let found = part.checksum.as_ref().filter(|found| found.algorithm == algorithm);
+            claimed.as_ref().is_none_or(|claimed| found.is_some_and(|c| checksum::is(c, claimed)))
+        };
+        let same = listed.e_tag.as_ref()?.value() == hex::encode(part.md5?)
+            && fields!(listed &).into_iter().zip(ALGORITHMS).all(agrees);
+        same.then(|| part.clone())
+    };
+    let parts: Vec<_> = listed.iter().map(find).collect::<Option<_>>().ok_or(Denial::NoSuchPart)?;
+    if parts.iter().rev().skip(1).any(|part| part.size < LEAST_PART) {
+        fail!(EntityTooSmall, "every part but the last must have at least 5 MiB");
+    }
+    Ok(parts)
+}
+
+/// An upload that was begun with no checksum still gets one, if its parts all have the same CRC.
+fn checksum_of(upload: &Multipart, parts: &[Part]) -> Option<Checksum> {
+    let algorithm = parts[0].checksum.as_ref()?.algorithm;
+    let each = parts.iter().map(|part| {
+        Some((part.checksum.as_ref().filter(|c| c.algorithm == algorithm)?, part.size))
+    });
+    let each: Vec<_> = each.collect::<Option<_>>()?;
+    match upload.composite {
+        true => Some(checksum::composite(algorithm, &each)),
+        false => checksum::whole(algorithm, &each),
+    }
+}

@@ -1,0 +1,189 @@
+//! A body on its way in. It is checked against its length, its `Content-MD5` and its checksum,
+//! in a header or a trailer, before anything is made of it.
+
+use std::time::Duration;
+
+use axum::http::HeaderMap;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
+use md5::{Digest, Md5};
+use protocol::catalog::{Algorithm, Checksum, Multipart};
+use s3s::{S3Error, S3ErrorCode, TrailingHeaders, dto::StreamingBlob, s3_error};
+use tokio::{task::spawn_blocking, time::timeout};
+
+use crate::{
+    checksum::{self, Hasher},
+    chunks,
+    terms::{Error, Result, fail, header},
+};
+
+/// An upload that sends nothing for this long is abandoned.
+const SILENCE: Duration = Duration::from_secs(120);
+
+/// MD5 is slower than all else that is done to a body, so it runs on another thread, on a batch
+/// of this many bytes while the next one arrives.
+const BATCH: usize = 1 << 20;
+
+pub struct Incoming {
+    pub size: u64,
+    left: u64,
+    body: BoxStream<'static, Result<Bytes>>,
+    claims: Claims,
+    trailers: Option<TrailingHeaders>,
+    batch: Vec<Bytes>,
+    batched: usize,
+    digests: BoxFuture<'static, Digests>,
+}
+
+/// What a request says that its body hashes to.
+#[derive(Default)]
+struct Claims {
+    md5: Option<Vec<u8>>,
+    /// With no value if that is to come in a trailer.
+    checksum: Option<(Algorithm, Option<String>)>,
+}
+
+struct Digests(Md5, Option<Hasher>);
+
+/// The digests of a body that is what its request said.
+pub struct Verified {
+    pub md5: [u8; 16],
+    pub checksum: Option<Checksum>,
+}
+
+impl Incoming {
+    pub fn sent(
+        body: Option<StreamingBlob>,
+        headers: &HeaderMap,
+        trailers: Option<TrailingHeaders>,
+    ) -> Result<Incoming> {
+        let size = header(headers, "x-amz-decoded-content-length");
+        let size = size.or(header(headers, "content-length")).and_then(|size| size.parse().ok());
+        let size = size.ok_or(s3_error!(MissingContentLength, "the request gives no length"))?;
+        let body = futures::stream::iter(body).flatten().map(|next| next.map_err(explain));
+        let incoming = Incoming::of(body.boxed(), size)?;
+        let claims = Claims::of(headers)?;
+        let digests = Digests::new(claims.checksum.as_ref().map(|(algorithm, _)| *algorithm));
+        Ok(Incoming { claims, trailers, digests, ..incoming })
+    }
+
+    /// Bytes of which nothing is claimed.
+    pub fn of(body: BoxStream<'static, Result<Bytes>>, size: u64) -> Result<Incoming> {
+        if size > Multipart::MOST_PART_BYTES {
+            fail!(EntityTooLarge, "one request takes at most 5 GiB; upload it in parts");
+        }
+        let (claims, digests) = (Claims::default(), Digests::new(None));
+        let (trailers, batch) = (None, vec![]);
+        Ok(Incoming { size, left: size, body, claims, trailers, batch, batched: 0, digests })
+    }
+
+    /// Has the checksum worked out that a multipart upload needs of all its parts.
+    pub fn require(&mut self, algorithm: Algorithm) -> Result<()> {
+        if self.claims.checksum.as_ref().is_some_and(|(claimed, _)| *claimed != algorithm) {
+            fail!(InvalidRequest, "the upload was begun with the checksum {algorithm:?}");
+        }
+        self.digests = Digests::new(Some(algorithm));
+        Ok(())
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        let silent = |_| s3_error!(RequestTimeout, "the upload stopped sending");
+        let Some(bytes) = timeout(SILENCE, self.body.next()).await.map_err(silent)? else {
+            return Ok(None);
+        };
+        let bytes = bytes?;
+        let long = || s3_error!(IncompleteBody, "the body is longer than its request says");
+        self.left = self.left.checked_sub(bytes.len() as u64).ok_or_else(long)?;
+        self.batched += bytes.len() + size_of::<Bytes>();
+        self.batch.push(bytes.clone());
+        if self.batched >= BATCH {
+            self.digest_batch().await;
+        }
+        Ok(Some(bytes))
+    }
+
+    async fn digest_batch(&mut self) {
+        let (mut digests, batch) = ((&mut self.digests).await, std::mem::take(&mut self.batch));
+        let work = spawn_blocking(move || {
+            for bytes in &batch {
+                digests.0.update(bytes);
+                digests.1.iter_mut().for_each(|hasher| hasher.update(bytes));
+            }
+            digests
+        });
+        self.digests = Box::pin(async { work.await.expect("hashing doesn't panic") });
+        self.batched = 0;
+    }
+
+    /// For after [`Incoming::next`] has given `None`.
+    pub async fn verify(mut self) -> Result<Verified> {
+        if self.left > 0 {
+            fail!(IncompleteBody, "the body is shorter than its request says");
+        }
+        self.digest_batch().await;
+        let Digests(md5, hasher) = self.digests.await;
+        let found = Verified { md5: md5.finalize().into(), checksum: hasher.map(Hasher::finish) };
+        if self.claims.md5.is_some_and(|claimed| claimed != found.md5) {
+            fail!(BadDigest, "the body doesn't match its Content-MD5");
+        }
+        let trailers = self.trailers.and_then(|trailers| trailers.take()).unwrap_or_default();
+        let claimed = match (self.claims.checksum, checksum::given(&trailers)?) {
+            (None, None) => return Ok(found),
+            (Some((_, Some(value))), None) => value,
+            (Some((announced, None)), Some((algorithm, value))) if announced == algorithm => value,
+            _ => fail!(InvalidRequest, "the trailer is not the one that x-amz-trailer announced"),
+        };
+        if !found.checksum.as_ref().is_some_and(|found| checksum::is(found, &claimed)) {
+            fail!(BadDigest, "the body doesn't match its checksum");
+        }
+        Ok(found)
+    }
+}
+
+impl Digests {
+    fn new(algorithm: Option<Algorithm>) -> BoxFuture<'static, Digests> {
+        Box::pin(std::future::ready(Digests(Md5::new(), algorithm.map(Hasher::new))))
+    }
+}
+
+impl Claims {
+    fn of(headers: &HeaderMap) -> Result<Claims> {
+        let md5 = header(headers, "content-md5").map(|text| {
+            let md5 = BASE64_STANDARD.decode(text).ok().filter(|md5| md5.len() == 16);
+            md5.ok_or(s3_error!(InvalidDigest, "Content-MD5 is not 16 bytes in base 64"))
+        });
+        let checksum = match (checksum::given(headers)?, header(headers, "x-amz-trailer")) {
+            (given, None) => given.map(|(algorithm, value)| (algorithm, Some(value))),
+            (None, Some(name)) => {
+                let name = name.to_lowercase();
+                Some((checksum::named(name.trim_start_matches("x-amz-checksum-"))?, None))
+            }
+            _ => fail!(InvalidRequest, "a request has at most one checksum"),
+        };
+        if let Some(name) = header(headers, "x-amz-sdk-checksum-algorithm")
+            && Some(checksum::named(name)?) != checksum.as_ref().map(|(algorithm, _)| *algorithm)
+        {
+            fail!(InvalidRequest, "the request has no {name} checksum, though it says so");
+        }
+        Ok(Claims { md5: md5.transpose()?, checksum })
+    }
+}
+
+/// The errors of `s3s`'s streams are private types, so only their words tell them apart.
+fn explain(error: Box<dyn std::error::Error + Send + Sync>) -> Error {
+    let why = error.to_string();
+    let (code, why) = if why.contains("SignatureMismatch") {
+        (S3ErrorCode::SignatureDoesNotMatch, "a chunk doesn't match its signature".into())
+    } else if why.contains("Sha256Mismatch") {
+        let code = S3ErrorCode::Custom("XAmzContentSHA256Mismatch".into());
+        let mut error = S3Error::with_message(code, "the body is not the one that was signed");
+        error.set_status_code(axum::http::StatusCode::BAD_REQUEST);
+        return error.into();
+    } else if why.contains(chunks::TOO_LARGE) {
+        (S3ErrorCode::EntityTooLarge, chunks::TOO_LARGE.into())
+    } else {
+        (S3ErrorCode::IncompleteBody, why)
+    };
+    S3Error::with_message(code, why).into()
+}

@@ -1,0 +1,42 @@
+//! The S3 API. An object is a name in the ledger for a blob, which is written and read like any
+//! other, so it has the same promises. `docs/s3.md` lists what is supported.
+//!
+//! A request passes [`front`], then `s3s`, which checks its signature and parses it, then
+//! [`access`], and so reaches its operation.
+
+mod access;
+mod buckets;
+mod checksum;
+mod chunks;
+mod completion;
+mod front;
+mod incoming;
+mod listing;
+mod multipart;
+mod operations;
+mod read;
+mod terms;
+mod write;
+
+use std::sync::Arc;
+
+use axum::Router;
+use client::Client;
+use protocol::Secrets;
+use s3s::service::S3ServiceBuilder;
+
+/// The one region. Requests may be signed for any.
+pub const REGION: &str = "us-east-1";
+
+#[derive(Clone)]
+struct Archive {
+    client: Arc<Client>,
+}
+
+pub fn routes(client: Arc<Client>, secrets: Secrets) -> Router {
+    let keys = access::Keys { client: client.clone(), secrets };
+    let mut service = S3ServiceBuilder::new(Archive { client });
+    service.set_auth(keys.clone());
+    service.set_access(keys);
+    Router::new().fallback(front::serve).with_state(service.build())
+}

@@ -1,0 +1,237 @@
+//! The four lists of a bucket, which are one walk in different words.
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use protocol::catalog::{self, ListMultiparts, ListObjects, PAGE, Page, Walk};
+use s3s::{S3Request, S3Response, dto::*, s3_error};
+
+use crate::{
+    Archive, checksum,
+    read::to_the_second,
+    terms::{Reply, Result, etag, fail, owner},
+};
+
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+
+/// A walk, and how its answer is to be written.
+struct Listing {
+    walk: Walk,
+    /// XML can't carry every key, so clients may ask for them as in a URL.
+    escape: bool,
+}
+
+/// A page in S3's terms.
+struct Shown<T> {
+    entries: Option<Vec<T>>,
+    folders: Option<Vec<CommonPrefix>>,
+    /// The last key or folder, if there are more.
+    last: Option<String>,
+}
+
+/// The four inputs have these fields in common, but no trait.
+macro_rules! listing {
+    ($input:ident, after: $after:expr, limit: $limit:expr) => {{
+        let walk = Walk {
+            bucket: $input.bucket.clone(),
+            prefix: $input.prefix.clone().unwrap_or_default(),
+            delimiter: $input.delimiter.clone().unwrap_or_default(),
+            after: $after.clone().unwrap_or_default(),
+            limit: limit($limit)?,
+        };
+        Listing::new(walk, $input.encoding_type.as_ref())?
+    }};
+}
+
+pub fn limit(asked: Option<i32>) -> Result<usize> {
+    let negative = |_| s3_error!(InvalidArgument, "a list's length can't be negative");
+    Ok(asked.map_or(Ok(PAGE), usize::try_from).map_err(negative)?.min(PAGE))
+}
+
+impl Listing {
+    fn new(walk: Walk, encoding: Option<&EncodingType>) -> Result<Listing> {
+        if encoding.is_some_and(|encoding| encoding.as_str() != EncodingType::URL) {
+            fail!(InvalidArgument, "the only encoding-type is url");
+        }
+        Ok(Listing { walk, escape: encoding.is_some() })
+    }
+
+    fn write(&self, key: &str) -> String {
+        if self.escape { utf8_percent_encode(key, ESCAPED).to_string() } else { key.into() }
+    }
+
+    fn maybe(&self, key: Option<&String>) -> Option<String> {
+        key.map(|key| self.write(key))
+    }
+
+    fn prefix(&self) -> Option<String> {
+        Some(self.write(&self.walk.prefix))
+    }
+
+    fn delimiter(&self) -> Option<String> {
+        self.maybe(Some(&self.walk.delimiter).filter(|delimiter| !delimiter.is_empty()))
+    }
+
+    fn show<T, U>(&self, page: Page<T>, entry: impl Fn(Option<String>, T) -> U) -> Shown<U> {
+        let last = page.entries.last().filter(|_| page.truncated).map(|(key, _)| key.clone());
+        let (mut entries, mut folders) = (vec![], vec![]);
+        for (key, value) in page.entries {
+            match (Some(self.write(&key)), value) {
+                (key, Some(value)) => entries.push(entry(key, value)),
+                (prefix, None) => folders.push(CommonPrefix { prefix }),
+            }
+        }
+        Shown { entries: Some(entries), folders: Some(folders), last }
+    }
+}
+
+fn object(key: Option<String>, object: catalog::Object, owner: Option<Owner>) -> Object {
+    Object {
+        key,
+        size: Some(object.size as i64),
+        e_tag: etag(&object.etag),
+        last_modified: Some(to_the_second(object.modified).into()),
+        checksum_algorithm: object.checksum.as_ref().map(|c| vec![checksum::name_of(c.algorithm)]),
+        checksum_type: object.checksum.map(|c| checksum::kind(c.parts.is_some())),
+        storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+        owner,
+        restore_status: None,
+    }
+}
+
+impl Archive {
+    pub async fn list_objects(
+        &self,
+        S3Request { input, .. }: S3Request<ListObjectsInput>,
+    ) -> Reply<ListObjectsOutput> {
+        let listing = listing!(input, after: input.marker, limit: input.max_keys);
+        let page = self.client.ask(&ListObjects(listing.walk.clone())).await?;
+        let shown = listing.show(page, |key, found| object(key, found, owner()));
+        Ok(S3Response::new(ListObjectsOutput {
+            name: Some(input.bucket),
+            prefix: listing.prefix(),
+            delimiter: listing.delimiter(),
+            marker: Some(listing.write(&listing.walk.after)),
+            max_keys: Some(listing.walk.limit as i32),
+            encoding_type: input.encoding_type,
+            is_truncated: Some(shown.last.is_some()),
+            next_marker: listing.maybe(shown.last.as_ref()),
+            contents: shown.entries,
+            common_prefixes: shown.folders,
+            ..Default::default()
+        }))
+    }
+
+    pub async fn list_objects_v2(
+        &self,
+        S3Request { input, .. }: S3Request<ListObjectsV2Input>,
+    ) -> Reply<ListObjectsV2Output> {
+        let after = match input.continuation_token.as_ref().filter(|token| !token.is_empty()) {
+            None => input.start_after.clone(),
+            Some(token) => match hex::decode(token).map(String::from_utf8) {
+                Ok(Ok(key)) => Some(key),
+                _ => fail!(InvalidArgument, "the continuation token is not one of ours"),
+            },
+        };
+        let listing = listing!(input, after: after, limit: input.max_keys);
+        let page = self.client.ask(&ListObjects(listing.walk.clone())).await?;
+        let (count, owner) =
+            (page.entries.len(), owner().filter(|_| input.fetch_owner == Some(true)));
+        let shown = listing.show(page, |key, found| object(key, found, owner.clone()));
+        Ok(S3Response::new(ListObjectsV2Output {
+            name: Some(input.bucket),
+            prefix: listing.prefix(),
+            delimiter: listing.delimiter(),
+            start_after: listing.maybe(input.start_after.as_ref()),
+            continuation_token: input.continuation_token,
+            max_keys: Some(listing.walk.limit as i32),
+            key_count: Some(count as i32),
+            encoding_type: input.encoding_type,
+            is_truncated: Some(shown.last.is_some()),
+            next_continuation_token: shown.last.map(hex::encode),
+            contents: shown.entries,
+            common_prefixes: shown.folders,
+            ..Default::default()
+        }))
+    }
+
+    /// In a bucket without versions, each object is its own version `null`.
+    pub async fn list_object_versions(
+        &self,
+        S3Request { input, .. }: S3Request<ListObjectVersionsInput>,
+    ) -> Reply<ListObjectVersionsOutput> {
+        if !["", "null"].contains(&input.version_id_marker.as_deref().unwrap_or("")) {
+            fail!(InvalidArgument, "the only version is null");
+        }
+        let listing = listing!(input, after: input.key_marker, limit: input.max_keys);
+        let page = self.client.ask(&ListObjects(listing.walk.clone())).await?;
+        let shown = listing.show(page, |key, found| {
+            let Object {
+                key, size, e_tag, last_modified, checksum_algorithm, checksum_type, ..
+            } = object(key, found, None);
+            ObjectVersion {
+                key,
+                size,
+                e_tag,
+                last_modified,
+                checksum_algorithm,
+                checksum_type,
+                version_id: Some("null".into()),
+                is_latest: Some(true),
+                storage_class: Some(ObjectVersionStorageClass::STANDARD.to_owned().into()),
+                owner: owner(),
+                restore_status: None,
+            }
+        });
+        Ok(S3Response::new(ListObjectVersionsOutput {
+            name: Some(input.bucket),
+            prefix: listing.prefix(),
+            delimiter: listing.delimiter(),
+            key_marker: Some(listing.write(&listing.walk.after)),
+            version_id_marker: Some(input.version_id_marker.unwrap_or_default()),
+            max_keys: Some(listing.walk.limit as i32),
+            encoding_type: input.encoding_type,
+            is_truncated: Some(shown.last.is_some()),
+            next_key_marker: listing.maybe(shown.last.as_ref()),
+            next_version_id_marker: shown.last.map(|_| "null".into()),
+            versions: shown.entries,
+            common_prefixes: shown.folders,
+            ..Default::default()
+        }))
+    }
+
+    pub async fn list_multipart_uploads(
+        &self,
+        S3Request { input, .. }: S3Request<ListMultipartUploadsInput>,
+    ) -> Reply<ListMultipartUploadsOutput> {
+        let listing = listing!(input, after: input.key_marker, limit: input.max_uploads);
+        let after =
+            input.upload_id_marker.as_ref().filter(|id| !id.is_empty()).map(|id| id.parse());
+        let after = after.transpose().map_err(|_| s3_error!(InvalidArgument, "no such marker"))?;
+        let page = self.client.ask(&ListMultiparts(listing.walk.clone(), after)).await?;
+        let last_id = page.entries.last().and_then(|(_, upload)| Some(upload.as_ref()?.id));
+        let shown = listing.show(page, |key, upload| MultipartUpload {
+            key,
+            upload_id: Some(upload.id.to_string()),
+            initiated: Some(upload.began.into()),
+            checksum_algorithm: upload.algorithm.map(checksum::name_of),
+            checksum_type: upload.algorithm.map(|_| checksum::kind(upload.composite)),
+            storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
+            owner: owner(),
+            initiator: None,
+        });
+        Ok(S3Response::new(ListMultipartUploadsOutput {
+            bucket: Some(input.bucket),
+            prefix: listing.prefix(),
+            delimiter: listing.delimiter(),
+            key_marker: Some(listing.write(&listing.walk.after)),
+            upload_id_marker: Some(input.upload_id_marker.unwrap_or_default()),
+            max_uploads: Some(listing.walk.limit as i32),
+            encoding_type: input.encoding_type,
+            is_truncated: Some(shown.last.is_some()),
+            next_key_marker: listing.maybe(shown.last.as_ref()),
+            next_upload_id_marker: shown.last.and(last_id).map(|id| id.to_string()),
+            uploads: shown.entries,
+            common_prefixes: shown.folders,
+            ..Default::default()
+        }))
+    }
+}

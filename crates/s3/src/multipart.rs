@@ -1,0 +1,180 @@
+//! A multipart upload, up to its completion.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use protocol::{
+    MultipartId,
+    catalog::{AbortMultipart, Algorithm, BeginMultipart, Denial, GetMultipart, Multipart},
+};
+use s3s::{S3Request, S3Response, dto::*};
+
+use crate::{
+    Archive,
+    checksum::{self, fields},
+    incoming::{Incoming, Verified},
+    listing,
+    terms::{self, Reply, Result, etag, fail, owner},
+};
+
+/// An upload, as a request names it.
+pub struct Target {
+    pub id: MultipartId,
+    pub name: protocol::catalog::Name,
+}
+
+impl Target {
+    pub fn new(bucket: &str, key: &str, id: &str) -> Result<Target> {
+        let id = id.parse().map_err(|_| Denial::NoSuchUpload)?;
+        Ok(Target { id, name: terms::name(bucket, key)? })
+    }
+
+    /// A URL that was signed for one key must not reach another key's upload.
+    pub fn check(&self, found: &Multipart) -> Result<()> {
+        if found.name.as_ref() != Some(&self.name) {
+            return Err(Denial::NoSuchUpload.into());
+        }
+        Ok(())
+    }
+}
+
+impl Archive {
+    pub async fn create_multipart_upload(
+        &self,
+        S3Request { input, headers, .. }: S3Request<CreateMultipartUploadInput>,
+    ) -> Reply<CreateMultipartUploadOutput> {
+        let name = Some(terms::name(&input.bucket, &input.key)?);
+        let attributes = terms::attributes(&headers, input.metadata)?;
+        let algorithm = input.checksum_algorithm.map(|name| checksum::named(name.as_str()));
+        let algorithm = algorithm.transpose()?;
+        let is_crc = algorithm.and_then(checksum::crc_of).is_some();
+        let may_compose = algorithm.is_some_and(|algorithm| algorithm != Algorithm::Crc64Nvme);
+        let composite = match input.checksum_type.as_ref().map(ChecksumType::as_str) {
+            None => may_compose,
+            Some(ChecksumType::COMPOSITE) if may_compose => true,
+            Some(ChecksumType::FULL_OBJECT) if is_crc => false,
+            Some(other) => fail!(InvalidRequest, "that checksum can't be of the type {other}"),
+        };
+        // The time comes first, so that a key's uploads are listed in the order that they began.
+        let began = SystemTime::now();
+        let micros = began.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+        let id = MultipartId((micros << 72 | rand::random::<u128>() >> 56).to_be_bytes());
+        let multipart = Multipart { id, name, began, attributes, algorithm, composite };
+        self.client.edit(BeginMultipart(multipart)).await?;
+        Ok(S3Response::new(CreateMultipartUploadOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            upload_id: Some(id.to_string()),
+            checksum_algorithm: algorithm.map(checksum::name_of),
+            checksum_type: algorithm.map(|_| checksum::kind(composite)),
+            ..Default::default()
+        }))
+    }
+
+    pub async fn upload_part(
+        &self,
+        request: S3Request<UploadPartInput>,
+    ) -> Reply<UploadPartOutput> {
+        let S3Request { input, headers, trailing_headers, .. } = request;
+        let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
+        let incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
+        let part = self.save_part(target, input.part_number, incoming).await?;
+        let mut output =
+            UploadPartOutput { e_tag: etag(&hex::encode(part.md5)), ..Default::default() };
+        checksum::fill(fields!(output &mut), part.checksum.as_ref());
+        Ok(S3Response::new(output))
+    }
+
+    /// A stripe has one owner, so the bytes are read and saved again.
+    pub async fn upload_part_copy(
+        &self,
+        S3Request { input, headers, .. }: S3Request<UploadPartCopyInput>,
+    ) -> Reply<UploadPartCopyOutput> {
+        let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
+        let (_, source, _) = self.source(&input.copy_source, &headers).await?;
+        let range = match input.copy_source_range.as_deref().map(Range::parse) {
+            None => 0..source.size,
+            Some(Ok(Range::Int { first, last: Some(last) })) if last < source.size => {
+                first..last + 1
+            }
+            _ => fail!(InvalidArgument, "the range must be bytes=FIRST-LAST, within the source"),
+        };
+        let size = range.end - range.start;
+        let incoming = Incoming::of(self.read(&source, range).await?, size)?;
+        let part = self.save_part(target, input.part_number, incoming).await?;
+        let mut result = CopyPartResult {
+            e_tag: etag(&hex::encode(part.md5)),
+            last_modified: Some(SystemTime::now().into()),
+            ..Default::default()
+        };
+        checksum::fill(fields!(result &mut), part.checksum.as_ref());
+        let copy_part_result = Some(result);
+        Ok(S3Response::new(UploadPartCopyOutput { copy_part_result, ..Default::default() }))
+    }
+
+    async fn save_part(&self, to: Target, number: i32, mut incoming: Incoming) -> Result<Verified> {
+        let number = number.try_into().unwrap_or(0);
+        let mut part = self.client.upload_part(to.id, number, incoming.size).await?;
+        to.check(&part.multipart)?;
+        if let Some(algorithm) = part.multipart.algorithm {
+            incoming.require(algorithm)?;
+        }
+        while let Some(bytes) = incoming.next().await? {
+            part.write(bytes).await?;
+        }
+        let verified = incoming.verify().await?;
+        part.finish(Some(verified.md5), verified.checksum.clone()).await?;
+        Ok(verified)
+    }
+
+    pub async fn list_parts(
+        &self,
+        S3Request { input, .. }: S3Request<ListPartsInput>,
+    ) -> Reply<ListPartsOutput> {
+        let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
+        let (id, limit) = (target.id, listing::limit(input.max_parts)?);
+        let after = input.part_number_marker.unwrap_or(0).max(0) as u32;
+        let (upload, parts) = self.client.ask(&GetMultipart { id, after, limit }).await?;
+        target.check(&upload)?;
+        let last = parts.last().map_or(after, |part| part.number);
+        let beyond = GetMultipart { id, after: last, limit: 1 };
+        let truncated = parts.len() == limit && !self.client.ask(&beyond).await?.1.is_empty();
+        let parts = parts.into_iter().map(|found| {
+            let mut part = Part {
+                part_number: Some(found.number as i32),
+                size: Some(found.size as i64),
+                e_tag: found.md5.and_then(|md5| etag(&hex::encode(md5))),
+                last_modified: Some(found.modified.into()),
+                ..Default::default()
+            };
+            checksum::fill(fields!(part &mut), found.checksum.as_ref());
+            part
+        });
+        Ok(S3Response::new(ListPartsOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            upload_id: Some(input.upload_id),
+            checksum_algorithm: upload.algorithm.map(checksum::name_of),
+            checksum_type: upload.algorithm.map(|_| checksum::kind(upload.composite)),
+            storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
+            owner: owner(),
+            max_parts: Some(limit as i32),
+            part_number_marker: Some(after as i32),
+            next_part_number_marker: Some(last as i32),
+            is_truncated: Some(truncated),
+            parts: Some(parts.collect()),
+            ..Default::default()
+        }))
+    }
+
+    pub async fn abort_multipart_upload(
+        &self,
+        S3Request { input, .. }: S3Request<AbortMultipartUploadInput>,
+    ) -> Reply<AbortMultipartUploadOutput> {
+        let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
+        target.check(
+            &self.client.ask(&GetMultipart { id: target.id, after: 0, limit: 0 }).await?.0,
+        )?;
+        self.client.edit(AbortMultipart(target.id)).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+}

@@ -1,0 +1,194 @@
+//! Reading objects.
+
+use std::{
+    ops,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use axum::http::HeaderMap;
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use protocol::catalog::{Attributes, GetObject, Name, Object};
+use s3s::{S3Error, S3Request, S3Response, dto::*, s3_error};
+
+use crate::{
+    Archive, checksum,
+    terms::{self, Reply, Result, STORED, about, fail, header, parameters, set},
+};
+
+/// Where the steps of a wary read end. They go on past what the sockets' buffers can swallow.
+const WARY_STEPS: [u64; 8] =
+    [256 << 10, 1 << 20, 2 << 20, 4 << 20, 6 << 20, 8 << 20, 12 << 20, 16 << 20];
+
+/// What a GET and a HEAD have in common.
+struct Found {
+    object: Object,
+    metadata: Option<Metadata>,
+    range: ops::Range<u64>,
+    headers: HeaderMap,
+}
+
+impl Archive {
+    pub async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
+        let name = terms::name(&request.input.bucket, &request.input.key)?;
+        let Found { object, metadata, range, headers } =
+            self.find(name, request.input.range, &request).await?;
+        let body = match request.input.range {
+            Some(Range::Int { last: None, .. }) => self.read_warily(&object, range).await?,
+            _ => self.read(&object, range).await?,
+        };
+        let body = body.map_err(S3Error::from);
+        let body = s3s::Body::http_body_unsync(axum::body::Body::from_stream(body));
+        let output = GetObjectOutput { body: Some(body.into()), metadata, ..Default::default() };
+        let mut response = about(object.blob, output);
+        response.headers.extend(headers);
+        Ok(response)
+    }
+
+    pub async fn head_object(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> Reply<HeadObjectOutput> {
+        let name = terms::name(&request.input.bucket, &request.input.key)?;
+        let Found { object, metadata, headers, .. } =
+            self.find(name, request.input.range, &request).await?;
+        let mut response = about(object.blob, HeadObjectOutput { metadata, ..Default::default() });
+        response.headers.extend(headers);
+        Ok(response)
+    }
+
+    /// No object has tags, but the AWS CLI asks for them before it copies one.
+    pub async fn get_object_tagging(
+        &self,
+        S3Request { input, .. }: S3Request<GetObjectTaggingInput>,
+    ) -> Reply<GetObjectTaggingOutput> {
+        self.client.ask(&GetObject(terms::name(&input.bucket, &input.key)?)).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    async fn find<T: Sync>(
+        &self,
+        name: Name,
+        range: Option<Range>,
+        S3Request { headers: asked, uri, .. }: &S3Request<T>,
+    ) -> Result<Found> {
+        let (object, attributes) = self.client.ask(&GetObject(name)).await?;
+        let (etag, modified) = (format!("\"{}\"", object.etag), http_date(object.modified));
+        let mut headers = HeaderMap::new();
+        set(&mut headers, "etag", &etag);
+        set(&mut headers, "last-modified", &modified);
+        if !is_wanted(&object, asked, "")? {
+            let mut unchanged = s3_error!(NotModified);
+            unchanged.set_headers(headers);
+            return Err(unchanged.into());
+        }
+
+        let (size, same) = (object.size, |known| known == etag || known == modified);
+        let range = match range.filter(|_| header(asked, "if-range").is_none_or(same)) {
+            Some(range) => {
+                let Some(range) = range.check(size).ok().filter(|range| !range.is_empty()) else {
+                    fail!(InvalidRange, "the range lies outside the object's {size} bytes");
+                };
+                let shown = format!("bytes {}-{}/{size}", range.start, range.end - 1);
+                set(&mut headers, "content-range", &shown);
+                range
+            }
+            None => {
+                if header(asked, "x-amz-checksum-mode") == Some("ENABLED")
+                    || parameters(uri).any(|(name, _)| name == "x-amz-checksum-mode")
+                {
+                    checksum::show(&mut headers, object.checksum.as_ref());
+                }
+                0..size
+            }
+        };
+        set(&mut headers, "accept-ranges", "bytes");
+        set(&mut headers, "content-length", &(range.end - range.start).to_string());
+        set(&mut headers, "content-type", "binary/octet-stream");
+        attributes.headers.iter().for_each(|(name, value)| set(&mut headers, name, value));
+        for (name, value) in parameters(uri) {
+            if let Some(name) = name.strip_prefix("response-").filter(|n| STORED.contains(n)) {
+                set(&mut headers, name, &value);
+            }
+        }
+        let metadata = Some(attributes.metadata.into_iter().collect());
+        Ok(Found { object, metadata, range, headers })
+    }
+
+    /// What a copy is to be made of, if it meets the request's conditions.
+    pub async fn source(
+        &self,
+        source: &CopySource,
+        headers: &HeaderMap,
+    ) -> Result<(Name, Object, Attributes)> {
+        let name = match source {
+            CopySource::Bucket { bucket, key, version_id }
+                if version_id.as_deref().is_none_or(|version| version == "null") =>
+            {
+                terms::name(bucket, key)?
+            }
+            _ => fail!(NotImplemented, "the source must be a bucket and a key, with no version"),
+        };
+        let (object, attributes) = self.client.ask(&GetObject(name.clone())).await?;
+        if !is_wanted(&object, headers, "x-amz-copy-source-")? {
+            fail!(PreconditionFailed, "the source has not changed");
+        }
+        Ok((name, object, attributes))
+    }
+
+    pub async fn read(
+        &self,
+        object: &Object,
+        range: ops::Range<u64>,
+    ) -> Result<BoxStream<'static, Result<Bytes>>> {
+        let blob = self.client.find(object.blob).await?;
+        Ok(self.client.open(blob, range).await?.err_into().boxed())
+    }
+
+    /// A player seeks by asking for all from some point on, and hanging up when it has enough.
+    /// So such a read fetches far ahead only once it has shown that it goes on.
+    async fn read_warily(
+        &self,
+        object: &Object,
+        range: ops::Range<u64>,
+    ) -> Result<BoxStream<'static, Result<Bytes>>> {
+        let cuts = WARY_STEPS.map(|step| range.end.min(range.start + step));
+        let (client, blob) = (self.client.clone(), self.client.find(object.blob).await?);
+        let first = client.open(blob.clone(), range.start..cuts[0]).await?;
+        let later = cuts.into_iter().zip(cuts.into_iter().skip(1).chain([range.end]));
+        let later = stream::iter(later.filter(|(start, end)| start < end))
+            .flat_map(move |(start, end)| client.download(blob.clone(), start..end));
+        Ok(first.chain(later).err_into().boxed())
+    }
+}
+
+/// Weighs a read's conditions, as RFC 9110 does in section 13.2.2. `false` is "not modified".
+fn is_wanted(object: &Object, headers: &HeaderMap, prefix: &str) -> Result<bool> {
+    let given = |name| header(headers, format!("{prefix}{name}"));
+    let matches = |name| {
+        let is_ours = |etag: &str| ["*", &object.etag].contains(&etag.trim().trim_matches('"'));
+        given(name).map(|etags| etags.split(',').any(is_ours))
+    };
+    let changed_since = |name| {
+        let since = Timestamp::parse(TimestampFormat::HttpDate, given(name)?).ok()?;
+        Some(Timestamp::from(to_the_second(object.modified)) > since)
+    };
+    if !matches("if-match").or(changed_since("if-unmodified-since").map(|c| !c)).unwrap_or(true) {
+        fail!(PreconditionFailed, "the object is not as the request's condition says");
+    }
+    Ok(matches("if-none-match").map(|m| !m).or(changed_since("if-modified-since")).unwrap_or(true))
+}
+
+/// Headers can say no more than this, and clients compare them with listings.
+pub fn to_the_second(time: SystemTime) -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
+}
+
+fn http_date(time: SystemTime) -> String {
+    let mut date = vec![];
+    Timestamp::from(time).format(TimestampFormat::HttpDate, &mut date).ok();
+    String::from_utf8_lossy(&date).into()
+}

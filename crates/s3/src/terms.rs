@@ -1,0 +1,162 @@
+//! Translating between S3's terms and ours: errors, names, headers and conditions.
+
+use std::borrow::Cow;
+
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri, header::AsHeaderName};
+use protocol::{
+    ContentId,
+    catalog::{Attributes, Denial, Expect, Name},
+};
+use s3s::{
+    S3Error, S3ErrorCode, S3Response,
+    dto::{ETag, ETagCondition, Metadata, Owner},
+};
+
+pub type Result<T> = std::result::Result<T, Error>;
+pub type Reply<T> = Result<S3Response<T>>;
+
+/// An [`S3Error`] that our own errors turn into.
+#[derive(Debug)]
+pub struct Error(pub S3Error);
+
+/// Returns one of S3's errors.
+macro_rules! fail {
+    ($($error:tt)*) => {
+        return Err(s3s::s3_error!($($error)*).into())
+    };
+}
+pub(crate) use fail;
+
+impl From<S3Error> for Error {
+    fn from(error: S3Error) -> Error {
+        Error(error)
+    }
+}
+
+impl From<Error> for S3Error {
+    fn from(error: Error) -> S3Error {
+        error.0
+    }
+}
+
+impl From<client::Error> for Error {
+    fn from(error: client::Error) -> Error {
+        let code = match error {
+            client::Error::Unavailable(_) => S3ErrorCode::ServiceUnavailable,
+            client::Error::Invalid(_) | client::Error::WrongId { .. } => {
+                S3ErrorCode::InvalidArgument
+            }
+            client::Error::Denied(denial) => code_of(denial),
+        };
+        Error(S3Error::with_message(code, error.to_string()))
+    }
+}
+
+impl From<Denial> for Error {
+    fn from(denial: Denial) -> Error {
+        client::Error::from(denial).into()
+    }
+}
+
+pub fn code_of(denial: Denial) -> S3ErrorCode {
+    match denial {
+        // The name has changed since it was looked up, and the next try will see how.
+        Denial::NoSuchBlob | Denial::Deleted => S3ErrorCode::ServiceUnavailable,
+        Denial::NoSuchBucket => S3ErrorCode::NoSuchBucket,
+        Denial::NoSuchKey => S3ErrorCode::NoSuchKey,
+        Denial::NoSuchUpload => S3ErrorCode::NoSuchUpload,
+        Denial::NoSuchPart => S3ErrorCode::InvalidPart,
+        Denial::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
+        Denial::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
+        Denial::TooManyBuckets => S3ErrorCode::TooManyBuckets,
+        Denial::Unexpected => S3ErrorCode::PreconditionFailed,
+    }
+}
+
+/// `s3s` has checked the bucket's name.
+pub fn name(bucket: &str, key: &str) -> Result<Name> {
+    if key.len() > 1024 {
+        fail!(KeyTooLongError, "a key has at most 1,024 bytes");
+    }
+    if key.is_empty() || key.contains('\0') {
+        fail!(InvalidArgument, "a key can't be empty or have a NUL");
+    }
+    Ok(Name { bucket: bucket.into(), key: key.into() })
+}
+
+/// Everything belongs to the archive, not to the key that wrote it.
+pub fn owner() -> Option<Owner> {
+    Some(Owner { id: Some("shardtide".into()), display_name: Some("shardtide".into()) })
+}
+
+pub fn etag(value: &str) -> Option<ETag> {
+    Some(ETag::Strong(value.into()))
+}
+
+pub fn header(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
+    str::from_utf8(headers.get(name)?.as_bytes()).ok()
+}
+
+pub fn parameters(uri: &Uri) -> impl Iterator<Item = (Cow<'_, str>, Cow<'_, str>)> {
+    form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes())
+}
+
+/// Leaves out a value that no header can have.
+pub fn set(headers: &mut HeaderMap, name: &str, value: &str) {
+    if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value)) {
+        headers.insert(name, value);
+    }
+}
+
+/// An answer that shows its object's content ID.
+pub fn about<T>(blob: ContentId, output: T) -> S3Response<T> {
+    let mut response = S3Response::new(output);
+    set(&mut response.headers, "x-shardtide-content-id", &blob.to_string());
+    response
+}
+
+/// The headers that are stored with an object.
+pub const STORED: [&str; 6] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-type",
+    "expires",
+];
+
+pub fn attributes(headers: &HeaderMap, metadata: Option<Metadata>) -> Result<Attributes> {
+    let stored = STORED.into_iter().filter_map(|name| {
+        let mut value = header(headers, name)?.to_owned();
+        if name == "content-encoding" {
+            // That one is how the request was sent, not how the object is.
+            let codings = value.split(',').filter(|coding| coding.trim() != "aws-chunked");
+            value = codings.collect::<Vec<_>>().join(",").trim().into();
+        }
+        (!value.is_empty()).then(|| (name.to_owned(), value))
+    });
+    let metadata = metadata.into_iter().flatten().collect();
+    let attributes = Attributes { headers: stored.collect(), metadata };
+    let len = |(name, value): (&String, &String)| name.len() + value.len();
+    if attributes.metadata.iter().map(len).sum::<usize>() > 2 << 10
+        || attributes.headers.iter().map(len).sum::<usize>() > 6 << 10
+    {
+        fail!(MetadataTooLarge, "an object has at most 2 KiB of metadata, and 6 KiB of headers");
+    }
+    Ok(attributes)
+}
+
+/// A write's condition.
+pub fn expect(headers: &HeaderMap) -> Result<Expect> {
+    let condition = |name| {
+        let parsed = headers.get(name).map(|v| ETagCondition::parse_http_header(v.as_bytes()));
+        parsed.transpose().map_err(|_| s3s::s3_error!(InvalidArgument, "{name} is malformed"))
+    };
+    Ok(match (condition("if-match")?, condition("if-none-match")?) {
+        (None, None) => Expect::Anything,
+        (None, Some(ETagCondition::Any)) => Expect::Nothing,
+        (Some(ETagCondition::Any), None) => Expect::Something,
+        (Some(ETagCondition::ETag(etag)), None) => Expect::Etag(etag.into_value()),
+        _ => fail!(NotImplemented, "a write takes either If-Match, or If-None-Match: *"),
+    })
+}

@@ -1,0 +1,156 @@
+//! Putting, copying and deleting objects.
+
+use std::time::SystemTime;
+
+use futures::{StreamExt, stream};
+use protocol::catalog::{
+    self, DeleteObjects, Denial, Expect, GetBucket, GetObject, Keep, Keeper, Name, Naming, PAGE,
+};
+use s3s::{S3Request, S3Response, dto::*};
+
+use crate::{
+    Archive,
+    checksum::{self, fields},
+    front::Posted,
+    incoming::{Incoming, Verified},
+    terms::{self, Reply, Result, about, code_of, etag, fail},
+};
+
+/// Keys deleted in one transaction. Uploads wait for its lock.
+const DELETED_AT_ONCE: usize = 100;
+
+impl Archive {
+    pub async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
+        let S3Request { input, headers, trailing_headers, .. } = request;
+        let (name, expect) = (terms::name(&input.bucket, &input.key)?, terms::expect(&headers)?);
+        let attributes = terms::attributes(&headers, input.metadata)?;
+        let mut incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
+        self.foresee(&name, &expect).await?;
+
+        let mut upload = self.client.upload().await?;
+        while let Some(bytes) = incoming.next().await? {
+            upload.write(bytes).await?;
+        }
+        let Verified { md5, checksum } = incoming.verify().await?;
+        let staged = upload.stage(None).await?;
+        let object = catalog::Object {
+            blob: staged.id,
+            size: staged.size,
+            etag: hex::encode(md5),
+            checksum,
+            modified: SystemTime::now(),
+            multipart: None,
+        };
+        let output = PutObjectOutput { e_tag: etag(&object.etag), ..Default::default() };
+        let mut response = about(object.blob, output);
+        checksum::show(&mut response.headers, object.checksum.as_ref());
+        staged.keep(Keeper::Name(Naming { name, object, attributes, expect }.into())).await?;
+        Ok(response)
+    }
+
+    /// Refuses a write that would be refused at its end, before the work is done.
+    pub async fn foresee(&self, name: &Name, expect: &Expect) -> Result<()> {
+        if let Expect::Anything = expect {
+            return Ok(self.client.ask(&GetBucket(name.bucket.clone())).await?);
+        }
+        let found = match self.client.ask(&GetObject(name.clone())).await {
+            Err(client::Error::Denied(Denial::NoSuchKey)) => None,
+            found => Some(found?.0),
+        };
+        Ok(expect.check(found.as_ref())?)
+    }
+
+    /// Only gives the source's blob another name.
+    pub async fn copy_object(
+        &self,
+        request: S3Request<CopyObjectInput>,
+    ) -> Reply<CopyObjectOutput> {
+        let S3Request { input, headers, .. } = request;
+        let (name, expect) = (terms::name(&input.bucket, &input.key)?, terms::expect(&headers)?);
+        let (from, source, attributes) = self.source(&input.copy_source, &headers).await?;
+        let attributes = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
+            Some(MetadataDirective::REPLACE) => terms::attributes(&headers, input.metadata)?,
+            None | Some(MetadataDirective::COPY) if from != name => attributes,
+            None | Some(MetadataDirective::COPY) => {
+                fail!(InvalidRequest, "a copy of an object onto itself must replace its metadata")
+            }
+            Some(other) => fail!(InvalidArgument, "{other} is no metadata directive"),
+        };
+        if let Some(asked) = &input.checksum_algorithm
+            && Some(checksum::named(asked.as_str())?)
+                != source.checksum.as_ref().map(|c| c.algorithm)
+        {
+            fail!(NotImplemented, "a copy keeps the checksum of its source");
+        }
+
+        let object = catalog::Object { modified: SystemTime::now(), multipart: None, ..source };
+        let mut result = CopyObjectResult {
+            e_tag: etag(&object.etag),
+            last_modified: Some(object.modified.into()),
+            ..Default::default()
+        };
+        checksum::fill(fields!(result &mut), object.checksum.as_ref());
+        let id = object.blob;
+        let keeper = Keeper::Name(Naming { name, object, attributes, expect }.into());
+        self.client.edit(Keep { id, source: None, keeper }).await?;
+        Ok(about(id, CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
+    }
+
+    pub async fn delete_object(
+        &self,
+        S3Request { input, headers, .. }: S3Request<DeleteObjectInput>,
+    ) -> Reply<DeleteObjectOutput> {
+        let Name { bucket, key } = terms::name(&input.bucket, &input.key)?;
+        let keys = vec![(key, terms::expect(&headers)?)];
+        self.client.edit(DeleteObjects { bucket, keys }).await?.remove(0)?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    pub async fn delete_objects(
+        &self,
+        S3Request { input, headers, extensions, .. }: S3Request<DeleteObjectsInput>,
+    ) -> Reply<DeleteObjectsOutput> {
+        let xml = extensions.get().map(|Posted(xml)| std::mem::take(&mut *xml.lock()).into());
+        let xml = StreamingBlob::wrap(stream::iter(xml).map(Ok::<_, std::io::Error>));
+        let mut incoming = Incoming::sent(Some(xml), &headers, None)?;
+        while incoming.next().await?.is_some() {}
+        incoming.verify().await?;
+
+        let Delete { objects, quiet } = input.delete;
+        if !(1..=PAGE).contains(&objects.len()) {
+            fail!(MalformedXML, "a request deletes 1 to {PAGE} objects");
+        }
+        let keys = objects.iter().map(|object| doomed(&input.bucket, object));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let mut answers = vec![];
+        for keys in keys.chunks(DELETED_AT_ONCE) {
+            let delete = DeleteObjects { bucket: input.bucket.clone(), keys: keys.into() };
+            answers.extend(self.client.edit(delete).await?);
+        }
+
+        let (mut deleted, mut errors) = (vec![], vec![]);
+        for (ObjectIdentifier { key, version_id, .. }, answer) in objects.into_iter().zip(answers) {
+            let key = Some(key);
+            match answer {
+                Ok(()) if quiet == Some(true) => {}
+                Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
+                Err(denial) => {
+                    let code = Some(code_of(denial).as_str().into());
+                    errors.push(Error { code, key, message: Some(denial.to_string()), version_id });
+                }
+            }
+        }
+        let (deleted, errors) = (Some(deleted), Some(errors));
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
+    }
+}
+
+fn doomed(bucket: &str, object: &ObjectIdentifier) -> Result<(String, Expect)> {
+    let ObjectIdentifier { key, e_tag, last_modified_time, size, version_id } = object;
+    let has_version = version_id.as_ref().is_some_and(|version| version != "null");
+    if last_modified_time.is_some() || size.is_some() || has_version {
+        fail!(NotImplemented, "an object is deleted by its key, and on no condition but its ETag");
+    }
+    let expect = e_tag.as_ref().map_or(Expect::Anything, |etag| Expect::Etag(etag.value().into()));
+    Ok((terms::name(bucket, key)?.key, expect))
+}

@@ -1,0 +1,140 @@
+//! `ls`, `stat`, `rm`, `restore` and `retention`: seeing and deciding what is kept.
+
+use anyhow::{Context, Result};
+use protocol::{
+    ContentId,
+    catalog::{ChangeRetention, Listed, PAGE, Retention, Standing},
+};
+use reqwest::Method;
+
+use crate::{
+    api::{Api, Connection, Gateway, json, send},
+    output::{self, Output},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the blobs that you hold
+    Ls {
+        #[command(flatten)]
+        whose: Whose,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+    /// Show blobs' sizes, and the holds and S3 names that keep them
+    Stat(Blobs),
+    /// Drop your hold on blobs. One with no hold and no name is deleted after a grace period
+    Rm {
+        #[command(flatten)]
+        whose: Whose,
+        #[command(flatten)]
+        blobs: Blobs,
+    },
+    /// Hold blobs again, which ends their grace period
+    Restore(Blobs),
+    /// Show or change how long unwanted blobs and unfinished uploads are kept
+    Retention {
+        /// From a blob's losing its last hold or name to its deletion
+        #[arg(long, value_name = "TIME")]
+        grace: Option<humantime::Duration>,
+        /// From an unfinished upload's last part to its expiry
+        #[arg(long, value_name = "TIME")]
+        abandon_after: Option<humantime::Duration>,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Blobs {
+    #[arg(required = true, value_name = "ID")]
+    ids: Vec<ContentId>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    cluster: Connection,
+}
+
+#[derive(clap::Args, serde::Serialize)]
+pub struct Whose {
+    /// Another token's, instead of yours
+    #[arg(long, value_name = "NAME")]
+    holder: Option<String>,
+    /// Everybody's
+    #[arg(long, conflicts_with = "holder")]
+    all: bool,
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::Ls { whose, output, cluster } => list(&cluster.open()?, &whose, output).await,
+            Command::Stat(blobs) => blobs.each(Method::GET, "/standing", None).await,
+            Command::Rm { whose, blobs } => blobs.each(Method::DELETE, "", Some(whose)).await,
+            Command::Restore(blobs) => blobs.each(Method::PUT, "/hold", None).await,
+            Command::Retention { grace, abandon_after, output, cluster } => {
+                let api = cluster.open()?;
+                if grace.is_some() || abandon_after.is_some() {
+                    let grace_seconds = grace.map(|time| time.as_secs());
+                    let abandon_seconds = abandon_after.map(|time| time.as_secs());
+                    let change = ChangeRetention { grace_seconds, abandon_seconds };
+                    api.tell(Method::PATCH, "/v1/retention", &change).await?;
+                }
+                let now: Retention = api.get("/v1/retention").await?;
+                let [grace, abandon] = [now.grace_seconds, now.abandon_seconds].map(time);
+                let text = format!(
+                    "A blob is deleted {grace} after it loses its last hold or name.\n\
+                     An unfinished upload expires {abandon} after its last part."
+                );
+                output.show(&now, text)
+            }
+        }
+    }
+}
+
+impl Blobs {
+    async fn each(self, method: Method, path: &str, whose: Option<Whose>) -> Result<()> {
+        let api = self.cluster.open()?;
+        for id in self.ids {
+            let path = format!("/v1/blobs/{id}{path}");
+            let request = |to: &Gateway| to.request(method.clone(), &path).query(&whose);
+            let answer = api.attempt(async |to| json(send(request(to)).await?).await).await;
+            let standing: Standing = answer.with_context(|| id.to_string())?;
+            self.output.show(&standing, describe(&standing))?;
+        }
+        Ok(())
+    }
+}
+
+async fn list(api: &Api, whose: &Whose, output: Output) -> Result<()> {
+    let mut after = None;
+    loop {
+        let request = |to: &Gateway| {
+            to.request(Method::GET, "/v1/blobs").query(whose).query(&[("after", after)])
+        };
+        let page: Vec<Listed> =
+            api.attempt(async |to| json(send(request(to)).await?).await).await?;
+        for blob in &page {
+            output.show(blob, format!("{}  {:>9}", blob.id, output::size(blob.size)))?;
+        }
+        let Some(last) = page.get(PAGE - 1) else { return Ok(()) };
+        after = Some(last.id);
+    }
+}
+
+fn describe(Standing { id, size, holds, names, grace_left_seconds }: &Standing) -> String {
+    let holds = holds.iter().map(|holder| format!("\n  held by {holder}"));
+    let names = names.iter().map(|name| format!("\n  named s3://{name}"));
+    let fate = grace_left_seconds.map(|left| {
+        format!("\n  nothing keeps it: it is deleted in {}, unless it is restored", time(left))
+    });
+    format!("{id}  {}{}", output::size(*size), holds.chain(names).chain(fate).collect::<String>())
+}
+
+fn time(seconds: u64) -> String {
+    output::time(seconds as f64)
+}

@@ -1,0 +1,143 @@
+//! The tools that editors have, against a cluster that is in the middle of a change, and has lost
+//! a leaving node to a crash.
+
+use std::{fs, process::Command};
+
+use protocol::report::NodeState;
+use serde_json::Value;
+
+use crate::harness::{Blob, Cluster, Ledger, Ran, nodes};
+
+on_both_ledgers!(boto3_is_answered_as_s3_would);
+
+/// Runs `work` while the change is held open, and gives the cluster once that has finished.
+fn during_a_change(ledger: Ledger, work: impl FnOnce(&Cluster)) -> Cluster {
+    let cluster = Cluster::up_on(ledger, "--gateways 2 --coordinators 2");
+    cluster.fill();
+    cluster.replace(&nodes(0..2));
+    cluster.begin_held_change();
+    // Slower still, since the work takes minutes on a small machine.
+    cluster.operate("repair-rate 4KB").ok();
+    cluster.kill(&nodes(0..1));
+    work(&cluster);
+    cluster.let_finish();
+    cluster.await_state(&nodes(1..2), NodeState::Retired);
+    cluster.wipe(&nodes(1..2));
+    cluster
+}
+
+/// Runs a script that stops at the first failure, with every tool pointed at the cluster.
+#[track_caller]
+pub fn shell(cluster: &Cluster, script: &str) -> String {
+    let listing = fs::read(cluster.path("cluster/cluster.json")).unwrap();
+    let s3 = &serde_json::from_slice::<Value>(&listing).unwrap()["s3"];
+    let program = std::path::Path::new(env!("CARGO_BIN_EXE_shardtide"));
+    let path =
+        format!("{}:{}", program.parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let settings = [
+        ("AWS_ENDPOINT_URL", &s3["endpoints"][0]),
+        ("AWS_ACCESS_KEY_ID", &s3["access_key"]),
+        ("AWS_SECRET_ACCESS_KEY", &s3["secret_key"]),
+        ("AWS_DEFAULT_REGION", &s3["region"]),
+        ("RCLONE_S3_ENDPOINT", s3["endpoints"].as_array().unwrap().last().unwrap()),
+    ];
+    let mut bash = Command::new("bash");
+    bash.args(["-euxo", "pipefail", "-c", script]).current_dir(cluster.path(""));
+    bash.envs(cluster.command("").get_envs().map(|(name, value)| (name, value.unwrap())));
+    bash.envs(settings.map(|(name, value)| (name, value.as_str().unwrap())));
+    bash.env("PATH", path).env("CLUSTER", cluster.path("cluster")).env("no_proxy", "*");
+    // The tester's own settings are to play no part.
+    bash.env("AWS_CONFIG_FILE", cluster.path("aws-config")).env("RCLONE_CONFIG", "/dev/null");
+    Ran::of(bash.env_remove("AWS_PROFILE").env_remove("AWS_CA_BUNDLE")).ok()
+}
+
+/// The cases are in `tests/s3`.
+fn boto3_is_answered_as_s3_would(ledger: Ledger) {
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    let script = format!("python3 -B -m unittest discover --start-directory '{tests}'");
+    let cluster = during_a_change(ledger, |cluster| drop(shell(cluster, &script)));
+    assert_eq!(cluster.fsck().unreadable, 0);
+}
+
+#[test]
+fn the_aws_cli_and_rclone_keep_a_folder_in_step() {
+    let remote = ":s3,provider=Other,env_auth=true:reels";
+    let cluster = during_a_change(Ledger::Sqlite, |cluster| {
+        fs::create_dir_all(cluster.path("day/a b/ü+")).unwrap();
+        let files = [("master.mov", 21_000_000), ("a b/ü+/take.mov", 300_000), ("empty", 0)];
+        for (name, len) in files {
+            fs::write(cluster.path("day").join(name), Blob::random(len).bytes()).unwrap();
+        }
+        let aws = r#"
+            aws s3 mb s3://reels
+            aws s3 sync day s3://reels/aws
+            test -z "$(aws s3 sync day s3://reels/aws)"
+            test "$(aws s3 ls s3://reels/aws/ | awk '{print $NF}' | xargs)" = "b/ empty master.mov"
+            aws s3 cp s3://reels/aws/master.mov s3://reels/copy.mov
+            aws s3 cp s3://reels/copy.mov copy.mov
+            cmp copy.mov day/master.mov
+            shardtide stat $(b3sum --no-names copy.mov) | grep -c 'named s3://reels/' | grep -x 2
+            curl -fsS "$(aws s3 presign s3://reels/copy.mov)" | cmp - copy.mov
+            aws s3 rm s3://reels/copy.mov
+            test "$(aws s3 ls s3://reels | xargs)" = "PRE aws/"
+        "#;
+        shell(cluster, aws);
+        let rclone = format!(
+            "echo soon > day/gone
+            rclone sync --s3-upload-cutoff 10M --retries 1 day {remote}/rclone
+            rm day/gone
+            rclone sync --retries 1 day {remote}/rclone
+            rclone check day {remote}/rclone"
+        );
+        shell(cluster, &rclone);
+    });
+    let afterwards = format!(
+        "aws s3 sync s3://reels/aws back
+        diff -r day back
+        rclone check --download day {remote}/rclone
+        aws s3 rb --force s3://reels"
+    );
+    shell(&cluster, &afterwards);
+}
+
+#[test]
+fn ffmpeg_seeks_in_a_video_and_fetches_little_of_it() {
+    during_a_change(Ledger::Sqlite, |cluster| {
+        // Noise, so that it is large; its index is at the end, so that even probing has to seek.
+        let upload = "
+            ffmpeg -v error -f lavfi -i testsrc2=s=640x360:d=40,noise=alls=40:allf=t \
+                -c:v mpeg4 -q:v 4 -g 10 film.mp4
+            aws s3 mb s3://films
+            aws s3 cp film.mp4 s3://films/
+            aws configure set s3.signature_version s3v4
+            aws s3 presign s3://films/film.mp4 | tee url | grep X-Amz-Signature";
+        shell(cluster, upload);
+        let size = fs::metadata(cluster.path("film.mp4")).unwrap().len();
+        let read_by_nodes = || cluster.count("node", "disk_read_bytes", "download");
+        let before = read_by_nodes();
+        let seek = r#"
+            test "$(ffprobe -v error -show_entries format=duration -of csv=p=0 $(<url))" = 40.000000
+            frame() { ffmpeg -v debug -ss 30 -i "$1" -frames:v 1 -f md5 - 2>log; }
+            test "$(frame film.mp4)" = "$(frame $(<url))"
+            grep -oP 'Statistics: \K\d+(?= bytes read)' log"#;
+        let taken: u64 = shell(cluster, seek).trim().parse().unwrap();
+        let fetched = read_by_nodes() - before;
+        println!("Of {size} bytes, ffmpeg took {taken} and the nodes read {fetched}.");
+        assert!(taken < size / 20 && fetched < size / 3, "{taken}, {fetched} of {size}");
+    });
+}
+
+#[test]
+fn the_examples_in_the_readme_work() {
+    let readme = include_str!("../../../../README.md");
+    let blocks = readme.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let examples: Vec<_> = blocks.filter(|block| block.contains("curl ")).collect();
+    assert_eq!(examples.len(), 2);
+    during_a_change(Ledger::Sqlite, |cluster| {
+        fs::write(cluster.path("README.md"), readme).unwrap();
+        for example in examples {
+            let script = format!("SHARDTIDE_ENDPOINT=${{SHARDTIDE_ENDPOINT%%,*}}\n{example}");
+            assert!(shell(cluster, &script).contains("# Shardtide"));
+        }
+    });
+}

@@ -1,0 +1,146 @@
+//! Holds, names and the grace period: a blob goes when nobody wants it, and never before.
+
+use std::{thread, time::Duration};
+
+use protocol::catalog::{Listed, Standing};
+use reqwest::Method;
+use serde_json::Value;
+
+use crate::{
+    clients::shell,
+    harness::{Blob, Cluster, Ledger, eventually, nodes},
+};
+
+on_both_ledgers!(a_blob_goes_once_nothing_keeps_it, deleting_never_loses_what_was_promised);
+
+fn token(cluster: &Cluster, name: &str) -> String {
+    cluster.run(&format!("token create {name}")).ok().trim().into()
+}
+
+fn await_gone(cluster: &Cluster, blob: &Blob) {
+    let head = || cluster.request(Method::HEAD, &blob.path()).send().unwrap().status();
+    eventually("the blob is gone", || head() == 410);
+}
+
+fn stored_bytes(cluster: &Cluster) -> u64 {
+    cluster.status().nodes.iter().map(|node| node.stored_bytes).sum()
+}
+
+fn a_blob_goes_once_nothing_keeps_it(ledger: Ledger) {
+    let cluster = Cluster::up_on(ledger, "--gateways 2");
+    let (blob, canary, ada) = (Blob::random(40_000_000), Blob::random(9), token(&cluster, "ada"));
+    let id = &blob.id;
+    std::fs::write(cluster.path("file"), blob.bytes()).unwrap();
+    cluster.put(&blob);
+    cluster.run(&format!("put file --token {ada}")).ok();
+    shell(&cluster, "aws s3 mb s3://reels; aws s3 cp file s3://reels/a");
+    let listed: Listed = cluster.run(&format!("ls --json --token {ada}")).json();
+    assert_eq!((listed.id.to_string(), listed.size), (id.clone(), 40_000_000));
+
+    cluster.run(&format!("rm {id} --holder local --token {ada}")).fails(1, "only an admin");
+    let left: Standing = cluster.run(&format!("rm {id} --json")).json();
+    assert_eq!((left.holds, left.names), (vec!["ada".into()], vec!["reels/a".into()]));
+    let left: Standing = cluster.run(&format!("rm {id} --holder ada --json")).json();
+    assert_eq!((left.holds.len(), left.grace_left_seconds), (0, None));
+    shell(&cluster, "aws s3 rm s3://reels/a");
+    let left: Standing = cluster.run(&format!("stat {id} --json")).json();
+    assert!(left.grace_left_seconds > Some(6 * 24 * 3600));
+    cluster.read_back(std::slice::from_ref(&blob));
+    cluster.run(&format!("restore {id}")).ok();
+
+    // The canary's grace began later, so once it has gone the restored blob would have too.
+    cluster.put(&canary);
+    cluster.run(&format!("rm {}", canary.id)).ok();
+    cluster.run("retention --grace 1s").ok();
+    await_gone(&cluster, &canary);
+    cluster.read_back(std::slice::from_ref(&blob));
+
+    let all = nodes(0..20);
+    let on_disk = cluster.disk_bytes(&all);
+    cluster.run(&format!("rm {id}")).ok();
+    await_gone(&cluster, &blob);
+    for command in ["stat", "restore", "rm", "get -o copy"] {
+        cluster.run(&format!("{command} {id}")).fails(3, "deleted");
+    }
+    let certificate = cluster.request(Method::GET, &format!("{}/certificate", blob.path()));
+    assert_eq!(certificate.send().unwrap().status(), 410);
+    cluster.run(&format!("rm {}", Blob::random(5).id)).fails(3, "certified");
+    assert_eq!((cluster.status().blobs, cluster.status().bytes), (0, 0));
+    eventually("the nodes have swept", || stored_bytes(&cluster) == 0);
+    eventually("the space is back", || cluster.disk_bytes(&all) + 2 * 40_000_000 < on_disk);
+
+    cluster.put(&blob);
+    cluster.read_back(std::slice::from_ref(&blob));
+    cluster.await_healed(&[blob]);
+}
+
+/// With no grace at all, editors put, read and drop the same few blobs while the fleet changes.
+fn deleting_never_loses_what_was_promised(ledger: Ledger) {
+    let cluster = Cluster::up_on(ledger, "--gateways 2 --coordinators 2");
+    cluster.run("retention --grace 0s").ok();
+    let (mut kept, doomed) = (cluster.fill(), cluster.fill());
+    let shared = [Blob::random(200_000), Blob::random(20)];
+    let tokens = ["ada", "bob", "cy"].map(|name| token(&cluster, name));
+    let gateways = cluster.listing().gateways;
+    cluster.replace(&nodes(0..2));
+    cluster.begin_held_change();
+    cluster.kill(&nodes(0..1));
+
+    let edit = |token: &str| {
+        let http = reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy().build();
+        let (http, mut revivals) = (http.unwrap(), 0);
+        for blob in shared.iter().cycle().take(30) {
+            let request = |method| {
+                let gateway = &gateways[rand::random_range(0..2)];
+                http.request(method, format!("{gateway}{}", blob.path())).bearer_auth(token)
+            };
+            let saved = request(Method::PUT).body(blob.bytes()).send().unwrap();
+            revivals += u32::from(saved.error_for_status().unwrap().status() == 201);
+            thread::sleep(Duration::from_millis(rand::random_range(0..100)));
+            let read = request(Method::GET).send().unwrap().error_for_status().unwrap();
+            assert!(read.bytes().unwrap() == blob.bytes());
+            request(Method::DELETE).send().unwrap().error_for_status().unwrap();
+            thread::sleep(Duration::from_millis(rand::random_range(0..400)));
+        }
+        revivals
+    };
+    let revivals: u32 = thread::scope(|scope| {
+        let editors = tokens.each_ref().map(|token| scope.spawn(|| edit(token)));
+        cluster.operate("repair-rate 1MB").ok();
+        doomed.iter().for_each(|blob| drop(cluster.run(&format!("rm {}", blob.id)).ok()));
+        cluster.await_finish();
+        editors.map(|editor| editor.join().unwrap()).iter().sum()
+    });
+    assert!(revivals > 4, "the blobs were hardly ever gone, so nothing raced");
+
+    // The one-byte blobs of the two fills may be one and the same.
+    kept.retain(|blob| doomed.iter().all(|other| other.id != blob.id));
+    doomed.iter().chain(&shared).for_each(|blob| await_gone(&cluster, blob));
+    cluster.read_back(&kept);
+    cluster.await_healed(&kept);
+}
+
+#[test]
+fn an_abandoned_upload_outlives_its_gateway_and_then_expires() {
+    let cluster = Cluster::up("--gateways 2");
+    std::fs::write(cluster.path("part"), Blob::random(3_000_000).bytes()).unwrap();
+    let begin = "aws s3 mb s3://reels >&2
+        id=$(aws s3api create-multipart-upload --bucket reels --key a --query UploadId --output text)
+        aws s3api upload-part --bucket reels --key a --upload-id $id --part-number 1 --body part";
+    shell(&cluster, begin);
+    eventually("the nodes have the part", || stored_bytes(&cluster) > 6_000_000);
+    let uploads = || {
+        let listed = shell(&cluster, "aws s3api list-multipart-uploads --bucket reels");
+        serde_json::from_str::<Value>(&listed).unwrap_or_default()["Uploads"]
+            .as_array()
+            .map_or(0, Vec::len)
+    };
+    let gateway = ["gateway-0".into()];
+    cluster.kill(&gateway);
+    cluster.start(&gateway);
+    assert_eq!(uploads(), 1);
+
+    cluster.run("retention --abandon-after 1s").ok();
+    eventually("the upload has expired", || uploads() == 0);
+    eventually("the nodes have swept", || stored_bytes(&cluster) == 0);
+}

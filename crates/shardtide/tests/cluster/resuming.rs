@@ -1,0 +1,170 @@
+//! `put` and `get` go on from where they were, after the loss of a gateway or of themselves.
+
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    process::Stdio,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use protocol::catalog::SavedPart;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::harness::{Blob, Cluster, Ran, eventually};
+
+const PART: u64 = 16 << 20;
+
+/// A way to a gateway that counts the bytes that pass, and stalls once they reach a limit.
+struct Line {
+    url: String,
+    passed: Arc<AtomicU64>,
+}
+
+impl Line {
+    fn to(gateway: &str, limit: u64) -> Line {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (passed, gateway) =
+            (Arc::new(AtomicU64::new(0)), gateway["http://".len()..].to_owned());
+        let counter = passed.clone();
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(&gateway) else { continue };
+                for (from, to) in [(&near, &far), (&far, &near)] {
+                    let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                    let passed = counter.clone();
+                    thread::spawn(move || {
+                        relay(&from, &to, &passed, limit).ok();
+                        to.shutdown(Shutdown::Both).ok();
+                    });
+                }
+            }
+        });
+        Line { url, passed }
+    }
+
+    fn passed(&self) -> u64 {
+        self.passed.load(Relaxed)
+    }
+}
+
+fn relay(
+    mut from: &TcpStream,
+    mut to: &TcpStream,
+    passed: &AtomicU64,
+    limit: u64,
+) -> io::Result<()> {
+    let mut buffer = vec![0; 64 << 10];
+    while let len @ 1.. = from.read(&mut buffer)? {
+        if passed.load(Relaxed) < limit {
+            passed.fetch_add(len as u64, Relaxed);
+            to.write_all(&buffer[..len])?;
+        }
+    }
+    Ok(())
+}
+
+fn saved_bytes(cluster: &Cluster, blob: &Blob) -> u64 {
+    let parts = cluster.request(Method::GET, &format!("/v1/uploads/{}", blob.id)).send().unwrap();
+    parts.json::<Vec<SavedPart>>().unwrap().iter().map(|part| part.size).sum()
+}
+
+#[test]
+fn put_and_get_send_nothing_again_that_was_saved() {
+    let cluster = Cluster::up("--gateways 2");
+    let (gateways, size) = (cluster.listing().gateways, 9 * PART + 12_345);
+    let blob = Blob::random(size as usize);
+    fs::write(cluster.path("master"), blob.bytes()).unwrap();
+    let start = |args: &str| cluster.command(args).stdout(Stdio::null()).spawn().unwrap();
+    let slack = 1 << 20;
+
+    // Only six parts travel at once, so by this limit some have been answered.
+    let line = Line::to(&gateways[1], 8 * PART);
+    let mut put = start(&format!("put master --endpoint {}", line.url));
+    eventually("the line has stalled", || line.passed() >= 8 * PART);
+    put.kill().and_then(|()| put.wait()).unwrap();
+    cluster.kill(&["gateway-1".into()]);
+    let saved = saved_bytes(&cluster, &blob);
+    assert!(saved >= 2 * PART && cluster.get(&blob).status() == 404);
+
+    let line = Line::to(&gateways[0], u64::MAX);
+    for _ in ["resumed", "with nothing left to send"] {
+        let put = cluster.run(&format!("put master --endpoint {}", line.url));
+        assert_eq!(put.ok().trim(), blob.id);
+        assert!(line.passed() < size - saved + slack, "{} after {saved}", line.passed());
+    }
+
+    let get = |line: &Line| format!("get {} -o copy --endpoint {}", blob.id, line.url);
+    let partial = cluster.path(&format!(".shardtide-{}", blob.id));
+    let line = Line::to(&gateways[0], size / 2);
+    let mut interrupted = start(&get(&line));
+    let has_half = |file: fs::Metadata| file.len() > size / 2 - slack;
+    eventually("half has come", || fs::metadata(&partial).is_ok_and(has_half));
+    interrupted.kill().and_then(|()| interrupted.wait()).unwrap();
+    assert!(!cluster.path("copy").exists());
+    let line = Line::to(&gateways[0], u64::MAX);
+    cluster.run(&get(&line)).ok();
+    assert!(line.passed() < size / 2 + 2 * slack);
+    assert!(fs::read(cluster.path("copy")).unwrap() == blob.bytes() && !partial.exists());
+
+    fs::write(&partial, "spoiled by a power cut").unwrap();
+    cluster.run(&get(&line)).ok();
+    assert!(fs::read(cluster.path("copy")).unwrap() == blob.bytes());
+}
+
+#[test]
+fn put_goes_on_through_another_gateway() {
+    let cluster = Cluster::up("--gateways 2");
+    let (gateways, size) = (cluster.listing().gateways, 9 * PART);
+    let blob = Blob::random(size as usize);
+    fs::write(cluster.path("master"), blob.bytes()).unwrap();
+    let (dying, spare) = (Line::to(&gateways[1], 8 * PART), Line::to(&gateways[0], u64::MAX));
+
+    cluster.freeze(&["gateway-0".into()]);
+    let mut put = cluster.command(&format!("put master --endpoint {},{}", dying.url, spare.url));
+    let put = thread::spawn(move || Ran::of(&mut put));
+    eventually("the line has stalled", || dying.passed() >= 8 * PART);
+    cluster.kill(&["gateway-1".into()]);
+    cluster.thaw(&["gateway-0".into()]);
+    assert_eq!(put.join().unwrap().ok().trim(), blob.id);
+    assert!(spare.passed() < 7 * PART + (1 << 20), "{}", spare.passed());
+    cluster.read_back(&[blob]);
+}
+
+#[test]
+fn parts_that_are_missing_or_wrong_make_no_blob() {
+    let cluster = Cluster::up("");
+    let blob = Blob::random(5000);
+    let path = format!("/v1/uploads/{}", blob.id);
+    let send = |number: u32, bytes: &[u8]| {
+        let part = cluster.request(Method::PUT, &format!("{path}/parts/{number}"));
+        part.body(bytes.to_vec()).send().unwrap().status()
+    };
+    let finish = || cluster.request(Method::POST, &path).json(&json!({"parts": 2})).send().unwrap();
+    assert_eq!(send(0, b"x"), 400);
+    assert_eq!(send(2, &blob.bytes()[999..]), 204);
+    assert_eq!(finish().status(), 409);
+    send(1, b"other bytes");
+    assert_eq!(finish().status(), 400);
+    assert_eq!((saved_bytes(&cluster, &blob), cluster.status().blobs), (0, 0));
+
+    send(2, &blob.bytes()[999..]);
+    send(1, &blob.bytes()[..999]);
+    assert_eq!(finish().status(), 201);
+    cluster.read_back(&[blob]);
+}
+
+#[test]
+fn put_takes_a_folder() {
+    let cluster = Cluster::up("");
+    let script = "mkdir -p day/a/b day/empty; echo 1 > day/one; echo 2 > 'day/a/b/t wo'
+        shardtide put -r day > sums; b3sum --check --quiet sums; cut -c67- sums";
+    assert_eq!(crate::clients::shell(&cluster, script), "day/a/b/t wo\nday/one\n");
+    assert_eq!(cluster.run("ls").ok().lines().count(), 2);
+}
