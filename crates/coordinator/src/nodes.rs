@@ -105,7 +105,8 @@ impl Coordinator {
         let nodes = seats.iter().flat_map(|seat| seat.sources(fleet.epoch));
         let living = nodes.filter(|&node| !fleet.member(node).is_dead());
         let addresses = living.map(|node| (node, fleet.member(node).profile.address.clone()));
-        Ok(Roster { epoch: fleet.epoch, addresses: addresses.collect(), seats })
+        let healable = seats.iter().filter(|seat| fleet.member(seat.holder).is_sound()).count();
+        Ok(Roster { addresses: addresses.collect(), healable, seats })
     }
 
     pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, Refusal> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use protocol::{Blob, ContentId, StripeId};
 use sqlx::{AnyConnection, query, query_as};
 
-use crate::{Owner, Result, Txn, decode, encode, stripes};
+use crate::{Error, Owner, Result, Txn, decode, encode, stripes};
 
 /// Outside a transaction, `None` proves nothing.
 pub async fn find(db: &mut AnyConnection, id: ContentId) -> Result<Option<Blob>> {
@@ -18,7 +18,9 @@ pub async fn find(db: &mut AnyConnection, id: ContentId) -> Result<Option<Blob>>
     let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
     let order: Vec<StripeId> = decode(&order)?;
     let stripes: Option<_> = order.iter().map(|id| owned.remove(id)).collect();
-    Ok(stripes.map(|stripes| Blob { id, size: size as u64, stripes }))
+    // Not "there is no such blob", since there is. Outside a transaction it was just deleted.
+    let stripes = stripes.ok_or_else(|| Error::Unusable(format!("blob {id} lacks a stripe")))?;
+    Ok(Some(Blob { id, size: size as u64, stripes }))
 }
 
 impl Txn {

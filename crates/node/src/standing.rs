@@ -25,6 +25,8 @@ pub struct Standing {
     /// What was live when this epoch was first seen, and still is. Readiness is measured against
     /// it, so no amount of uploading adds to what a change waits for.
     pub owed: BTreeMap<Volume, StripeSet>,
+    /// Newer stripes that should have arrived by now.
+    pub missed: BTreeMap<Volume, StripeSet>,
     /// The latest epoch for which a gateway has asked for an acknowledgement. That can be ahead
     /// of the duties, since uploads don't wait for nodes to hear of a switch.
     pub acknowledged: Epoch,
@@ -55,6 +57,24 @@ impl Standing {
         }
         (self.tick, self.duties) = (orders.tick, orders.duties);
         switched
+    }
+
+    /// The live stripes of which some held slice lacks a sliver.
+    pub fn lacking(&self, store: &Store) -> BTreeMap<Volume, StripeSet> {
+        let mut lacking = BTreeMap::<_, StripeSet>::new();
+        for &slice in &self.duties.held {
+            for axis in Axis::BOTH {
+                *lacking.entry(slice.volume).or_default() |=
+                    store.lacking(slice, axis, &self.stock[&slice.volume].live);
+            }
+        }
+        lacking
+    }
+
+    /// The stripes of a volume that no gateway is going to deliver any more.
+    pub fn due(&self, volume: Volume) -> Option<StripeSet> {
+        let (live, owed) = (&self.stock.get(&volume)?.live, self.owed.get(&volume)?);
+        Some(self.missed.get(&volume).map_or_else(StripeSet::new, |missed| missed & live) | owed)
     }
 
     /// Which slices are ready, going by the disk alone (rule 3), and how many slivers they lack.

@@ -1,4 +1,4 @@
-//! A disk that stops answering, under a node that goes on beating. No signal can do that to a
+//! A disk that stops answering, or fails every read, under a node that goes on beating. No signal can do that to a
 //! process, so this cluster runs in one.
 
 use std::{io, ops::Range, sync::Arc, time::Duration};
@@ -15,16 +15,16 @@ use protocol::{
 use store::{Cache, Disk, File, OsDisk};
 use tokio::{
     net::TcpListener,
-    sync::RwLock,
+    sync::{OwnedRwLockWriteGuard, RwLock},
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 use wire::Network;
 
-/// Reads wait for as long as the gate is locked.
+/// Reads wait for as long as the gate is locked, and fail if it then says so.
 struct Gated<T> {
     inner: T,
-    gate: Arc<RwLock<()>>,
+    gate: Arc<RwLock<bool>>,
 }
 
 impl Disk for Gated<OsDisk> {
@@ -55,7 +55,9 @@ impl Disk for Gated<OsDisk> {
 
 impl File for Gated<Arc<dyn File>> {
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
-        drop(futures::executor::block_on(self.gate.read()));
+        if *futures::executor::block_on(self.gate.read()) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         self.inner.read(offset, len, cache)
     }
 
@@ -95,6 +97,22 @@ async fn listen() -> (String, TcpListener) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_successor_rebuilds_what_a_hung_disk_cannot_hand_over() {
+    hand_over(Some).await;
+}
+
+/// Such an error isn't rot, so the leaver goes on saying that it has the slivers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_successor_rebuilds_what_a_disk_refuses_to_read() {
+    hand_over(|mut fails| {
+        *fails = true;
+        None
+    })
+    .await;
+}
+
+type Locked = OwnedRwLockWriteGuard<bool>;
+
+async fn hand_over(sicken: fn(Locked) -> Option<Locked>) {
     let (dir, secrets) = (tempfile::tempdir().unwrap(), Secret([1; 32]).into());
     let (network, stop) = (Network::new(&secrets), CancellationToken::new());
     let dead_after = Duration::from_secs(10);
@@ -109,7 +127,8 @@ async fn a_successor_rebuilds_what_a_hung_disk_cannot_hand_over() {
     tokio::spawn(coordinator.run(listener, stop.clone()));
     let start = async |name: &str| {
         let (address, listener) = listen().await;
-        let (name, domain, gate) = (name.to_owned(), name.to_owned(), Arc::<RwLock<()>>::default());
+        let (name, domain, gate) =
+            (name.to_owned(), name.to_owned(), Arc::<RwLock<bool>>::default());
         let (data_dir, coordinators) = (dir.path().join(&name), coordinators.to_vec());
         let disk = Gated { inner: OsDisk::new(&data_dir), gate: gate.clone() };
         let config = node::Config { name, data_dir, address, domain, capacity: None, coordinators };
@@ -135,7 +154,7 @@ async fn a_successor_rebuilds_what_a_hung_disk_cannot_hand_over() {
     upload.finish(None, "editor").await.unwrap();
     while client.fsck().await.unwrap().degraded > 0 {}
 
-    let _hung = leavers_gate.write().await;
+    let _hung = sicken(leavers_gate.write_owned().await);
     start("successor").await;
     client.call(&Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     client.call(&advance).await.unwrap();

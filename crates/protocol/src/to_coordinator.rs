@@ -99,8 +99,9 @@ pub struct GetRoster(pub Volume);
 /// Who has each shard of a volume, and where the living among them are.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Roster {
-    pub epoch: Epoch,
     pub seats: Vec<Seat>,
+    /// How many of them have a holder that is alive and can write, and so will be healed.
+    pub healable: usize,
     pub addresses: BTreeMap<NodeId, String>,
 }
 

@@ -126,10 +126,8 @@ impl Atlas {
         self.asked.len()
     }
 
-    /// How many shards have a holder that the ledger thinks alive, and so will be healed.
-    pub fn shards_with_a_future(&self) -> usize {
-        let alive = |node| self.roster.addresses.contains_key(node);
-        self.roster.seats.iter().filter(|seat| alive(&seat.holder)).count()
+    pub fn healable_shards(&self) -> usize {
+        self.roster.healable
     }
 
     /// For each shard, the stripes whose sliver nobody has.

@@ -14,8 +14,8 @@ use super::{Pass, batches, wants::Wants};
 const PIPELINE: usize = 4;
 
 impl Pass<'_> {
-    pub(super) async fn copy(&self, peer: Peer, wants: Wants) {
-        let (code, wants) = (self.code, &wants);
+    pub(super) async fn copy(&self, peer: Peer, wants: &Wants) {
+        let code = self.code;
         let fetches = self.pages(vec![wants.stripes()]).flat_map(|page| {
             let weight = |stripe: &Stripe| {
                 let bytes =

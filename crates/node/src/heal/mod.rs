@@ -12,22 +12,23 @@ mod salvage;
 mod wants;
 
 use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
-use futures::{Stream, StreamExt, future::join_all, stream};
+use futures::{
+    Stream, StreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use protocol::{
     Axis, Code, Epoch, NodeId, Refusal, Stripe, StripeSet, Volume,
     to_coordinator::{Describe, GetRoster, Joined},
 };
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout_at},
+    time::{Instant, MissedTickBehavior, interval, sleep},
 };
 
 use self::{atlas::Atlas, wants::Wants};
@@ -40,8 +41,11 @@ const STRAGGLER_GRACE: Duration = Duration::from_millis(1500);
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
 
-/// Between passes that get nowhere, doubling up to the second.
+/// Between passes that get nowhere, growing from the first to the second.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
+
+/// A peer that says it has slivers and for this long doesn't give them is done without.
+const COPY_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Stripes looked up in the ledger at a time.
 const PAGE: usize = 2048;
@@ -60,80 +64,73 @@ struct Pass<'a> {
     stalled: Duration,
     ends: Instant,
     in_flight: &'a Semaphore,
-    /// Something has failed, so the plans of all volumes may be wrong.
-    upset: &'a AtomicBool,
+    /// Something has failed, so the plan may be wrong.
+    upset: AtomicBool,
     progressed: AtomicBool,
 }
 
 impl Node {
-    pub(crate) async fn heal(self: &Arc<Self>, joined: Joined) {
-        let mut suspects = BTreeMap::new();
-        let mut ripe = Instant::now();
-        let mut stalled_since = BTreeMap::<Volume, Instant>::new();
-        let mut pause = PAUSES.0;
-        let mut missed = BTreeMap::new();
+    /// Watches for what this node lacks, and heals each volume that lacks anything. Volumes go
+    /// side by side, so that every rebuilder of a volume is at about the same place in it, and
+    /// trouble with one holds up no other.
+    pub(crate) async fn heal(&self, joined: Joined) {
+        let in_flight = Semaphore::new(BYTES_IN_FLIGHT);
+        let (mut healing, mut busy) = (FuturesUnordered::new(), BTreeSet::new());
+        let (mut suspects, mut ripen) = (BTreeMap::new(), interval(STRAGGLER_GRACE));
+        ripen.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            if Instant::now() >= ripe {
-                missed = std::mem::replace(&mut suspects, self.lacking_stripes());
-                ripe = Instant::now() + STRAGGLER_GRACE;
-            }
-            let (epoch, work) = self.work(&missed);
-            stalled_since.retain(|volume, _| work.contains_key(volume));
-            if work.is_empty() {
-                pause = PAUSES.0;
-                timeout_at(ripe, self.work_found.notified()).await.ok();
-                continue;
-            }
-
-            let (in_flight, upset) = (Semaphore::new(BYTES_IN_FLIGHT), AtomicBool::new(false));
-            let passes = work.into_iter().map(|(volume, wants)| {
-                let pass = Pass {
-                    node: self,
-                    me: joined.node,
-                    code: joined.code,
-                    epoch,
-                    volume,
-                    stalled: stalled_since.entry(volume).or_insert_with(Instant::now).elapsed(),
-                    ends: Instant::now() + PASS_FOR,
-                    in_flight: &in_flight,
-                    upset: &upset,
-                    progressed: AtomicBool::new(false),
-                };
-                async move {
-                    pass.note(pass.run(wants).await);
-                    pass.progressed.into_inner().then_some(volume)
+            tokio::select! {
+                _ = ripen.tick() => {
+                    let mut standing = self.standing.lock();
+                    standing.missed = std::mem::replace(&mut suspects, standing.lacking(&self.store));
                 }
-            });
-            let progressed: Vec<_> = join_all(passes).await.into_iter().flatten().collect();
-            stalled_since.retain(|volume, _| !progressed.contains(volume));
-            if progressed.is_empty() {
-                timeout_at(Instant::now() + pause, self.work_found.notified()).await.ok();
-                pause = (2 * pause).min(PAUSES.1);
-            } else {
-                self.news.notify_one();
-                pause = PAUSES.0;
+                () = self.work_found.notified() => {}
+                Some(volume) = healing.next() => {
+                    busy.remove(&volume);
+                }
+            }
+            let volumes = self.standing.lock().duties.volumes();
+            for volume in volumes {
+                if !busy.contains(&volume) && self.work(volume).is_some() {
+                    busy.insert(volume);
+                    healing.push(self.heal_volume(joined, volume, &in_flight));
+                }
             }
         }
     }
 
-    /// The live stripes of which this node lacks anything.
-    fn lacking_stripes(&self) -> BTreeMap<Volume, StripeSet> {
-        let standing = self.standing.lock();
-        let lacking = |(&volume, stock): (&Volume, &protocol::Stock)| {
-            (volume, Wants::of(&self.store, &standing.duties, volume, &stock.live).stripes())
-        };
-        standing.stock.iter().map(lacking).collect()
+    /// Makes passes until the volume lacks nothing.
+    async fn heal_volume(&self, joined: Joined, volume: Volume, in_flight: &Semaphore) -> Volume {
+        let mut progressed = Instant::now();
+        while let Some((epoch, wants)) = self.work(volume) {
+            let pass = Pass {
+                node: self,
+                me: joined.node,
+                code: joined.code,
+                epoch,
+                volume,
+                stalled: progressed.elapsed(),
+                ends: Instant::now() + PASS_FOR,
+                in_flight,
+                upset: AtomicBool::new(false),
+                progressed: AtomicBool::new(false),
+            };
+            pass.note(pass.run(wants).await);
+            if pass.progressed.into_inner() {
+                progressed = Instant::now();
+            } else {
+                sleep((progressed.elapsed() / 2).clamp(PAUSES.0, PAUSES.1)).await;
+            }
+        }
+        self.news.notify_one();
+        volume
     }
 
-    /// What this node lacks of what it owes, and of the writes that it has missed.
-    fn work(&self, missed: &BTreeMap<Volume, StripeSet>) -> (Epoch, BTreeMap<Volume, Wants>) {
+    /// What this node lacks of what it owes and of the writes that it has missed, if anything.
+    fn work(&self, volume: Volume) -> Option<(Epoch, Wants)> {
         let standing = self.standing.lock();
-        let wants = standing.stock.iter().map(|(&volume, stock)| {
-            let mut due = missed.get(&volume).map_or_else(StripeSet::new, |all| all & &stock.live);
-            due |= standing.owed.get(&volume).unwrap_or(&StripeSet::new());
-            (volume, Wants::of(&self.store, &standing.duties, volume, &due))
-        });
-        (standing.duties.epoch, wants.filter(|(_, wants)| !wants.is_empty()).collect())
+        let wants = Wants::of(&self.store, &standing.duties, volume, &standing.due(volume)?);
+        (!wants.is_empty()).then_some((standing.duties.epoch, wants))
     }
 }
 
@@ -145,8 +142,18 @@ impl Pass<'_> {
         // A healthy handoff needs only the previous holders, and troubles nobody else.
         let keepers = atlas.keepers_of(wants.shards()).filter(|&node| node != self.me).collect();
         atlas.survey(&self.node.network, keepers).await;
-        let copies = atlas.take_copies(&mut wants);
-        let copy = join_all(copies.into_iter().map(|(peer, wants)| self.copy(peer, wants)));
+        let mut copies = atlas.take_copies(&mut wants);
+        if self.stalled > COPY_PATIENCE {
+            // Copying still gets its try, in case it is rebuilding that can't be done.
+            for (peer, has) in std::mem::take(&mut copies) {
+                self.copy(peer, &has).await;
+                if !self.progressed.load(Relaxed) {
+                    wants.merge(has);
+                    self.upset.store(false, Relaxed);
+                }
+            }
+        }
+        let copy = join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has)));
         let rebuild = async {
             if !wants.is_empty() {
                 atlas.survey(&self.node.network, atlas.everyone()).await;

@@ -26,7 +26,7 @@ impl Pass<'_> {
         targets: &[Shard],
     ) -> Result<(), Refusal> {
         let (code, axis) = (self.code, Axis::Primary);
-        let hopeful = atlas.shards_with_a_future() >= code.columns();
+        let hopeful = atlas.healable_shards() >= code.columns();
         if self.stalled < if hopeful { LONG_PATIENCE } else { PATIENCE } || self.is_over() {
             return Ok(());
         }

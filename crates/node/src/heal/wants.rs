@@ -26,6 +26,10 @@ impl Wants {
         }
     }
 
+    pub fn merge(&mut self, other: Wants) {
+        other.0.into_iter().for_each(|((axis, shard), stripes)| self.add(axis, shard, stripes));
+    }
+
     /// Removes and returns what is wanted of a sliver, but for these stripes.
     pub fn take_all_but(&mut self, axis: Axis, shard: Shard, but: &StripeSet) -> StripeSet {
         let wanted = self.0.remove(&(axis, shard)).unwrap_or_default();

@@ -80,11 +80,10 @@ impl Fleet {
             });
             planner::plan(self.code, &candidates.collect::<Vec<_>>(), &placements)
         };
-        let sound = |member: &Member| !member.is_dead() && !member.stuck;
         // A fleet with no room to replace its failed nodes can still make its other changes.
-        let holders = among(&|_, member| sound(member)).or_else(|why| {
+        let holders = among(&|_, member| member.is_sound()).or_else(|why| {
             let shares = self.shares();
-            among(&|id, member| sound(member) || shares[id.index()].held > 0).map_err(|_| why)
+            among(&|id, member| member.is_sound() || shares[id.index()].held > 0).map_err(|_| why)
         })?;
         Ok(Plan { forecast: self.forecast(&holders, bytes), holders })
     }

@@ -56,7 +56,7 @@ impl Fleet {
         let alive = |node: &NodeId| !self.member(*node).is_dead();
         let failed = self.seats(volume).iter().filter(|seat| {
             let lost = !seat.ready && !seat.keepers.is_empty() && !seat.keepers.iter().any(alive);
-            lost || !alive(&seat.holder) || self.member(seat.holder).stuck
+            lost || !self.member(seat.holder).is_sound()
         });
         self.code.tolerance() as i64 - failed.count() as i64
     }

@@ -77,6 +77,11 @@ impl Member {
     pub fn is_dead(&self) -> bool {
         self.dead_since.is_some()
     }
+
+    /// Alive, and able to write.
+    pub fn is_sound(&self) -> bool {
+        !self.is_dead() && !self.stuck
+    }
 }
 
 /// Who has one slice.

@@ -192,8 +192,9 @@ pub struct Gateway {
     #[arg(long, value_name = "IP:PORT")]
     s3_listen: Option<SocketAddr>,
     /// For the stripes in transit; transfers beyond it wait their turn
-    #[arg(long, default_value = "1GB", value_name = "BYTES")]
-    memory: ByteSize,
+    /// [default: a quarter of the machine's, up to 4GB]
+    #[arg(long, value_name = "BYTES")]
+    memory: Option<ByteSize>,
     /// Serve HTTPS, with this chain of certificates
     #[arg(long, value_name = "FILE.pem")]
     tls_certificate: Option<PathBuf>,
@@ -213,7 +214,9 @@ impl Gateway {
             (None, None) => None,
             _ => return Err(usage("--tls-certificate and --tls-key go together")),
         };
-        let config = gateway::Config { coordinators, memory: memory.0.try_into()?, tls };
+        let ram = nix::sys::sysinfo::sysinfo()?.ram_total();
+        let memory = memory.map_or((ram / 4).min(4_000_000_000), |bytes| bytes.0).try_into()?;
+        let config = gateway::Config { coordinators, memory, tls };
         memory::use_huge_pages(true);
         service.runtime().build()?.block_on(async {
             let (secrets, network) = service.network(listen)?;
