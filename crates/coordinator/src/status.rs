@@ -10,7 +10,7 @@ use protocol::{
     to_coordinator::{GetStatus, Vitals},
 };
 
-use crate::Coordinator;
+use crate::{Coordinator, operators::slice_bytes};
 
 impl Coordinator {
     pub(crate) async fn status(self: Arc<Self>, _: GetStatus) -> Result<Status, Refusal> {
@@ -59,8 +59,18 @@ fn progress(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Option<Progre
     let slivers = 2 * fleet.code.shards() as u64 * mirror.live_stripes();
     let sliver_bytes = mirror.volume_bytes().iter().sum::<u64>() / slivers.max(1);
     let living = fleet.nodes().filter(|(_, member)| !member.is_dead());
-    let owed: Vec<_> =
-        living.map(|(node, _)| vitals(node).owed_slivers.saturating_mul(sliver_bytes)).collect();
+    // A node that has yet to say what it owes in this epoch owes all that it has been handed.
+    let mut handed = vec![0; fleet.members.len()];
+    for (seats, bytes) in fleet.committee.iter().zip(slice_bytes(mirror)) {
+        for seat in seats.iter().filter(|seat| !seat.ready && !seat.keepers.is_empty()) {
+            handed[seat.holder.index()] += bytes;
+        }
+    }
+    let owed = living.map(|(node, _)| match vitals(node) {
+        said if said.epoch == fleet.epoch => said.owed_slivers.saturating_mul(sliver_bytes),
+        _ => handed[node.index()],
+    });
+    let owed: Vec<_> = owed.collect();
     let total_bytes = change.move_bytes + change.rebuild_bytes;
     let waiting_for = match fleet.hindrance(mirror.now()) {
         None => "the ledger to record that it has finished".into(),

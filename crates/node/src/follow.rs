@@ -100,7 +100,11 @@ impl Node {
             tick: standing.tick,
             following: standing.stock.keys().copied().collect(),
             readiness,
-            vitals: Vitals { stored_bytes: self.store.stats().stored_bytes, owed_slivers },
+            vitals: Vitals {
+                stored_bytes: self.store.stats().stored_bytes,
+                owed_slivers,
+                epoch: standing.duties.epoch,
+            },
         }
     }
 

@@ -80,6 +80,8 @@ pub struct Vitals {
     pub stored_bytes: u64,
     /// Slivers to fetch before all its slices are ready.
     pub owed_slivers: u64,
+    /// The epoch whose slices those are.
+    pub epoch: Epoch,
 }
 
 /// One snapshot of the ledger, as far as it concerns one node.

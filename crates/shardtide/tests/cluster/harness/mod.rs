@@ -185,6 +185,8 @@ impl Cluster {
     pub fn begin_held_change(&self) {
         self.operate("repair-rate 20KB").ok();
         self.operate("epoch advance").ok();
+        let change = self.status().change.expect("it is held up");
+        assert!(change.left_bytes > 0 && change.left_seconds > 0.0, "{change:?}");
         let copied = || self.count("node", "sliver_written_bytes", "copy");
         let before = copied();
         eventually("copying has begun", || copied() > before);
