@@ -19,19 +19,38 @@ pub struct Postgres {
 
 impl Postgres {
     pub fn start() -> Postgres {
+        Postgres::start_with("")
+    }
+
+    /// Takes the server's own options, such as `-c shared_buffers=1GB`.
+    pub fn start_with(options: &str) -> Postgres {
         let server = Postgres { dir: TempDir::with_prefix("postgres-").expect("a folder") };
         let dir = server.dir.path();
         if is_root() {
             std::os::unix::fs::chown(dir, Some(NOBODY), Some(NOBODY)).expect("chown");
         }
         server.run("initdb", &["--username=shardtide", "--auth=trust", "--no-sync"]);
-        let options = format!("-c listen_addresses= -k {}", dir.display());
+        let options = format!("-c listen_addresses= -k {} {options}", dir.display());
         server.run("pg_ctl", &["start", "--wait", "--log=log", "-o", &options]);
         server
     }
 
     pub fn url(&self) -> String {
         format!("postgres://shardtide@localhost/postgres?host={}", self.dir.path().display())
+    }
+
+    /// Takes a backup, in place of the last.
+    pub fn back_up(&self) {
+        self.run("pg_dump", &["--format=custom", "--file=backup", &self.url()]);
+    }
+
+    /// Goes back to the backup, under the feet of whoever is connected.
+    pub fn restore(&self) {
+        let database = format!("--dbname={}", self.url());
+        // Without `head` no transaction begins, so none can deadlock with the restore.
+        self.run("psql", &[&database, "--command=ALTER TABLE head RENAME TO old_head"]);
+        self.run("pg_restore", &[&database, "--clean", "--if-exists", "-1", "backup"]);
+        self.run("psql", &[&database, "--command=DROP TABLE old_head"]);
     }
 
     fn command(&self, program: &str) -> Command {
