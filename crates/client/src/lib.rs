@@ -8,6 +8,7 @@ mod download;
 mod fetch;
 mod fsck;
 mod keep;
+mod manifest;
 mod memory;
 mod parts;
 mod session;

@@ -34,9 +34,16 @@ impl Coordinator {
         call: Join,
     ) -> Result<Result<Joined, Incarnation>, Refusal> {
         let admit = self.ledger.decide(move |txn| {
-            if let Some((cluster, seen)) = call.witness {
-                same_cluster(cluster, txn.fleet().cluster)?;
-                txn.witness(seen);
+            if let Some(seen) = call.witness {
+                let fleet = txn.fleet();
+                same_cluster(seen.cluster, fleet.cluster)?;
+                if fleet.history.missed(fleet.find(&call.profile.name), seen.tick) {
+                    return Err(Refusal::invalid(
+                        "the ledger was rebuilt without this node's folder, which may hold blobs \
+                         that it lacks; rebuild it again with this node, or empty the folder",
+                    ));
+                }
+                txn.witness(seen.tick);
             }
             let next = txn.fleet().next_incarnation(&call.profile.name);
             Ok((call.incarnation == next).then(|| txn.fleet_mut().join(call.profile)).ok_or(next))
@@ -58,9 +65,12 @@ impl Coordinator {
         self: Arc<Self>,
         call: Heartbeat,
     ) -> Result<Option<Orders>, Refusal> {
-        let (cluster, tick) = self.mirrored(|m| (m.view().fleet.cluster, m.tick()))?;
-        same_cluster(call.cluster, cluster)?;
-        if call.tick > tick {
+        let (fleet, tick) = self.mirrored(|m| (m.view().fleet.clone(), m.tick()))?;
+        same_cluster(call.cluster, fleet.cluster)?;
+        if fleet.history.was_rebuilt_after(call.tick) {
+            return Ok(None); // Its number may be another node's now.
+        }
+        if fleet.history.lacks(call.tick, tick) {
             // Either the mirror is behind, or the ledger is.
             let seen = call.tick;
             let witness = self.ledger.decide(move |txn| {

@@ -16,10 +16,16 @@ pub async fn find(db: &mut AnyConnection, id: ContentId) -> Result<Option<Blob>>
     let Some((size, order)) = row else { return Ok(None) };
     let owned = stripes::owned_by(db, Owner::Blob(id)).await?;
     let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
-    let order: Vec<StripeId> = decode(&order)?;
-    let stripes: Option<_> = order.iter().map(|id| owned.remove(id)).collect();
-    // Not "there is no such blob", since there is. Outside a transaction it was just deleted.
-    let stripes = stripes.ok_or_else(|| Error::Unusable(format!("blob {id} lacks a stripe")))?;
+    let mut stripes = vec![];
+    for stripe in decode::<Vec<StripeId>>(&order)? {
+        // After a rebuild a blob may share a stripe, and so not own it.
+        let found = match owned.remove(&stripe) {
+            None => stripes::find(db, stripe).await?,
+            owned => owned,
+        };
+        // Not "there is no such blob", since there is. Outside a transaction it was just deleted.
+        stripes.push(found.ok_or_else(|| Error::Unusable(format!("blob {id} lacks a stripe")))?);
+    }
     Ok(Some(Blob { id, size: size as u64, stripes }))
 }
 

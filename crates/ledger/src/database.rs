@@ -16,6 +16,8 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 struct Dialect {
     /// Run on each new connection.
     setup: &'static str,
+    /// Lets a transaction hold the lock for as long as it takes.
+    allow_pauses: &'static str,
     begin: &'static str,
     /// Takes the lock, moves the ledger's clock on, and reads the head. The clock gains at most a
     /// second from one transaction to the next, so neither an outage nor a wrong wall clock makes
@@ -27,6 +29,7 @@ struct Dialect {
 
 const SQLITE: Dialect = Dialect {
     setup: "PRAGMA busy_timeout = 4000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL",
+    allow_pauses: "",
     begin: "BEGIN IMMEDIATE",
     lock:
         "UPDATE head SET wall_ms = now.ms, clock_ms = clock_ms + min(max(now.ms - wall_ms, 0), 1000)
@@ -41,6 +44,7 @@ const POSTGRES: Dialect = Dialect {
     setup:
         "SET idle_in_transaction_session_timeout = '2s'; SET tcp_user_timeout = '2s';
             SET lock_timeout = '4s'; SET synchronous_commit = on; SET client_min_messages = warning",
+    allow_pauses: "SET idle_in_transaction_session_timeout = 0",
     begin: "BEGIN ISOLATION LEVEL READ COMMITTED",
     lock: "UPDATE head SET wall_ms = greatest(now.ms, least(wall_ms, now.ms + 10000)),
                            clock_ms = clock_ms + least(greatest(now.ms - wall_ms, 0), 1000)
@@ -91,6 +95,11 @@ impl Database {
         }
         raw_sql(self.dialect.setup).execute(&mut db).await?;
         Ok(db)
+    }
+
+    pub async fn allow_pauses(&self, db: &mut AnyConnection) -> Result<()> {
+        raw_sql(self.dialect.allow_pauses).execute(db).await?;
+        Ok(())
     }
 
     /// Begins a transaction, and gives the statement that must come first in it.

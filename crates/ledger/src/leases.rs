@@ -3,9 +3,12 @@
 use std::{collections::btree_map::Entry, time::Duration};
 
 use protocol::{Lease, Session, StripeSet, Tick, Volume};
-use sqlx::{AnyConnection, query, query_as, query_scalar};
+use sqlx::{AnyConnection, AssertSqlSafe, query, query_as, query_scalar};
 
 use crate::{Result, Txn, decode, encode, key};
+
+/// Leases written in one statement. Each count is a statement of its own to prepare and keep.
+const ROWS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct LeaseRow {
@@ -151,18 +154,31 @@ impl Txn {
 
     /// Writes the leases that have changed, and gives them.
     pub(crate) async fn write_leases(&mut self) -> Result<Vec<LeaseRow>> {
-        let read = std::mem::take(&mut self.leases).into_values();
-        let mut rows: Vec<_> = read.filter_map(|(row, changed)| changed.then_some(row)).collect();
-        for row in &mut rows {
+        let mut rows = vec![];
+        for (row, changed) in self.leases.values_mut().filter(|(_, changed)| *changed) {
             row.live.optimize();
-            query("UPDATE leases SET session = $2, live = $3, bytes = $4, tick = $5 WHERE id = $1")
-                .bind(key(row.lease.volume, row.lease.block))
-                .bind(row.session.map(|session| session.0 as i64))
-                .bind(encode(&row.live))
-                .bind(row.bytes as i64)
-                .bind(row.tick.0 as i64)
-                .execute(&mut self.db)
-                .await?;
+            rows.push(row.clone());
+            *changed = false;
+        }
+        for rows in rows.chunks(ROWS_AT_ONCE) {
+            let values = (0..rows.len()).map(|row| {
+                let [a, b, c, d, e] = [1, 2, 3, 4, 5].map(|column| 5 * row + column);
+                format!("(${a}, ${b}, ${c}, ${d}, ${e})")
+            });
+            let mut upsert = query(AssertSqlSafe(format!(
+                "INSERT INTO leases VALUES {} ON CONFLICT (id) DO UPDATE SET session =
+                 excluded.session, live = excluded.live, bytes = excluded.bytes, tick = excluded.tick",
+                values.collect::<Vec<_>>().join(", ")
+            )));
+            for row in rows {
+                upsert = upsert
+                    .bind(key(row.lease.volume, row.lease.block))
+                    .bind(row.session.map(|session| session.0 as i64))
+                    .bind(encode(&row.live))
+                    .bind(row.bytes as i64)
+                    .bind(row.tick.0 as i64);
+            }
+            upsert.execute(&mut self.db).await?;
         }
         Ok(rows)
     }

@@ -14,6 +14,7 @@ mod multiparts;
 mod objects;
 mod reader;
 mod receipts;
+mod rebuild;
 mod sequencer;
 mod stripes;
 #[cfg(feature = "testing")]
@@ -24,6 +25,7 @@ mod walk;
 pub use mirror::Mirror;
 use protocol::{Refusal, catalog::Denial};
 pub use reader::Reader;
+pub use rebuild::{Archive, Remains};
 pub use sequencer::Ledger;
 use serde::{Serialize, de::DeserializeOwned};
 pub use stripes::Owner;

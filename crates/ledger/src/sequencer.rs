@@ -5,13 +5,13 @@ use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::{RwLock, RwLockReadGuard};
 use protocol::{Refusal, Tick, fleet::Fleet, to_coordinator::View};
-use sqlx::{AnyConnection, query_scalar};
+use sqlx::query_scalar;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{Instant, timeout},
 };
 
-use crate::{Error, Mirror, Reader, Result, Txn, database::Database, leases};
+use crate::{Error, Mirror, Reader, Result, Txn, database::Database, leases, txn::Connection};
 
 /// Decisions that may wait. Beyond this the ledger is seconds behind, and refusing is kinder.
 const QUEUE: usize = 8192;
@@ -58,7 +58,10 @@ impl Ledger {
         let bulk = leases::changed_after(&mut db, Tick(0)).await?;
         let view = View { tick: Tick(0), fleet: Arc::new(founding), access: Arc::default() };
         let first = async {
-            Txn::begin(&database, db, view.clone()).await?.commit(Tick(known as u64)).await
+            let (db, known) = (Connection::new(db), Tick(known as u64));
+            let mut txn = Txn::begin(&database, db, view.clone(), known).await?;
+            txn.skip_ticks();
+            txn.commit().await
         };
         let (db, mut update) = timeout(COMMIT_WITHIN, first).await??;
         update.leases.splice(..0, bulk);
@@ -122,7 +125,7 @@ impl Ledger {
 }
 
 impl Shared {
-    async fn sequence(self: Arc<Self>, db: AnyConnection, mut queue: mpsc::Receiver<Decision>) {
+    async fn sequence(self: Arc<Self>, db: Connection, mut queue: mpsc::Receiver<Decision>) {
         let mut db = Some(db);
         while let Some(Decision { decide, reply }) = queue.recv().await {
             let mut replies = vec![reply];
@@ -157,20 +160,25 @@ impl Shared {
         }
     }
 
-    async fn begin(&self, db: Option<AnyConnection>) -> Result<Txn> {
+    async fn begin(&self, db: Option<Connection>) -> Result<Txn> {
         let db = match db {
             Some(db) => db,
-            None => self.database.connect().await?,
+            None => Connection::new(self.database.connect().await?),
         };
-        let view = self.mirror.read().view.clone();
-        let mut txn = Txn::begin(&self.database, db, view).await?;
-        txn.witness(self.mirror.read().tick());
+        let (view, known) = {
+            let mirror = self.mirror.read();
+            (mirror.view.clone(), mirror.tick())
+        };
+        let mut txn = Txn::begin(&self.database, db, view, known).await?;
+        if txn.fleet().history.was_rebuilt_after(known) {
+            return Err(Error::Unusable("it has been rebuilt; restart this coordinator".into()));
+        }
+        txn.witness(known);
         Ok(txn)
     }
 
-    async fn commit(&self, txn: Txn) -> Result<AnyConnection> {
-        let known = self.mirror.read().tick();
-        let (db, update) = txn.commit(known).await?;
+    async fn commit(&self, txn: Txn) -> Result<Connection> {
+        let (db, update) = txn.commit().await?;
         if update.head.restored {
             self.mirror.write().head.restored = true;
             return Ok(db);

@@ -14,6 +14,8 @@ pub enum Owner {
     Upload(UploadId),
     Blob(ContentId),
     Multipart(MultipartId),
+    /// A rebuild found it in no blob, or in several. It is never dropped.
+    Nobody,
 }
 
 impl From<UploadId> for Owner {
@@ -28,6 +30,14 @@ pub async fn owned_by(db: &mut AnyConnection, owner: Owner) -> Result<Vec<Certif
         .fetch_all(db)
         .await?;
     rows.iter().map(|row| decode(row)).collect()
+}
+
+pub async fn find(db: &mut AnyConnection, id: StripeId) -> Result<Option<CertifiedStripe>> {
+    let row: Option<Vec<u8>> = query_scalar("SELECT certified FROM stripes WHERE id = $1")
+        .bind(key(id.volume, id.number))
+        .fetch_optional(db)
+        .await?;
+    row.as_deref().map(decode).transpose()
 }
 
 impl Txn {

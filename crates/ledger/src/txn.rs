@@ -23,6 +23,18 @@ pub struct Head {
     pub restored: bool,
 }
 
+/// A connection between transactions, with the open leases as its last one left them.
+pub struct Connection {
+    db: AnyConnection,
+    leases: BTreeMap<Lease, (LeaseRow, bool)>,
+}
+
+impl Connection {
+    pub fn new(db: AnyConnection) -> Connection {
+        Connection { db, leases: BTreeMap::new() }
+    }
+}
+
 /// The ledger, locked. Nothing that is read or decided here holds until it has committed.
 pub struct Txn {
     pub(crate) db: AnyConnection,
@@ -30,17 +42,22 @@ pub struct Txn {
     /// Leases that have been read, and whether each has changed. They are written at the end,
     /// since the stripes of one transaction mostly share a few.
     pub(crate) leases: BTreeMap<Lease, (LeaseRow, bool)>,
+    /// Those that other coordinators have changed since this one's last transaction.
+    news: Vec<LeaseRow>,
+    /// Its tick, if it changes anything.
+    pub(crate) next_tick: Tick,
     began: Head,
     view: View,
     view_began: View,
 }
 
 impl Txn {
-    /// `known` is the view as of an earlier transaction, or the first one of a new ledger.
+    /// `view` and `known` are as of an earlier transaction, or of a ledger that is new.
     pub(crate) async fn begin(
         database: &Database,
-        mut db: AnyConnection,
-        known: View,
+        Connection { mut db, mut leases }: Connection,
+        view: View,
+        known: Tick,
     ) -> Result<Txn> {
         let lock = database.begin(&mut db).await?;
         let (tick, view_tick, clock_ms, blobs, bytes, restored): (i64, i64, i64, i64, i64, i64) =
@@ -52,8 +69,15 @@ impl Txn {
             bytes: bytes as u64,
             restored: restored != 0,
         };
-        let (view, view_began, leases) = (known.clone(), known, BTreeMap::new());
-        let mut txn = Txn { db, head, leases, began: head, view, view_began };
+        let news = match head.tick > known {
+            true => leases::changed_after(&mut db, known).await?,
+            false => vec![],
+        };
+        for row in &news {
+            leases.insert(row.lease, (row.clone(), false));
+        }
+        let (view_began, next_tick) = (view.clone(), head.tick.next());
+        let mut txn = Txn { db, head, leases, news, next_tick, began: head, view, view_began };
         let view_tick = Tick(view_tick as u64);
         if view_tick != txn.view.tick {
             let fleet = txn.document("fleet").await?.unwrap_or(txn.view.fleet.clone());
@@ -81,14 +105,22 @@ impl Txn {
 
     /// Notes that this transaction changes something, and gives its tick.
     pub(crate) fn changes(&mut self) -> Tick {
-        self.head.tick = self.began.tick.next();
+        self.head.tick = self.next_tick;
         self.head.tick
     }
 
-    /// Holds a tick that somebody has seen against this ledger. If that is later, the ledger has
-    /// gone back in time, and refuses everything from now on (rule 6).
+    /// Skips more ticks than a ledger uses in years, so that it can't stray into those of a
+    /// history that it has lost. Two histories are unlikely to skip equally many.
+    pub(crate) fn skip_ticks(&mut self) {
+        let gap = self.next_tick..Tick(self.next_tick.0 + rand::random_range(1 << 32..1 << 38));
+        self.next_tick = gap.end;
+        self.fleet_mut().history.skip(gap);
+    }
+
+    /// Holds a tick that somebody has seen against this ledger. If it never had that tick, it
+    /// has gone back in time, and refuses everything from now on (rule 6).
     pub fn witness(&mut self, seen: Tick) {
-        self.head.restored |= seen > self.began.tick;
+        self.head.restored |= self.fleet().history.lacks(seen, self.began.tick);
     }
 
     pub fn fleet(&self) -> &Fleet {
@@ -104,11 +136,7 @@ impl Txn {
     }
 
     pub async fn document<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
-        let body: Option<Vec<u8>> = query_scalar("SELECT body FROM documents WHERE name = $1")
-            .bind(name)
-            .fetch_optional(&mut self.db)
-            .await?;
-        body.as_deref().map(decode).transpose()
+        document(&mut self.db, name).await
     }
 
     /// Saves a document. That alone is no change to the archive, and takes no tick.
@@ -121,8 +149,8 @@ impl Txn {
         Ok(())
     }
 
-    /// Commits, and gives back the connection with all that has changed after `known`.
-    pub(crate) async fn commit(mut self, known: Tick) -> Result<(AnyConnection, Update)> {
+    /// Commits, and gives back the connection with all that has changed since its last transaction.
+    pub(crate) async fn commit(mut self) -> Result<(Connection, Update)> {
         let (new, old) = (self.view.clone(), self.view_began.clone());
         if new.tick == Tick(0) || new.fleet != old.fleet || new.access != old.access {
             self.set_document("fleet", &new.fleet).await?;
@@ -131,10 +159,7 @@ impl Txn {
         } else {
             self.view = old;
         }
-        let mut leases = match self.began.tick > known {
-            true => leases::changed_after(&mut self.db, known).await?,
-            false => vec![],
-        };
+        let mut leases = std::mem::take(&mut self.news);
         leases.extend(self.write_leases().await?);
         if self.head != self.began {
             query(
@@ -149,6 +174,19 @@ impl Txn {
             .await?;
         }
         raw_sql("COMMIT").execute(&mut self.db).await?;
-        Ok((self.db, Update { head: self.head, view: self.view, leases }))
+        self.leases.retain(|_, (row, _)| row.session.is_some());
+        let connection = Connection { db: self.db, leases: self.leases };
+        Ok((connection, Update { head: self.head, view: self.view, leases }))
     }
+}
+
+pub async fn document<T: DeserializeOwned>(
+    db: &mut AnyConnection,
+    name: &str,
+) -> Result<Option<T>> {
+    let body: Option<Vec<u8>> = query_scalar("SELECT body FROM documents WHERE name = $1")
+        .bind(name)
+        .fetch_optional(db)
+        .await?;
+    body.as_deref().map(decode).transpose()
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use protocol::{
-    Incarnation, Refusal, Tick,
+    Epoch, Incarnation, Refusal, Tick, Witness,
     to_coordinator::{Heartbeat, Join, Joined, Vitals},
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -23,10 +23,14 @@ fn jittered(period: Duration) -> Duration {
     period.mul_f64(rand::random_range(0.5..1.0))
 }
 
+pub fn witness(Joined { cluster, code, .. }: Joined, epoch: Epoch, tick: Tick) -> Witness {
+    Witness { cluster, code, epoch, tick }
+}
+
 impl Node {
     pub(crate) async fn join(&self) -> anyhow::Result<Joined> {
-        let (profile, witness) = (self.profile.clone(), self.store.witness());
-        let mut join = Join { profile, incarnation: Incarnation(0), witness };
+        let profile = self.profile.clone();
+        let mut join = Join { profile, incarnation: Incarnation(0), witness: self.store.witness() };
         let mut told = false;
         let joined = loop {
             match self.coordinators.call(&join).await {
@@ -43,7 +47,7 @@ impl Node {
             sleep(jittered(RETRY)).await;
         };
         // A node whose disk is full is still of use for what it holds, if the folder is marked.
-        if let Err(error) = self.note_witness(joined, joined.tick).await
+        if let Err(error) = self.note_witness(witness(joined, Epoch(0), joined.tick)).await
             && self.store.witness().is_none()
         {
             bail!("can't write to the data folder: {error}");
@@ -54,13 +58,16 @@ impl Node {
         Ok(joined)
     }
 
-    /// Returns only if another process has joined under this node's name.
+    /// Returns only if the ledger no longer knows this run of the node.
     pub(crate) async fn follow(&self, joined: Joined) -> anyhow::Result<()> {
         let (mut away, mut witness_due) = (false, Instant::now());
         loop {
             let orders = match self.coordinators.call(&self.heartbeat(joined)).await {
                 Ok(Some(orders)) => orders,
-                Ok(None) => bail!("another process has joined as {}", self.profile.name),
+                Ok(None) => bail!(
+                    "another process has joined as {}, or the ledger was rebuilt",
+                    self.profile.name
+                ),
                 Err(why) => {
                     if !std::mem::replace(&mut away, true) {
                         tracing::warn!("no coordinator answers: {why}");
@@ -73,13 +80,16 @@ impl Node {
             self.reading.set_rate(orders.repair_rate);
             self.receiving.set_rate(orders.repair_rate);
             self.scans.forget_if_idle();
-            if Instant::now() >= witness_due {
+            // An older ledger's duties may lack a slice that this epoch's have brought.
+            let switched = orders.duties.epoch != self.standing.lock().duties.epoch;
+            if switched || Instant::now() >= witness_due {
                 let (held, volumes) = (orders.duties.held.len(), orders.duties.volumes().len());
                 let holders = joined.code.shards() * volumes.max(1) / held.max(1);
                 witness_due = Instant::now() + jittered(WITNESS_EVERY * holders as u32);
                 // Not waited for: a slow disk must not silence the node.
-                let (store, tick) = (self.store.clone(), orders.tick);
-                drop(background::spawn(move || store.record_witness(joined.cluster, tick)));
+                let (store, seen) =
+                    (self.store.clone(), witness(joined, orders.duties.epoch, orders.tick));
+                drop(background::spawn(move || store.record_witness(seen)));
             }
             let period = orders.heartbeat;
             if self.standing.lock().adopt(orders) {
@@ -109,12 +119,8 @@ impl Node {
     }
 
     /// Notes on the disk that the ledger has come this far (rule 6).
-    pub(crate) async fn note_witness(
-        &self,
-        joined: Joined,
-        tick: Tick,
-    ) -> Result<(), store::Error> {
+    pub(crate) async fn note_witness(&self, seen: Witness) -> Result<(), store::Error> {
         let store = self.store.clone();
-        background::run(move || store.record_witness(joined.cluster, tick)).await
+        background::run(move || store.record_witness(seen)).await
     }
 }

@@ -4,6 +4,7 @@ mod background;
 mod follow;
 mod heal;
 mod help;
+mod inventory;
 mod metrics;
 mod scrub;
 mod serve;
@@ -108,6 +109,8 @@ impl Node {
             .call(Self::survey)
             .call(Self::audit)
             .call(Self::scrub_now)
+            .call(Self::inventory)
+            .call(Self::identify)
             .build();
         let keep_up = async {
             let joined = self.join().await?;

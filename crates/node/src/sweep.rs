@@ -6,7 +6,7 @@ use std::time::Duration;
 use protocol::{Axis, Slice, StripeSet, to_coordinator::Joined};
 use tokio::time::sleep;
 
-use crate::Node;
+use crate::{Node, follow::witness};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
@@ -35,8 +35,11 @@ impl Node {
         }
         // So that no older ledger can later be believed about what is gone. A disk too full for
         // that is one that needs the space.
-        let tick = self.standing.lock().tick;
-        self.note_witness(joined, tick).await.ok();
+        let seen = {
+            let standing = self.standing.lock();
+            witness(joined, standing.duties.epoch, standing.tick)
+        };
+        self.note_witness(seen).await.ok();
         let removals = doomed.into_iter().map(|(slice, numbers)| self.store.remove(slice, numbers));
         let outcomes = futures::future::join_all(removals).await;
         self.standing.lock().dropping.clear();

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 use crate::{
     Access, Ack, Blob, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation, Lease,
     NodeId, Session, StockDelta, Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId, Volume,
+    Witness,
     call::calls,
     fleet::{Duties, Fleet, Profile, Readiness, Seat},
     report::{Forecast, Status},
@@ -47,7 +48,7 @@ pub struct Join {
     pub profile: Profile,
     pub incarnation: Incarnation,
     /// The ledger that the node's folder last saw.
-    pub witness: Option<(ClusterId, Tick)>,
+    pub witness: Option<Witness>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, Code, Epoch, Refusal, Shard, ShardSet, Stripe, StripeSet, Volume, call::calls,
+    Ack, Axis, Code, Epoch, Refusal, Shard, ShardSet, Slice, Stripe, StripeSet, Volume, Witness,
+    call::calls, fleet::Profile,
 };
 
 calls! {
@@ -16,6 +17,8 @@ calls! {
     6: Symbols => Gave, Rebuild;
     7: Scrub => (), Scrub;
     8: Audit => Vec<Holding>, Scrub;
+    20: TakeInventory => Inventory, Control;
+    21: Identify => Vec<Stripe>, Control;
 }
 
 /// Stores slivers, and acknowledges once they are durable.
@@ -137,3 +140,19 @@ impl Gave {
 /// Reads and checks all that the node holds, and forgets what has rotted.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Scrub;
+
+/// Asks what is on the disk, for a ledger to be rebuilt from.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeInventory;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub profile: Profile,
+    pub witness: Option<Witness>,
+    /// The stripes of which it has a primary, and those of which it has a secondary.
+    pub slices: Vec<(Slice, [StripeSet; 2])>,
+}
+
+/// Those of these stripes that a node has in a slice.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Identify(pub Slice, pub StripeSet);

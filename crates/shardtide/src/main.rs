@@ -8,6 +8,7 @@ mod epoch;
 mod failure;
 mod fleet;
 mod holds;
+mod ledger;
 mod local;
 mod memory;
 mod output;
@@ -41,6 +42,9 @@ enum Command {
     /// Decide who may use the cluster
     #[command(subcommand)]
     Token(tokens::Command),
+    /// Look after the ledger
+    #[command(subcommand)]
+    Ledger(ledger::Command),
     /// Run a whole cluster on this machine
     #[command(subcommand)]
     Local(local::Command),
@@ -62,6 +66,7 @@ fn main() -> ExitCode {
         Command::Fleet(command) => block_on(command.run()),
         Command::Epoch(command) => block_on(command.run()),
         Command::Token(command) => block_on(command.run()),
+        Command::Ledger(command) => block_on(command.run()),
         Command::Local(command) => block_on(command.run()),
         Command::Drill(args) => drill::run(args),
         Command::Bench(args) => drill::bench::run(args),

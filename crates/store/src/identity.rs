@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::{ClusterId, Tick};
+use protocol::Witness;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,7 +19,7 @@ const VERSION: u32 = 1;
 struct Saved {
     node: String,
     salt: u64,
-    witness: Option<(ClusterId, Tick)>,
+    witness: Option<Witness>,
 }
 
 pub struct Identity {
@@ -28,7 +28,7 @@ pub struct Identity {
     pub salt: u64,
     register: Mutex<Register>,
     /// Apart from the register, so that looking at it never waits for a sync.
-    witness: Mutex<Option<(ClusterId, Tick)>>,
+    witness: Mutex<Option<Witness>>,
 }
 
 impl Identity {
@@ -52,18 +52,22 @@ impl Identity {
         Ok(Identity { node, salt, register: Mutex::new(register), witness: Mutex::new(witness) })
     }
 
-    pub fn witness(&self) -> Option<(ClusterId, Tick)> {
+    pub fn witness(&self) -> Option<Witness> {
         *self.witness.lock()
     }
 
-    pub fn record_witness(&self, cluster: ClusterId, tick: Tick) -> Result<(), Error> {
+    pub fn record_witness(&self, mut seen: Witness) -> Result<(), Error> {
         let mut register = self.register.lock();
-        match self.witness() {
-            Some((ours, _)) if ours != cluster => return Err(Error::OtherCluster(ours)),
-            Some((_, newest)) if newest >= tick => return Ok(()),
-            _ => {}
+        if let Some(ours) = self.witness() {
+            if ours.cluster != seen.cluster {
+                return Err(Error::OtherCluster(ours.cluster));
+            }
+            (seen.epoch, seen.tick) = (seen.epoch.max(ours.epoch), seen.tick.max(ours.tick));
+            if seen == ours {
+                return Ok(());
+            }
         }
-        let witness = Some((cluster, tick));
+        let witness = Some(seen);
         register.save(&Saved { node: self.node.clone(), salt: self.salt, witness }.encode())?;
         *self.witness.lock() = witness;
         Ok(())

@@ -34,7 +34,7 @@ mod writer;
 use std::{io, sync::Arc, thread};
 
 use bytes::Bytes;
-use protocol::{Axis, ClusterId, Purpose, Shard, Slice, Stripe, StripeSet, Tick};
+use protocol::{Axis, Purpose, Shard, Slice, Stripe, StripeSet, Witness};
 
 pub use crate::{
     disk::{BLOCK, Cache, Disk, File},
@@ -143,13 +143,13 @@ impl Store {
     }
 
     /// The cluster that this folder belongs to, and the newest ledger tick recorded.
-    pub fn witness(&self) -> Option<(ClusterId, Tick)> {
+    pub fn witness(&self) -> Option<Witness> {
         self.0.identity.witness()
     }
 
-    /// Blocks until the tick is durable. An older tick changes nothing.
-    pub fn record_witness(&self, cluster: ClusterId, tick: Tick) -> Result<(), Error> {
-        self.0.identity.record_witness(cluster, tick)
+    /// Blocks until it is durable. Neither the epoch nor the tick ever goes back.
+    pub fn record_witness(&self, seen: Witness) -> Result<(), Error> {
+        self.0.identity.record_witness(seen)
     }
 
     /// Resolves once every sliver is durable. Those already held are skipped, and one whose

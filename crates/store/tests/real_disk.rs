@@ -4,7 +4,8 @@ use std::{fs, ops::Range, os::unix::fs::MetadataExt, path::Path, process::Comman
 
 use futures::{executor::block_on, future::try_join_all};
 use protocol::{
-    Axis, ClusterId, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeSet, Tick, Volume,
+    Axis, ClusterId, Code, Epoch, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeSet, Tick,
+    Volume, Witness,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use store::{Error, OsDisk, Sliver, Store};
@@ -137,14 +138,16 @@ fn a_put_is_idempotent_and_never_replaces_a_root() {
 #[test]
 fn a_folder_has_one_user_one_node_and_one_cluster() {
     let [folder, _] = folders();
-    let (ours, theirs) = (ClusterId([1; 16]), ClusterId([2; 16]));
+    let (cluster, code) = (ClusterId([1; 16]), Code::new(10, 2).unwrap());
+    let ours = Witness { cluster, code, epoch: Epoch(2), tick: Tick(8) };
+    let theirs = Witness { cluster: ClusterId([2; 16]), tick: Tick(9), ..ours };
     let store = open(&folder);
     assert!(matches!(Store::open(OsDisk::new(folder.path()), "node-1"), Err(Error::InUse)));
     assert_eq!(store.witness(), None);
-    store.record_witness(ours, Tick(8)).unwrap();
-    store.record_witness(ours, Tick(5)).unwrap();
-    assert!(matches!(store.record_witness(theirs, Tick(9)), Err(Error::OtherCluster(_))));
+    store.record_witness(ours).unwrap();
+    store.record_witness(Witness { epoch: Epoch(0), tick: Tick(5), ..ours }).unwrap();
+    assert!(matches!(store.record_witness(theirs), Err(Error::OtherCluster(_))));
     drop(store);
     assert!(matches!(Store::open(OsDisk::new(folder.path()), "node-2"), Err(Error::OtherNode(_))));
-    assert_eq!(open(&folder).witness(), Some((ours, Tick(8))));
+    assert_eq!(open(&folder).witness(), Some(ours));
 }

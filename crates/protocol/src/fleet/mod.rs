@@ -14,8 +14,8 @@ pub use health::Share;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, ClusterId, Code, Epoch, Incarnation, NodeId, PublicKey, Refusal, Shard, ShardSet, Slice,
-    Volume,
+    Ack, ClusterId, Code, Epoch, History, Incarnation, NodeId, PublicKey, Refusal, Shard, ShardSet,
+    Slice, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,6 +23,7 @@ pub struct Fleet {
     pub cluster: ClusterId,
     pub code: Code,
     pub settings: Settings,
+    pub history: History,
     /// Every key that has signed certificates.
     pub keys: Vec<PublicKey>,
     pub epoch: Epoch,
@@ -149,6 +150,7 @@ impl Fleet {
             cluster,
             code,
             settings,
+            history: History::default(),
             keys: vec![],
             epoch: Epoch(0),
             members: vec![],

@@ -167,9 +167,18 @@ impl Folder {
         self.dir.join("data").join(&self.process(index).name)
     }
 
-    pub fn coordinators(&self) -> Vec<String> {
+    pub fn ledger(&self) -> String {
+        let embedded = || format!("sqlite://{}/ledger/ledger.db", self.dir.display());
+        self.shape().ledger.clone().unwrap_or_else(embedded)
+    }
+
+    pub fn addresses(&self, role: Role) -> Vec<String> {
         let address = |index| self.state.block.service(index).to_string();
-        self.all(Role::Coordinator).into_iter().map(address).collect()
+        self.all(role).into_iter().map(address).collect()
+    }
+
+    pub fn coordinators(&self) -> Vec<String> {
+        self.addresses(Role::Coordinator)
     }
 
     fn gateway_ports(&self) -> impl Iterator<Item = u16> {
@@ -200,9 +209,8 @@ impl Folder {
         set("metrics", &self.state.block.metrics(index));
         match self.process(index).role {
             Role::Coordinator => {
-                let Shape { ledger, charter, auto_epoch, .. } = self.shape();
-                let embedded = format!("sqlite://{}/ledger/ledger.db", self.dir.display());
-                set("ledger", ledger.as_ref().unwrap_or(&embedded));
+                let Shape { charter, auto_epoch, .. } = self.shape();
+                set("ledger", &self.ledger());
                 set("shards", &charter.shards);
                 set("tolerate", &charter.tolerate);
                 set("repair-rate", &charter.repair_rate);

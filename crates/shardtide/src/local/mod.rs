@@ -4,6 +4,7 @@ mod folder;
 mod launch;
 mod pid;
 mod ports;
+mod rebuild;
 mod up;
 
 use std::{
@@ -17,7 +18,7 @@ use clap::Parser;
 use protocol::{report::Status, to_coordinator::GetStatus};
 use serde::{Deserialize, Serialize};
 
-pub use self::{folder::Folder, up::up};
+pub use self::{folder::Folder, rebuild::rebuild_ledger, up::up};
 use self::{
     folder::Role,
     launch::launch,

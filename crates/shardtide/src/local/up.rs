@@ -34,7 +34,7 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<(Folder, Status)> {
     }
 }
 
-async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
+pub async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
     // A cluster that has data is better up in part than not at all.
     let excuse = |outcome: Result<()>| match outcome {
         Err(error) if !new => {
@@ -56,8 +56,7 @@ async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
 
     let founding = before.epoch == Epoch(0);
     if founding {
-        let admin = Grant { name: "local".into(), role: protocol::Role::Admin };
-        coordinators.ask(&GrantToken(TokenHash::of(&folder.token), admin), PATIENCE).await?;
+        coordinators.grant_token(folder).await?;
         coordinators.ask(&Advance { from: Some(Epoch(0)), supersede: false }, PATIENCE).await?;
     }
     for gateway in folder.gateways() {
@@ -80,6 +79,11 @@ impl Coordinators {
     pub fn of(folder: &Folder) -> Result<Coordinators> {
         let network = Network::new(&secret::read(&folder.secret_file())?);
         Ok(Coordinators(AnyOf::new(&network, &folder.coordinators())))
+    }
+
+    pub async fn grant_token(&self, folder: &Folder) -> Result<()> {
+        let admin = Grant { name: "local".into(), role: protocol::Role::Admin };
+        self.ask(&GrantToken(TokenHash::of(&folder.token), admin), PATIENCE).await
     }
 
     pub async fn ask<C: Call>(&self, call: &C, patience: Duration) -> Result<C::Reply> {

@@ -144,22 +144,26 @@ pub struct Charter {
     pub dead_after: Duration,
 }
 
-fn bytes(text: &str) -> Result<u64, String> {
+pub fn bytes(text: &str) -> Result<u64, String> {
     text.parse::<ByteSize>().map(|size| size.0)
 }
 
 impl Charter {
-    pub fn check(self, Schedule(auto_epoch): Schedule) -> Result<(Code, Settings)> {
-        let Charter { shards, tolerate, repair_rate, dead_after } = self;
-        let settings = Settings { repair_rate, dead_after, auto_epoch };
-        if repair_rate == 0 {
-            return Err(usage("with a repair rate of 0 nothing would ever heal"));
-        }
-        if dead_after < 4 * settings.heartbeat() {
-            return Err(usage("--dead-after is so short that living nodes would count as dead"));
-        }
-        Ok((Code::new(shards, tolerate).map_err(usage)?, settings))
+    pub fn check(self, auto_epoch: Schedule) -> Result<(Code, Settings)> {
+        let settings = settings(self.repair_rate, self.dead_after, auto_epoch)?;
+        Ok((Code::new(self.shards, self.tolerate).map_err(usage)?, settings))
     }
+}
+
+pub fn settings(repair_rate: u64, dead_after: Duration, every: Schedule) -> Result<Settings> {
+    let settings = Settings { repair_rate, dead_after, auto_epoch: every.0 };
+    if repair_rate == 0 {
+        return Err(usage("with a repair rate of 0 nothing would ever heal"));
+    }
+    if dead_after < 4 * settings.heartbeat() {
+        return Err(usage("--dead-after is so short that living nodes would count as dead"));
+    }
+    Ok(settings)
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

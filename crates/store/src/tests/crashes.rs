@@ -167,7 +167,7 @@ fn a_full_disk_refuses_puts_and_nothing_else() {
         let used = disk.state().blocks_used();
         disk.state().room = used;
         model.check(&store);
-        store.record_witness(CLUSTER, Tick(0)).unwrap();
+        store.record_witness(witness(0)).unwrap();
         model.remove(&store, &[0], &NUMBERS).unwrap();
         model.remove(&store, &[2], &NUMBERS).unwrap();
         model.check(&store);

@@ -59,7 +59,7 @@ fn assert_heals(disk: &MemoryDisk, store: Store, model: &Model, bound: usize) ->
     assert!(lost <= bound, "lost {lost}");
     drop(store);
     let store = open(disk).unwrap();
-    assert_eq!(store.witness(), Some((CLUSTER, Tick(model.ticks.0))));
+    assert_eq!(store.witness(), Some(witness(model.ticks.0)));
     assert!(before.iter().all(|key| holds(&store, *key) == after.contains(key)));
     disk.state().bad_block = None;
     block_on(store.put(slivers(&before), Purpose::Rebuild)).unwrap();

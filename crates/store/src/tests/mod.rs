@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 use futures::{executor::block_on, future::join_all};
 use protocol::{
-    Axis, ClusterId, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeSet, Tick, Volume,
+    Axis, ClusterId, Code, Epoch, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeSet, Tick,
+    Volume, Witness,
 };
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -24,10 +25,14 @@ const TINY: Limits = Limits {
     tail_removals: 3,
     slivers_per_sync: 0,
 };
-const CLUSTER: ClusterId = ClusterId([5; 16]);
 const SHARDS: [u16; 3] = [0, 1, 2];
 /// Some share a block of the index, and some don't.
 const NUMBERS: [u32; 8] = [0, 1, 2, 31, 32, 1024, 1025, u32::MAX];
+
+fn witness(tick: u64) -> Witness {
+    let code = Code::new(10, 2).unwrap();
+    Witness { cluster: ClusterId([5; 16]), code, epoch: Epoch(1), tick: Tick(tick) }
+}
 
 fn open(disk: &MemoryDisk) -> Result<Store, Error> {
     Store::open_with(disk.clone(), "node", TINY)
@@ -132,7 +137,7 @@ impl Model {
         match rng.random_range(0..10) {
             0 => {
                 self.ticks.1 += 1;
-                store.record_witness(CLUSTER, Tick(self.ticks.1))?;
+                store.record_witness(witness(self.ticks.1))?;
                 self.ticks.0 = self.ticks.1;
                 Ok(())
             }
@@ -166,7 +171,7 @@ impl Model {
             bytes += u64::from(held) * sliver(key).bytes.len() as u64;
         }
         assert_eq!((store.stats().stored_bytes, store.stats().rotten), (bytes, 0));
-        let tick = store.witness().map_or(0, |(_, tick)| tick.0);
+        let tick = store.witness().map_or(0, |seen| seen.tick.0);
         assert!((self.ticks.0..=self.ticks.1).contains(&tick), "tick {tick} of {:?}", self.ticks);
     }
 
@@ -175,6 +180,6 @@ impl Model {
         for (_, promise) in self.promises.iter_mut().filter(|(key, _)| holds(store, **key)) {
             *promise = Promise::Held;
         }
-        self.ticks.0 = store.witness().map_or(0, |(_, tick)| tick.0);
+        self.ticks.0 = store.witness().map_or(0, |seen| seen.tick.0);
     }
 }

@@ -1,0 +1,114 @@
+//! Putting what the nodes hold in the place of a ledger that was lost or restored.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use protocol::{
+    Blob, CertifiedStripe, Lease, Refusal, StripeSet, Tick, fleet::Fleet, to_coordinator::View,
+};
+use sqlx::{query, query_as, query_scalar, raw_sql};
+
+use crate::{
+    Owner, Result, Txn,
+    database::Database,
+    encode, key,
+    txn::{self, Connection},
+};
+
+/// Who else had asked for a blob to be kept is not known, so this holds it for them.
+const HOLDER: &str = "(rebuilt)";
+
+/// What is left of a ledger: nothing, or an old backup.
+pub struct Remains {
+    database: Database,
+    pub tick: Tick,
+    pub now: Duration,
+    pub fleet: Option<Fleet>,
+    /// The highest that it has leased in any volume.
+    pub last_block: u32,
+}
+
+/// All that the nodes hold. Any other stripe becomes garbage.
+pub struct Archive {
+    pub fleet: Fleet,
+    pub tick: Tick,
+    pub blobs: Vec<Blob>,
+    /// Stripes that are in no blob, or in several.
+    pub ownerless: Vec<CertifiedStripe>,
+    /// Those of the stripes that are given up.
+    pub abandoned: BTreeSet<Lease>,
+    /// Every volume's leases go on from above this block.
+    pub last_block: u32,
+}
+
+impl Remains {
+    pub async fn open(url: &str) -> Result<Remains> {
+        let database = Database::new(url)?;
+        let mut db = database.connect().await?;
+        database.migrate(&mut db).await?;
+        let (tick, clock_ms): (i64, i64) =
+            query_as("SELECT tick, clock_ms FROM head").fetch_one(&mut db).await?;
+        let last_block: i64 = query_scalar("SELECT coalesce(max(id & 4294967295), 0) FROM leases")
+            .fetch_one(&mut db)
+            .await?;
+        Ok(Remains {
+            database,
+            tick: Tick(tick as u64),
+            now: Duration::from_millis(clock_ms as u64),
+            fleet: txn::document(&mut db, "fleet").await?,
+            last_block: last_block as u32,
+        })
+    }
+
+    /// All of it or none, in one transaction. Tokens and holds stay.
+    pub async fn replace(self, archive: Archive) -> Result<()> {
+        let Archive { fleet, tick, blobs, ownerless, abandoned, last_block } = archive;
+        let mut db = self.database.connect().await?;
+        self.database.allow_pauses(&mut db).await?;
+        let view = View { tick: Tick(0), fleet: Arc::new(fleet.clone()), access: Arc::default() };
+        let mut txn = Txn::begin(&self.database, Connection::new(db), view, self.tick).await?;
+        if txn.tick() != self.tick {
+            return Err(Refusal::invalid("the ledger is in use; stop its coordinators").into());
+        }
+        txn.next_tick = tick;
+        (txn.head.blobs, txn.head.bytes, txn.head.restored) = (0, 0, false);
+        *txn.fleet_mut() = fleet;
+        raw_sql(
+            "DELETE FROM stripes; DELETE FROM blobs; DELETE FROM leases; DELETE FROM sessions;
+             DELETE FROM documents WHERE name = 'census'",
+        )
+        .execute(&mut txn.db)
+        .await?;
+
+        let mut stripes = BTreeMap::new();
+        for blob in &blobs {
+            let owner = Owner::Blob(blob.id);
+            txn.add_blob(blob, owner).await?;
+            txn.add_hold(blob.id, HOLDER).await?;
+            stripes.extend(blob.stripes.iter().map(|s| (s.stripe.id, (owner, s))));
+        }
+        stripes.extend(ownerless.iter().map(|s| (s.stripe.id, (Owner::Nobody, s))));
+
+        let mut closed = abandoned;
+        closed.extend(stripes.keys().map(|&id| Lease::of(id)));
+        closed.extend(txn.fleet().volumes().map(|volume| Lease { volume, block: last_block }));
+        for lease in closed {
+            query("INSERT INTO leases VALUES ($1, NULL, $2, 0, $3)")
+                .bind(key(lease.volume, lease.block))
+                .bind(encode(&StripeSet::new()))
+                .bind(tick.0 as i64)
+                .execute(&mut txn.db)
+                .await?;
+        }
+        for (owner, stripe) in stripes.into_values() {
+            txn.add_stripe(owner, stripe).await?;
+        }
+        raw_sql("DELETE FROM holds WHERE NOT EXISTS (SELECT 1 FROM blobs WHERE id = blob)")
+            .execute(&mut txn.db)
+            .await?;
+        txn.commit().await.map(drop)
+    }
+}

@@ -1,0 +1,31 @@
+//! Telling what is on the disk, for a ledger to be rebuilt from.
+
+use std::sync::Arc;
+
+use protocol::{
+    Axis, Refusal, Stripe,
+    to_node::{Identify, Inventory, TakeInventory},
+};
+
+use crate::{Node, background};
+
+impl Node {
+    pub(crate) async fn inventory(self: Arc<Self>, _: TakeInventory) -> Result<Inventory, Refusal> {
+        // Only until it joins does a node neither store nor delete anything.
+        if self.joined().is_ok() {
+            return Err(Refusal::invalid("it follows a ledger; restart it with no coordinator up"));
+        }
+        let held = |slice| (slice, Axis::BOTH.map(|axis| self.store.held(slice, axis)));
+        Ok(Inventory {
+            profile: self.profile.clone(),
+            witness: self.store.witness(),
+            slices: self.store.slices().into_iter().map(held).collect(),
+        })
+    }
+
+    pub(crate) async fn identify(self: Arc<Self>, call: Identify) -> Result<Vec<Stripe>, Refusal> {
+        let Identify(slice, numbers) = call;
+        let describe = move |number| self.store.describe(slice, number);
+        Ok(background::run(move || numbers.into_iter().filter_map(describe).collect()).await)
+    }
+}

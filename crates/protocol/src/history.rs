@@ -1,0 +1,62 @@
+//! Telling the ledger that the nodes have followed from one that has lost part of its past.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Code, Epoch, NodeId, Tick};
+
+/// Nodes forget an old tick as soon as they see a newer one, so only recent gaps matter.
+const GAPS_REMEMBERED: usize = 1024;
+
+/// What a node's folder remembers of the ledger: enough to notice an older one (rule 6), and to
+/// begin a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub cluster: ClusterId,
+    pub code: Code,
+    pub epoch: Epoch,
+    pub tick: Tick,
+}
+
+/// Which ticks are this ledger's own.
+///
+/// A restored ledger goes on ticking, and would soon pass every tick that could give it away. So
+/// each coordinator that starts skips a great many, and whoever has seen one of those has seen
+/// another history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct History {
+    gaps: Vec<Range<Tick>>,
+    /// The tick with which it began again, if it has been rebuilt.
+    rebuilt: Tick,
+    /// The nodes below this one are those that it was rebuilt from.
+    first_uncounted: NodeId,
+}
+
+impl History {
+    pub fn rebuilt(tick: Tick, nodes: usize) -> History {
+        History { gaps: vec![], rebuilt: tick, first_uncounted: NodeId(nodes as u32) }
+    }
+
+    pub fn skip(&mut self, ticks: Range<Tick>) {
+        if self.gaps.len() == GAPS_REMEMBERED {
+            self.gaps.remove(0);
+        }
+        self.gaps.push(ticks);
+    }
+
+    /// Whether somebody has seen a tick that this ledger, now at `newest`, never had.
+    pub fn lacks(&self, seen: Tick, newest: Tick) -> bool {
+        let gap = self.gaps.get(self.gaps.partition_point(|gap| gap.end <= seen));
+        seen > newest || gap.is_some_and(|gap| gap.contains(&seen))
+    }
+
+    pub fn was_rebuilt_after(&self, tick: Tick) -> bool {
+        tick < self.rebuilt
+    }
+
+    /// Whether a folder that last saw this tick may hold blobs that the ledger was rebuilt without.
+    pub fn missed(&self, node: Option<NodeId>, seen: Tick) -> bool {
+        self.was_rebuilt_after(seen) && node.is_none_or(|node| node >= self.first_uncounted)
+    }
+}

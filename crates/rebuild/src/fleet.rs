@@ -1,0 +1,74 @@
+//! A fleet and its committee, from the slices that the nodes have.
+
+use anyhow::{Result, bail};
+use ledger::Remains;
+use protocol::{
+    CertifiedStripe, Epoch, History, NodeId, Shard, Slice, Tick, Volume,
+    fleet::{Fleet, Plan, Seat, Settings},
+};
+
+use crate::stocktake::Stocktake;
+
+/// Far more than can have passed without any node noting it.
+const EPOCHS_SKIPPED: u32 = 100;
+const TICKS_SKIPPED: u64 = 1 << 44;
+
+/// Gives a fleet at the start of a change, so that every copy of a slice is kept until its holder
+/// has reported ready (rule 4), and the tick with which its history begins.
+pub fn recover(
+    stocktake: &Stocktake,
+    stripes: &[CertifiedStripe],
+    remains: &Remains,
+    settings: Settings,
+) -> Result<(Fleet, Tick)> {
+    let seen = stocktake.witness;
+    let backup = match &remains.fleet {
+        Some(old) if old.cluster == seen.cluster => Some(old),
+        // A coordinator that finds no ledger founds a cluster, which nobody can have used.
+        Some(other) if other.epoch > Epoch(0) => {
+            bail!(
+                "that ledger is cluster {}'s, and the nodes are {}'s",
+                other.cluster,
+                seen.cluster
+            )
+        }
+        _ => None,
+    };
+    let mut fleet =
+        Fleet::new(seen.cluster, seen.code, backup.map_or(settings, |old| old.settings));
+    for (profile, _) in &stocktake.nodes {
+        let (node, _) = fleet.join(profile.clone());
+        let before = backup.and_then(|old| Some(old.member(old.find(&profile.name)?)));
+        fleet.members[node.index()].leaving = before.is_some_and(|member| member.leaving);
+    }
+    fleet.keys = backup.map(|old| old.keys.clone()).unwrap_or_default();
+    fleet.epoch =
+        Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + EPOCHS_SKIPPED);
+    let tick = Tick(seen.tick.max(remains.tick).0 + TICKS_SKIPPED);
+    fleet.history = History::rebuilt(tick, fleet.members.len());
+
+    let volumes = stocktake.volumes().max(backup.map_or(0, |old| old.committee.len()));
+    let mut anybody = (0..fleet.members.len() as u32).map(NodeId).cycle();
+    let mut seat = |slice| {
+        let mut having = stocktake.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
+        let holder = having.next().or_else(|| anybody.next()).expect("some node was a witness");
+        Seat { holder, since: Epoch(0), ready: false, keepers: having.rev().collect() }
+    };
+    for volume in (0..volumes as u16).map(Volume) {
+        let shards = (0..seen.code.shards() as u16).map(Shard);
+        fleet.committee.push(shards.map(|shard| seat(Slice { volume, shard })).collect());
+    }
+
+    let mut slice_bytes = vec![0; volumes];
+    for CertifiedStripe { stripe, .. } in stripes {
+        let bytes = stripe.layout(seen.code).stored_len() / seen.code.shards();
+        slice_bytes[stripe.id.volume.index()] += bytes as u64;
+    }
+    // A fleet that is too small to plan for can still serve what it has.
+    let plan = fleet.plan(&slice_bytes).unwrap_or_else(|_| {
+        let holders = |seats: &Vec<Seat>| seats.iter().map(|seat| seat.holder).collect();
+        Plan { holders: fleet.committee.iter().map(holders).collect(), ..Plan::default() }
+    });
+    fleet.switch(&plan, remains.now);
+    Ok((fleet, tick))
+}

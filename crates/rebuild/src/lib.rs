@@ -1,0 +1,112 @@
+//! Recovers a lost or restored ledger from what the nodes hold.
+//!
+//! Nodes can't tell a certified stripe from one that wasn't, so every stripe that can be read is
+//! kept. One that can't may be a certified stripe whose other slivers are on a node that is away,
+//! so it stops the rebuild until the operator gives it up. A node that was away can't join the
+//! rebuilt ledger with its data ([`protocol::History::missed`]), and so deletes nothing for it.
+
+mod blobs;
+mod fleet;
+mod stocktake;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::{Archive, Remains};
+use protocol::{
+    CertifiedStripe, Lease, Manifest, Notary, Secrets, Tick,
+    fleet::{Fleet, Settings},
+    to_coordinator::View,
+};
+use serde::Serialize;
+use wire::Network;
+
+use crate::stocktake::Stocktake;
+
+/// Blocks that are skipped above the highest that anything is known of, since a gateway that was
+/// cut off may still use its leases. It is a 4,000th of a volume's numbers.
+const BLOCKS_SKIPPED: u32 = 1024;
+
+/// Each may have to decode a whole stripe.
+const MANIFESTS_AT_ONCE: usize = 16;
+
+pub struct Config {
+    pub ledger: String,
+    /// The address of every node that has data.
+    pub nodes: Vec<String>,
+    /// For when no backup has them.
+    pub settings: Settings,
+    pub abandon_fragments: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub nodes: usize,
+    pub blobs: usize,
+    pub bytes: u64,
+    /// Kept for good, though no manifest that was found needs them.
+    pub spare_stripes: usize,
+    pub abandoned_fragments: usize,
+}
+
+pub async fn rebuild(config: Config, secrets: &Secrets) -> Result<Report> {
+    let network = Network::new(secrets);
+    let remains = Remains::open(&config.ledger).await?;
+    let stocktake = Stocktake::of(&network, &config.nodes).await?;
+    let (stripes, fragments) = stocktake.stripes().await?;
+    ensure!(
+        fragments.is_empty() || config.abandon_fragments,
+        "nothing was changed: {} stripes, such as {}, have too few slivers on these nodes to be \
+         read. Either a node is missing from the list, or they are left from uploads that failed. \
+         If every node that still has data is listed, --abandon-fragments deletes them",
+        fragments.len(),
+        fragments[0]
+    );
+
+    let (mut fleet, tick) = fleet::recover(&stocktake, &stripes, &remains, config.settings)?;
+    let key = Notary::new(secrets.current()).public_key();
+    if !fleet.keys.contains(&key) {
+        fleet.keys.push(key);
+    }
+    let manifests = manifests(network, &fleet, tick, &stripes).await?;
+    let ids = stripes.iter().map(|s| s.stripe.id).chain(fragments.iter().copied());
+    let last_block = ids.map(|id| Lease::of(id).block).fold(remains.last_block, u32::max);
+    let blobs::Assembled { blobs, spare, shared } = blobs::assemble(stripes, manifests);
+
+    let report = Report {
+        nodes: fleet.members.len(),
+        blobs: blobs.len(),
+        bytes: blobs.iter().map(|blob| blob.size).sum(),
+        spare_stripes: spare.len(),
+        abandoned_fragments: fragments.len(),
+    };
+    let archive = Archive {
+        fleet,
+        tick,
+        blobs,
+        ownerless: [spare, shared].concat(),
+        abandoned: fragments.into_iter().map(Lease::of).collect(),
+        last_block: last_block + BLOCKS_SKIPPED,
+    };
+    remains.replace(archive).await?;
+    Ok(report)
+}
+
+/// Every manifest, with the stripe that carries it.
+async fn manifests(
+    network: Network,
+    fleet: &Fleet,
+    tick: Tick,
+    stripes: &[CertifiedStripe],
+) -> Result<Vec<(Manifest, CertifiedStripe)>> {
+    let client = Client::new(network, &[], 1 << 30);
+    client.assume(View { tick, fleet: Arc::new(fleet.clone()), access: Arc::default() });
+    let lasts = stripes.iter().filter(|s| s.stripe.manifest_len > 0);
+    let reads = stream::iter(lasts).map(async |last| {
+        let failed = || format!("nothing was changed: can't read stripe {}", last.stripe.id);
+        Ok((client.manifest(last).await.with_context(failed)?, last.clone()))
+    });
+    reads.buffered(MANIFESTS_AT_ONCE).try_collect().await
+}

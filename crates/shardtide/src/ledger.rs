@@ -1,0 +1,79 @@
+//! `ledger rebuild`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use rebuild::{Config, Report, rebuild};
+
+use crate::{
+    failure::usage,
+    local,
+    output::{Output, size},
+    roles::{self, Schedule, secret},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Recover a lost or restored ledger from what the nodes hold
+    ///
+    /// Stop every process first, then start only the nodes. Afterwards start the rest.
+    Rebuild(Rebuild),
+}
+
+#[derive(clap::Args)]
+pub struct Rebuild {
+    /// An empty database, or better the latest backup; keep a URL with a password in --config
+    #[arg(long, value_name = "URL")]
+    ledger: Option<String>,
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+    /// Every node that has data. One that is left out can't join until it is emptied
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// In place of those three, a local cluster's folder. The cluster is restarted
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["ledger", "secret_file", "nodes"])]
+    dir: Option<PathBuf>,
+    /// Delete the stripes of which too little is left to read
+    #[arg(long)]
+    abandon_fragments: bool,
+    #[command(flatten)]
+    output: Output,
+    /// What each node may spend a second on handoff and repair
+    #[arg(long, help_heading = NO_BACKUP, default_value = "50MB", value_name = "BYTES", value_parser = roles::bytes)]
+    repair_rate: u64,
+    /// The silence after which a node counts as gone
+    #[arg(long, help_heading = NO_BACKUP, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    dead_after: Duration,
+    /// How often the epoch changes by itself, or `never`
+    #[arg(long, help_heading = NO_BACKUP, default_value = "7d", value_name = "EVERY")]
+    auto_epoch: Schedule,
+}
+
+const NO_BACKUP: &str = "If there is no backup";
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        let Command::Rebuild(flags) = self;
+        let Rebuild { nodes, abandon_fragments, .. } = flags;
+        let report = match (flags.dir, flags.ledger, flags.secret_file) {
+            (Some(dir), ..) => local::rebuild_ledger(&dir, abandon_fragments).await?,
+            (None, Some(ledger), Some(secret_file)) if !nodes.is_empty() => {
+                let settings =
+                    roles::settings(flags.repair_rate, flags.dead_after, flags.auto_epoch)?;
+                let config = Config { ledger, nodes, settings, abandon_fragments };
+                rebuild(config, &secret::read(&secret_file)?).await?
+            }
+            _ => return Err(usage("give --ledger, --secret-file and --nodes, or --dir")),
+        };
+        flags.output.show(&report, describe(&report))
+    }
+}
+
+fn describe(Report { nodes, blobs, bytes, spare_stripes, abandoned_fragments }: &Report) -> String {
+    format!(
+        "Recovered {blobs} blobs, {} in all, from {nodes} nodes.\n\
+         Kept {spare_stripes} stripes that no blob needs, and gave up {abandoned_fragments} fragments.\n\
+         Tokens, names and retirements are as the backup had them, if there was one.",
+        size(*bytes)
+    )
+}
