@@ -103,11 +103,11 @@ fn body() -> Vec<Bytes> {
 /// Any member can stop the ledger by that, as rule 6 means it to, and no later call would get far.
 fn claims_a_later_tick(kind: u8, head: &[u8]) -> bool {
     let tick = match kind {
-        Join::KIND => postcard::from_bytes(head).ok().and_then(|j: Join| Some(j.witness?.1)),
+        Join::KIND => postcard::from_bytes(head).ok().and_then(|j: Join| Some(j.witness?.tick)),
         Heartbeat::KIND => postcard::from_bytes(head).ok().map(|beat: Heartbeat| beat.tick),
         _ => None,
     };
-    tick.is_some_and(|tick| tick.0 > 1)
+    tick.is_some_and(|tick| tick.0 > 0)
 }
 
 fn count_panics() {

@@ -3,7 +3,7 @@
 use protocol::{
     AckKey, Axis, Blob, Call, Certificate, CertifiedStripe, ClusterId, Code, ContentId, Epoch,
     Grant, Incarnation, Lease, Manifest, NodeId, Notary, Role, Sealed, Secret, Session, Shard,
-    Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId, Volume,
+    Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId, Volume, Witness,
     fleet::{Profile, Readiness},
     to_coordinator::*,
     to_node::*,
@@ -76,11 +76,13 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', symbols),
         spell(b'n', Scrub),
         spell(b'n', Audit(survey())),
+        spell(b'n', Identify(stripe().id.slice(Shard(0)), numbers())),
     ]
 }
 
 fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
-    let (epoch, incarnation, tick) = (Epoch(1), Incarnation(0), Tick(1));
+    let (epoch, incarnation, tick) = (Epoch(1), Incarnation(0), Tick(0));
+    let witness = Some(Witness { cluster, code: Code::new(4, 1).unwrap(), epoch, tick });
     let name = || "x".to_owned();
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
     let heartbeat = Heartbeat {
@@ -95,7 +97,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let vouch = |node| AckKey::new(&SECRET).vouch(NodeId(node), epoch, &stripe(), shards());
     let acks = (0..4).map(vouch).collect();
     vec![
-        spell(b'c', Join { profile, incarnation, witness: Some((cluster, tick)) }),
+        spell(b'c', Join { profile, incarnation, witness }),
         spell(b'c', heartbeat),
         spell(b'c', GetRoster(VOLUME)),
         spell(b'c', Watch { known: tick, at_once: true }),

@@ -1,4 +1,4 @@
-//! A real PostgreSQL server, for as long as a test needs it.
+//! Real databases, for as long as a test needs them.
 
 use std::{
     fs,
@@ -11,6 +11,91 @@ use tempfile::TempDir;
 
 /// The user `nobody`, since PostgreSQL won't run as root.
 const NOBODY: u32 = 65534;
+
+/// An empty database of either kind, and what operators do to one with its own tools.
+pub enum Scratch {
+    Sqlite(TempDir),
+    Postgres(Postgres),
+}
+
+/// Makes two tests of each async function that takes a [`Scratch`].
+#[macro_export]
+macro_rules! on_both_databases {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn sqlite() {
+                super::$test(&$crate::testing::Scratch::sqlite()).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn postgres() {
+                super::$test(&$crate::testing::Scratch::postgres()).await;
+            }
+        }
+    )*};
+}
+
+impl Scratch {
+    pub fn sqlite() -> Scratch {
+        Scratch::Sqlite(TempDir::with_prefix("sqlite-").expect("a folder"))
+    }
+
+    pub fn postgres() -> Scratch {
+        Scratch::Postgres(Postgres::start())
+    }
+
+    pub fn url(&self) -> String {
+        match self {
+            Scratch::Sqlite(dir) => format!("sqlite://{}/ledger.db", dir.path().display()),
+            Scratch::Postgres(server) => server.url(),
+        }
+    }
+
+    pub fn execute(&self, sql: &str) {
+        match self {
+            Scratch::Sqlite(dir) => {
+                let mut sqlite = Command::new("sqlite3");
+                succeed(sqlite.current_dir(dir).args(["ledger.db", ".timeout 60000", sql]));
+            }
+            Scratch::Postgres(server) => server.run("psql", &["--command", sql, &server.url()]),
+        }
+    }
+
+    /// Takes a backup, in place of the last.
+    pub fn back_up(&self) {
+        match self {
+            Scratch::Sqlite(dir) => {
+                fs::remove_file(dir.path().join("backup")).ok();
+                self.execute("VACUUM INTO 'backup'");
+            }
+            Scratch::Postgres(server) => server.run("pg_dump", &["-Fc", "-fbackup", &server.url()]),
+        }
+    }
+
+    /// Goes back to the backup, under the feet of whoever is connected.
+    pub fn restore(&self) {
+        let Scratch::Postgres(server) = self else { return self.execute(".restore backup") };
+        // Dropping tables that are in use could deadlock.
+        self.execute("ALTER SCHEMA public RENAME TO old; CREATE SCHEMA public");
+        server.run("pg_restore", &["--single-transaction", "--dbname", &server.url(), "backup"]);
+        self.execute("DROP SCHEMA old CASCADE");
+    }
+
+    /// Loses all but the backup. Nobody may be connected.
+    pub fn lose(&self) {
+        match self {
+            Scratch::Sqlite(dir) => {
+                for name in ["ledger.db", "ledger.db-wal", "ledger.db-shm"] {
+                    fs::remove_file(dir.path().join(name)).ok();
+                }
+            }
+            Scratch::Postgres(_) => {
+                self.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+            }
+        }
+    }
+}
 
 /// A server of its own, on a socket in a temporary folder. Dropping it stops it.
 pub struct Postgres {
@@ -39,20 +124,6 @@ impl Postgres {
         format!("postgres://shardtide@localhost/postgres?host={}", self.dir.path().display())
     }
 
-    /// Takes a backup, in place of the last.
-    pub fn back_up(&self) {
-        self.run("pg_dump", &["--format=custom", "--file=backup", &self.url()]);
-    }
-
-    /// Goes back to the backup, under the feet of whoever is connected.
-    pub fn restore(&self) {
-        let database = format!("--dbname={}", self.url());
-        // Without `head` no transaction begins, so none can deadlock with the restore.
-        self.run("psql", &[&database, "--command=ALTER TABLE head RENAME TO old_head"]);
-        self.run("pg_restore", &[&database, "--clean", "--if-exists", "-1", "backup"]);
-        self.run("psql", &[&database, "--command=DROP TABLE old_head"]);
-    }
-
     fn command(&self, program: &str) -> Command {
         let mut command = Command::new(locate(program));
         command.current_dir(self.dir.path()).env("PGDATA", self.dir.path().join("data"));
@@ -63,9 +134,13 @@ impl Postgres {
     }
 
     fn run(&self, program: &str, args: &[&str]) {
-        let output = self.command(program).args(args).output().expect("PostgreSQL is installed");
-        assert!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
+        succeed(self.command(program).args(args));
     }
+}
+
+fn succeed(command: &mut Command) {
+    let output = command.output().expect("scripts/test installs it");
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
 }
 
 impl Drop for Postgres {

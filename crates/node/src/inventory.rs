@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::{
-    Axis, Refusal, Stripe,
+    Axis, Refusal, Stripe, check_stripe_count,
     to_node::{Identify, Inventory, TakeInventory},
 };
 
@@ -25,6 +25,7 @@ impl Node {
 
     pub(crate) async fn identify(self: Arc<Self>, call: Identify) -> Result<Vec<Stripe>, Refusal> {
         let Identify(slice, numbers) = call;
+        check_stripe_count(&numbers)?;
         let describe = move |number| self.store.describe(slice, number);
         Ok(background::run(move || numbers.into_iter().filter_map(describe).collect()).await)
     }

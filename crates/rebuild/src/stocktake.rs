@@ -13,7 +13,7 @@ use protocol::{
 use wire::{Network, Peer};
 
 /// Stripes that a node is asked about at a time.
-const PAGE: usize = 16_384;
+const PAGE: usize = 2048;
 
 pub struct Stocktake {
     /// The newest that any of them has seen.

@@ -19,8 +19,8 @@ use coordinator::{Config, Coordinator};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::testing::Postgres;
 use protocol::{
-    AckKey, Call, Code, ContentId, Lease, NodeId, Root, Secret, Secrets, Session, Shard, Stripe,
-    StripeId, Tick, UploadId,
+    AckKey, Call, Code, ContentId, Incarnation, Lease, NodeId, Root, Secret, Secrets, Session,
+    Shard, Stripe, StripeId, Tick, UploadId,
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
 };
@@ -145,9 +145,13 @@ impl Bench {
             let (name, domain) = (format!("node-{n}"), format!("machine-{}", n / 2));
             let address = format!("{domain}:7420");
             let profile = Profile { name, address, domain, capacity: 60 << 40 };
-            self.peer.call(&Join { profile, witness: None }).await
+            let mut join = Join { profile, incarnation: Incarnation(0), witness: None };
+            while let Err(next) = self.peer.call(&join).await? {
+                join.incarnation = next;
+            }
+            anyhow::Ok(())
         });
-        Ok(joins.buffered(IN_FLIGHT).try_for_each(async |_| Ok(())).await?)
+        joins.buffered(IN_FLIGHT).try_collect().await
     }
 
     /// Leases numbers, and makes the calls that certify this many masters.

@@ -14,6 +14,8 @@ mod failures;
 mod handoff;
 mod healing;
 mod openapi;
+mod failover;
+mod lost_ledger;
 mod operating;
 mod resuming;
 mod security;

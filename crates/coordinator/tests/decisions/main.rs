@@ -1,0 +1,5 @@
+//! The coordinators' decisions, called for as nodes and gateways do, on both kinds of database.
+
+mod restored;
+mod rig;
+mod uploads;

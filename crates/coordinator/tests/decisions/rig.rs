@@ -1,0 +1,157 @@
+//! Real coordinators on one database, and callers that speak for nodes and gateways.
+
+use std::time::Duration;
+
+use coordinator::{Config, Coordinator};
+use ledger::testing::Scratch;
+use protocol::{
+    AckKey, Call, Code, ContentId, Incarnation, Lease, Refusal, Root, Secret, Secrets, Session,
+    Shard, Stripe, StripeId, StripeSet, Tick, UploadId, Volume, Witness,
+    fleet::{Fleet, Profile, Readiness, Settings},
+    to_coordinator::*,
+};
+use tokio::{
+    net::TcpListener,
+    time::{Instant, sleep},
+};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use wire::{Network, Peer};
+
+const SECRET: Secret = Secret([1; 32]);
+pub const NODES: usize = 10;
+pub const VOLUME: Volume = Volume(0);
+pub const NEVER: Duration = Duration::from_secs(3600);
+
+/// One coordinator. Dropping it stops it.
+pub struct Desk {
+    peer: Peer,
+    _running: DropGuard,
+}
+
+/// Two coordinators, whose nodes have joined and have their first committee.
+pub async fn cluster(db: &Scratch, dead_after: Duration) -> [Desk; 2] {
+    let desks = [Desk::open(db, dead_after).await, Desk::open(db, dead_after).await];
+    for node in 0..NODES {
+        desks[0].join(node, None).await.unwrap();
+    }
+    desks[0].ask(&Advance::default()).await;
+    for desk in &desks {
+        eventually(async || desk.call(&Lookup(ContentId([0; 32]))).await.is_ok()).await;
+    }
+    desks
+}
+
+pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
+    let began = Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < Duration::from_secs(60), "it never happened");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+impl Desk {
+    pub async fn open(db: &Scratch, dead_after: Duration) -> Desk {
+        let secrets = Secrets::from(SECRET);
+        let settings = Settings { repair_rate: 1 << 20, dead_after, auto_epoch: None };
+        let config = Config { ledger: db.url(), code: Code::new(NODES, 2).unwrap(), settings };
+        let opened = Coordinator::open(config, &secrets, Network::new(&secrets)).await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let peer = Network::new(&secrets).peer(&listener.local_addr().unwrap().to_string());
+        let stop = CancellationToken::new();
+        tokio::spawn(opened.run(listener, stop.clone()));
+        Desk { peer, _running: stop.drop_guard() }
+    }
+
+    pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply, Refusal> {
+        Ok(self.peer.call(call).await?)
+    }
+
+    pub async fn ask<C: Call>(&self, call: &C) -> C::Reply {
+        self.call(call).await.unwrap()
+    }
+
+    pub async fn fleet(&self) -> Fleet {
+        Fleet::clone(&self.ask(&Watch { known: Tick(0), at_once: true }).await.unwrap().fleet)
+    }
+
+    pub async fn live(&self) -> StripeSet {
+        self.ask(&GetLive(VOLUME)).await
+    }
+
+    pub async fn join(&self, node: usize, witness: Option<Witness>) -> Result<Joined, Refusal> {
+        let name = format!("node-{node}");
+        let (address, domain) = (format!("{name}:1"), name.clone());
+        let profile = Profile { name, address, domain, capacity: 1 << 40 };
+        let mut join = Join { profile, incarnation: Incarnation(0), witness };
+        loop {
+            match self.call(&join).await? {
+                Ok(joined) => return Ok(joined),
+                Err(next) => join.incarnation = next,
+            }
+        }
+    }
+
+    pub async fn heartbeat(&self, joined: Joined) -> Result<Option<Orders>, Refusal> {
+        let Joined { cluster, node, incarnation, tick, .. } = joined;
+        let readiness = Readiness { epoch: Default::default(), unready: vec![], stuck: false };
+        let (following, vitals) = (vec![], Vitals::default());
+        self.call(&Heartbeat { cluster, node, incarnation, tick, following, readiness, vitals })
+            .await
+    }
+
+    /// Begins a gateway's session, with one lease.
+    pub async fn gateway(&self) -> Gateway {
+        let session = Session(rand::random());
+        let wanted = vec![VOLUME];
+        let renew = Renew { session, leases: vec![], wanted, uploads: vec![], next_upload: 0 };
+        let lease = self.ask(&renew).await.leases.into_keys().next().unwrap();
+        Gateway { session, lease, fleet: self.fleet().await }
+    }
+}
+
+pub struct Gateway {
+    pub session: Session,
+    pub lease: Lease,
+    /// The committee that it collects acknowledgements from.
+    pub fleet: Fleet,
+}
+
+impl Gateway {
+    /// The lease's `nth` stripe.
+    pub fn stripe(&self, nth: u32) -> StripeId {
+        StripeId { volume: VOLUME, number: self.lease.numbers().start() + nth }
+    }
+
+    pub fn numbers(&self, stripes: &[u32]) -> StripeSet {
+        stripes.iter().map(|&nth| self.stripe(nth).number).collect()
+    }
+
+    /// With the least that makes a quorum.
+    pub fn certify(&self, serial: u64, nth: u32) -> Certify {
+        let Gateway { session, fleet, .. } = self;
+        let stripe =
+            Stripe { id: self.stripe(nth), root: Root([3; 32]), data_len: 9, manifest_len: 0 };
+        let seats = (0..).map(Shard).zip(fleet.seats(VOLUME)).take(fleet.code.columns());
+        let key = AckKey::new(&SECRET);
+        let acks =
+            seats.map(|(shard, seat)| key.vouch(seat.holder, fleet.epoch, &stripe, vec![shard]));
+        let upload = UploadId { session: *session, serial };
+        Certify { upload, stripe, epoch: fleet.epoch, acks: acks.collect() }
+    }
+
+    pub fn record(&self, serial: u64, id: ContentId, stripes: &[u32]) -> Record {
+        let stripes = stripes.iter().map(|&nth| self.stripe(nth)).collect();
+        Record {
+            upload: UploadId { session: self.session, serial },
+            id,
+            stripes,
+            holder: "editor".into(),
+        }
+    }
+
+    /// A renewal that keeps the lease, and says nothing of uploads.
+    pub fn renew(&self) -> Renew {
+        let (session, leases) = (self.session, vec![self.lease]);
+        Renew { session, leases, wanted: vec![], uploads: vec![], next_upload: 0 }
+    }
+}

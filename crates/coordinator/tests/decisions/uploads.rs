@@ -1,0 +1,194 @@
+//! Leases, stripes and blobs, with two coordinators and answers that get lost.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::future::join_all;
+use ledger::{on_both_databases, testing::Scratch};
+use protocol::{ContentId, Epoch, Refusal, Stock, StripeSet, to_coordinator::*};
+
+use crate::rig::{Desk, Gateway, NEVER, cluster, eventually};
+
+const BLOB: ContentId = ContentId([7; 32]);
+
+on_both_databases!(
+    only_a_quorum_of_this_epoch_certifies,
+    nothing_is_certified_for_an_epoch_that_has_ended,
+    nothing_is_certified_under_a_lease_that_has_closed,
+    a_call_whose_answer_was_lost_can_be_repeated,
+    twin_uploads_make_one_blob,
+    an_abandoned_upload_becomes_garbage_once_its_lease_closes,
+    a_silent_gateway_loses_its_uploads_and_not_its_blobs,
+    coordinators_share_one_order,
+);
+
+async fn only_a_quorum_of_this_epoch_certifies(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let mut gateway = a.gateway().await;
+    let (mut repeated, mut borrowed) = (gateway.certify(0, 0), gateway.certify(0, 0));
+    repeated.acks[0] = repeated.acks[1].clone();
+    borrowed.acks[0] = gateway.certify(0, 1).acks.remove(0);
+    let mut relabelled = gateway.certify(0, 0);
+    relabelled.epoch = Epoch(2);
+    for call in [repeated, borrowed] {
+        assert!(matches!(a.call(&call).await, Err(Refusal::Invalid(_))));
+    }
+    let mut stranger = gateway.certify(0, 0);
+    stranger.upload.session = a.gateway().await.session;
+    assert_eq!(a.ask(&stranger).await, Verdict::LeaseClosed);
+
+    b.ask(&Advance { from: None, supersede: true }).await;
+    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Verdict::Switched(Epoch(2)));
+    assert!(matches!(a.call(&relabelled).await, Err(Refusal::Invalid(_))));
+    assert!(a.live().await.is_empty());
+    gateway.fleet = a.fleet().await;
+    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Verdict::Certified);
+}
+
+/// Certifies at one coordinator, eight at a time, until `end` at another stops that. What is live
+/// just after it must be all that ever is, since nodes act on that.
+async fn race([a, b]: &[Desk; 2], gateway: &Gateway, end: impl Future, verdict: Verdict) {
+    let lanes = (0..8).map(async |lane| {
+        let mut certified = StripeSet::new();
+        for nth in (lane..1024).step_by(8) {
+            match a.ask(&gateway.certify(0, nth)).await {
+                Verdict::Certified => certified.insert(gateway.stripe(nth).number),
+                other => {
+                    assert_eq!(other, verdict);
+                    break;
+                }
+            };
+        }
+        certified
+    });
+    let ending = async {
+        while b.live().await.is_empty() {}
+        end.await;
+        b.live().await
+    };
+    let (lanes, live) = tokio::join!(join_all(lanes), ending);
+    assert_eq!(lanes.into_iter().flatten().collect::<StripeSet>(), live);
+    assert_eq!(a.live().await, live);
+}
+
+async fn nothing_is_certified_for_an_epoch_that_has_ended(db: &Scratch) {
+    let desks = cluster(db, NEVER).await;
+    let gateway = desks[0].gateway().await;
+    let switch = desks[1].ask(&Advance { from: None, supersede: true });
+    race(&desks, &gateway, switch, Verdict::Switched(Epoch(2))).await;
+}
+
+async fn nothing_is_certified_under_a_lease_that_has_closed(db: &Scratch) {
+    let desks = cluster(db, NEVER).await;
+    let gateway = desks[0].gateway().await;
+    let close = Renew { leases: vec![], ..gateway.renew() };
+    race(&desks, &gateway, desks[1].ask(&close), Verdict::LeaseClosed).await;
+
+    // It stays closed, even for a renewal that was delayed.
+    assert!(desks[0].ask(&gateway.renew()).await.leases.is_empty());
+}
+
+async fn a_call_whose_answer_was_lost_can_be_repeated(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Verdict::Certified);
+
+    let advance = Advance { from: Some(Epoch(1)), supersede: true };
+    assert_eq!([a.ask(&advance).await, b.ask(&advance).await], [Epoch(2); 2]);
+    assert_eq!(a.fleet().await.epoch, Epoch(2));
+    a.ask(&Renew { leases: vec![], ..gateway.renew() }).await;
+    assert_eq!(b.ask(&gateway.certify(0, 0)).await, Verdict::Certified);
+
+    let record = gateway.record(0, BLOB, &[0]);
+    let (first, again) = (a.ask(&record).await, b.ask(&record).await);
+    assert_eq!((first.created, &first.certificate), (true, &again.certificate));
+    first.certificate.verify(&a.fleet().await.keys).unwrap();
+    let status = a.ask(&GetStatus).await;
+    assert_eq!((status.blobs, status.bytes, a.live().await), (1, 9, gateway.numbers(&[0])));
+}
+
+async fn twin_uploads_make_one_blob(db: &Scratch) {
+    let desks = cluster(db, NEVER).await;
+    let uploads = desks.iter().map(async |desk| {
+        let gateway = desk.gateway().await;
+        join_all((0..3).map(async |nth| desk.ask(&gateway.certify(0, nth)).await)).await;
+        gateway
+    });
+    let gateways = join_all(uploads).await;
+    let records = desks.iter().zip(&gateways);
+    let records =
+        records.map(async |(desk, gateway)| desk.ask(&gateway.record(0, BLOB, &[2, 0])).await);
+    let answers = join_all(records).await;
+
+    assert_ne!(answers[0].created, answers[1].created);
+    assert_eq!(answers[0].certificate, answers[1].certificate);
+    let winner = &gateways[usize::from(answers[1].created)];
+    let order: Vec<_> = answers[0].certificate.stripes.iter().map(|s| s.stripe.id).collect();
+    assert_eq!(order, [winner.stripe(2), winner.stripe(0)]);
+    assert_eq!(desks[0].live().await, winner.numbers(&[0, 2]));
+}
+
+/// Which of the gateway's first stripes a node that starts now would delete.
+async fn garbage(desk: &Desk, gateway: &Gateway) -> StripeSet {
+    let orders = desk.heartbeat(desk.join(0, None).await.unwrap()).await.unwrap().unwrap();
+    let mut stock = Stock::default();
+    orders.stock.iter().for_each(|(_, delta)| stock.apply(delta));
+    stock.garbage(&gateway.numbers(&[0, 1, 2, 3]))
+}
+
+async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    // Serial numbers of one byte and of two. The last began after the renewal was written.
+    for (serial, nth) in [(5, 0), (200, 1), (201, 2), (300, 3)] {
+        a.ask(&gateway.certify(serial, nth)).await;
+    }
+    let renew = Renew { uploads: vec![201], next_upload: 300, ..gateway.renew() };
+    b.ask(&renew).await;
+    assert_eq!(a.live().await, gateway.numbers(&[2, 3]));
+    assert!(garbage(&a, &gateway).await.is_empty());
+
+    b.ask(&Renew { leases: vec![], ..renew }).await;
+    assert_eq!(garbage(&a, &gateway).await, gateway.numbers(&[0, 1]));
+    assert!(a.call(&gateway.record(5, BLOB, &[0])).await.is_err());
+    assert!(a.ask(&gateway.record(201, BLOB, &[2])).await.created);
+}
+
+async fn a_silent_gateway_loses_its_uploads_and_not_its_blobs(db: &Scratch) {
+    let [a, b] = cluster(db, Duration::from_secs(1)).await;
+    let (silent, heard) = (a.gateway().await, a.gateway().await);
+    for call in [silent.certify(0, 0), silent.certify(1, 1), heard.certify(0, 0)] {
+        assert_eq!(a.ask(&call).await, Verdict::Certified);
+    }
+    a.ask(&silent.record(0, BLOB, &[0])).await;
+    eventually(async || {
+        b.ask(&heard.renew()).await;
+        b.live().await.len() < 3
+    })
+    .await;
+
+    assert_eq!(a.live().await, silent.numbers(&[0]) | heard.numbers(&[0]));
+    assert_eq!(garbage(&a, &silent).await, silent.numbers(&[1, 2, 3]));
+    assert_eq!(a.ask(&silent.certify(1, 1)).await, Verdict::LeaseClosed);
+    assert!(a.call(&silent.record(1, ContentId([8; 32]), &[1])).await.is_err());
+    assert!(a.ask(&Lookup(BLOB)).await.is_some());
+}
+
+async fn coordinators_share_one_order(db: &Scratch) {
+    let desks = cluster(db, NEVER).await;
+    let gateways = join_all(desks.iter().cycle().take(20).map(Desk::gateway)).await;
+    assert_eq!(gateways.iter().map(|gateway| gateway.lease).collect::<BTreeSet<_>>().len(), 20);
+
+    // Both add to one lease, and each finds at once what the other has recorded.
+    let gateway = &gateways[0];
+    for (nth, desk) in (0..10).zip(desks.iter().cycle()) {
+        let (id, other) = (ContentId([nth as u8 + 1; 32]), &desks[1 - nth as usize % 2]);
+        assert_eq!(other.ask(&Lookup(id)).await, None);
+        desk.ask(&gateway.certify(nth.into(), nth)).await;
+        desk.ask(&gateway.record(nth.into(), id, &[nth])).await;
+        assert!(other.ask(&Lookup(id)).await.is_some());
+    }
+    let [a, b] = desks;
+    for desk in [a, b, Desk::open(db, NEVER).await] {
+        assert_eq!(desk.live().await, gateway.numbers(&Vec::from_iter(0..10)));
+    }
+}

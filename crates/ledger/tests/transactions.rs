@@ -1,0 +1,111 @@
+//! What the ledger itself promises, whatever is decided in it.
+
+use std::time::Duration;
+
+use futures::{FutureExt, future::join_all};
+use ledger::{Error, Ledger, on_both_databases, testing::Scratch};
+use protocol::{
+    ClusterId, Code, Refusal,
+    fleet::{Fleet, Settings},
+};
+
+on_both_databases!(
+    coordinators_that_start_together_found_one_cluster,
+    the_first_format_is_migrated,
+    a_newer_format_is_refused,
+    transactions_run_one_at_a_time,
+    a_failed_transaction_leaves_nothing,
+    the_clock_stands_still_while_the_ledger_is_down,
+);
+
+async fn try_open(db: &Scratch) -> Result<Ledger, Error> {
+    let dead_after = Duration::from_secs(10);
+    let settings = Settings { repair_rate: 1, dead_after, auto_epoch: None };
+    let fleet = Fleet::new(ClusterId(rand::random()), Code::new(10, 2).unwrap(), settings);
+    Ledger::open(&db.url(), fleet).await
+}
+
+/// Waits out a busy database, as a coordinator does.
+async fn open(db: &Scratch) -> Ledger {
+    for _ in 0..10 {
+        match try_open(db).await {
+            Err(Error::Unreachable(_)) => tokio::time::sleep(Duration::from_millis(100)).await,
+            opened => return opened.unwrap(),
+        }
+    }
+    try_open(db).await.unwrap()
+}
+
+/// Adds one to a count, and gives what it was.
+async fn count(ledger: &Ledger, then: Result<(), Error>) -> Result<u32, Error> {
+    let add = ledger.transact(|txn| {
+        async move {
+            let count = txn.document("count").await?.unwrap_or(0);
+            txn.set_document("count", &(count + 1)).await?;
+            then.map(|()| count)
+        }
+        .boxed()
+    });
+    add.await
+}
+
+async fn coordinators_that_start_together_found_one_cluster(db: &Scratch) {
+    let ledgers = join_all((0..4).map(|_| open(db))).await;
+    let cluster = open(db).await.mirror().view().fleet.cluster;
+    assert!(ledgers.iter().all(|ledger| ledger.mirror().view().fleet.cluster == cluster));
+}
+
+async fn the_first_format_is_migrated(db: &Scratch) {
+    let first = include_str!("../migrations/1_archive.sql");
+    db.execute(&format!(
+        "CREATE TABLE migrations (version BIGINT PRIMARY KEY); INSERT INTO migrations VALUES (1);
+         {} UPDATE head SET blobs = 7",
+        if matches!(db, Scratch::Sqlite(_)) {
+            first.replace("BYTEA", "BLOB")
+        } else {
+            first.into()
+        }
+    ));
+    assert_eq!(open(db).await.mirror().totals().0, 7);
+}
+
+async fn a_newer_format_is_refused(db: &Scratch) {
+    drop(open(db).await);
+    db.execute("INSERT INTO migrations SELECT max(version) + 1 FROM migrations");
+    let refusal = try_open(db).await.err().unwrap();
+    assert!(matches!(&refusal, Error::Unusable(why) if why.contains("upgrade")), "{refusal}");
+}
+
+async fn transactions_run_one_at_a_time(db: &Scratch) {
+    let ledgers = [open(db).await, open(db).await, open(db).await];
+    let counts = ledgers.iter().map(async |ledger| {
+        let mut counts = vec![];
+        for _ in 0..10 {
+            // A refusal doesn't disturb the decisions that share its transaction.
+            let refused = ledger.decide(|_| Err::<(), _>(Refusal::invalid("no")));
+            let (a, no, b) = tokio::join!(count(ledger, Ok(())), refused, count(ledger, Ok(())));
+            assert!(matches!(no, Err(Error::Refused(Refusal::Invalid(_)))));
+            counts.extend([a.unwrap(), b.unwrap()]);
+        }
+        counts
+    });
+    let mut counts = join_all(counts).await.concat();
+    counts.sort_unstable();
+    assert!(counts.into_iter().eq(0..60));
+}
+
+async fn a_failed_transaction_leaves_nothing(db: &Scratch) {
+    let ledger = open(db).await;
+    let failure = Err(Error::Unreachable("planted".into()));
+    let (beside, failed) = tokio::join!(count(&ledger, Ok(())), count(&ledger, failure));
+    assert!(failed.is_err());
+    assert_eq!(count(&ledger, Ok(())).await.unwrap(), u32::from(beside.is_ok()));
+}
+
+async fn the_clock_stands_still_while_the_ledger_is_down(db: &Scratch) {
+    let ledger = open(db).await;
+    let before = ledger.mirror().now();
+    db.execute("UPDATE head SET wall_ms = wall_ms - 3600000");
+    let after = ledger.decide(|txn| Ok(txn.now())).await.unwrap();
+    assert_eq!(after - before, Duration::from_secs(1));
+}

@@ -1,0 +1,194 @@
+//! A ledger that is restored from an old backup, or lost, and `ledger rebuild`.
+
+use std::{net::TcpStream, thread::sleep};
+
+use ledger::testing::Scratch;
+use protocol::report::{NodeState, Status};
+use reqwest::Method;
+use serde_json::Value;
+
+use crate::harness::{Blob, Cluster, DEAD_AFTER, Ledger, Ran, eventually, nodes};
+
+on_both_ledgers!(
+    a_restored_ledger_is_noticed_and_rebuilt,
+    a_ledger_restored_while_everything_is_down_is_noticed,
+    a_ledger_lost_mid_change_is_rebuilt,
+);
+
+fn up(ledger: Ledger) -> (Scratch, Cluster) {
+    let db = match ledger {
+        Ledger::Sqlite => Scratch::sqlite(),
+        Ledger::Postgres => Scratch::postgres(),
+    };
+    let cluster = Cluster::up(&format!("--ledger {}", db.url()));
+    (db, cluster)
+}
+
+/// Takes a backup, then saves blobs and moves slices that the backup knows nothing of. The nodes
+/// that take them over had no duties at the backup, so to believe it is to delete all they have.
+fn outlive_a_backup(db: &Scratch, cluster: &Cluster) -> Vec<Blob> {
+    let mut blobs = vec![Blob::random(500_000)];
+    cluster.put(&blobs[0]);
+    cluster.add(2);
+    db.back_up();
+    blobs.extend(cluster.fill());
+    cluster.operate("retire node-0 node-1").ok();
+    cluster.change();
+    cluster.await_healed(&blobs);
+    eventually("the old copies are gone", || {
+        let status = cluster.status();
+        let stored: Vec<_> = status.nodes.iter().map(|node| node.stored_bytes).collect();
+        let retired = status.nodes.iter().filter(|node| node.state == NodeState::Retired);
+        retired.count() == 2 && stored.iter().filter(|&&bytes| bytes == 0).count() == 2
+    });
+    blobs
+}
+
+/// Watches a restored ledger for longer than a sweep or a node's death takes.
+fn refuses_and_deletes_nothing(cluster: &Cluster, newest: &Blob, stored: u64) {
+    let refuses = || {
+        let response = cluster.request(Method::GET, &format!("{}/certificate", newest.path()));
+        let response = response.send().unwrap();
+        assert_eq!(response.status(), 503);
+        response.text().unwrap().contains("ledger rebuild")
+    };
+    eventually("the restore is noticed", refuses);
+    sleep(DEAD_AFTER);
+    assert!(refuses());
+    assert_eq!(cluster.get(&Blob::random(9)).status(), 503);
+    // Starting and stopping moves a little in and out of a node's log.
+    assert!(cluster.disk_bytes(&nodes(2..22)) > stored / 100 * 99);
+}
+
+/// The cluster is the same one, has every blob, and can take more and change again.
+fn carries_on(cluster: &Cluster, before: &Status, mut blobs: Vec<Blob>) {
+    let status = cluster.status();
+    assert_eq!((status.cluster, status.blobs), (before.cluster, blobs.len() as u64));
+    assert!(status.epoch > before.epoch);
+    cluster.read_back(&blobs);
+    assert_eq!(cluster.get(&Blob::random(9)).status(), 404);
+    cluster.put(&blobs[0]).certificate.verify(&before.public_keys).unwrap();
+
+    cluster.under_load(&mut blobs, |traffic| {
+        traffic.go_on();
+        cluster.await_finish();
+        cluster.replace(&nodes(8..10));
+        cluster.change();
+    });
+    cluster.await_healed(&blobs);
+    cluster.kill(&nodes(10..12));
+    cluster.read_back(&blobs);
+}
+
+fn a_restored_ledger_is_noticed_and_rebuilt(ledger: Ledger) {
+    let (db, cluster) = up(ledger);
+    let token = cluster.run("token create editor").ok();
+    let blobs = outlive_a_backup(&db, &cluster);
+    let (before, stored) = (cluster.status(), cluster.disk_bytes(&nodes(2..22)));
+    db.restore();
+    refuses_and_deletes_nothing(&cluster, &blobs[5], stored);
+
+    cluster.run("ledger rebuild --dir cluster").ok();
+    let read = cluster.anonymous(Method::GET, &blobs[5].path()).bearer_auth(token.trim());
+    assert_eq!(read.send().unwrap().status(), 200);
+    carries_on(&cluster, &before, blobs);
+}
+
+fn a_ledger_restored_while_everything_is_down_is_noticed(ledger: Ledger) {
+    let (db, cluster) = up(ledger);
+    let blobs = outlive_a_backup(&db, &cluster);
+    let stored = cluster.disk_bytes(&nodes(2..22));
+    cluster.kill(&cluster.names());
+    db.restore();
+    cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
+    assert_eq!(cluster.get(&blobs[5]).status(), 503);
+    // The nodes that are refused never get ready, so this would wait a long time.
+    let mut start =
+        cluster.command(&format!("local start --dir cluster {}", nodes(0..22).join(" ")));
+    let mut start = start.spawn().unwrap();
+    refuses_and_deletes_nothing(&cluster, &blobs[5], stored);
+    start.kill().unwrap();
+    start.wait().unwrap();
+}
+
+fn a_ledger_lost_mid_change_is_rebuilt(ledger: Ledger) {
+    let (db, cluster) = up(ledger);
+    let mut blobs = cluster.fill();
+    blobs.extend([0, Blob::stripe(), 2 * Blob::stripe() + 5].map(Blob::random));
+    for blob in &blobs[10..] {
+        cluster.put(blob);
+    }
+    // More than 2f shards are on the move, so neither committee alone has every blob.
+    cluster.replace(&nodes(0..6));
+    cluster.begin_held_change();
+    blobs.extend(cluster.fill());
+    blobs.sort_by_key(|blob| blob.id.clone());
+    blobs.dedup_by_key(|blob| blob.id.clone());
+    let before = cluster.status();
+    cluster.kill(&cluster.names());
+    db.lose();
+
+    let report: Value = cluster.run("ledger rebuild --dir cluster --json").json();
+    assert_eq!(report["bytes"], before.bytes);
+    carries_on(&cluster, &before, blobs);
+}
+
+#[test]
+fn nothing_is_deleted_because_a_node_was_away() {
+    let (db, cluster) = up(Ledger::Sqlite);
+    let blobs = cluster.fill();
+    cluster.await_healed(&blobs);
+    let before = cluster.status();
+    let address = |name: &String| {
+        before.nodes.iter().find(|node| node.name == *name).unwrap().address.clone()
+    };
+    let rebuild = |names: &[String], flags: &str| -> Ran {
+        let addresses: Vec<_> = names.iter().map(address).collect();
+        let (ledger, nodes) = (db.url(), addresses.join(","));
+        cluster.run(&format!(
+            "ledger rebuild --ledger {ledger} --secret-file cluster/secret --nodes {nodes} {flags}"
+        ))
+    };
+    rebuild(&nodes(0..20), "").fails(1, "restart it");
+
+    // One node sleeps through all of this, and remembers a number that another will have.
+    let sleeper = nodes(1..2);
+    cluster.freeze(&sleeper);
+    cluster.kill(&Vec::from_iter(cluster.names().into_iter().filter(|name| *name != sleeper[0])));
+    db.lose();
+    let awake = [nodes(0..1), nodes(2..20)].concat();
+    cluster.start(&awake);
+    for name in &awake {
+        eventually("the node listens", || TcpStream::connect(address(name)).is_ok());
+    }
+    rebuild(&nodes(0..20), "").fails(1, "gave no inventory");
+    rebuild(&nodes(6..20), "").fails(1, "--abandon-fragments");
+
+    // Every blob can be read without three nodes. What those have stays as it is.
+    let stored = cluster.disk_bytes(&nodes(0..3));
+    rebuild(&nodes(3..20), "").ok();
+    cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
+    let coordinator = cluster.path("cluster/config/coordinator-0.toml");
+    let config: toml::Table = std::fs::read_to_string(coordinator).unwrap().parse().unwrap();
+    let token = cluster.run(&format!(
+        "token create new --secret-file cluster/secret --coordinators {}",
+        config["listen"].as_str().unwrap()
+    ));
+    let token = token.ok();
+    cluster.thaw(&sleeper);
+    for name in nodes(0..3) {
+        eventually("a node that was left out is turned away", || {
+            !cluster.process(&name).is_alive()
+        });
+    }
+    cluster.local("start node-1").fails(1, "rebuilt without this node");
+    assert!(cluster.disk_bytes(&nodes(0..3)) > stored / 100 * 99);
+    for blob in &blobs {
+        let read = cluster.anonymous(Method::GET, &blob.path()).bearer_auth(token.trim());
+        assert!(read.send().unwrap().bytes().unwrap() == blob.bytes());
+    }
+
+    cluster.run("ledger rebuild --dir cluster").ok();
+    assert_eq!(cluster.status().nodes.len(), 20);
+    carries_on(&cluster, &before, blobs);
+}
