@@ -7,17 +7,19 @@ use std::{
     process::{Child, Command, Stdio},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use ledger::testing::Postgres;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use parking_lot::Mutex;
 use reqwest::Method;
 use tempfile::TempDir;
 
-use crate::harness::{Blob, Cluster, Ledger, Ran, eventually, nodes, wait_for};
+use crate::harness::{Blob, Cluster, Ran, eventually, nodes, wait_for};
 
 /// Says whether this process has a network of its own, whose firewall it may change. If not, it
 /// runs the test in one that has.
@@ -81,7 +83,7 @@ impl Servers {
         Server { host: format!("{net}.{n}"), peer_host: format!("{net}.1{n}"), data }
     }
 
-    /// The address of the server that takes writes, if one other than `old` does.
+    /// Whether some other server has been promoted.
     fn has_replaced(&self, old: &Server) -> bool {
         let hosts = self.url.split(['@', ',', '/']).filter(|part| part.ends_with(":5432"));
         hosts.filter(|host| !host.starts_with(&old.host)).any(|host| {
@@ -138,7 +140,7 @@ impl Server {
     fn cut_off(&self) -> Fault {
         let nft = |rules: &str| drop(Ran::of(Command::new("nft").arg(rules)).ok());
         nft(&format!(
-            "table ip cut {{ chain all {{ type filter hook output priority 0; \
+            "table ip cut {{ chain out {{ type filter hook output priority 0; \
              ip daddr {0} drop; ip saddr {0} drop; }}; }}",
             self.peer_host
         ));
@@ -156,7 +158,7 @@ fn under_watch(cluster: &Cluster, work: impl FnOnce(&dyn Fn())) {
     let mut blobs = cluster.fill();
     cluster.read_back(&blobs);
     let (known, over) = (blobs.clone(), AtomicBool::new(false));
-    let saved = parking_lot::Mutex::new(vec![known[0].clone()]);
+    let saved = Mutex::new(vec![known[0].clone()]);
     let repeat = |step: &dyn Fn()| {
         while !over.load(Relaxed) {
             step();
@@ -213,7 +215,7 @@ fn survives(fault: fn(&Server) -> Fault) {
         cluster.begin_held_change();
         let primary = servers.primary();
         uploads_go_on();
-        let (fault, began) = (fault(&primary), std::time::Instant::now());
+        let (fault, began) = (fault(&primary), Instant::now());
         eventually("another server takes over", || servers.has_replaced(&primary));
         uploads_go_on();
         eprintln!("uploads went on after {:.1?}", began.elapsed());
@@ -240,9 +242,8 @@ fn the_primary_is_cut_off_from_its_standbys() {
 
 #[test]
 fn a_coordinator_freezes_while_it_holds_the_lock() {
-    let db = ledger::testing::Scratch::postgres();
-    let cluster =
-        Cluster::up_on(Ledger::Sqlite, &format!("--coordinators 2 --ledger {}", db.url()));
+    let db = Postgres::start();
+    let cluster = Cluster::up(&format!("--coordinators 2 --ledger {}", db.url()));
     let holding = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'
                    AND backend_xid IS NOT NULL AND state_change < now() - interval '100 ms'";
     under_watch(&cluster, |uploads_go_on| {
