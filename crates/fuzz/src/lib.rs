@@ -15,7 +15,7 @@ macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{to_coordinator::*, to_node::*};
         $apply! {
-            node: Put Fetch Handoff Salvage Survey Symbols Scrub Audit;
+            node: Put Fetch Handoff Salvage Survey Symbols Scrub Audit Identify;
             coordinator: Join Heartbeat GetRoster Describe Watch Renew Certify Record Lookup
                 GetCertificate GetStatus PlanEpoch Advance Retire SetRepairRate GrantToken
                 RevokeToken GetLive BlobsOf;

@@ -13,8 +13,8 @@ mod mirror;
 mod multiparts;
 mod objects;
 mod reader;
-mod receipts;
 mod rebuild;
+mod receipts;
 mod sequencer;
 mod stripes;
 #[cfg(feature = "testing")]

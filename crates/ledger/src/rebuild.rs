@@ -38,7 +38,7 @@ pub struct Archive {
     pub blobs: Vec<Blob>,
     /// Stripes that are in no blob, or in several.
     pub ownerless: Vec<CertifiedStripe>,
-    /// Those of the stripes that are given up.
+    /// The leases of the stripes that are given up.
     pub abandoned: BTreeSet<Lease>,
     /// Every volume's leases go on from above this block.
     pub last_block: u32,
@@ -63,7 +63,7 @@ impl Remains {
         })
     }
 
-    /// All of it or none, in one transaction. Tokens and holds stay.
+    /// All of it or none, in one transaction. Tokens, names and holds stay.
     pub async fn replace(self, archive: Archive) -> Result<()> {
         let Archive { fleet, tick, blobs, ownerless, abandoned, last_block } = archive;
         let mut db = self.database.connect().await?;
@@ -76,8 +76,12 @@ impl Remains {
         txn.next_tick = tick;
         (txn.head.blobs, txn.head.bytes, txn.head.restored) = (0, 0, false);
         *txn.fleet_mut() = fleet;
+        // A blob that the nodes no longer have was deleted. The others are reprieved by their hold.
         raw_sql(
-            "DELETE FROM stripes; DELETE FROM blobs; DELETE FROM leases; DELETE FROM sessions;
+            "INSERT INTO deletions SELECT id, NULL FROM blobs WHERE true ON CONFLICT DO NOTHING;
+             UPDATE deletions SET since_ms = NULL;
+             DELETE FROM stripes; DELETE FROM blobs; DELETE FROM leases; DELETE FROM sessions;
+             DELETE FROM multiparts; DELETE FROM parts; DELETE FROM receipts;
              DELETE FROM documents WHERE name = 'census'",
         )
         .execute(&mut txn.db)
@@ -106,9 +110,12 @@ impl Remains {
         for (owner, stripe) in stripes.into_values() {
             txn.add_stripe(owner, stripe).await?;
         }
-        raw_sql("DELETE FROM holds WHERE NOT EXISTS (SELECT 1 FROM blobs WHERE id = blob)")
-            .execute(&mut txn.db)
-            .await?;
+        raw_sql(
+            "DELETE FROM holds WHERE NOT EXISTS (SELECT 1 FROM blobs WHERE id = blob);
+             DELETE FROM objects WHERE NOT EXISTS (SELECT 1 FROM blobs WHERE id = blob)",
+        )
+        .execute(&mut txn.db)
+        .await?;
         txn.commit().await.map(drop)
     }
 }

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
-use ledger::{Error, Ledger, on_both_databases, testing::Scratch};
+use ledger::{Archive, Error, Ledger, Remains, on_both_databases, testing::Scratch};
 use protocol::{
-    ClusterId, Code, Refusal,
+    Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, History, Refusal, Sealed, StripeId,
+    Tick, Volume,
+    catalog::Denial,
     fleet::{Fleet, Settings},
 };
 
@@ -16,6 +18,7 @@ on_both_databases!(
     transactions_run_one_at_a_time,
     a_failed_transaction_leaves_nothing,
     the_clock_stands_still_while_the_ledger_is_down,
+    a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either,
 );
 
 async fn try_open(db: &Scratch) -> Result<Ledger, Error> {
@@ -108,4 +111,42 @@ async fn the_clock_stands_still_while_the_ledger_is_down(db: &Scratch) {
     db.execute("UPDATE head SET wall_ms = wall_ms - 3600000");
     let after = ledger.decide(|txn| Ok(txn.now())).await.unwrap();
     assert_eq!(after - before, Duration::from_secs(1));
+}
+
+async fn a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &Scratch) {
+    let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 5 });
+    let shared = CertifiedStripe { stripe, epoch: Epoch(1), shards: Default::default() };
+    let blob = |id| Blob { id: ContentId([id; 32]), size: 1, stripes: vec![shared.clone()] };
+    let rebuild = async |ids: &[u8]| {
+        let remains = Remains::open(&db.url()).await.unwrap();
+        let (mut fleet, tick) = (remains.fleet.clone().unwrap(), Tick(remains.tick.0 + 9));
+        fleet.history = History::rebuilt(tick, 0);
+        let (blobs, ownerless) = (ids.iter().copied().map(blob).collect(), vec![shared.clone()]);
+        let archive =
+            Archive { fleet, tick, blobs, ownerless, abandoned: [].into(), last_block: 9 };
+        remains.replace(archive).await.unwrap();
+        open(db).await
+    };
+    let drop_holds = async |ledger: &Ledger, id| {
+        let id = ContentId([id; 32]);
+        ledger.transact(move |txn| txn.drop_holds(id, None).boxed()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    };
+    let delete = async |ledger: &Ledger| {
+        ledger.transact(|txn| txn.delete_a_blob(Duration::ZERO).boxed()).await.unwrap().is_some()
+    };
+    drop(open(db).await);
+    let old = rebuild(&[1, 2, 3]).await;
+    drop_holds(&old, 1).await;
+    drop_holds(&old, 3).await;
+
+    let new = rebuild(&[1, 2]).await;
+    assert!(matches!(count(&old, Ok(())).await, Err(Error::Unusable(_))), "its mirror is stale");
+    assert!(!delete(&new).await, "somebody may have wanted the first since the backup");
+    let third = new.transact(|txn| txn.size_of(ContentId([3; 32])).boxed()).await;
+    assert_eq!(third.unwrap_err().to_string(), Error::from(Denial::Deleted).to_string());
+
+    drop_holds(&new, 2).await;
+    assert!(delete(&new).await);
+    assert_eq!(new.reader().blob(blob(1).id).await.unwrap(), Some(blob(1)));
 }
