@@ -245,22 +245,23 @@ fn a_coordinator_freezes_while_it_holds_the_lock() {
     let db = Postgres::start();
     let cluster = Cluster::up(&format!("--coordinators 2 --ledger {}", db.url()));
     let holding = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'
-                   AND backend_xid IS NOT NULL AND state_change < now() - interval '100 ms'";
+                   AND backend_xid IS NOT NULL AND state_change < now() - interval '200 ms'";
     under_watch(&cluster, |uploads_go_on| {
         cluster.replace(&nodes(0..2));
         cluster.begin_held_change();
         for name in ["coordinator-0", "coordinator-1"] {
             let pids = [Pid::from_raw(cluster.process(name).pid)];
             let _frozen = wait_for("it is caught with the lock", || {
-                // It holds the lock for a small share of the time, so this looks many times.
-                (0..200).find_map(|_| {
+                // It queues behind this transaction, so the server gives it the lock while frozen.
+                let block = "UPDATE head SET tick = tick; SELECT pg_sleep(1)";
+                let frozen = thread::scope(|scope| {
+                    scope.spawn(|| psql(&db.url(), block));
+                    thread::sleep(Duration::from_millis(700));
                     signal(&pids, Signal::SIGSTOP);
-                    let frozen = Fault(Box::new(move || signal(&pids, Signal::SIGCONT)));
-                    thread::sleep(Duration::from_millis(120));
-                    let caught = (psql(&db.url(), holding) == "1").then_some(frozen);
-                    thread::sleep(Duration::from_micros(rand::random_range(0..20_000)));
-                    caught
-                })
+                    Fault(Box::new(move || signal(&pids, Signal::SIGCONT)))
+                });
+                thread::sleep(Duration::from_millis(400));
+                (psql(&db.url(), holding) == "1").then_some(frozen)
             });
             uploads_go_on();
         }

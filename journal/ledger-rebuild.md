@@ -1,0 +1,48 @@
+# A ledger that is restored or lost
+
+A ledger restored from a backup denies blobs, leases numbers twice, and tells nodes to drop slices that they have since been given.
+A lost one leaves the slivers with nothing to say what they are.
+
+## Noticing
+
+Nodes note the ledger's tick on their disks, and a ledger that is shown a tick that it never had refuses everything (rule 6).
+A new coordinator denies nothing and leases nothing until the holders of more than f shards have been heard.
+
+**Our first rule, "a later tick than mine", was wrong.** A restored ledger goes on ticking: each join is a tick, and a fleet that
+restarts makes thousands. It soon passes the ticks that would give it away. Now each coordinator that starts skips a random
+2^32 to 2^38 ticks and the ledger remembers the gap, so a tick from the lost history falls in a gap however late it is shown.
+The two `however_busy_it_has_been_since` tests fail without that. A random ID for each start would do as well, but would have to
+travel with every tick; a gap needs no new field in any call.
+
+A node also notes the tick at each switch, and not only in its turn, which at 1,000 holders comes every 50 to 100 s. Otherwise it
+could believe a ledger from before it had its slices.
+
+What remains: if everything stops at once, and the backup lacks only what no node had noted yet, nothing can tell.
+
+## Rebuilding
+
+Nodes don't know which of their stripes were certified. A certified stripe whose other holders are away looks just like a failed
+upload. We tried to find a count that tells them apart, "a volume is complete when n − f of its slices have answered". It fails
+mid-change, when a slice's new holder answers and its keeper, who has the old stripes, doesn't. So nothing is inferred:
+
+- Every stripe that can be read stays live, whether or not a manifest claims it.
+- One that can't be read stops the rebuild, until the operator says that all nodes are there. Keeping it live instead would leave
+  every slice unready for ever; keeping its lease open wouldn't stop a release from deleting it.
+- A node that wasn't counted can't join with its data. As a new node it would have no duties, and would drop everything. One that
+  slept through the rebuild gets no orders either, since its number may be another's now.
+- Nodes give their inventory only before they have joined, when they neither store nor delete. That also shows that no coordinator
+  is at work. The price is a restart of the fleet.
+
+Each node's folder notes the cluster's ID, the code, the epoch and the tick. A slice goes to the node with the fullest copy, the
+other copies become keepers, and the planner then begins an ordinary change, so nothing is released before rule 4 allows. Ticks go
+on from 2^44 above the highest seen, the epoch from 100 above, and leases from 1,024 blocks above.
+
+Manifests name stripes by root, and roots repeat: in a run of zeros, or in two cuts of one film. Each place takes a stripe of its
+own while there are enough. There can be too few, when an upload failed after its last stripe was stored, and nothing says which
+blob is the certified one. Then they share the stripe, and no deletion drops it.
+
+Who holds a blob is known only as of the backup, so each gets one more hold. All of this leaks rather than loses.
+`docs/ledger.md` lists what isn't recovered.
+
+Not measured at size. It holds every stripe's description in memory and counts its shards one by one, which won't do for 40 PB:
+that needs a volume at a time, and `COPY`.

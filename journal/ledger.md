@@ -1,0 +1,72 @@
+# The ledger
+
+It must put certificates, the closing of leases and epoch switches in one order (rules 1 and 2), never answer from an ex-primary
+(rule 5), and certify 260 stripes a second at the target; the bar is 2,000.
+
+## One lock, and group commit
+
+Every transaction begins by updating the one row of `head`. So they run one at a time across all coordinators, the same on SQLite
+and PostgreSQL, and a decision is plain sequential code. A coordinator puts all the decisions that are waiting into its next
+transaction, for up to 50 ms, so one sync and one trip to the standby serve them all.
+
+Not built, so not measured: `SERIALIZABLE` with retries, and a shared lock for certifying with an exclusive one for the switch.
+Either would let coordinators certify in parallel. But ticks would no longer commit in order, and "what has changed after tick T",
+which is all that nodes ever ask, would stop being one indexed query. One lock passes the bar, so we kept it.
+
+**Rule 5 comes free.** Every transaction writes, so its commit is synchronously replicated, and proves all that it read. Not-found
+is answered only from one. Lookups that find something take no lock.
+
+**The mirror.** Each coordinator keeps the fleet and the live bitmaps as of its last commit, and answers heartbeats from that.
+An old mirror can only find too little garbage. It gives way to another coordinator after 2 s without a commit.
+
+**The ledger's own clock** gains at most a second from one transaction to the next. So neither an outage nor a wrong wall clock
+makes nodes dead or sessions old.
+
+**A frozen coordinator** holds the lock. PostgreSQL ends its transaction after 2 s. SQLite has nobody to do that, so there it stops
+the cluster's writes until it thaws or is killed. That is a known limit of the embedded ledger.
+
+## Failover
+
+`scripts/ha-ledger` runs three PostgreSQL 15 servers under Patroni 3.0.2 with ttl 4. `failover.rs` strikes the primary under load,
+mid-change. No upload failed, and no certified blob was denied or lost. From the fault until ten more uploads had been saved:
+
+| the primary is | seconds (each run; load average over 60) |
+| --- | --- |
+| killed | 10.3, 9.1 |
+| frozen, and thaws once replaced | 10.8, 12.1 |
+| cut off from its standbys and etcd, but not from coordinators | 12.2 |
+
+Uploads wait 15 s, so the margin is thin. One that runs out gets 503, never a wrong answer.
+
+## Size
+
+`cargo bench -p coordinator --bench ledger`: one real coordinator over TLS, 2,000 nodes, 900 acknowledgements a stripe, and
+16 gateways with a lease in every volume. PostgreSQL 15 with 2 GB of buffers, on tmpfs and with no standby, so **syncs and
+replication cost nothing here**. They add one wait to each transaction, of up to 50 ms of decisions. One run, on 32 cores with a
+load average of 57 to 103, before the tables for names and deletion were added.
+
+A blob of 900 MB has 39 stripes. Ten million of those would take 122 GB, so the last nine million have 3 each.
+
+| blobs | 0.1 M | 1 M | 10 M |
+| --- | --- | --- | --- |
+| stripes | 3.9 M | 39 M | 66 M |
+| database | 1.2 GB | 12.2 GB | 23.8 GB |
+| bytes a blob | 12,247 | 12,188 | 2,382 |
+| stripes certified a second, 256 in flight | 2,477 | 3,028 | 2,221 |
+| certify alone, p50 / p99 ms | 1.9 / 3.9 | 1.6 / 3.3 | 2.1 / 5.0 |
+| record 39 stripes | 2.7 / 5.7 | 1.4 / 2.8 | 3.8 / 8.7 |
+| look up 39 stripes | 0.47 / 2.5 | 0.46 / 0.93 | 0.94 / 2.5 |
+| prove not-found | 0.52 / 2.5 | 0.69 / 1.4 | 1.26 / 3.3 |
+| plan, 160 nodes replaced, ms | 15 | 19 | 22 |
+| switch, ms (one sample) | 20 | 35 | 31 |
+| start a coordinator, ms | 31 | 73 | 113 |
+
+Certifying, planning and switching stay within twice their time at the smallest. Looking up is at 2.0 times and not-found at 2.4,
+which this run can't tell from noise: an earlier one had not-found at 0.97 ms at the smallest size. Starting grows with the leases,
+one for 1,024 stripes, since the mirror reads them all. Extrapolated to 40 PB (1.75 billion stripes): 550 GB, and about 3 s to start.
+
+**What was slow.** With many gateways and volumes, a transaction's stripes hardly share leases, so each stripe cost three trips:
+read its lease, insert, write its lease (V0). Now open leases stay with the connection between transactions, and are written 32 to
+a statement (V1). Alternating runs at 10,000 blobs, load average 103 to 184: 2,134, 1,902 and 2,537 stripes a second before;
+2,588, 2,739 and 2,586 after. We had expected nearly three times. Each stripe still costs one trip under the lock, so a database
+that is 0.5 ms away would fall below the bar; batching those inserts is the next step.
