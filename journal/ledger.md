@@ -66,7 +66,7 @@ which this run can't tell from noise: an earlier one had not-found at 0.97 ms at
 one for 1,024 stripes, since the mirror reads them all. Extrapolated to 40 PB (1.75 billion stripes): 550 GB, and about 3 s to start.
 
 **What was slow.** With many gateways and volumes, a transaction's stripes hardly share leases, so each stripe cost three trips:
-read its lease, insert, write its lease (V0). Now open leases stay with the connection between transactions, and are written 32 to
-a statement (V1). Alternating runs at 10,000 blobs, load average 103 to 184: 2,134, 1,902 and 2,537 stripes a second before;
+read its lease, insert, write its lease (fe5c79f). Now open leases stay with the connection between transactions, and are written 32 to
+a statement (a13403e). Alternating runs at 10,000 blobs, load average 103 to 184: 2,134, 1,902 and 2,537 stripes a second before;
 2,588, 2,739 and 2,586 after. We had expected nearly three times. Each stripe still costs one trip under the lock, so a database
 that is 0.5 ms away would fall below the bar; batching those inserts is the next step.
