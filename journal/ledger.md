@@ -30,11 +30,11 @@ the cluster's writes until it thaws or is killed. That is a known limit of the e
 `scripts/ha-ledger` runs three PostgreSQL 15 servers under Patroni 3.0.2 with ttl 4. `failover.rs` strikes the primary under load,
 mid-change. No upload failed, and no certified blob was denied or lost. From the fault until ten more uploads had been saved:
 
-| the primary is | seconds (each run; load average over 60) |
+| the primary is | seconds (each run; load average over 60, and 160 in the last) |
 | --- | --- |
-| killed | 10.3, 9.1 |
-| frozen, and thaws once replaced | 10.8, 12.1 |
-| cut off from its standbys and etcd, but not from coordinators | 12.2 |
+| killed | 10.3, 9.1, 17.3 |
+| frozen, and thaws once replaced | 10.8, 12.1, 19.6 |
+| cut off from its standbys and etcd, but not from coordinators | 12.2, 20.0 |
 
 Uploads wait 15 s, so the margin is thin. One that runs out gets 503, never a wrong answer.
 

@@ -20,19 +20,24 @@ pub struct Pid {
 }
 
 impl Pid {
-    /// `None` if no such process is alive.
+    /// A child that ended at once has one too, until it has been waited for.
     pub fn of(number: u32) -> Option<Pid> {
+        Pid::look_up(number).map(|(pid, _)| pid)
+    }
+
+    /// Also says whether it is alive.
+    fn look_up(number: u32) -> Option<(Pid, bool)> {
         let stat = fs::read_to_string(format!("/proc/{number}/stat")).ok()?;
         let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
         let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
         // A zombie holds its folder and its port until its last thread has gone.
         let ended = state == "Z" && threads == "1";
-        (!ended).then(|| Pid { number, birth: format!("{}/{started}", boot.trim()) })
+        Some((Pid { number, birth: format!("{}/{started}", boot.trim()) }, !ended))
     }
 
     pub fn is_alive(&self) -> bool {
-        Pid::of(self.number).as_ref() == Some(self)
+        Pid::look_up(self.number).is_some_and(|(pid, alive)| alive && pid == *self)
     }
 
     /// Whether it is alive and will stay so. One that has just been killed is waited out.
@@ -81,4 +86,21 @@ async fn outlive(pids: &[&Pid], patience: Duration) -> bool {
         }
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::wait::{Id, WaitPidFlag, waitid};
+
+    use super::*;
+
+    /// Or it would be missing from `cluster.json`.
+    #[test]
+    fn a_child_that_ends_before_it_is_looked_at_has_a_pid() {
+        let mut child = std::process::Command::new("true").spawn().unwrap();
+        let id = Id::Pid(nix::unistd::Pid::from_raw(child.id() as i32));
+        waitid(id, WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT).unwrap();
+        assert!(!Pid::of(child.id()).unwrap().is_alive());
+        child.wait().unwrap();
+    }
 }
