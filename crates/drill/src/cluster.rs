@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use crate::{
+    clerks::S3,
     operator::{Access, run},
     schedule::{COORDINATORS, DEAD_AFTER, GATEWAYS, Shape, Target},
 };
@@ -39,6 +40,7 @@ pub struct Process {
 pub struct Listing {
     #[serde(flatten)]
     pub access: Access,
+    pub s3: S3,
     pub processes: Vec<Process>,
 }
 

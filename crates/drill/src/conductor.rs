@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -17,7 +17,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    cluster::{Cluster, Role},
+    clerks::Clerks,
+    cluster::{Cluster, Listing, Role},
     faults::Saboteur,
     history::{Event, Recorder, now},
     load::{Load, Workload},
@@ -53,9 +54,10 @@ pub async fn conduct(
         Cluster::up(program.clone(), dir.join("cluster"), schedule.shape, rate, ledger).await?;
     recorder.record(Event::Ledger { coordinators: COORDINATORS, locks });
 
-    let access = cluster.listing()?.access;
+    let Listing { access, s3, .. } = cluster.listing()?;
     let load = Load::new(&access, 6, recorder.clone())?;
-    let operator = Operator::new(program, access);
+    let operator = Operator::new(program, access.clone());
+    let clerks = Clerks::hire(&operator, (access, s3), recorder.clone(), seed).await?;
     let status = watch::Sender::new(operator.status().await?);
     let saboteur = Saboteur {
         cluster: &cluster,
@@ -85,11 +87,12 @@ pub async fn conduct(
     let stop = CancellationToken::new();
     let editors = tokio::spawn(load.clone().open_loop(workload, stop.clone()));
     let drill = async {
-        conductor.play().await?;
-        stop.cancel();
+        let play = async { conductor.play().await.inspect(|()| stop.cancel()) };
+        tokio::try_join!(play, clerks.work(stop.clone()).map(Ok))?;
         editors.await?;
         // Before `fsck`, which could set off repairs that reads should not need.
         load.audit(&operator).await?;
+        clerks.audit().await;
         conductor.fsck().await
     };
     let ended = tokio::select! {

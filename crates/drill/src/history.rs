@@ -38,6 +38,17 @@ pub enum Event {
         locks: bool,
     },
     Operation(Operation),
+    Deed(Deed),
+    /// Whether a name got an answer, once the load had stopped.
+    Settled {
+        name: String,
+        readable: bool,
+    },
+    /// What one of the clerks' blobs answered in the end, when nothing kept it.
+    Dropped {
+        size: u64,
+        status: Option<u16>,
+    },
     Status(Sample),
     /// What `epoch plan` promised for the change that would begin `epoch`.
     Planned {
@@ -195,6 +206,27 @@ impl Operation {
     pub fn succeeded(&self) -> bool {
         self.last().answer.is_success()
     }
+}
+
+/// One request about a name, or about a hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deed {
+    pub place: String,
+    pub began: Moment,
+    pub ended: Moment,
+    pub act: Act,
+}
+
+/// A blob is known by its size. `None` is no blob, which a deletion writes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Act {
+    Wrote(Option<u64>),
+    /// It got no answer, or was told to try later.
+    MayWrite(Option<u64>),
+    Saw(Option<u64>),
+    WrongBytes,
+    Refused(String),
 }
 
 /// One answer of `shardtide status`, which was true at some time between `asked` and `answered`.

@@ -1,11 +1,12 @@
 //! Checks a cluster's promises from outside: through its command line, its HTTP API and signals.
 //!
-//! `load` plays the editors and `conductor` the operator, who follows a seeded `schedule` of
-//! changes and `faults`. Neither judges anything. They write what they did and saw to a
+//! `load` and `clerks` play the users and `conductor` the operator, who follows a seeded `schedule`
+//! of changes and `faults`. None judges anything. They write what they did and saw to a
 //! `history`, and `check` holds that against each promise afterwards.
 
 pub mod bench;
 mod check;
+mod clerks;
 mod cluster;
 mod command;
 mod conductor;

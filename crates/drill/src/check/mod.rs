@@ -1,6 +1,7 @@
 //! Holds a history against each promise. It does no I/O.
 
 mod answers;
+mod names;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -21,6 +22,8 @@ pub enum Promise {
     RightBytes,
     NoFalseNotFound,
     NothingInvented,
+    NamesAndHoldsLast,
+    DroppedBlobsGo,
     CertificatesVerify,
     ReadableAtEnd,
     OnlyRetryableErrors,
@@ -37,6 +40,8 @@ impl fmt::Display for Promise {
             Promise::RightBytes => "a read never returns wrong or partial bytes",
             Promise::NoFalseNotFound => "a certified blob is never not found",
             Promise::NothingInvented => "a cut, misnamed or absent blob is never found",
+            Promise::NamesAndHoldsLast => "a name or a hold is as it was last written",
+            Promise::DroppedBlobsGo => "a blob that nothing keeps comes to answer 410",
             Promise::CertificatesVerify => "certificates name their blob, and verify",
             Promise::ReadableAtEnd => "every certified blob is readable at the end",
             Promise::OnlyRetryableErrors => "every refusal is 503 with Retry-After",
@@ -70,6 +75,7 @@ impl Verdict {
     /// Adds one history. Times are compared only within it, so clocks needn't agree.
     pub fn check(&mut self, events: &[Event], max_stall: Duration) {
         answers::check(events, self);
+        names::check(events, self);
         timing::check(events, max_stall.as_secs_f64(), self);
         self.check_retirements(events);
         self.check_ending(events);

@@ -40,12 +40,25 @@ fn every_route_takes_its_role() {
         |(role, name)| (role, cluster.run(&format!("token create {name} --role {name}")).ok()),
     );
     let certificate = format!("{}/certificate", blob.path());
+    let upload = format!("/v1/uploads/{}", blob.id);
     for (method, path, least) in [
         (Method::GET, &*blob.path(), Role::Read),
         (Method::HEAD, &blob.path(), Role::Read),
         (Method::GET, &certificate, Role::Read),
         (Method::GET, "/v1/status", Role::Read),
         (Method::GET, "/v1/epoch/plan", Role::Read),
+        (Method::GET, "/v1/blobs", Role::Read),
+        (Method::GET, &format!("{}/standing", blob.path()), Role::Read),
+        (Method::GET, "/v1/retention", Role::Read),
+        (Method::GET, "/v1/access-key", Role::Read),
+        (Method::PUT, &format!("{}/hold", blob.path()), Role::Write),
+        (Method::DELETE, &blob.path(), Role::Write),
+        (Method::DELETE, &format!("{}?all=true", blob.path()), Role::Admin),
+        (Method::PATCH, "/v1/retention", Role::Admin),
+        (Method::GET, &upload, Role::Write),
+        (Method::POST, &upload, Role::Write),
+        (Method::DELETE, &upload, Role::Write),
+        (Method::PUT, &format!("{upload}/parts/1"), Role::Write),
         (Method::PUT, "/v1/blobs", Role::Write),
         (Method::PUT, &blob.path(), Role::Write),
         (Method::POST, "/v1/epoch/advance", Role::Admin),
