@@ -32,20 +32,24 @@ const KEEP_BYTES: usize = 256 << 20;
 /// About what it costs to remember a stripe at all.
 const OVERHEAD: usize = 256;
 
+/// Stripes that one call locks at a time, so that small ones can share a trip to the disk.
+const RUN: usize = 32;
+
 /// When nobody has asked for this long, the storm is over.
 const IDLE_AFTER: Duration = Duration::from_secs(30);
 
 /// Locked while the stripe is being read, so that those who want the same wait for it.
 type Slot = Arc<tokio::sync::Mutex<Option<Scan>>>;
+type Locked = tokio::sync::OwnedMutexGuard<Option<Scan>>;
 
 /// The symbols that one read of a stripe's slivers gave.
 struct Scan {
     stripe: Stripe,
-    lost: ShardSet,
+    lost: Arc<ShardSet>,
     /// The lost shards whose slivers are not empty, in order.
     targets: Vec<Shard>,
-    /// For each shard that was read, one symbol for each target.
-    symbols: BTreeMap<Shard, Vec<u8>>,
+    /// For each shard that was there, one symbol for each target; `None` if its sliver is empty.
+    symbols: BTreeMap<Shard, Option<Vec<u8>>>,
 }
 
 #[derive(Default)]
@@ -112,37 +116,62 @@ impl Node {
         distinct(&call.from).and(distinct(&call.targets))?;
         self.scans.note(&call);
         let (mut gave, mut body) = (Gave::default(), vec![]);
-        for number in &call.stripes {
-            let id = StripeId { volume: call.volume, number };
-            let slot = self.scans.slot(id, call.axis);
-            let mut scan = slot.lock().await;
-            if !scan.as_ref().is_some_and(|scan| scan.serves(code, &call)) {
-                *scan = self.scan(code, id, &call).await?;
-                let symbols = scan.iter().flat_map(|scan| scan.symbols.values());
-                self.scans.charge(id, call.axis, OVERHEAD + symbols.map(Vec::len).sum::<usize>());
+        let numbers: Vec<u32> = call.stripes.iter().collect();
+        for run in numbers.chunks(RUN) {
+            // In rising order, as every caller locks them.
+            let mut slots = vec![];
+            for &number in run {
+                let id = StripeId { volume: call.volume, number };
+                slots.push((id, self.scans.slot(id, call.axis).lock_owned().await));
             }
-            match &*scan {
-                Some(scan) => scan.give(code, &call, &mut gave, &mut body),
-                None => gave.absent.extend(call.from.iter().map(|&shard| (number, shard))),
+            self.fill(code, &call, &mut slots).await?;
+            for (id, slot) in slots {
+                match &*slot {
+                    Some(scan) => scan.give(code, &call, &mut gave, &mut body),
+                    None => gave.absent.extend(call.from.iter().map(|&shard| (id.number, shard))),
+                }
+                fits_a_reply(body.len() + size_of_val(&gave.absent[..]))?;
             }
-            fits_a_reply(body.len() + size_of_val(&gave.absent[..]))?;
         }
         Ok((gave, vec![body.into()]))
     }
 
-    async fn scan(
+    /// Reads the stripes whose symbols are not waiting already.
+    async fn fill(
         &self,
         code: Code,
-        id: StripeId,
         call: &Symbols,
-    ) -> Result<Option<Scan>, Refusal> {
-        let (store, from, axis) = (self.store.clone(), call.from.clone(), call.axis);
-        let lost = self.scans.lost(call);
-        let scan = self.watchdog.read(move || Scan::read(&store, code, id, axis, &from, lost));
-        let Some(scan) = scan.await? else { return Ok(None) };
-        // Paid for afterwards, since only the disk knew the stripe's size.
-        self.reading.take(scan.stripe.bytes_on(code, axis.other(), &call.from)).await;
-        Ok(Some(scan))
+        slots: &mut [(StripeId, Locked)],
+    ) -> Result<(), Refusal> {
+        let unread =
+            slots.iter_mut().filter(|(_, slot)| !slot.as_ref().is_some_and(|s| s.serves(call)));
+        let mut unread: VecDeque<_> = unread.collect();
+        while !unread.is_empty() {
+            let ids: Vec<_> = unread.iter().map(|(id, _)| *id).collect();
+            let (store, from, axis) = (self.store.clone(), call.from.clone(), call.axis);
+            let (lost, enough) = (Arc::new(self.scans.lost(call)), self.reading.batch_bytes());
+            let batch = self.watchdog.read(move || {
+                let (mut scans, mut bytes) = (vec![], 0);
+                while bytes < enough
+                    && let Some(&id) = ids.get(scans.len())
+                {
+                    let scan = Scan::read(&store, code, id, axis, &from, lost.clone());
+                    bytes +=
+                        scan.as_ref().map_or(0, |s| s.stripe.bytes_on(code, axis.other(), &from));
+                    scans.push(scan);
+                }
+                (scans, bytes)
+            });
+            let (scans, bytes) = batch.await?;
+            for ((id, slot), scan) in unread.drain(..scans.len()).zip(scans) {
+                let symbols = scan.iter().flat_map(|scan| scan.symbols.values().flatten());
+                self.scans.charge(*id, axis, OVERHEAD + symbols.map(Vec::len).sum::<usize>());
+                **slot = scan;
+            }
+            // Paid for afterwards, since only the disk knew the stripes' sizes.
+            self.reading.take(bytes).await;
+        }
+        Ok(())
     }
 }
 
@@ -153,29 +182,31 @@ impl Scan {
         id: StripeId,
         axis: Axis,
         from: &[Shard],
-        lost: ShardSet,
+        lost: Arc<ShardSet>,
     ) -> Option<Scan> {
         let stripe = from.iter().find_map(|&shard| store.describe(id.slice(shard), id.number))?;
         let layout = stripe.layout(code);
         let targets = stripe.not_empty(code, axis, lost.iter());
         let wanted: Vec<_> = targets.iter().map(|&shard| stripe.sliver_on(code, shard)).collect();
-        let from = stripe.not_empty(code, axis.other(), from.iter().copied());
-        let slivers = store.read(&stripe, axis.other(), &from, Purpose::Rebuild);
-        let present = from.iter().zip(&slivers).filter_map(|(&shard, sliver)| {
+        let givers = stripe.not_empty(code, axis.other(), from.iter().copied());
+        let slivers = store.read(&stripe, axis.other(), &givers, Purpose::Rebuild);
+        let present = givers.iter().zip(&slivers).filter_map(|(&shard, sliver)| {
             Some((shard, Source { layout, sliver: sliver.as_ref()?, wanted: &wanted }))
         });
         let (shards, sources): (Vec<_>, Vec<_>) = present.unzip();
-        let symbols = shards.into_iter().zip(redstuff::symbols(axis.other(), &sources)).collect();
-        Some(Scan { stripe, lost, targets, symbols })
+        let given = redstuff::symbols(axis.other(), &sources).into_iter().map(Some);
+        let empty = from.iter().filter(|shard| !givers.contains(shard)).map(|&shard| (shard, None));
+        Some(Scan {
+            stripe,
+            lost,
+            targets,
+            symbols: shards.into_iter().zip(given).chain(empty).collect(),
+        })
     }
 
-    fn givers(&self, code: Code, call: &Symbols) -> Vec<Shard> {
-        self.stripe.not_empty(code, call.axis.other(), call.from.iter().copied())
-    }
-
-    fn serves(&self, code: Code, call: &Symbols) -> bool {
+    fn serves(&self, call: &Symbols) -> bool {
         call.targets.iter().all(|&target| self.lost.contains(target))
-            && self.givers(code, call).iter().all(|shard| self.symbols.contains_key(shard))
+            && call.from.iter().all(|shard| self.symbols.contains_key(shard))
     }
 
     fn give(&self, code: Code, call: &Symbols, gave: &mut Gave, body: &mut Vec<u8>) {
@@ -183,13 +214,15 @@ impl Scan {
         let places =
             call.targets.iter().filter_map(|target| self.targets.binary_search(target).ok());
         let places: Vec<_> = places.map(|place| place * len).collect();
-        for shard in self.givers(code, call) {
-            let Some(symbols) = self.symbols.get(&shard) else {
-                gave.absent.push((self.stripe.id.number, shard));
-                continue;
-            };
-            gave.roots = Gave::tally(gave.roots, &self.stripe);
-            places.iter().for_each(|&at| body.extend_from_slice(&symbols[at..at + len]));
+        for &shard in &call.from {
+            match self.symbols.get(&shard) {
+                None => gave.absent.push((self.stripe.id.number, shard)),
+                Some(None) => {}
+                Some(Some(symbols)) => {
+                    gave.roots = Gave::tally(gave.roots, &self.stripe);
+                    places.iter().for_each(|&at| body.extend_from_slice(&symbols[at..at + len]));
+                }
+            }
         }
     }
 }

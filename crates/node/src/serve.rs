@@ -12,6 +12,9 @@ use tokio::time::Instant;
 
 use crate::Node;
 
+/// Up to this much is read from the page cache in less time than it takes to wake a thread for it.
+const AT_ONCE_BYTES: usize = 512 << 10;
+
 pub type Answer<T> = Result<(T, Vec<Bytes>), Refusal>;
 
 impl Node {
@@ -81,6 +84,13 @@ impl Node {
     }
 
     pub(crate) async fn fetch(self: Arc<Self>, call: Fetch, _: Bytes) -> Answer<Fetched> {
+        if let ([(stripe, shards)], Some(joined)) = (&call.wanted[..], self.joined.get())
+            && distinct(shards).is_ok()
+            && call.bytes(joined.code) <= AT_ONCE_BYTES
+            && let Some(slivers) = self.store.read_cached(stripe, call.axis, shards)
+        {
+            return Ok(fetched(slivers));
+        }
         unblock(move || read(&self.store, &call, Purpose::Download)).await?
     }
 
@@ -162,8 +172,12 @@ fn read(store: &Store, call: &Fetch, purpose: Purpose) -> Answer<Fetched> {
         }
         fits_a_reply(bytes)?;
     }
+    Ok(fetched(slivers))
+}
+
+fn fetched(slivers: Vec<Option<Bytes>>) -> (Fetched, Vec<Bytes>) {
     let lens = slivers.iter().map(|sliver| sliver.as_ref().map(|bytes| bytes.len() as u32));
-    Ok((Fetched(lens.collect()), slivers.into_iter().flatten().collect()))
+    (Fetched(lens.collect()), slivers.into_iter().flatten().collect())
 }
 
 async fn unblock<T: Send + 'static>(

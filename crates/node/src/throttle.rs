@@ -33,6 +33,12 @@ impl Throttle {
         self.rate.store(bytes_per_second.max(1), Relaxed);
     }
 
+    /// A fraction of a second's worth: enough to be efficient, and little enough that neither the
+    /// disk nor an editor notices it.
+    pub fn batch_bytes(&self) -> usize {
+        (self.rate() as usize / 16).clamp(1, 4 << 20)
+    }
+
     /// Waits until these bytes are paid for.
     pub async fn take(&self, bytes: usize) {
         let mut spent_until = self.spent_until.lock().await;

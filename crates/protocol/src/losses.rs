@@ -15,13 +15,8 @@ impl Losses {
         }
     }
 
-    /// The shards that have lost any of these stripes.
-    pub fn shards_of(&self, stripes: &StripeSet) -> ShardSet {
-        self.0
-            .iter()
-            .filter(|(_, lost)| !lost.is_disjoint(stripes))
-            .map(|&(shard, _)| shard)
-            .collect()
+    pub fn shards(&self) -> ShardSet {
+        self.0.iter().map(|&(shard, _)| shard).collect()
     }
 
     /// Sorts stripes by how many shards have lost them, without visiting them one by one.

@@ -118,7 +118,7 @@ pub struct Symbols {
     pub stripes: StripeSet,
     pub from: Vec<Shard>,
     pub targets: Vec<Shard>,
-    /// All the shards that seem to be lost, whose rebuilders the same read can serve.
+    /// Shards that seem to be lost, whose rebuilders the same read can serve. The helper remembers.
     pub lost: ShardSet,
 }
 

@@ -43,6 +43,8 @@ pub trait File: Send + Sync {
 pub enum Cache {
     Use,
     Bypass,
+    /// By nothing else: it fails rather than wait for the disk.
+    Only,
 }
 
 /// Turns an error that means "those bytes are gone" into no bytes, which fail their checksum.

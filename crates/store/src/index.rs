@@ -143,7 +143,7 @@ impl Index {
         self.shelves.read().values().map(|shelf| shelf.holdings.bytes).fold(0, u64::saturating_add)
     }
 
-    pub fn find(&self, key: Key, read_bytes: &Counter) -> io::Result<Lookup> {
+    pub fn find(&self, key: Key, cache: Cache, read_bytes: &Counter) -> io::Result<Lookup> {
         match self.shelves.read().get(&key.slice) {
             Some(shelf) if shelf.holdings.held[key.axis as usize].contains(key.number) => {
                 if let Some(&entry) = shelf.unsaved.get(&key.slot()) {
@@ -153,7 +153,7 @@ impl Index {
             _ => return Ok(Lookup::Absent),
         }
         let offset = key.slot() * ENTRY_BYTES as u64;
-        let bytes = self.folder.read(Name::Index(key.slice), offset, ENTRY_BYTES, Cache::Use)?;
+        let bytes = self.folder.read(Name::Index(key.slice), offset, ENTRY_BYTES, cache)?;
         read_bytes.add(bytes.len() as u64);
         Ok(Entry::decode(key, &bytes).map_or(Lookup::Rotten, Lookup::Found))
     }

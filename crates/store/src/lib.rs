@@ -107,7 +107,7 @@ impl Shared {
     }
 
     fn find(&self, key: Key, purpose: Purpose) -> io::Result<Lookup> {
-        self.index.find(key, self.counters.read(purpose))
+        self.index.find(key, Cache::Use, self.counters.read(purpose))
     }
 }
 
@@ -175,6 +175,16 @@ impl Store {
         purpose: Purpose,
     ) -> Vec<Option<Bytes>> {
         Reader::new(&self.0.shared, purpose).read(stripe, axis, shards)
+    }
+
+    /// The same for an editor, if the page cache has them and all is well, without blocking.
+    pub fn read_cached(
+        &self,
+        stripe: &Stripe,
+        axis: Axis,
+        shards: &[Shard],
+    ) -> Option<Vec<Option<Bytes>>> {
+        Reader::new(&self.0.shared, Purpose::Download).read_cached(stripe, axis, shards)
     }
 
     /// The stripe with this number, if either of its slivers is held. Blocks, on the index alone.

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{self, IoSlice},
+    io::{self, IoSlice, IoSliceMut},
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::PathBuf,
@@ -11,11 +11,13 @@ use std::{
 
 use rustix::{
     buffer::spare_capacity,
-    fs::{Advice, FallocateFlags, OFlags, SeekFrom},
-    io::{Errno, pread, pwritev, retry_on_intr},
+    fs::{Advice, FallocateFlags, FsWord, OFlags, SeekFrom},
+    io::{Errno, ReadWriteFlags, pread, preadv2, pwritev, retry_on_intr},
 };
 
 use crate::disk::{BLOCK, Cache, Disk, File};
+
+const TMPFS: FsWord = 0x0102_1994;
 
 pub struct OsDisk {
     path: PathBuf,
@@ -53,7 +55,8 @@ impl Disk for OsDisk {
         let cached = fs::File::options().read(true).write(true).create(create).open(&path)?;
         // Every read names all that it wants. What follows is usually the other axis.
         rustix::fs::fadvise(&cached, 0, None, Advice::Random)?;
-        Ok(Arc::new(OsFile { path, cached, direct: OnceLock::new() }))
+        let is_in_memory = rustix::fs::fstatfs(&cached)?.f_type == TMPFS;
+        Ok(Arc::new(OsFile { path, cached, is_in_memory, direct: OnceLock::new() }))
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
@@ -73,6 +76,8 @@ impl Disk for OsDisk {
 struct OsFile {
     path: PathBuf,
     cached: fs::File,
+    /// On tmpfs, which never waits for a disk, and so has no way to ask that it doesn't.
+    is_in_memory: bool,
     /// Opened on first use. `None` inside if the file system has no direct I/O.
     direct: OnceLock<Option<fs::File>>,
 }
@@ -80,7 +85,7 @@ struct OsFile {
 impl OsFile {
     /// The descriptor that bypasses the cache, if that is wanted and can be had.
     fn direct(&self, cache: Cache) -> io::Result<Option<&fs::File>> {
-        if cache == Cache::Use {
+        if cache != Cache::Bypass {
             return Ok(None);
         }
         if let Some(direct) = self.direct.get() {
@@ -104,6 +109,9 @@ impl File for OsFile {
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
         match self.direct(cache)? {
             Some(direct) => read_direct(direct, offset, len),
+            None if cache == Cache::Only && !self.is_in_memory => {
+                read_at_once(&self.cached, offset, len)
+            }
             None => read_cached(&self.cached, offset, len),
         }
     }
@@ -157,6 +165,14 @@ fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> 
     }
     bytes.truncate(len);
     Ok(bytes)
+}
+
+fn read_at_once(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; len];
+    match preadv2(file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT) {
+        Ok(got) if got == len => Ok(bytes),
+        _ => Err(io::ErrorKind::WouldBlock.into()),
+    }
 }
 
 fn read_direct(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {

@@ -1,5 +1,7 @@
 //! Reading, on the caller's thread.
 
+use std::io;
+
 use bytes::Bytes;
 use protocol::{Axis, Purpose, Shard, Slice, Stripe};
 
@@ -15,7 +17,10 @@ use crate::{
 pub struct Reader<'a> {
     shared: &'a Shared,
     purpose: Purpose,
+    cache: Cache,
     suspects: Vec<(Key, Lookup)>,
+    /// What kept it from reading something, without being a sign of damage.
+    error: Option<io::Error>,
 }
 
 struct Wanted {
@@ -27,7 +32,9 @@ struct Wanted {
 
 impl Reader<'_> {
     pub fn new(shared: &Shared, purpose: Purpose) -> Reader<'_> {
-        Reader { shared, purpose, suspects: Vec::new() }
+        // A scrub is there to check the disk, and a copy in memory would hide it.
+        let cache = if purpose == Purpose::Scrub { Cache::Bypass } else { Cache::Use };
+        Reader { shared, purpose, cache, suspects: Vec::new(), error: None }
     }
 
     pub fn describe(mut self, slice: Slice, number: u32) -> Option<Stripe> {
@@ -37,6 +44,23 @@ impl Reader<'_> {
     }
 
     pub fn read(mut self, stripe: &Stripe, axis: Axis, shards: &[Shard]) -> Vec<Option<Bytes>> {
+        let slivers = self.slivers(stripe, axis, shards);
+        self.report();
+        slivers
+    }
+
+    pub fn read_cached(
+        mut self,
+        stripe: &Stripe,
+        axis: Axis,
+        shards: &[Shard],
+    ) -> Option<Vec<Option<Bytes>>> {
+        self.cache = Cache::Only;
+        let slivers = self.slivers(stripe, axis, shards);
+        (self.error.is_none() && self.suspects.is_empty()).then_some(slivers)
+    }
+
+    fn slivers(&mut self, stripe: &Stripe, axis: Axis, shards: &[Shard]) -> Vec<Option<Bytes>> {
         let mut wanted = Vec::with_capacity(shards.len());
         for (place, &shard) in shards.iter().enumerate() {
             let key = Key::new(stripe.id, shard, axis);
@@ -48,16 +72,16 @@ impl Reader<'_> {
         for run in wanted.chunk_by(|a, b| adjoin(&a.entry, &b.entry)) {
             self.fetch(run, &mut slivers);
         }
-        self.report();
         slivers
     }
 
     fn find(&mut self, key: Key) -> Option<Entry> {
-        match self.shared.find(key, self.purpose) {
+        let cache = if self.cache == Cache::Only { Cache::Only } else { Cache::Use };
+        match self.shared.index.find(key, cache, self.shared.counters.read(self.purpose)) {
             Ok(Lookup::Found(entry)) => return Some(entry),
             Ok(Lookup::Absent) => {}
             Ok(Lookup::Rotten) => self.suspects.push((key, Lookup::Rotten)),
-            Err(error) => tracing::warn!(%error, "couldn't read the index"),
+            Err(error) => self.error = Some(error),
         }
         None
     }
@@ -66,11 +90,9 @@ impl Reader<'_> {
     fn fetch(&mut self, run: &[Wanted], slivers: &mut [Option<Bytes>]) {
         let name = Name::Segment(run[0].entry.record.segment);
         let (start, end) = (run[0].entry.extent().start, run[run.len() - 1].entry.extent().end);
-        // A scrub is there to check the disk, and a copy in memory would hide it.
-        let cache = if self.purpose == Purpose::Scrub { Cache::Bypass } else { Cache::Use };
-        let bytes = match self.shared.folder.read(name, start, (end - start) as usize, cache) {
+        let bytes = match self.shared.folder.read(name, start, (end - start) as usize, self.cache) {
             Ok(bytes) => Bytes::from(bytes),
-            Err(error) => return tracing::warn!(%error, "couldn't read {name}"),
+            Err(error) => return self.error = Some(error),
         };
         self.shared.counters.read(self.purpose).add(bytes.len() as u64);
         for wanted @ Wanted { place, key, entry } in run {
@@ -88,6 +110,9 @@ impl Reader<'_> {
 
     /// Waits for the writer, so that `held` has dropped the rotten by the time we return.
     fn report(self) {
+        if let Some(error) = self.error {
+            tracing::warn!(%error, "couldn't read");
+        }
         if !self.suspects.is_empty() {
             self.shared.queue.doubt(self.suspects);
         }

@@ -8,14 +8,14 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
-    Axis, Losses, NodeId, Shard, StripeSet, Volume,
+    Axis, Losses, NodeId, Shard, ShardSet, StripeSet, Volume,
     to_coordinator::Roster,
     to_node::{Holding, Survey},
 };
 use tokio::time::timeout;
 use wire::{Network, Peer};
 
-use super::wants::Wants;
+use super::{rota::Rota, wants::Wants};
 
 /// A survey is answered from memory, so when none has come in for this long the rest won't.
 const SURVEY_LULL: Duration = Duration::from_secs(4);
@@ -32,13 +32,19 @@ pub struct Atlas {
 pub struct Source {
     pub peer: Peer,
     pub holding: Holding,
-    node: NodeId,
+    pub node: NodeId,
     /// The node's repair rate is being spent on handing these shards over.
     handing_over: bool,
     failed: AtomicBool,
+    told: AtomicBool,
 }
 
 impl Source {
+    /// What to tell it is lost. It remembers, and the set is most of a call, so only once.
+    pub fn news_of(&self, lost: &ShardSet) -> ShardSet {
+        if self.told.swap(true, Relaxed) { ShardSet::default() } else { lost.clone() }
+    }
+
     /// Leaves it out for the rest of the pass.
     pub fn give_up(&self) {
         self.failed.store(true, Relaxed);
@@ -65,13 +71,16 @@ impl Atlas {
     }
 
     /// Asks those of these nodes that haven't been asked. One that gives no answer has nothing.
-    pub async fn survey(&mut self, network: &Network, nodes: BTreeSet<NodeId>) {
+    pub async fn survey(&mut self, network: &Network, nodes: BTreeSet<NodeId>, rota: Rota) {
         let survey = &self.survey;
         let mut answers = FuturesUnordered::new();
         for node in nodes.into_iter().filter(|&node| self.asked.insert(node)) {
             let Some(address) = self.roster.addresses.get(&node) else { continue };
             let peer = network.peer(address);
-            answers.push(async move { (node, peer.call(survey).await, peer) });
+            answers.push(async move {
+                rota.turn_of(node).await;
+                (node, peer.call(survey).await, peer)
+            });
         }
         while let Ok(Some((node, answer, peer))) = timeout(SURVEY_LULL, answers.next()).await {
             for holding in answer.unwrap_or_default() {
@@ -82,8 +91,8 @@ impl Atlas {
                         && !seat.ready
                         && self.roster.addresses.contains_key(&seat.holder)
                 });
-                let (peer, failed) = (peer.clone(), AtomicBool::new(false));
-                self.sources.push(Source { peer, holding, node, handing_over, failed });
+                let (peer, failed, told) = (peer.clone(), false.into(), false.into());
+                self.sources.push(Source { peer, holding, node, handing_over, failed, told });
             }
         }
         self.sources.sort_by_key(|source| (source.handing_over, source.node));
@@ -123,7 +132,7 @@ impl Atlas {
     }
 
     pub fn peers(&self) -> usize {
-        self.asked.len()
+        self.roster.addresses.len()
     }
 
     pub fn healable_shards(&self) -> usize {

@@ -22,8 +22,9 @@ impl Pass<'_> {
                     |axis| stripe.bytes_on(code, axis, &wants.shards_of(axis, stripe.id.number));
                 bytes(Axis::Primary).max(bytes(Axis::Secondary))
             };
-            let fetches =
-                batches(page, self.batch_bytes(), weight).into_iter().flat_map(move |batch| {
+            let fetches = batches(page, self.node.receiving.batch_bytes(), weight)
+                .into_iter()
+                .flat_map(move |batch| {
                     Axis::BOTH.map(|axis| {
                         let wanted = batch
                             .iter()

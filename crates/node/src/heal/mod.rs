@@ -8,6 +8,7 @@
 mod atlas;
 mod copy;
 mod rebuild;
+mod rota;
 mod salvage;
 mod wants;
 
@@ -31,7 +32,7 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, sleep},
 };
 
-use self::{atlas::Atlas, wants::Wants};
+use self::{atlas::Atlas, rota::Rota, wants::Wants};
 use crate::Node;
 
 /// A gateway goes on delivering after the quorum, so a new stripe's slivers are given this long
@@ -141,7 +142,7 @@ impl Pass<'_> {
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
         let keepers = atlas.keepers_of(wants.shards()).filter(|&node| node != self.me).collect();
-        atlas.survey(&self.node.network, keepers).await;
+        atlas.survey(&self.node.network, keepers, Rota::AT_ONCE).await;
         let mut copies = atlas.take_copies(&mut wants);
         if self.stalled > COPY_PATIENCE {
             // Copying still gets its try, in case it is rebuilding that can't be done.
@@ -156,12 +157,16 @@ impl Pass<'_> {
         let copy = join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has)));
         let rebuild = async {
             if !wants.is_empty() {
-                atlas.survey(&self.node.network, atlas.everyone()).await;
+                atlas.survey(&self.node.network, atlas.everyone(), self.rota(&atlas)).await;
                 join_all(Axis::BOTH.map(|axis| self.rebuild(&atlas, &wants, axis))).await;
             }
         };
         tokio::join!(copy, rebuild);
         Ok(())
+    }
+
+    fn rota(&self, atlas: &Atlas) -> Rota {
+        Rota::new(atlas.peers(), self.node.receiving.rate())
     }
 
     fn note(&self, outcome: Result<(), Refusal>) {
@@ -209,12 +214,6 @@ impl Pass<'_> {
             self.progressed.store(true, Relaxed);
         }
         Ok(())
-    }
-
-    /// A batch is a fraction of a second's worth: enough to be efficient, and little enough that
-    /// neither the disk nor an editor notices one.
-    fn batch_bytes(&self) -> usize {
-        (self.node.receiving.rate() as usize / 16).min(4 << 20)
     }
 }
 

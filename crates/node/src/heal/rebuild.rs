@@ -17,14 +17,19 @@ use protocol::{
 use redstuff::Rebuild;
 use store::Sliver;
 
-use super::{Pass, atlas::Atlas, batches, wants::Wants};
+use super::{
+    Pass,
+    atlas::{Atlas, Source},
+    batches,
+    wants::Wants,
+};
 use crate::background;
 
 /// Batches in flight for each axis of each volume, so that helpers always have one waiting.
 const PIPELINE: usize = 3;
 
-/// A call and its answer cost about 150 bytes, which this many bytes of symbols make 5%.
-const BYTES_PER_HELPER: usize = 3000;
+/// A call and its answer cost about 150 bytes, which this many bytes of symbols make 2.5%.
+const BYTES_PER_HELPER: usize = 6000;
 
 /// The most that a batch asks any helper to read.
 const SCAN_BYTES: usize = 64 << 20;
@@ -49,7 +54,8 @@ impl Pass<'_> {
         let survivable = 2 * self.code.tolerance();
         let tiers =
             atlas.losses(Axis::Primary).least_margin_first(wants.stripes_on(axis), survivable);
-        let losses = atlas.losses(axis);
+        let lost = Axis::BOTH.map(|axis| atlas.losses(axis).shards());
+        let lost: &ShardSet = &lost.iter().flat_map(ShardSet::iter).collect();
         let batches = self.pages(tiers).flat_map(|page| {
             let mut alike = BTreeMap::<Vec<Shard>, Vec<Stripe>>::new();
             for stripe in page {
@@ -62,7 +68,6 @@ impl Pass<'_> {
             stream::iter(cut.collect::<Vec<_>>())
         });
         let rebuild = |(shards, stripes): (Vec<Shard>, Vec<Stripe>)| {
-            let lost = losses.shards_of(&stripes.iter().map(|stripe| stripe.id.number).collect());
             let bytes =
                 stripes.iter().map(|stripe| stripe.bytes_on(self.code, axis, &shards)).sum();
             self.batch(bytes, self.rebuild_batch(atlas, axis, shards, stripes, lost))
@@ -73,7 +78,7 @@ impl Pass<'_> {
     fn cut(&self, atlas: &Atlas, stripes: Vec<Stripe>, targets: usize) -> Vec<Vec<Stripe>> {
         let n = self.code.shards();
         let helpers_shards = n.div_ceil(atlas.peers().max(1));
-        let least = self.batch_bytes().max(BYTES_PER_HELPER * atlas.peers());
+        let least = self.node.receiving.batch_bytes().max(BYTES_PER_HELPER * atlas.peers());
         let least = least.min(SCAN_BYTES * targets / helpers_shards);
         batches(stripes, least, |stripe| stripe.layout(self.code).stored_len() * targets / (2 * n))
     }
@@ -84,7 +89,7 @@ impl Pass<'_> {
         axis: Axis,
         shards: Vec<Shard>,
         stripes: Vec<Stripe>,
-        lost: ShardSet,
+        lost: &ShardSet,
     ) -> Result<(), Refusal> {
         let code = self.code;
         let (mut slivers, mut jobs) = (vec![], vec![]);
@@ -97,13 +102,13 @@ impl Pass<'_> {
                 jobs.push(Job { stripe, targets, rebuild, asked: vec![] });
             }
         }
-        let call = |stripes, from| Symbols {
+        let call = |stripes, source: &Source| Symbols {
             volume: self.volume,
             axis,
             stripes,
-            from,
+            from: source.holding.shards.clone(),
             targets: shards.clone(),
-            lost: lost.clone(),
+            lost: source.news_of(lost),
         };
         while self.gather(atlas, axis, &mut jobs, call).await {}
 
@@ -126,7 +131,7 @@ impl Pass<'_> {
         atlas: &Atlas,
         axis: Axis,
         jobs: &mut [Job],
-        call: impl Fn(StripeSet, Vec<Shard>) -> Symbols,
+        call: impl Fn(StripeSet, &Source) -> Symbols,
     ) -> bool {
         let (mut asks, mut bytes) = (BTreeMap::<usize, StripeSet>::new(), 0);
         for job in jobs.iter_mut() {
@@ -142,8 +147,11 @@ impl Pass<'_> {
         for (place, mut stripes) in asks {
             stripes.optimize();
             let source = atlas.source(place);
-            let call = call(stripes, source.holding.shards.clone());
-            answers.push(async move { (source, source.peer.exchange(&call, vec![]).await, call) });
+            let call = call(stripes, source);
+            answers.push(async move {
+                self.rota(atlas).turn_of(source.node).await;
+                (source, source.peer.exchange(&call, vec![]).await, call)
+            });
         }
         while let Some((source, answer, call)) = answers.next().await {
             let taken =

@@ -47,7 +47,10 @@ impl Service {
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
         log.with_ansi(io::stderr().is_terminal()).init();
 
-        let mut runtime = runtime::Builder::new_multi_thread();
+        let mut runtime = match self.threads() {
+            1 => runtime::Builder::new_current_thread(),
+            _ => runtime::Builder::new_multi_thread(),
+        };
         runtime
             .worker_threads(self.threads())
             .enable_all()
