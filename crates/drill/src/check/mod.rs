@@ -107,13 +107,24 @@ impl Verdict {
     /// A drill wipes each node as soon as it is called retired, so one that was still needed also
     /// shows as a loss. But the code hides small losses, so the claim is checked as well.
     fn check_retirements(&mut self, events: &[Event]) {
-        let (mut shards, mut before) = (HashMap::new(), &Sample::default());
+        let (mut shards, mut left_in) = (HashMap::new(), HashMap::new());
+        let mut before = &Sample::default();
         for sample in history::samples(events) {
-            let no_finish_between = before.epoch + u64::from(!before.changing) == sample.epoch;
             for node in &sample.nodes {
                 let held = shards.insert(&node.name, node.shards).unwrap_or(0);
+                if node.state == "active" {
+                    left_in.remove(&node.name);
+                    continue;
+                }
+                let left_in = *left_in.entry(&node.name).or_insert(sample.epoch);
                 if node.is_retired() {
-                    let early = held > 0 && sample.changing && no_finish_between;
+                    // One that an earlier change left with old copies may be released in any calm,
+                    // and so in the last instant of one, unseen.
+                    let needed = match before.changing {
+                        true => before.epoch == sample.epoch,
+                        false => before.epoch + 1 == sample.epoch && left_in >= before.epoch,
+                    };
+                    let early = held > 0 && sample.changing && needed;
                     self.expect(Promise::RetiredCanBeWiped, node.shards == 0 && !early, || {
                         format!("{node:?} before the change to epoch {} let it go", sample.epoch)
                     });

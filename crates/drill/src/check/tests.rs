@@ -192,6 +192,13 @@ fn a_node_that_retires_too_soon() {
     assert_eq!(after(sample(2.0, 3, true, Some(("retired", 0)))), []);
     assert_eq!(after(sample(2.0, 2, true, Some(("retired", 0)))), [RetiredCanBeWiped]);
     assert_eq!(after(sample(2.0, 2, false, Some(("retired", 5)))), [RetiredCanBeWiped]);
+
+    let left_over = |last_seen| {
+        let retired = sample(3.0, 3, true, Some(("retired", 0)));
+        broken_by([sample(1.0, 1, false, Some(("retiring", 5))), last_seen, retired])
+    };
+    assert_eq!(left_over(sample(2.0, 2, false, None)), []);
+    assert_eq!(left_over(sample(2.0, 3, true, None)), [RetiredCanBeWiped]);
 }
 
 #[test]
