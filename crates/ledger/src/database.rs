@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::select_ok};
-use sqlx::{AnyConnection, AssertSqlSafe, Connection, query, query_scalar, raw_sql};
+use rustix::time::{ClockId, clock_gettime};
+use sqlx::{AnyConnection, AssertSqlSafe, Connection, query, query_as, query_scalar, raw_sql};
 use tokio::time::timeout;
 
 use crate::{Error, Result};
@@ -23,6 +24,9 @@ struct Dialect {
     /// second from one transaction to the next, so neither an outage nor a wrong wall clock makes
     /// nodes dead or sessions old.
     lock: &'static str,
+    /// Whether `lock` takes the machine's uptime as `$1`. An embedded database's own clock is that
+    /// of each coordinator in turn, and two that disagreed would gain a second at every turn.
+    goes_by_uptime: bool,
     begin_migration: &'static str,
     bytes_type: &'static str,
 }
@@ -33,8 +37,9 @@ const SQLITE: Dialect = Dialect {
     begin: "BEGIN IMMEDIATE",
     lock:
         "UPDATE head SET wall_ms = now.ms, clock_ms = clock_ms + min(max(now.ms - wall_ms, 0), 1000)
-           FROM (SELECT CAST(unixepoch('subsec') * 1000 AS INTEGER) AS ms) AS now
+           FROM (SELECT $1 AS ms) AS now
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
+    goes_by_uptime: true,
     begin_migration: "BEGIN IMMEDIATE",
     bytes_type: "BLOB",
 };
@@ -50,6 +55,7 @@ const POSTGRES: Dialect = Dialect {
                            clock_ms = clock_ms + least(greatest(now.ms - wall_ms, 0), 1000)
            FROM (SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint AS ms) AS now
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
+    goes_by_uptime: false,
     begin_migration: "BEGIN; SELECT pg_advisory_xact_lock(0)",
     bytes_type: "BYTEA",
 };
@@ -102,10 +108,15 @@ impl Database {
         Ok(())
     }
 
-    /// Begins a transaction, and gives the statement that must come first in it.
-    pub async fn begin(&self, db: &mut AnyConnection) -> Result<&'static str> {
-        raw_sql(self.dialect.begin).execute(db).await?;
-        Ok(self.dialect.lock)
+    /// Begins a transaction, takes the lock, and gives the head's row.
+    pub async fn begin(&self, db: &mut AnyConnection) -> Result<(i64, i64, i64, i64, i64, i64)> {
+        raw_sql(self.dialect.begin).execute(&mut *db).await?;
+        let mut lock = query_as(self.dialect.lock);
+        if self.dialect.goes_by_uptime {
+            let uptime = clock_gettime(ClockId::Monotonic);
+            lock = lock.bind(uptime.tv_sec * 1000 + uptime.tv_nsec / 1_000_000);
+        }
+        Ok(lock.fetch_one(db).await?)
     }
 
     pub async fn migrate(&self, db: &mut AnyConnection) -> Result<()> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use protocol::{Access, Lease, Tick, fleet::Fleet, to_coordinator::View};
 use serde::{Serialize, de::DeserializeOwned};
-use sqlx::{AnyConnection, query, query_as, query_scalar, raw_sql};
+use sqlx::{AnyConnection, query, query_scalar, raw_sql};
 
 use crate::{
     Result,
@@ -59,9 +59,7 @@ impl Txn {
         view: View,
         known: Tick,
     ) -> Result<Txn> {
-        let lock = database.begin(&mut db).await?;
-        let (tick, view_tick, clock_ms, blobs, bytes, restored): (i64, i64, i64, i64, i64, i64) =
-            query_as(lock).fetch_one(&mut db).await?;
+        let (tick, view_tick, clock_ms, blobs, bytes, restored) = database.begin(&mut db).await?;
         let head = Head {
             tick: Tick(tick as u64),
             now: Duration::from_millis(clock_ms as u64),

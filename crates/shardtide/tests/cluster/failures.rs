@@ -1,12 +1,12 @@
 //! Processes that die or freeze within one epoch.
 
-use std::{fs, thread};
+use std::{fs, thread, time::Instant};
 
 use parking_lot::Mutex;
 use protocol::report::NodeState;
 use reqwest::{Method, blocking::Response};
 
-use crate::harness::{Blob, Cluster, Ledger, eventually, nodes};
+use crate::harness::{Blob, Cluster, Ledger, eventually, nodes, wait_for};
 
 on_both_ledgers!(
     killing_everything_under_load_loses_nothing,
@@ -145,4 +145,24 @@ fn put_and_get_move_on_to_a_gateway_that_works() {
         cluster.start(&["gateway-0".into()]);
         assert_eq!(put.join().unwrap().trim(), blob.id);
     });
+}
+
+/// Nodes' deaths, gateways' sessions and a change's bound all go by the ledger's time.
+#[test]
+fn coordinators_whose_clocks_disagree_do_not_hurry_the_ledger() {
+    let cluster = Cluster::up("--coordinators 2");
+    cluster.fill();
+    cluster.kill(&["coordinator-1".into()]);
+    let mut start = cluster.command("local start --dir cluster coordinator-1");
+    start.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1").env("FAKETIME", "+3h");
+    assert!(start.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").status().unwrap().success());
+    let maps = fs::read_to_string(format!("/proc/{}/maps", cluster.process("coordinator-1").pid));
+    assert!(maps.unwrap().contains("libfaketime"), "install faketime");
+
+    cluster.replace(&nodes(0..1));
+    let began = Instant::now();
+    cluster.begin_held_change();
+    let elapsed = || Some(cluster.status().change?.elapsed_seconds).filter(|&it| it > 5.0);
+    let by_the_ledger = wait_for("the change has run for a while", elapsed);
+    assert!(by_the_ledger < began.elapsed().as_secs_f64() + 1.0, "in {:?}", began.elapsed());
 }
