@@ -1,0 +1,73 @@
+# Drills: every run, and what it found
+
+What a drill does and checks is in `docs/drills.md`. All runs were of an optimised development build,
+on a 32-core machine that other work kept at a load average of 50 to 460, with one shared disk.
+
+| run | code | seeds | changes | faults | failed |
+| --- | --- | --- | --- | --- | --- |
+| 1 | the first | 1, without faults | 3 | 0 | none |
+| 2 | the same | 1..6 | 20 | 140 | 6 (A) |
+| 3 | with A mended | 1..30 | 115 | 810 | 5 (B); 22, 30 (C) |
+| 4 | 709d07f | 31..90 | 227 | 1,644 | 66 (D) |
+| 5 | with the fix for C that was dropped | 5, 22, 30, 34 | 17 | 109 | none |
+| 6 | d378e04 | 22, 30, 34, 66 | 17 | 110 | none |
+| 7 | d378e04 | 1..100 | 384 | 2,752 | 61 (F); 93 (E) |
+| 8 | d378e04, PostgreSQL | 101..108 | 33 | 221 | 105 (E) |
+| 9 | with E and F mended | 1..100 | 384 | 2,752 | 19: 6 (G, H); 8 (G, I); the rest (I) |
+| 10 | the same, PostgreSQL | 101..112 | 49 | 330 | 107, 108 (I) |
+
+No run found a wrong byte, a false 404, a lost blob, a bad certificate or a process that died. **No
+hundred drills have yet passed on one commit.** Run 7 took 444 s, nine at a time, and 12 s of CPU a drill.
+
+## In the system
+
+**C. A leaver with a slow disk couldn't be retired (mended).** It answered surveys from memory, so its
+successors copied from it at its disk's pace, and a minute after the change it was still needed. One fix
+had nodes flag a lag in their surveys, and healers pass over them while the rest sufficed. The watchdog
+of cd9d1db, which refuses reads that take over 5 s, is smaller and passes the same seeds, so it stayed.
+
+**F. Coordinators whose clocks disagreed ran an embedded ledger's clock fast (mended).** It gained up to
+a second a transaction by the wall clock, which under SQLite was each coordinator's in turn. Nodes
+flickered dead several times a second, a live gateway's session expired, and an upload took 15.8 s. It
+now goes by the machine's uptime: `coordinators_whose_clocks_disagree_do_not_hurry_the_ledger`.
+
+**G. A plan believes a moment's silence (open).** When one coordinator is frozen or starved, the nodes
+that report to it are called dead for a second or so. A switch at that moment gives them nothing: in seed 6
+about half of 20 nodes lost their shards, and the rest went from 50 to 77, so that one node could fail
+where two could before. A drill notes this as "faults may exceed f"; seed 8 had that note, and overran its bound.
+
+**H. `local start` holds the folder's lock while a node waits to join (open).** In seed 6 the last coordinator
+was killed just as a node was started. Nothing could be started for the next 21 s, which fits that command's
+20 s of patience, and the cluster was without a coordinator meanwhile.
+
+## In the machine
+
+**I.** These broke only the promises about time. Nineteen of the 21 failures in runs 9 and 10 (all but seeds 6
+and 8) had stalls in one of two windows, of about 25 s each, in separate clusters on both ledgers at once, while
+the load average rose to 460. Some stalled shortly before or after too. We take the cause to be the
+machine, but haven't shown it: they count as failures until the same seeds have run on a quiet one.
+
+## In the drill
+
+**A.** It copied into a folder that it hadn't made.
+
+**B.** Rot on a node that held nothing had only the identity files to hit, and spoilt every copy. The node
+refused to start, and said to empty it, as it is designed to. The drill now does what it says, but only after
+rot, and notes it in the verdict.
+
+**D.** A later stage's lasting partition overtook an earlier wipe of the same node, and the drill then waited
+for that node to answer until it was ended by hand. A process's faults now keep their order.
+
+**E.** The check took "retired during a change" for an early release, when an earlier change had left the node
+with old copies and they were released between the last calm sample and the switch. Such a node is now held
+only to samples within one change. Run 7's and 8's other checks were unaffected.
+
+## Choices
+
+- **Victims are fixed by the seed**, not picked from `status` at the time, so the budget of f is a pure function
+  that a test counts again for 2,000 seeds. The price is that it assumes even shares, which G broke.
+- **strace for a slow disk, tmpfs for a full one.** strace attaches to a running process and lets go again. A
+  file-size limit would give EFBIG, not ENOSPC, and hit the log too.
+- **Each check is shown to fail** on a planted history, and on a real cluster behind a sabotaging proxy or a
+  lying command line (`crates/shardtide/tests/drills.rs`).
+- `bench` held 3,000 connections in 300 MB, and used 3.5 s of CPU in 25 s at 400 uploads a minute of up to 8 MB.
