@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use ledger::{Owner, Result, Txn};
-use protocol::{MultipartId, catalog::*};
+use protocol::{MultipartId, Refusal, catalog::*};
 
 use crate::uploads::{choose_stripes, enter_blob, expired};
 
@@ -100,6 +100,9 @@ impl Decide for DeleteBucket {
 
 impl Decide for DeleteObjects {
     async fn decide(self, txn: &mut Txn) -> Result<Vec<Answer<()>>> {
+        if self.keys.len() > DeleteObjects::MOST_KEYS {
+            return Err(Refusal::invalid("those are too many keys for one transaction").into());
+        }
         txn.require_bucket(&self.bucket).await?;
         let mut answers = vec![];
         for (key, expect) in self.keys {

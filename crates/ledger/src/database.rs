@@ -28,7 +28,6 @@ struct Dialect {
     /// of each coordinator in turn, and two that disagreed would gain a second at every turn.
     goes_by_uptime: bool,
     begin_migration: &'static str,
-    bytes_type: &'static str,
 }
 
 const SQLITE: Dialect = Dialect {
@@ -41,7 +40,6 @@ const SQLITE: Dialect = Dialect {
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
     goes_by_uptime: true,
     begin_migration: "BEGIN IMMEDIATE",
-    bytes_type: "BLOB",
 };
 
 const POSTGRES: Dialect = Dialect {
@@ -57,8 +55,15 @@ const POSTGRES: Dialect = Dialect {
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
     goes_by_uptime: false,
     begin_migration: "BEGIN; SELECT pg_advisory_xact_lock(0)",
-    bytes_type: "BYTEA",
 };
+
+/// Puts a statement in the database's own words for bytes, and for finding some among others.
+pub fn translate(db: &AnyConnection, sql: &str) -> String {
+    match db.backend_name() {
+        "PostgreSQL" => sql.replace("instr(", "pg_catalog.position("),
+        _ => sql.replace("BYTEA", "BLOB"),
+    }
+}
 
 /// Where the ledger is. The URLs may hold a password, so they are never shown.
 #[derive(Clone)]
@@ -132,8 +137,7 @@ impl Database {
             )));
         };
         for (version, sql) in (done + 1..).zip(missing) {
-            let sql = sql.replace("BYTEA", self.dialect.bytes_type);
-            raw_sql(AssertSqlSafe(sql)).execute(&mut *db).await?;
+            raw_sql(AssertSqlSafe(translate(db, sql))).execute(&mut *db).await?;
             query("INSERT INTO migrations VALUES ($1)").bind(version).execute(&mut *db).await?;
         }
         raw_sql("COMMIT").execute(db).await?;

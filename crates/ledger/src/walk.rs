@@ -6,9 +6,9 @@ use protocol::{
     catalog::{Multipart, Object, PAGE, Page, Walk},
 };
 use serde::de::DeserializeOwned;
-use sqlx::{AnyConnection, query_as};
+use sqlx::{AnyConnection, AssertSqlSafe, query_as};
 
-use crate::{Result, decode};
+use crate::{Result, database::translate, decode};
 
 pub fn path(bucket: &str, key: &str) -> Vec<u8> {
     format!("{bucket}/{key}").into()
@@ -24,15 +24,8 @@ pub fn beyond(prefix: &[u8]) -> Vec<u8> {
     [prefix, &[0xff]].concat()
 }
 
-/// The least that sorts after this path.
-fn next(path: &[u8]) -> Vec<u8> {
-    [path, &[0]].concat()
-}
-
 pub async fn objects(db: &mut AnyConnection, walk: Walk) -> Result<Page<Object>> {
-    let sql =
-        "SELECT path, body FROM objects WHERE path >= $1 AND path < $2 ORDER BY path LIMIT $3";
-    page(db, sql, &walk, path(&walk.bucket, &walk.after)).await
+    page(db, "objects", 0, &walk, path(&walk.bucket, &walk.after)).await
 }
 
 pub async fn multiparts(
@@ -40,50 +33,65 @@ pub async fn multiparts(
     walk: Walk,
     after: Option<MultipartId>,
 ) -> Result<Page<Multipart>> {
-    let sql =
-        "SELECT path, body FROM multiparts WHERE path >= $1 AND path < $2 ORDER BY path LIMIT $3";
     let after = multipart_path(&walk.bucket, &walk.after, after.unwrap_or(MultipartId([0xff; 16])));
-    page(db, sql, &walk, after).await
+    page(db, "multiparts", 1 + size_of::<MultipartId>(), &walk, after).await
 }
 
+/// The first $3 rows from $1 up to $2.
+const EVERY_ROW: &str =
+    "SELECT path, body FROM {table} WHERE path >= $1 AND path < $2 ORDER BY path LIMIT $3";
+
+/// The same, but of each folder only the first row. From a row whose key has the delimiter $4
+/// beyond the prefix's $5 bytes, it seeks to the folder's end; from any other, to the next row.
+/// A path ends in $6 bytes that aren't its key's. $7 is a NUL, and $8 is 0xff.
+const SKIPPING_FOLDERS: &str = "
+    WITH RECURSIVE walk (step, at) AS (
+        SELECT 1, (SELECT path FROM {table} WHERE path >= $1 AND path < $2 ORDER BY path LIMIT 1)
+        UNION ALL
+        SELECT step + 1, (
+            SELECT path FROM {table} WHERE path < $2 AND path >= CAST(
+                coalesce(
+                    substr(at, 1, $5 + length($4) - 1 + nullif(
+                        instr(substr(at, $5 + 1, length(at) - $5 - $6), $4), 0
+                    )) || $8,
+                    at || $7
+                ) AS BYTEA
+            ) ORDER BY path LIMIT 1
+        ) FROM walk WHERE at IS NOT NULL AND step < $3
+    )
+    SELECT at, (SELECT body FROM {table} WHERE path = at) FROM walk
+    WHERE at IS NOT NULL ORDER BY step";
+
+/// One statement, so a page is one snapshot. Each path has `suffix` bytes after its key.
 async fn page<T: DeserializeOwned>(
     db: &mut AnyConnection,
-    sql: &'static str,
+    table: &str,
+    suffix: usize,
     walk: &Walk,
     after: Vec<u8>,
 ) -> Result<Page<T>> {
+    if walk.prefix.contains('\0') {
+        return Ok(Page { entries: vec![], truncated: false });
+    }
     let (prefix, limit) = (path(&walk.bucket, &walk.prefix), walk.limit.min(PAGE));
-    let mut from = next(&after).max(prefix.clone());
-    let mut entries: Vec<(String, Option<T>)> = vec![];
-    // All that is read of a large folder but its first row is wasted. So a batch is twice as long
-    // as what the last one gave, and one entry beyond the limit shows that there are more.
-    let mut batch = if walk.delimiter.is_empty() { limit + 1 } else { 16 };
-    while entries.len() <= limit {
-        let (had, asked) = (entries.len(), batch.min(limit + 1 - entries.len()));
-        let rows: Vec<(Vec<u8>, Vec<u8>)> = query_as(sql)
-            .bind(from.clone())
-            .bind(beyond(&prefix))
-            .bind(asked as i64)
-            .fetch_all(&mut *db)
-            .await?;
-        for (row, body) in &rows {
-            if *row < from {
-                continue;
-            }
-            let key = row[walk.bucket.len() + 1..].split(|&byte| byte == 0).next();
-            let key = String::from_utf8_lossy(key.unwrap_or_default());
-            if let Some(folder) = folder_of(&key, walk) {
-                from = beyond(&path(&walk.bucket, folder));
-                entries.extend((folder > &*walk.after).then(|| (folder.into(), None)));
-            } else {
-                from = next(row);
-                entries.push((key.into(), Some(decode(body)?)));
-            }
+    let sql = if walk.delimiter.is_empty() { EVERY_ROW } else { SKIPPING_FOLDERS };
+    // The first row may be in a folder that has been shown, and one beyond the limit shows more.
+    let mut rows = query_as(AssertSqlSafe(translate(db, sql).replace("{table}", table)))
+        .bind([after, vec![0]].concat().max(prefix.clone()))
+        .bind(beyond(&prefix))
+        .bind(limit as i64 + 2);
+    if !walk.delimiter.is_empty() {
+        let (delimiter, prefix) = (walk.delimiter.as_bytes(), prefix.len() as i32);
+        rows = rows.bind(delimiter).bind(prefix).bind(suffix as i32).bind(vec![0]).bind(vec![0xff]);
+    }
+    let rows: Vec<(Vec<u8>, Vec<u8>)> = rows.fetch_all(db).await?;
+    let mut entries = vec![];
+    for (row, body) in rows {
+        let key = String::from_utf8_lossy(&row[walk.bucket.len() + 1..row.len() - suffix]);
+        match folder_of(&key, walk) {
+            Some(folder) => entries.extend((folder > &*walk.after).then(|| (folder.into(), None))),
+            None => entries.push((key.into(), Some(decode(&body)?))),
         }
-        if rows.len() < asked {
-            break;
-        }
-        batch = 2 * (entries.len() - had).max(1);
     }
     let truncated = entries.len() > limit;
     entries.truncate(limit);

@@ -16,9 +16,6 @@ use crate::{
     terms::{self, Reply, Result, about, code_of, etag, fail},
 };
 
-/// Keys deleted in one transaction. Uploads wait for its lock.
-const DELETED_AT_ONCE: usize = 100;
-
 impl Archive {
     pub async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
         let S3Request { input, headers, trailing_headers, .. } = request;
@@ -123,7 +120,7 @@ impl Archive {
         let keys = objects.iter().map(|object| doomed(&input.bucket, object));
         let keys = keys.collect::<Result<Vec<_>>>()?;
         let mut answers = vec![];
-        for keys in keys.chunks(DELETED_AT_ONCE) {
+        for keys in keys.chunks(DeleteObjects::MOST_KEYS) {
             let delete = DeleteObjects { bucket: input.bucket.clone(), keys: keys.into() };
             answers.extend(self.client.edit(delete).await?);
         }

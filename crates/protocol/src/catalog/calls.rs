@@ -167,6 +167,11 @@ pub struct DeleteObjects {
     pub keys: Vec<(String, Expect)>,
 }
 
+impl DeleteObjects {
+    /// They take one transaction, for whose lock uploads wait.
+    pub const MOST_KEYS: usize = 100;
+}
+
 /// Does nothing if the upload has begun.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BeginMultipart(pub Multipart);
