@@ -7,7 +7,10 @@ use protocol::report::{NodeState, Status};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, DEAD_AFTER, Ledger, Ran, eventually, nodes};
+use crate::{
+    clients::shell,
+    harness::{Blob, Cluster, DEAD_AFTER, Ledger, Ran, eventually, nodes},
+};
 
 on_both_ledgers!(
     a_restored_ledger_is_noticed_and_rebuilt,
@@ -191,4 +194,21 @@ fn nothing_is_deleted_because_a_node_was_away() {
     cluster.run("ledger rebuild --dir cluster").ok();
     assert_eq!(cluster.status().nodes.len(), 20);
     carries_on(&cluster, &before, blobs);
+}
+
+/// The S3 upload is all zeros, so the stripes of its parts share a root.
+#[test]
+fn blobs_that_came_in_parts_are_rebuilt() {
+    let (db, cluster) = up(Ledger::Sqlite);
+    let save = "head -c 20000000 /dev/urandom > native; shardtide put native
+        head -c 26000000 /dev/zero > s3; aws s3 mb s3://reels; aws s3 cp s3 s3://reels/";
+    shell(&cluster, save);
+    cluster.kill(&cluster.names());
+    db.lose();
+
+    cluster.run("ledger rebuild --dir cluster").ok();
+    let read = "for file in native s3; do
+        shardtide get $(b3sum --no-names $file) -o copy; cmp $file copy; done";
+    shell(&cluster, read);
+    assert_eq!(cluster.status().blobs, 2);
 }
