@@ -41,7 +41,7 @@ impl Client {
         })
     }
 
-    async fn audit(
+    pub(crate) async fn audit(
         &self,
         fleet: &Fleet,
         volume: Volume,

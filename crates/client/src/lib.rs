@@ -7,6 +7,7 @@ mod deliver;
 mod download;
 mod fetch;
 mod fsck;
+mod health;
 mod keep;
 mod manifest;
 mod memory;

@@ -8,10 +8,12 @@ mod edits;
 mod metrics;
 mod nodes;
 mod operators;
+mod outlook;
 mod retention;
 mod rounds;
 mod status;
 mod uploads;
+mod warnings;
 
 use std::{sync::Arc, time::Duration};
 
@@ -44,6 +46,8 @@ pub struct Coordinator {
     ack_keys: Vec<AckKey>,
     duties: Mutex<nodes::DutiesCache>,
     rounds: Mutex<rounds::Rounds>,
+    pace: Mutex<outlook::Pace>,
+    rehearsal: tokio::sync::Mutex<warnings::Rehearsal>,
 }
 
 impl Coordinator {
@@ -65,8 +69,17 @@ impl Coordinator {
         };
         let rounds = Mutex::new(rounds::Rounds::new(ledger.mirror().now()));
         let ack_keys = secrets.accepted().iter().map(AckKey::new).collect();
-        let duties = Mutex::default();
-        Ok(Arc::new(Coordinator { ledger, network, notary, ack_keys, duties, rounds }))
+        let (duties, pace, rehearsal) = Default::default();
+        Ok(Arc::new(Coordinator {
+            ledger,
+            network,
+            notary,
+            ack_keys,
+            duties,
+            rounds,
+            pace,
+            rehearsal,
+        }))
     }
 
     pub async fn run(
@@ -89,6 +102,7 @@ impl Coordinator {
             .call(Self::plan_epoch)
             .call(Self::advance)
             .call(Self::retire)
+            .call(Self::maintain)
             .call(Self::set_repair_rate)
             .call(Self::grant_token)
             .call(Self::revoke_token)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
+use protocol::report::NodeState;
 use telemetry::Sink;
 
 use crate::Coordinator;
@@ -14,6 +15,7 @@ impl Coordinator {
     }
 
     fn measure(&self, sink: &mut Sink) {
+        let census = self.rounds.lock().census.clone();
         let mirror = self.ledger.mirror();
         let fleet = &mirror.view().fleet;
         let (blobs, bytes) = mirror.totals();
@@ -22,5 +24,25 @@ impl Coordinator {
         sink.gauge("blob_bytes", "Their sizes together", bytes as f64);
         sink.gauge("margin_shards", "Shards that can still fail within f", fleet.margin() as f64);
         sink.gauge("ledger_age_seconds", "Time since the last commit", mirror.age().as_secs_f64());
+        sink.gauge(
+            "ledger_restored",
+            "Whether it needs a rebuild",
+            u8::from(mirror.is_restored()).into(),
+        );
+        sink.gauge("tolerate_shards", "f", fleet.code.tolerance() as f64);
+
+        let states = fleet.members.iter().zip(fleet.shares()).map(|(m, share)| m.state(share));
+        let dead = states.filter(|&state| state == NodeState::Dead).count();
+        sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
+        if let Some(change) = self.progress(&mirror, &census) {
+            sink.gauge("change_elapsed_seconds", "Of the running change", change.elapsed_seconds);
+            sink.gauge("change_left_seconds", "At the pace so far", change.left_seconds);
+            sink.gauge(
+                "change_bound_seconds",
+                "The most that it should take",
+                change.bound_seconds,
+            );
+            sink.gauge("change_left_bytes", "To copy or rebuild", change.left_bytes as f64);
+        }
     }
 }

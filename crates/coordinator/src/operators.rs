@@ -1,13 +1,14 @@
 //! What operators ask for: changes to the fleet, and to who may use it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use ledger::{Mirror, Owner, Txn};
 use protocol::{
     ContentId, Epoch, Refusal, StripeSet, check_stripe_count,
     report::Forecast,
     to_coordinator::{
-        Advance, BlobsOf, GetLive, GrantToken, PlanEpoch, Retire, RevokeToken, SetRepairRate,
+        Advance, BlobsOf, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken,
+        SetRepairRate,
     },
 };
 
@@ -69,6 +70,14 @@ impl Coordinator {
             Ok(())
         });
         Ok(retire.await?)
+    }
+
+    pub(crate) async fn maintain(self: Arc<Self>, call: Maintain) -> Result<(), Refusal> {
+        let rest = self.ledger.decide(move |txn| {
+            let now = txn.now();
+            txn.fleet_mut().rest(&call.names, Duration::from_secs(call.seconds), now)
+        });
+        Ok(rest.await?)
     }
 
     pub(crate) async fn set_repair_rate(

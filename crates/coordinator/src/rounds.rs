@@ -104,6 +104,7 @@ impl Coordinator {
             }
         };
         if let Some(census) = self.ledger.transact(|txn| round.decide(txn).boxed()).await? {
+            self.progress(&self.ledger.mirror(), &census);
             let fleet = self.ledger.mirror().view().fleet.clone();
             let mut rounds = self.rounds.lock();
             let started = rounds.started;
@@ -145,6 +146,7 @@ impl Round {
             return Ok(census);
         }
         fleet.settle(now);
+        fleet.end_rests(now);
         if census.is_some() {
             let patience = SESSION_PATIENCE * fleet.settings.dead_after;
             // A fleet that can't be planned for is in `status`'s warnings.

@@ -1,27 +1,68 @@
-//! The answer to `shardtide status`.
+//! The answer to `shardtide status`, which the console shows too.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ledger::Mirror;
 use protocol::{
-    Epoch, NodeId, Refusal,
-    fleet::{Fleet, Hindrance},
-    report::{NodeStatus, Progress, Status},
+    NodeId, Refusal,
+    fleet::{Change, Fleet, Hindrance},
+    report::{Machine, NodeState, NodeStatus, PastChange, Progress, Status},
     to_coordinator::{GetStatus, Vitals},
 };
 
-use crate::{Coordinator, operators::slice_bytes};
+use crate::{
+    Coordinator, operators,
+    outlook::Work,
+    rounds::Census,
+    warnings::{self, names},
+};
+
+fn vitals(census: &Census) -> impl Fn(NodeId) -> Vitals + Copy {
+    |node| census.get(node.index()).map(|sighting| sighting.vitals).unwrap_or_default()
+}
 
 impl Coordinator {
     pub(crate) async fn status(self: Arc<Self>, _: GetStatus) -> Result<Status, Refusal> {
         let census = self.rounds.lock().census.clone();
-        let vitals = |node: NodeId| census.get(node.index()).map(|s| s.vitals).unwrap_or_default();
-        self.current(|mirror| status(mirror, vitals)).await
+        let look = |mirror: &Mirror| {
+            let status = status(mirror, vitals(&census), self.progress(mirror, &census));
+            (status, mirror.view().clone(), operators::slice_bytes(mirror))
+        };
+        let (mut status, view, slice_bytes) = self.current(look).await?;
+        status.warnings.extend(self.rehearsal.lock().await.warning(view, slice_bytes).await);
+        Ok(status)
+    }
+
+    /// Also notes the change's pace, so the rounds call it whether or not anybody is looking.
+    pub(crate) fn progress(&self, mirror: &Mirror, census: &Census) -> Option<Progress> {
+        let (fleet, now) = (&mirror.view().fleet, mirror.now());
+        let change = fleet.change()?;
+        let work = Work::of(mirror, vitals(census));
+        let mut pace = self.pace.lock();
+        pace.watch(fleet, work, now);
+
+        let current = census.iter().map(|s| s.vitals).filter(|vitals| vitals.epoch == fleet.epoch);
+        let sum = |of: fn(Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
+        let total_bytes = change.move_bytes + change.rebuild_bytes;
+        let hindrance = fleet.hindrance(now);
+        Some(Progress {
+            elapsed_seconds: now.saturating_sub(change.began).as_secs_f64(),
+            bound_seconds: change.due.saturating_sub(change.began).as_secs_f64(),
+            left_seconds: pace.seconds_left(work, now),
+            left_at_full_rate_seconds: work.seconds,
+            total_bytes,
+            left_bytes: work.to_copy.saturating_add(work.to_rebuild).min(total_bytes),
+            left_to_rebuild_bytes: work.to_rebuild.min(total_bytes),
+            copied_bytes: sum(|vitals| vitals.copied_bytes),
+            rebuilt_bytes: sum(|vitals| vitals.rebuilt_bytes),
+            blocked: matches!(hindrance, Some(Hindrance::Failed { .. })),
+            waiting_for: waiting_for(fleet, hindrance),
+        })
     }
 }
 
-fn status(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Status {
-    let fleet = &mirror.view().fleet;
+fn status(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals, change: Option<Progress>) -> Status {
+    let (fleet, now) = (&mirror.view().fleet, mirror.now());
     let (blobs, bytes) = mirror.totals();
     let nodes = fleet.nodes().zip(fleet.shares()).map(|((node, member), share)| NodeStatus {
         name: member.profile.name.clone(),
@@ -32,12 +73,18 @@ fn status(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Status {
         domain: member.profile.domain.clone(),
         address: member.profile.address.clone(),
         unready_slices: share.unready,
+        leaving: member.leaving,
+        stuck: member.stuck,
+        dead_seconds: member.dead_since.map(|since| now.saturating_sub(since).as_secs()),
+        maintenance_seconds: member.rests_until.map(|until| until.saturating_sub(now).as_secs()),
     });
     let nodes: Vec<_> = nodes.collect();
     let (margin_shards, nodes_can_fail) = (fleet.margin(), fleet.nodes_can_fail());
+    let due = |(every, last): (Duration, &Change)| (last.began + every).saturating_sub(now);
+    let next_change = fleet.settings.auto_epoch.zip(fleet.changes.last()).map(due);
     Status {
         epoch: fleet.epoch,
-        changing: fleet.change().is_some(),
+        changing: change.is_some(),
         shards: fleet.code.shards(),
         tolerate: fleet.code.tolerance(),
         nodes_can_fail,
@@ -47,32 +94,42 @@ fn status(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Status {
         cluster: fleet.cluster,
         public_keys: fleet.keys.clone(),
         repair_rate: fleet.settings.repair_rate,
-        change: progress(mirror, vitals),
-        warnings: warnings(fleet, margin_shards, nodes_can_fail),
+        change,
+        next_change_seconds: next_change.map(|time| time.as_secs()),
+        changes: fleet.changes.iter().map(|change| past(change, now)).collect(),
+        warnings: warnings::about(fleet, margin_shards, nodes_can_fail),
+        unplug: machines_with_retired(&nodes),
         nodes,
     }
 }
 
-fn progress(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Option<Progress> {
-    let fleet = &mirror.view().fleet;
-    let change = fleet.change()?;
-    let slivers = 2 * fleet.code.shards() as u64 * mirror.live_stripes();
-    let sliver_bytes = mirror.volume_bytes().iter().sum::<u64>() / slivers.max(1);
-    let living = fleet.nodes().filter(|(_, member)| !member.is_dead());
-    // A node that has yet to say what it owes in this epoch owes all that it has been handed.
-    let mut handed = vec![0; fleet.members.len()];
-    for (seats, bytes) in fleet.committee.iter().zip(slice_bytes(mirror)) {
-        for seat in seats.iter().filter(|seat| !seat.ready && !seat.keepers.is_empty()) {
-            handed[seat.holder.index()] += bytes;
+fn past(change: &Change, now: Duration) -> PastChange {
+    let after_start = |time: Duration| time.saturating_sub(change.began).as_secs_f64();
+    PastChange {
+        epoch: change.epoch,
+        began_seconds_ago: after_start(now),
+        took_seconds: change.finished.map(after_start),
+        bound_seconds: after_start(change.due),
+        move_bytes: change.move_bytes,
+        rebuild_bytes: change.rebuild_bytes,
+    }
+}
+
+fn machines_with_retired(nodes: &[NodeStatus]) -> Vec<Machine> {
+    let mut machines = BTreeMap::<_, Machine>::new();
+    for node in nodes.iter().filter(|node| !node.is_history()) {
+        let empty = || Machine { host: node.host().into(), retired: vec![], in_use: 0 };
+        let machine = machines.entry(node.host()).or_insert_with(empty);
+        match node.state {
+            NodeState::Retired => machine.retired.push(node.name.clone()),
+            _ => machine.in_use += 1,
         }
     }
-    let owed = living.map(|(node, _)| match vitals(node) {
-        said if said.epoch == fleet.epoch => said.owed_slivers.saturating_mul(sliver_bytes),
-        _ => handed[node.index()],
-    });
-    let owed: Vec<_> = owed.collect();
-    let total_bytes = change.move_bytes + change.rebuild_bytes;
-    let waiting_for = match fleet.hindrance(mirror.now()) {
+    machines.into_values().filter(|machine| !machine.retired.is_empty()).collect()
+}
+
+fn waiting_for(fleet: &Fleet, hindrance: Option<Hindrance>) -> String {
+    match hindrance {
         None => "the ledger to record that it has finished".into(),
         Some(Hindrance::Healing(nodes)) => format!("{} to report ready", names(fleet, &nodes)),
         Some(Hindrance::Failed { volume, shards, nodes }) => format!(
@@ -81,48 +138,5 @@ fn progress(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Option<Progre
             names(fleet, &nodes),
             fleet.code.tolerance()
         ),
-    };
-    Some(Progress {
-        elapsed_seconds: mirror.now().saturating_sub(change.began).as_secs_f64(),
-        bound_seconds: change.due.saturating_sub(change.began).as_secs_f64(),
-        left_seconds: *owed.iter().max()? as f64 / fleet.settings.repair_rate as f64,
-        total_bytes,
-        left_bytes: owed.iter().copied().fold(0, u64::saturating_add).min(total_bytes),
-        waiting_for,
-    })
-}
-
-fn warnings(fleet: &Fleet, margin: i64, nodes_can_fail: usize) -> Vec<String> {
-    let (n, f) = (fleet.code.shards(), fleet.code.tolerance());
-    let mut warnings = vec![];
-    if fleet.epoch == Epoch(0) {
-        warnings.push("There is no committee yet. Start the nodes, then advance the epoch.".into());
-    } else if margin < 0 {
-        warnings.push(format!(
-            "More than {f} shards of a volume have failed. Bring the nodes back, or advance the epoch."
-        ));
-    } else if nodes_can_fail == 0 && margin == f as i64 {
-        warnings.push(format!(
-            "The cluster can't survive losing one node: some node holds more than {f} of the {n} \
-             shards. It takes at least {} nodes.",
-            n.div_ceil(f)
-        ));
-    } else if nodes_can_fail == 0 {
-        warnings.push("No more nodes can fail. Bring the dead back, or advance the epoch.".into());
-    }
-    let stuck: Vec<_> =
-        fleet.nodes().filter(|(_, m)| m.stuck && !m.is_dead()).map(|n| n.0).collect();
-    if !stuck.is_empty() {
-        warnings.push(format!("Writes fail on {}. Check the disks.", names(fleet, &stuck)));
-    }
-    warnings
-}
-
-fn names(fleet: &Fleet, nodes: &[NodeId]) -> String {
-    let (shown, rest) = nodes.split_at(nodes.len().min(5));
-    let shown: Vec<_> = shown.iter().map(|&node| &*fleet.member(node).profile.name).collect();
-    match rest.len() {
-        0 => shown.join(", "),
-        more => format!("{} and {more} more", shown.join(", ")),
     }
 }

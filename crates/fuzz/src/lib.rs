@@ -18,7 +18,7 @@ macro_rules! each_call {
             node: Put Fetch Handoff Salvage Survey Symbols Scrub Audit Identify;
             coordinator: Join Heartbeat GetRoster Describe Watch Renew Certify Record Lookup
                 GetCertificate GetStatus PlanEpoch Advance Retire SetRepairRate GrantToken
-                RevokeToken GetLive BlobsOf;
+                RevokeToken GetLive BlobsOf Maintain;
         }
     }};
 }

@@ -114,6 +114,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', PlanEpoch),
         spell(b'c', Advance { from: None, supersede: true }),
         spell(b'c', Retire { names: vec![name()], undo: false }),
+        spell(b'c', Maintain { names: vec![name()], seconds: 60 }),
         spell(b'c', SetRepairRate { bytes_per_second: 1 << 40 }),
         spell(b'c', GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
         spell(b'c', RevokeToken(name())),

@@ -6,10 +6,10 @@ use axum::{
     http::HeaderMap,
 };
 use protocol::{
-    AccessKey, Epoch, Grant, TokenHash,
-    report::{Forecast, Fsck, Status},
+    AccessKey, ContentId, Epoch, Grant, TokenHash,
+    report::{BlobHealth, Forecast, Fsck, Status},
     to_coordinator::{
-        Advance, GetStatus, GrantToken, PlanEpoch, Retire, RevokeToken, SetRepairRate,
+        Advance, GetStatus, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken, SetRepairRate,
     },
 };
 use serde::Serialize;
@@ -66,6 +66,36 @@ pub async fn advance(
 pub async fn retire(State(gateway): Via, _: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
     gateway.client.call(&call).await?;
     Ok(Json(call))
+}
+
+/// Let nodes be away for a while without being replaced
+#[utoipa::path(post, path = "/v1/nodes/maintenance", responses((status = 200, body = Maintain)))]
+pub async fn maintain(
+    State(gateway): Via,
+    _: Admin,
+    Json(call): Json<Maintain>,
+) -> Answer<Maintain> {
+    gateway.client.call(&call).await?;
+    Ok(Json(call))
+}
+
+/// See how many shards have each of a blob's stripes
+#[utoipa::path(
+    get, path = "/v1/blobs/{id}/health", params(("id" = ContentId, Path)),
+    responses((status = 200, body = BlobHealth)),
+)]
+pub async fn health(
+    State(gateway): Via,
+    _: Reader,
+    Path(id): Path<ContentId>,
+) -> Answer<BlobHealth> {
+    Ok(Json(gateway.client.health(id).await?))
+}
+
+/// See this token's name and role
+#[utoipa::path(get, path = "/v1/whoami", responses((status = 200, body = Grant)))]
+pub async fn whoami(reader: Reader) -> Json<Grant> {
+    Json(reader.0)
 }
 
 /// Set what each node may spend on handoff and repair

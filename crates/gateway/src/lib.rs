@@ -3,6 +3,7 @@
 mod admin;
 mod auth;
 mod blobs;
+mod console;
 mod holds;
 mod metrics;
 mod openapi;
@@ -10,6 +11,7 @@ mod problem;
 mod range;
 mod resumable;
 mod server;
+mod traffic;
 
 use std::sync::Arc;
 
@@ -88,6 +90,10 @@ impl Gateway {
             .routes(routes!(admin::plan))
             .routes(routes!(admin::advance))
             .routes(routes!(admin::retire))
+            .routes(routes!(admin::maintain))
+            .routes(routes!(admin::health))
+            .routes(routes!(admin::whoami))
+            .routes(routes!(traffic::traffic))
             .routes(routes!(admin::set_repair_rate))
             .routes(routes!(admin::fsck))
             .routes(routes!(admin::tokens, admin::create_token))
@@ -97,6 +103,7 @@ impl Gateway {
         let api = Json(Arc::new(openapi::complete(api)));
         routes
             .route("/openapi.json", get(async || api))
+            .merge(console::routes())
             .layer(middleware::map_response(problem::from_rejection))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe))
             .with_state(self.clone())

@@ -18,13 +18,17 @@ use prometheus_client::{
 };
 use tokio::time::Instant;
 
-use crate::{Gateway, Via};
+use crate::{
+    Gateway, Via,
+    traffic::{Traffic, Transfer},
+};
 
 type Labels = [(&'static str, String); 2];
 
 pub struct Meters {
     pub uploaded: Counter,
     pub downloaded: Counter,
+    pub traffic: Traffic,
     requests: Family<Labels, Histogram, fn() -> Histogram>,
 }
 
@@ -33,6 +37,7 @@ impl Default for Meters {
         Meters {
             uploaded: Counter::default(),
             downloaded: Counter::default(),
+            traffic: Traffic::default(),
             requests: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(0.001, 2.0, 16))
             }),
@@ -42,7 +47,7 @@ impl Default for Meters {
 
 impl Gateway {
     pub fn register(self: &Arc<Self>, registry: &mut Registry) {
-        let Meters { uploaded, downloaded, requests } = &self.meters;
+        let Meters { uploaded, downloaded, requests, .. } = &self.meters;
         registry.register("uploaded_bytes", "Of blobs that were certified", uploaded.clone());
         registry.register("downloaded_bytes", "Of blobs that were asked for", downloaded.clone());
         registry.register("request_seconds", "Until the answer began", requests.clone());
@@ -54,22 +59,41 @@ impl Gateway {
 }
 
 pub async fn observe(State(gateway): Via, request: Request, next: Next) -> Response {
-    let kind = match (request.uri().path().starts_with("/v1/blobs"), request.method()) {
-        (true, &Method::PUT) => "upload",
-        (true, &Method::GET) => "read",
-        _ => "other",
+    let path: Vec<_> = request.uri().path().split('/').skip(2).collect();
+    let (kind, transfer) = match (request.method(), &path[..]) {
+        (&Method::PUT, ["blobs"] | ["blobs", _] | ["uploads", ..]) => {
+            ("upload", Some(Transfer::Upload))
+        }
+        (&Method::GET, ["blobs", _]) => ("read", Some(Transfer::Read)),
+        _ => ("other", None),
     };
-    time(&gateway, kind, request, next).await
+    time(&gateway, kind, transfer, request, next).await
 }
 
 pub async fn observe_s3(State(gateway): Via, request: Request, next: Next) -> Response {
-    time(&gateway, "s3", request, next).await
+    let has_key = request.uri().path().trim_matches('/').contains('/');
+    let transfer = match *request.method() {
+        Method::PUT if has_key => Some(Transfer::Upload),
+        Method::GET if has_key => Some(Transfer::Read),
+        _ => None,
+    };
+    time(&gateway, "s3", transfer, request, next).await
 }
 
-async fn time(gateway: &Gateway, kind: &str, request: Request, next: Next) -> Response {
+async fn time(
+    gateway: &Gateway,
+    kind: &str,
+    transfer: Option<Transfer>,
+    request: Request,
+    next: Next,
+) -> Response {
     let began = Instant::now();
     let response = next.run(request).await;
-    let labels = [("kind", kind.into()), ("status", response.status().as_str().into())];
-    gateway.meters.requests.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
+    let (status, took) = (response.status(), began.elapsed());
+    let labels = [("kind", kind.into()), ("status", status.as_str().into())];
+    gateway.meters.requests.get_or_create(&labels).observe(took.as_secs_f64());
+    if let Some(transfer) = transfer.filter(|_| !status.is_client_error()) {
+        gateway.meters.traffic.note(transfer, (!status.is_server_error()).then_some(took));
+    }
     response
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::bail;
 use protocol::{
     Epoch, Incarnation, Refusal, Tick, Witness,
-    to_coordinator::{Heartbeat, Join, Joined, Vitals},
+    to_coordinator::{Heartbeat, Join, Joined},
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -102,19 +102,15 @@ impl Node {
 
     fn heartbeat(&self, joined: Joined) -> Heartbeat {
         let standing = self.standing.lock();
-        let (readiness, owed_slivers) = standing.readiness(&self.store);
+        let (readiness, owed) = standing.readiness(&self.store);
         Heartbeat {
             cluster: joined.cluster,
             node: joined.node,
             incarnation: joined.incarnation,
             tick: standing.tick,
             following: standing.stock.keys().copied().collect(),
+            vitals: self.vitals(readiness.epoch, &owed),
             readiness,
-            vitals: Vitals {
-                stored_bytes: self.store.stats().stored_bytes,
-                owed_slivers,
-                epoch: standing.duties.epoch,
-            },
         }
     }
 

@@ -1,24 +1,42 @@
-//! A node's Prometheus metrics.
+//! What a node says of itself: to Prometheus, and to operators through its heartbeats.
 
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use protocol::{Epoch, Purpose, to_coordinator::Vitals};
 use telemetry::Sink;
+use tokio::time::Instant;
 
 use crate::Node;
 
-#[derive(Default)]
 pub struct Counts {
     scrubs: AtomicU64,
+    /// When the last pass ended, or else when the node started.
+    scrubbed: Mutex<Instant>,
     whole_stripe_decodes: AtomicU64,
+    /// The latest epoch, and the bytes that had been copied and rebuilt before it.
+    healed_before: Mutex<(Epoch, [u64; 2])>,
+}
+
+impl Default for Counts {
+    fn default() -> Counts {
+        Counts {
+            scrubs: AtomicU64::default(),
+            scrubbed: Mutex::new(Instant::now()),
+            whole_stripe_decodes: AtomicU64::default(),
+            healed_before: Mutex::default(),
+        }
+    }
 }
 
 impl Counts {
     pub fn scrubbed(&self) {
         self.scrubs.fetch_add(1, Relaxed);
+        *self.scrubbed.lock() = Instant::now();
     }
 
     pub fn decoded_whole_stripe(&self) {
@@ -32,9 +50,28 @@ impl Node {
         telemetry::register(registry, &self.network, move |sink| this.measure(sink));
     }
 
+    /// `owed` is the slivers that each unready slice lacks.
+    pub(crate) fn vitals(&self, epoch: Epoch, owed: &[u64]) -> Vitals {
+        let stats = self.store.stats();
+        let healed = [Purpose::Copy, Purpose::Rebuild].map(|purpose| stats.written_bytes(purpose));
+        let mut before = self.counts.healed_before.lock();
+        if before.0 != epoch {
+            *before = (epoch, healed);
+        }
+        Vitals {
+            stored_bytes: stats.stored_bytes,
+            owed_slivers: owed.iter().sum(),
+            most_owed: owed.iter().copied().max().unwrap_or(0),
+            epoch,
+            copied_bytes: healed[0] - before.1[0],
+            rebuilt_bytes: healed[1] - before.1[1],
+        }
+    }
+
     fn measure(&self, sink: &mut Sink) {
         let stats = self.store.stats();
-        let (_, owed) = self.standing.lock().readiness(&self.store);
+        let (readiness, owed) = self.standing.lock().readiness(&self.store);
+        let (owed, unscrubbed) = (owed.iter().sum::<u64>(), self.counts.scrubbed.lock().elapsed());
         sink.by_purpose("disk_read_bytes", "Read from files, cached or not", |p| {
             stats.read_bytes(p)
         });
@@ -42,6 +79,12 @@ impl Node {
         sink.gauge("stored_bytes", "Slivers on this node", stats.stored_bytes as f64);
         sink.gauge("capacity_bytes", "What this node may store", self.profile.capacity as f64);
         sink.gauge("owed_slivers", "Slivers to fetch before it is ready", owed as f64);
+        sink.gauge("stuck", "Whether its disk takes no writes", u8::from(readiness.stuck).into());
+        sink.gauge(
+            "scrub_age_seconds",
+            "Since a pass ended, or the start",
+            unscrubbed.as_secs_f64(),
+        );
         sink.counter("rotten_slivers", "Slivers that failed their checksum", stats.rotten);
         sink.counter("scrubs", "Finished passes over the disk", self.counts.scrubs.load(Relaxed));
         sink.counter(

@@ -77,15 +77,16 @@ impl Standing {
         Some(self.missed.get(&volume).map_or_else(StripeSet::new, |missed| missed & live) | owed)
     }
 
-    /// Which slices are ready, going by the disk alone (rule 3), and how many slivers they lack.
-    pub fn readiness(&self, store: &Store) -> (Readiness, u64) {
-        let (mut unready, mut slivers) = (vec![], 0);
+    /// Which slices are ready, going by the disk alone (rule 3), and how many slivers each of
+    /// the others lacks.
+    pub fn readiness(&self, store: &Store) -> (Readiness, Vec<u64>) {
+        let (mut unready, mut slivers) = (vec![], vec![]);
         for &slice in &self.duties.held {
             let lacking = |axis| store.lacking(slice, axis, &self.owed[&slice.volume]).len();
             let lacking: u64 = Axis::BOTH.into_iter().map(lacking).sum();
             if lacking > 0 || self.dropping.contains(&slice) {
                 unready.push(slice);
-                slivers += lacking;
+                slivers.push(lacking);
             }
         }
         let stuck = self.write_failed.is_some_and(|when| when.elapsed() < STUCK_FOR);

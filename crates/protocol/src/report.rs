@@ -30,6 +30,12 @@ pub struct Status {
     pub public_keys: Vec<PublicKey>,
     pub repair_rate: u64,
     pub change: Option<Progress>,
+    /// Until a change starts on schedule, if there is a schedule.
+    pub next_change_seconds: Option<u64>,
+    /// The most recent changes, oldest first, with the one that is running.
+    pub changes: Vec<PastChange>,
+    /// The machines that have retired nodes.
+    pub unplug: Vec<Machine>,
     /// What an operator should know, in whole sentences.
     pub warnings: Vec<String>,
     pub nodes: Vec<NodeStatus>,
@@ -40,10 +46,42 @@ pub struct Status {
 pub struct Progress {
     pub elapsed_seconds: f64,
     pub bound_seconds: f64,
+    /// At the pace seen so far.
     pub left_seconds: f64,
+    /// If every node reached the repair rate. When that is much less, a higher rate won't help.
+    pub left_at_full_rate_seconds: f64,
+    /// As planned.
     pub total_bytes: u64,
     pub left_bytes: u64,
+    /// The part of `left_bytes` that no living node has.
+    pub left_to_rebuild_bytes: u64,
+    /// These two include missed writes, and start again for a node that restarts.
+    pub copied_bytes: u64,
+    pub rebuilt_bytes: u64,
+    /// More than f shards have failed, so it can't finish without an operator.
+    pub blocked: bool,
     pub waiting_for: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PastChange {
+    pub epoch: Epoch,
+    pub began_seconds_ago: f64,
+    /// Null while it runs, and for good if it was superseded.
+    pub took_seconds: Option<f64>,
+    pub bound_seconds: f64,
+    /// As planned.
+    pub move_bytes: u64,
+    pub rebuild_bytes: u64,
+}
+
+/// The nodes whose addresses name one host.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Machine {
+    pub host: String,
+    pub retired: Vec<String>,
+    /// How many others it has. With none, the whole machine is safe to unplug.
+    pub in_use: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -58,6 +96,26 @@ pub struct NodeStatus {
     pub address: String,
     /// Its slices that it has not yet reported complete.
     pub unready_slices: usize,
+    /// It has been told to retire.
+    pub leaving: bool,
+    /// Its disk takes no writes.
+    pub stuck: bool,
+    /// How long it has counted as gone, retired or not.
+    pub dead_seconds: Option<u64>,
+    /// How much longer it may be away without being replaced.
+    pub maintenance_seconds: Option<u64>,
+}
+
+impl NodeStatus {
+    pub fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+
+    /// Retired, and silent for so long that it must have been carried away.
+    pub fn is_history(&self) -> bool {
+        const WEEK: u64 = 7 * 24 * 3600;
+        self.state == NodeState::Retired && self.dead_seconds > Some(WEEK)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -90,4 +148,21 @@ pub struct Fsck {
     /// Blobs of which some shard lacks a sliver.
     pub degraded: u64,
     pub unreadable: u64,
+}
+
+/// How much the nodes have of one blob.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BlobHealth {
+    pub shards: usize,
+    /// How many readable shards it takes to read a stripe.
+    pub needed: usize,
+    pub stripes: Vec<StripeHealth>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StripeHealth {
+    /// Shards whose holder has both slivers.
+    pub complete: usize,
+    /// Shards whose primary sliver is with their holder, or with an earlier one.
+    pub readable: usize,
 }

@@ -38,6 +38,7 @@ calls! {
     46: RevokeToken => (), Control;
     47: GetLive => StripeSet, Control;
     48: BlobsOf => Vec<ContentId>, Control;
+    49: Maintain => (), Control;
 }
 
 /// A node's first call after it starts. If it doesn't name the node's next incarnation, it does
@@ -81,8 +82,13 @@ pub struct Vitals {
     pub stored_bytes: u64,
     /// Slivers to fetch before all its slices are ready.
     pub owed_slivers: u64,
+    /// The most of them for any one slice.
+    pub most_owed: u64,
     /// The epoch whose slices those are.
     pub epoch: Epoch,
+    /// Since that epoch began, or since the node started if that was later.
+    pub copied_bytes: u64,
+    pub rebuilt_bytes: u64,
 }
 
 /// One snapshot of the ledger, as far as it concerns one node.
@@ -210,6 +216,14 @@ pub struct Retire {
     pub names: Vec<String>,
     #[serde(default)]
     pub undo: bool,
+}
+
+/// Lets nodes be away without being replaced.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Maintain {
+    pub names: Vec<String>,
+    /// From now, and a day at most. Zero ends it.
+    pub seconds: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]

@@ -60,7 +60,9 @@ fn with_defaults(command: Command, table: &Table, unused: &mut BTreeSet<&str>) -
             return arg;
         };
         unused.remove(key.as_str());
-        arg.default_values(words(value)).hide_default_value(true).required(false)
+        // Help would show the value, which may be a password. A switch has none to show.
+        let shown = arg.get_action().takes_values();
+        arg.default_values(words(value)).hide_default_value(shown).required(false)
     });
     command.mut_subcommands(|command| with_defaults(command, table, unused))
 }

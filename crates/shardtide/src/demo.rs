@@ -21,6 +21,7 @@ use crate::{
     api::Api,
     epoch, fleet,
     local::{self, Shape},
+    nodes,
     output::{size, table},
     process::interruptible,
     transfer,
@@ -98,7 +99,7 @@ async fn show(dir: &Path, api: &Api) -> Result<()> {
         println!(
             "   {} is {}, with {} shards.",
             node.name,
-            fleet::state_name(node.state),
+            nodes::state_name(node.state),
             node.shards
         );
     }

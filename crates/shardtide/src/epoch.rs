@@ -118,11 +118,18 @@ pub async fn finish(api: &Api, epoch: Epoch) -> Result<Status> {
     }
 }
 
-fn outlook(change: &Progress) -> String {
-    format!("about {} left; waiting for {}", time(change.left_seconds), change.waiting_for)
+pub fn time_left(change: &Progress) -> String {
+    match change.blocked {
+        true => "it can't finish".into(),
+        false => format!("about {} left", time(change.left_seconds.max(1.0))),
+    }
 }
 
-pub fn describe_progress(change: &Progress) -> String {
+fn outlook(change: &Progress) -> String {
+    format!("{}; waiting for {}", time_left(change), change.waiting_for)
+}
+
+fn describe_progress(change: &Progress) -> String {
     format!(
         "changing for {} of at most {}: {} of {} to go, {}",
         time(change.elapsed_seconds),
@@ -134,7 +141,7 @@ pub fn describe_progress(change: &Progress) -> String {
 }
 
 pub fn describe_forecast(forecast: &Forecast) -> String {
-    let list = |names: &[String]| if names.is_empty() { "none".into() } else { names.join(", ") };
+    let list = |names| output::few(names, 8);
     let facts = [
         ("Joining", list(&forecast.joining)),
         ("Leaving", list(&forecast.leaving)),

@@ -11,16 +11,18 @@ mod holds;
 mod ledger;
 mod local;
 mod memory;
+mod nodes;
 mod output;
 mod parts;
 mod process;
 mod roles;
+mod status;
 mod tokens;
 mod transfer;
 
-use std::process::ExitCode;
+use std::{io::Write, process::ExitCode};
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 use crate::process::block_on;
 
@@ -54,6 +56,8 @@ enum Command {
     Bench(drill::bench::Args),
     #[command(flatten)]
     Role(roles::Command),
+    /// Print completions for a shell, as in `source <(shardtide completions bash)`
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
@@ -71,5 +75,10 @@ fn main() -> ExitCode {
         Command::Drill(args) => drill::run(args),
         Command::Bench(args) => drill::bench::run(args),
         Command::Role(command) => command.run(),
+        Command::Completions { shell } => {
+            let mut script = vec![];
+            clap_complete::generate(shell, &mut Command::command(), "shardtide", &mut script);
+            std::io::stdout().write_all(&script).map_err(Into::into)
+        }
     }))
 }

@@ -20,12 +20,26 @@ pub struct Output {
 
 impl Output {
     pub fn show(self, answer: &impl Serialize, for_people: impl Display) -> Result<()> {
+        self.offer(answer, for_people).map(drop)
+    }
+
+    /// Returns whether anybody is still reading.
+    pub fn offer(self, answer: &impl Serialize, for_people: impl Display) -> Result<bool> {
         let text = if self.json { serde_json::to_string(answer)? } else { for_people.to_string() };
         match writeln!(io::stdout(), "{}", text.trim_end()) {
             // `head` has seen enough.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            written => Ok(written?),
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+            written => Ok(written.map(|()| true)?),
         }
+    }
+}
+
+/// The first few, and how many more there are.
+pub fn few(names: &[String], most: usize) -> String {
+    match names.len() {
+        0 => "none".into(),
+        all if all <= most => names.join(", "),
+        all => format!("{} and {} more", names[..most].join(", "), all - most),
     }
 }
 

@@ -72,7 +72,8 @@ impl Fleet {
         let bytes = |volume: Volume| slice_bytes.get(volume.index()).copied().unwrap_or(0);
         let placements: Vec<_> = self.volumes().map(|v| self.placement(v, bytes(v))).collect();
         let among = |fit: &dyn Fn(NodeId, &Member) -> bool| {
-            let staying = self.nodes().filter(|&(id, member)| !member.leaving && fit(id, member));
+            let staying =
+                self.nodes().filter(|&(id, m)| !m.leaving && (m.is_resting() || fit(id, m)));
             let candidates = staying.map(|(id, Member { profile, .. })| Candidate {
                 id,
                 capacity: profile.capacity,
@@ -126,6 +127,9 @@ impl Fleet {
                 (Some(_), None) => forecast.leaving.push(member.profile.name.clone()),
                 _ => {}
             }
+        }
+        for names in [&mut forecast.joining, &mut forecast.leaving] {
+            names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
         }
         // The fullest node is read once to copy or to help rebuild, and once more if a second
         // wave of crashes needs another scan. The rest is slack.

@@ -50,15 +50,23 @@ impl Fleet {
         shares
     }
 
-    /// How many more shards of a volume can fail within f. A shard has failed if its holder is
-    /// dead or stuck, or if no living node has its older stripes.
-    fn margin_of(&self, volume: Volume) -> i64 {
-        let alive = |node: &NodeId| !self.member(*node).is_dead();
+    /// How many shards of a volume would have failed, were these nodes away too. A shard has
+    /// failed if its holder is dead or stuck, or if no living node has its older stripes.
+    fn failed_without(&self, volume: Volume, away: impl Fn(NodeId) -> bool) -> usize {
+        let alive = |node: &NodeId| !self.member(*node).is_dead() && !away(*node);
         let failed = self.seats(volume).iter().filter(|seat| {
             let lost = !seat.ready && !seat.keepers.is_empty() && !seat.keepers.iter().any(alive);
-            lost || !self.member(seat.holder).is_sound()
+            lost || !alive(&seat.holder) || self.member(seat.holder).stuck
         });
-        self.code.tolerance() as i64 - failed.count() as i64
+        failed.count()
+    }
+
+    pub(super) fn most_failed_without(&self, away: impl Fn(NodeId) -> bool) -> usize {
+        self.volumes().map(|volume| self.failed_without(volume, &away)).max().unwrap_or(0)
+    }
+
+    fn margin_of(&self, volume: Volume) -> i64 {
+        self.code.tolerance() as i64 - self.failed_without(volume, |_| false) as i64
     }
 
     /// How many more shards can fail within f, in the worst volume.
@@ -121,7 +129,7 @@ impl Fleet {
         // would move all its data for nothing.
         let grace = 2 * self.settings.dead_after;
         let gone = |member: &Member| member.dead_since.is_some_and(|since| now >= since + grace);
-        let gone_shards = self.most_shards_with(|_, member| gone(member));
+        let gone_shards = self.most_shards_with(|_, member| gone(member) && !member.is_resting());
         let blip = self.most_shards_with(|_, member| member.is_dead() && !gone(member)) > 0;
         let overdue = |slack| now >= last.began + every + slack;
 

@@ -6,8 +6,9 @@
 
 mod change;
 mod health;
+mod rest;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 pub use change::{Change, Hindrance, Plan, Readiness};
 pub use health::Share;
@@ -68,6 +69,7 @@ pub struct Member {
     pub incarnation: Incarnation,
     /// The operator's intent.
     pub leaving: bool,
+    pub rests_until: Option<Duration>,
     /// What has been observed.
     pub dead_since: Option<Duration>,
     /// It is alive, but says that its disk takes no writes.
@@ -171,6 +173,11 @@ impl Fleet {
         self.nodes().find(|(_, member)| member.profile.name == name).map(|(node, _)| node)
     }
 
+    fn find_all(&self, names: &[String]) -> Result<BTreeSet<NodeId>, Refusal> {
+        let unknown = |name| Refusal::Invalid(format!("no node is called {name}"));
+        names.iter().map(|name| self.find(name).ok_or_else(|| unknown(name))).collect()
+    }
+
     pub fn volumes(&self) -> impl Iterator<Item = Volume> + use<> {
         (0..self.committee.len() as u16).map(Volume)
     }
@@ -205,7 +212,9 @@ impl Fleet {
         let earlier = self.members.get(node.index());
         let incarnation = self.next_incarnation(&profile.name);
         let leaving = earlier.is_some_and(|member| member.leaving);
-        let member = Member { profile, incarnation, leaving, dead_since: None, stuck: false };
+        let rests_until = earlier.and_then(|member| member.rests_until);
+        let member =
+            Member { profile, incarnation, leaving, rests_until, dead_since: None, stuck: false };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,
             None => self.members.push(member),
@@ -219,9 +228,7 @@ impl Fleet {
 
     /// Marks nodes to leave at the next switch, or to stay after all. All of them or none.
     pub fn set_leaving(&mut self, names: &[String], leaving: bool) -> Result<(), Refusal> {
-        let unknown = |name| Refusal::Invalid(format!("no node is called {name}"));
-        let nodes = names.iter().map(|name| self.find(name).ok_or_else(|| unknown(name)));
-        for node in nodes.collect::<Result<Vec<_>, _>>()? {
+        for node in self.find_all(names)? {
             self.members[node.index()].leaving = leaving;
         }
         Ok(())

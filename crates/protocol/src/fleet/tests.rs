@@ -191,3 +191,21 @@ fn an_unknown_name_retires_nobody() {
     assert!(fleet.set_leaving(&["n1".into(), "nobody".into()], true).is_err());
     assert_eq!(fleet, formed());
 }
+
+#[test]
+fn a_resting_node_is_not_replaced_until_its_time_is_up_but_counts_against_f() {
+    let (mut fleet, time) = (formed(), Duration::from_secs(100));
+    add(&mut fleet, "n10");
+    fleet.rest(&["n0".into(), "n1".into()], time, NOW).unwrap();
+    assert!(fleet.rest(&["n2".into()], time, NOW).is_err());
+    add(&mut fleet, "n0");
+    kill(&mut fleet, [0, 1]);
+    assert_eq!(fleet.margin(), 0);
+
+    let mut replaced_at = |now| {
+        fleet.end_rests(now);
+        (fleet.wants_change(now), fleet.plan(&[]).unwrap().forecast.leaving.len())
+    };
+    assert_eq!(replaced_at(NOW + time / 2), (false, 0));
+    assert_eq!(replaced_at(NOW + time), (true, 2));
+}

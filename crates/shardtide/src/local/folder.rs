@@ -224,7 +224,11 @@ impl Folder {
             Role::Node => {
                 set("coordinators", &self.coordinators().join(","));
                 set("name", &self.process(index).name);
-                set("domain", &self.process(index).name);
+                let before = self.all(Role::Node).partition_point(|&other| other < index);
+                match self.shape().rack_size {
+                    Some(size) => set("domain", &format!("rack-{}", before / size)),
+                    None => set("domain", &self.process(index).name),
+                }
                 set("data-dir", &self.data_dir(index).display());
                 // Threads count against the machine's limit on pids, often 32,768.
                 set("threads", &(4 * cores() / self.shape().nodes).clamp(1, cores()));

@@ -82,6 +82,9 @@ pub struct Shape {
     gateways: NonZero<usize>,
     #[arg(long, default_value = "1", value_name = "COUNT")]
     coordinators: NonZero<usize>,
+    /// Put the nodes in failure domains of this many [default: each in its own]
+    #[arg(long, value_name = "COUNT")]
+    rack_size: Option<NonZero<usize>>,
     /// postgres://USER@HOST/DATABASE [default: SQLite, in the folder]
     #[arg(long, value_name = "URL")]
     ledger: Option<String>,

@@ -30,6 +30,9 @@ pub struct Service {
     /// Serve /metrics here, to anyone
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    /// Log one JSON object a line
+    #[arg(long)]
+    log_json: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -45,7 +48,10 @@ impl Service {
         // `s3s` logs a client's every mistake, even a missing key, as an error.
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,s3s=off".into());
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-        log.with_ansi(io::stderr().is_terminal()).init();
+        match self.log_json {
+            true => log.json().flatten_event(true).init(),
+            false => log.with_ansi(io::stderr().is_terminal()).init(),
+        }
 
         let mut runtime = match self.threads() {
             1 => runtime::Builder::new_current_thread(),

@@ -66,7 +66,15 @@ impl Traffic {
 
 impl Cluster {
     pub fn anonymous(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.listing().gateways[0]))
+        let gateway = &self.listing().gateways[self.gateway.load(Relaxed)];
+        self.http.request(method, format!("{gateway}{path}"))
+    }
+
+    /// Sends new requests to another gateway once that is ready, as a load balancer would.
+    pub fn use_gateway(&self, number: usize) {
+        let ready = format!("{}/readyz", self.listing().gateways[number]);
+        eventually(&ready, || self.http.get(&ready).send().is_ok_and(|r| r.status() == 200));
+        self.gateway.store(number, Relaxed);
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -40,6 +40,10 @@ impl Cluster {
         self.signal(names, Signal::SIGKILL, |process| !process.is_alive());
     }
 
+    pub fn terminate(&self, names: &[String]) {
+        self.signal(names, Signal::SIGTERM, |process| !process.is_alive());
+    }
+
     pub fn freeze(&self, names: &[String]) {
         self.signal(names, Signal::SIGSTOP, |process| !process.is_running());
     }

@@ -1,5 +1,6 @@
 //! A cluster that a test starts with `local up`, and that is gone when the test ends.
 
+mod browser;
 mod editor;
 mod faults;
 
@@ -8,10 +9,12 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     process::{Command, Output},
+    sync::atomic::AtomicUsize,
     thread,
     time::{Duration, Instant},
 };
 
+pub use browser::Browser;
 pub use editor::Blob;
 use ledger::testing::Postgres;
 use parking_lot::{Condvar, Mutex};
@@ -66,6 +69,8 @@ pub struct Process {
 pub struct Cluster {
     root: TempDir,
     http: reqwest::blocking::Client,
+    /// The gateway that editors use.
+    gateway: AtomicUsize,
     _postgres: Option<Postgres>,
     _turn: Option<Turn>,
 }
@@ -92,6 +97,7 @@ impl Cluster {
         Cluster {
             root: TempDir::with_prefix("shardtide-test-").unwrap(),
             http: http.timeout(FOREVER).build().unwrap(),
+            gateway: AtomicUsize::new(0),
             _postgres: None,
             _turn: None,
         }
@@ -222,14 +228,18 @@ impl Cluster {
         });
     }
 
+    /// The metrics of the running processes with this role or name.
+    pub fn metrics(&self, who: &str) -> String {
+        let processes = self.listing().processes.into_iter();
+        let chosen = processes.filter(|p| (p.role == who || p.name == who) && p.is_running());
+        chosen.map(|p| self.http.get(p.metrics).send().unwrap().text().unwrap()).collect()
+    }
+
     /// A counter, added up over the running processes whose names begin so, and over the series
     /// whose labels hold this word.
     pub fn count(&self, who: &str, counter: &str, label: &str) -> u64 {
         let counter = format!("shardtide_{counter}_total");
-        let processes = self.listing().processes.into_iter();
-        let chosen = processes.filter(|p| (p.role == who || p.name == who) && p.is_running());
-        let pages = chosen.map(|p| self.http.get(p.metrics).send().unwrap().text().unwrap());
-        let pages: String = pages.collect();
+        let pages = self.metrics(who);
         assert!(pages.contains(&counter), "{who} has no {counter}");
         let series =
             pages.lines().filter(|line| line.starts_with(&counter) && line.contains(label));

@@ -1,0 +1,207 @@
+//! How long the running change has left. `journal/time-left.md` has the measurements.
+//!
+//! A change ends when its busiest node is done, and that is often not one of those that fetch. An
+//! old holder may feed many, and one crash makes every node of the volume read all that it has.
+//! So the work is charged to whoever pays for it, and then corrected by the pace really seen.
+
+use std::time::Duration;
+
+use ledger::Mirror;
+use protocol::{
+    Epoch, NodeId,
+    fleet::{Fleet, Seat},
+    to_coordinator::Vitals,
+};
+
+/// What is left of a change.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub to_copy: u64,
+    pub to_rebuild: u64,
+    /// What the busiest node needs, if it reaches the repair rate.
+    pub seconds: f64,
+}
+
+impl Work {
+    pub fn of(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Work {
+        let fleet = &mirror.view().fleet;
+        let slivers = 2 * mirror.live_stripes();
+        let stored: u64 = mirror.volume_bytes().iter().sum();
+        let sliver_bytes = stored as f64 / (slivers.max(1) as f64 * fleet.code.shards() as f64);
+        let whole_slice = slivers as f64 / fleet.committee.len().max(1) as f64;
+        let load = Load::of(fleet, whole_slice, vitals);
+        Work {
+            to_copy: (load.to_copy * sliver_bytes) as u64,
+            to_rebuild: (load.to_rebuild * sliver_bytes) as u64,
+            seconds: load.busiest * sliver_bytes / fleet.settings.repair_rate as f64,
+        }
+    }
+}
+
+/// In slivers.
+#[derive(Debug, Default, PartialEq)]
+struct Load {
+    to_copy: f64,
+    to_rebuild: f64,
+    /// The most that any node has to read, or to receive.
+    busiest: f64,
+}
+
+/// A node's unready slices, by where they will come from.
+#[derive(Clone, Copy, Default)]
+struct Unready {
+    copied: f64,
+    lost: f64,
+    unmoved: f64,
+}
+
+impl Unready {
+    /// What each copied slice lacks, and each of the others. A node reports only the sum and the
+    /// worst, and rebuilding is the slower, so the worst is taken to be a rebuilt one.
+    fn lack(self, vitals: Vitals) -> (f64, f64) {
+        let (owed, worst) = (vitals.owed_slivers as f64, vitals.most_owed as f64);
+        if self.copied == 0.0 {
+            return (0.0, owed / (self.lost + self.unmoved).max(1.0));
+        }
+        let rebuilt = if self.lost == 0.0 { 0.0 } else { worst.min(owed / self.lost) };
+        ((owed - rebuilt * self.lost) / self.copied, rebuilt)
+    }
+}
+
+impl Load {
+    fn of(fleet: &Fleet, whole_slice: f64, vitals: impl Fn(NodeId) -> Vitals) -> Load {
+        let alive = |node: &NodeId| !fleet.member(*node).is_dead();
+        let keeper = |seat: &Seat| seat.keepers.iter().rev().copied().find(alive);
+        let awaited = |seat: &&Seat| !seat.ready && fleet.member(seat.holder).is_sound();
+
+        let mut unready = vec![Unready::default(); fleet.members.len()];
+        for seat in fleet.committee.iter().flatten().filter(awaited) {
+            let slices = &mut unready[seat.holder.index()];
+            match keeper(seat) {
+                Some(_) => slices.copied += 1.0,
+                None if seat.keepers.is_empty() => slices.unmoved += 1.0,
+                None => slices.lost += 1.0,
+            }
+        }
+        let lacks = |seat: &Seat| match vitals(seat.holder) {
+            // It hasn't heard of the switch yet.
+            old if old.epoch != fleet.epoch && seat.keepers.is_empty() => 0.0,
+            old if old.epoch != fleet.epoch => whole_slice,
+            vitals => {
+                let (copied, rebuilt) = unready[seat.holder.index()].lack(vitals);
+                if keeper(seat).is_some() { copied } else { rebuilt }
+            }
+        };
+
+        let mut load = Load::default();
+        let (mut reads, mut receives) = (vec![0.0; unready.len()], vec![0.0; unready.len()]);
+        for seats in &fleet.committee {
+            // Rebuilders share the helpers' reads, so the one furthest behind decides them.
+            let mut scan = 0.0_f64;
+            for seat in seats.iter().filter(awaited) {
+                let lacks = lacks(seat);
+                receives[seat.holder.index()] += lacks;
+                if let Some(keeper) = keeper(seat) {
+                    reads[keeper.index()] += lacks;
+                    load.to_copy += lacks;
+                } else {
+                    scan = scan.max(lacks);
+                    load.to_rebuild += lacks;
+                }
+            }
+            for seat in seats.iter().filter(|seat| seat.ready && alive(&seat.holder)) {
+                reads[seat.holder.index()] += scan;
+            }
+        }
+        load.busiest = reads.into_iter().chain(receives).fold(0.0, f64::max);
+        load
+    }
+}
+
+/// How fast the work has really gone, since it last took a turn. Disks, networks and editors all
+/// keep nodes below the repair rate, and nothing but watching tells by how much.
+#[derive(Default)]
+pub struct Pace {
+    circumstances: Circumstances,
+    since: Duration,
+    seconds_then: f64,
+}
+
+/// The epoch, the repair rate, and how many nodes that the change relies on are dead.
+type Circumstances = (Epoch, u64, usize);
+
+impl Pace {
+    /// The nodes count as having kept to the repair rate for this long before they were watched.
+    /// It outweighs the second by which their reports lag.
+    const BENEFIT_OF_DOUBT: f64 = 2.0;
+
+    pub fn watch(&mut self, fleet: &Fleet, work: Work, now: Duration) {
+        let keepers = fleet.committee.iter().flatten().flat_map(|seat| &seat.keepers);
+        let dead = keepers.filter(|&&keeper| fleet.member(keeper).is_dead()).count();
+        let circumstances = (fleet.epoch, fleet.settings.repair_rate, dead);
+        if circumstances != self.circumstances || work.seconds > self.seconds_then {
+            *self = Pace { circumstances, since: now, seconds_then: work.seconds };
+        }
+    }
+
+    pub fn seconds_left(&self, work: Work, now: Duration) -> f64 {
+        let took = now.saturating_sub(self.since).as_secs_f64() + Self::BENEFIT_OF_DOUBT;
+        let done = (self.seconds_then - work.seconds).max(0.0) + Self::BENEFIT_OF_DOUBT;
+        work.seconds * took / done
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{
+        ClusterId, Code,
+        fleet::{Profile, Settings},
+    };
+
+    use super::*;
+
+    /// Ten nodes of four shards each, just after node 0 was replaced by node 10 and node 11.
+    fn changing() -> Fleet {
+        let settings = Settings { repair_rate: 1, dead_after: Duration::ZERO, auto_epoch: None };
+        let mut fleet = Fleet::new(ClusterId([0; 16]), Code::new(40, 8).unwrap(), settings);
+        for name in (0..12).map(|node| node.to_string()) {
+            fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 });
+        }
+        fleet.epoch = Epoch(2);
+        let seat = |shard: u32| {
+            let (moved, since) = (shard < 4, Epoch(2));
+            let holder = NodeId(if moved { 10 + shard / 2 } else { shard / 4 });
+            Seat { holder, since, ready: !moved, keepers: vec![NodeId(0); usize::from(moved)] }
+        };
+        fleet.committee.push((0..40).map(seat).collect());
+        fleet
+    }
+
+    #[test]
+    fn the_work_is_charged_to_the_old_holder_and_after_its_crash_to_the_helpers() {
+        let mut fleet = changing();
+        let owing = |node: NodeId| {
+            let most_owed = if node.0 == 10 { 10 } else { 30 };
+            Vitals { epoch: Epoch(2), owed_slivers: 2 * most_owed, most_owed, ..Vitals::default() }
+        };
+        let load = |to_copy, to_rebuild, busiest| Load { to_copy, to_rebuild, busiest };
+        assert_eq!(Load::of(&fleet, 50.0, |_| Vitals::default()), load(200.0, 0.0, 200.0));
+        assert_eq!(Load::of(&fleet, 50.0, owing), load(80.0, 0.0, 80.0));
+        fleet.members[0].dead_since = Some(Duration::ZERO);
+        assert_eq!(Load::of(&fleet, 50.0, owing), load(0.0, 80.0, 120.0));
+    }
+
+    #[test]
+    fn a_slow_fleet_is_believed_until_a_crash_changes_the_work() {
+        let (mut fleet, mut pace) = (changing(), Pace::default());
+        let mut left = |fleet: &Fleet, seconds, now| {
+            let (work, now) = (Work { seconds, ..Work::default() }, Duration::from_secs(now));
+            pace.watch(fleet, work, now);
+            pace.seconds_left(work, now).round()
+        };
+        assert_eq!(left(&fleet, 900.0, 0), 900.0);
+        assert_eq!(left(&fleet, 600.0, 600), 1196.0);
+        fleet.members[0].dead_since = Some(Duration::ZERO);
+        assert_eq!(left(&fleet, 800.0, 601), 800.0);
+    }
+}

@@ -1,0 +1,68 @@
+// What an admin can do. The gateway checks the role; the page only hides what would be refused.
+
+import { call, get } from "./api.js";
+import { choose, chosen } from "./map.js";
+import { $, few, make, number, row, show, size, time } from "./page.js";
+
+/** Runs an action, and shows what it says or why it failed. */
+const reporting = (action) => async (event) => {
+  event.preventDefault();
+  try {
+    show("outcome", await action());
+  } catch (error) {
+    show("outcome", make("span.bad", error.message));
+  }
+};
+
+const onChosen = (path, body, fate) => reporting(async () => {
+  const names = [...chosen];
+  await call("POST", path, { names, ...body });
+  choose([]);
+  return `${few(names, 8)} ${fate}.`;
+});
+
+async function setRate() {
+  const bytes_per_second = Math.round($("rate-mb").valueAsNumber * 1e6);
+  await call("PUT", "repair-rate", { bytes_per_second });
+  return `Each node repairs at up to ${size(bytes_per_second)}/s.`;
+}
+
+async function preview() {
+  const { epoch, changing } = await get("status");
+  const plan = await get("epoch/plan");
+  const facts = [
+    ["Joining", few(plan.joining, 6)],
+    ["Leaving", few(plan.leaving, 6)],
+    ["Slices to move", number(plan.moved_slices)],
+    ["To copy", size(plan.move_bytes)],
+    ["To rebuild", size(plan.rebuild_bytes)],
+    ["Takes at most", time(plan.bound_seconds)],
+  ];
+  show("forecast", make("table", facts.map((fact) => row("td", fact))));
+  show("start", changing ? "Supersede the running change" : "Start the change");
+  $("start").onclick = reporting(async () => {
+    $("plan").close();
+    // Naming the epoch keeps two operators who both click from starting two changes.
+    const begun = await call("POST", "epoch/advance", { from: epoch, supersede: changing });
+    return `The change to epoch ${begun.epoch} has begun.`;
+  });
+  $("plan").showModal();
+}
+
+export function wireActions() {
+  $("retire").onclick = onChosen("nodes/retire", {}, "will leave at the next epoch");
+  $("keep").onclick = onChosen("nodes/retire", { undo: true }, "will stay");
+  $("rest").onclick = onChosen("nodes/maintenance", { seconds: 3600 }, "may be away for an hour");
+  $("wake").onclick = onChosen("nodes/maintenance", { seconds: 0 }, "left maintenance");
+  $("rate").onsubmit = reporting(setRate);
+  $("preview").onclick = reporting(preview);
+  $("dismiss").onclick = () => $("plan").close();
+}
+
+let rateShown;
+
+/** Only when it has changed, so as not to undo the operator's typing. */
+export function showRate({ repair_rate: rate }) {
+  if (rate !== rateShown) $("rate-mb").value = rate / 1e6;
+  rateShown = rate;
+}

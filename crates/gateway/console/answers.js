@@ -1,0 +1,87 @@
+// The three questions, and the epochs that have been.
+
+import { bar, count, key, make, number, row, show, size, time } from "./page.js";
+
+export function showAnswers(status) {
+  const { epoch, blobs, bytes, shards, tolerate } = status;
+  const code = `${number(shards)} shards, f = ${tolerate}`;
+  show("summary", `Epoch ${epoch} · ${count(blobs, "blob")}, ${size(bytes)} · ${code}`);
+  show("warnings", status.warnings.map((warning) => make("p.banner.warn", warning)));
+  show("safety", make("h2", "Is the data safe?"), safety(status));
+  show("change", make("h2", "When will this change finish?"), change(status));
+  show("unplug", make("h2", "Which machines can be unplugged?"), unplug(status));
+  show("epochs", epochs(status));
+}
+
+function safety({ epoch, margin_shards: margin, tolerate, nodes_can_fail: spare, nodes }) {
+  if (epoch === 0) return make("p.answer.quiet", "No committee yet");
+  const failed = tolerate - margin;
+  const dead = nodes.filter((node) => node.state === "dead").length;
+  const [tone, answer] =
+    margin < 0 ? ["bad", "At risk: beyond f"]
+    : spare === 0 ? ["bad", "Yes, but no node can fail"]
+    : [2 * margin < tolerate ? "warn" : "good", `Yes: ${count(spare, "more node")} can fail`];
+  return [
+    make(`p.answer.${tone}`, answer),
+    bar(Math.max(tolerate, failed), ["dead", failed], ["accent", Math.max(margin, 0)]),
+    key("dead", `${count(failed, "shard")} failed`),
+    key("accent", `${Math.max(margin, 0)} to spare, of ${tolerate}`),
+    make("p.quiet", `In the worst volume, with ${count(dead, "dead node")}.`),
+  ];
+}
+
+function change({ change, epoch, next_change_seconds: next }) {
+  if (!change) {
+    const when = next === null ? "when you say so" : `by itself in ${time(next)}`;
+    return [
+      make("p.answer", "No change is running"),
+      make("p.quiet", `Epoch ${epoch} has settled. The next starts ${when}.`),
+    ];
+  }
+  const { copied_bytes: copied, rebuilt_bytes: rebuilt, left_bytes: left } = change;
+  const { elapsed_seconds: elapsed, left_seconds: seconds, bound_seconds: bound } = change;
+  const [tone, answer] = change.blocked
+    ? [".bad", "It can't finish"]
+    : [elapsed + seconds > bound ? ".warn" : "", `In about ${time(Math.max(seconds, 1))}`];
+  const stage =
+    left === 0 ? "finishing"
+    : change.left_to_rebuild_bytes > left / 100 ? "rebuilding what no living node has"
+    : "copying";
+  return [
+    make(`p.answer${tone}`, answer),
+    bar(copied + rebuilt + left, ["healing", copied], ["maintenance", rebuilt]),
+    key("healing", `${size(copied)} copied`),
+    key("maintenance", `${size(rebuilt)} rebuilt`),
+    key("retired", `${size(left)} to go`),
+    make("p", `Switched ${time(elapsed)} ago; ${stage}. The bound is ${time(bound)}.`),
+    make("p.quiet", `Waiting for ${change.waiting_for}.`),
+  ];
+}
+
+function unplug({ unplug: machines, nodes }) {
+  const whole = machines.filter((machine) => machine.in_use === 0);
+  const disks = machines.filter((machine) => machine.in_use > 0).flatMap((m) => m.retired);
+  const waiting = nodes.filter((node) => node.leaving && node.state !== "retired").length;
+  const tags = (texts) => texts.length > 0 && make("div.tags", texts.map((t) => make("span", t)));
+  return [
+    whole.length ? make("p.answer.good", count(whole.length, "machine")) : make("p.answer", "None"),
+    tags(whole.map(({ host, retired }) => `${host} (${retired.join(", ")})`)),
+    disks.length > 0 && make("p.quiet", "These nodes can stop, but their machines are in use:"),
+    tags(disks),
+    waiting > 0 && make("p.quiet", `Wait for ${count(waiting, "node")} still retiring.`),
+  ];
+}
+
+function epochs({ changes, epoch }) {
+  const line = (change) => row("td", [
+    `${change.epoch}`,
+    `${time(Math.ceil(change.began_seconds_ago / 60) * 60)} ago`,
+    change.took_seconds !== null ? time(change.took_seconds)
+      : change.epoch === epoch ? "running" : "superseded",
+    time(change.bound_seconds),
+    size(change.move_bytes),
+    size(change.rebuild_bytes),
+  ]);
+  const head = row("th", ["Epoch", "Began", "Took", "Bound", "Planned to copy", "To rebuild"]);
+  return [head, ...changes.toReversed().map(line)];
+}

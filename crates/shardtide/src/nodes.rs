@@ -1,0 +1,128 @@
+//! Choosing nodes by name, machine or rack, and listing them.
+
+use anyhow::{Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use protocol::report::{NodeState, NodeStatus};
+
+use crate::{
+    api::Api,
+    failure::usage,
+    output::{size, table, time},
+};
+
+/// The nodes that any of these name.
+#[derive(clap::Args)]
+pub struct Choice {
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+    /// Every node on this machine, as their addresses name it
+    #[arg(long = "machine", value_name = "HOST", value_delimiter = ',')]
+    machines: Vec<String>,
+    /// Every node in this failure domain
+    #[arg(long = "rack", value_name = "DOMAIN", value_delimiter = ',')]
+    racks: Vec<String>,
+}
+
+impl Choice {
+    fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.machines.is_empty() && self.racks.is_empty()
+    }
+
+    /// Fails if any word matches nothing: a slip must not pass for a rack that is done with.
+    fn among<'a>(&self, nodes: &'a [NodeStatus]) -> Result<Vec<&'a NodeStatus>> {
+        let ways: [(_, _, fn(&NodeStatus) -> &str); 3] = [
+            (&self.names, "called", |node| &node.name),
+            (&self.machines, "on the machine", NodeStatus::host),
+            (&self.racks, "in the domain", |node| &node.domain),
+        ];
+        for (words, how, of) in ways {
+            for word in words {
+                let known = nodes.iter().any(|node| of(node) == word);
+                ensure!(known, "no node is {how} {word}; `shardtide nodes` lists them");
+            }
+        }
+        let chosen = |node: &&NodeStatus| {
+            ways.iter().any(|(words, _, of)| words.iter().any(|word| of(node) == word))
+        };
+        Ok(nodes.iter().filter(chosen).collect())
+    }
+
+    pub async fn names(self, api: &Api) -> Result<Vec<String>> {
+        if self.is_empty() {
+            return Err(usage("name some nodes, or give --machine or --rack"));
+        }
+        let nodes = api.status().await?.nodes;
+        Ok(in_order(self.among(&nodes)?).into_iter().map(|node| node.name.clone()).collect())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Filter {
+    #[command(flatten)]
+    choice: Choice,
+    /// Only those in these states
+    #[arg(long = "state", value_name = "STATE", value_delimiter = ',', value_parser = states())]
+    states: Vec<NodeState>,
+    /// Only those that hold shards and are dead, can't write, or have slivers to fetch
+    #[arg(long)]
+    unready: bool,
+}
+
+fn states() -> impl TypedValueParser<Value = NodeState> {
+    PossibleValuesParser::new(["joining", "active", "retiring", "retired", "dead"])
+        .try_map(|state| serde_json::from_value(state.into()))
+}
+
+impl Filter {
+    pub fn apply<'a>(&self, nodes: &'a [NodeStatus]) -> Result<Vec<&'a NodeStatus>> {
+        let mut nodes = match self.choice.is_empty() {
+            true => nodes.iter().collect(),
+            false => self.choice.among(nodes)?,
+        };
+        nodes.retain(|node| self.states.is_empty() || self.states.contains(&node.state));
+        nodes.retain(|node| !self.unready || is_unready(node));
+        Ok(in_order(nodes))
+    }
+}
+
+pub fn is_unready(node: &NodeStatus) -> bool {
+    node.shards > 0 && (node.state == NodeState::Dead || node.stuck || node.unready_slices > 0)
+}
+
+/// By length first, so that node-10 comes after node-9.
+pub fn in_order(mut nodes: Vec<&NodeStatus>) -> Vec<&NodeStatus> {
+    nodes.sort_by_key(|&node| (node.name.len(), &node.name));
+    nodes
+}
+
+pub fn list(nodes: &[&NodeStatus]) -> String {
+    let head = ["NODE", "STATE", "SHARDS", "STORED", "CAPACITY", "DOMAIN", "ADDRESS", "NOTE"];
+    let rows = nodes.iter().map(|node| {
+        [
+            node.name.clone(),
+            state_name(node.state),
+            node.shards.to_string(),
+            size(node.stored_bytes),
+            size(node.capacity),
+            node.domain.clone(),
+            node.address.clone(),
+            note(node),
+        ]
+    });
+    table(&[head.map(String::from)].into_iter().chain(rows).collect::<Vec<_>>())
+}
+
+fn note(node: &NodeStatus) -> String {
+    let notes = [
+        node.dead_seconds.map(|seconds| format!("silent for {}", time(seconds as f64))),
+        node.maintenance_seconds.map(|left| format!("maintenance ends in {}", time(left as f64))),
+        node.stuck.then(|| "can't write".into()),
+        (node.leaving && node.state == NodeState::Dead).then(|| "leaving".into()),
+        (node.unready_slices > 0).then(|| format!("{} slices unready", node.unready_slices)),
+    ];
+    notes.into_iter().flatten().collect::<Vec<_>>().join(", ")
+}
+
+pub fn state_name(state: NodeState) -> String {
+    format!("{state:?}").to_lowercase()
+}

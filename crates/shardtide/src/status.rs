@@ -1,0 +1,125 @@
+//! `status`: is the data safe, when will the change finish, and what can be unplugged. It fits a
+//! screen however large the fleet is.
+
+use std::{
+    collections::BTreeMap,
+    io::{IsTerminal, stdout},
+    time::Duration,
+};
+
+use anyhow::Result;
+use protocol::report::{Machine, NodeState, NodeStatus, Status};
+use tokio::time::sleep;
+
+use crate::{
+    api::Api,
+    epoch,
+    failure::may_pass,
+    nodes::{self, state_name},
+    output::{Output, few, size, table, time},
+};
+
+/// A fleet of up to this many nodes is listed whole.
+const SMALL_FLEET: usize = 25;
+
+/// Of a larger one, this many of the nodes that something is happening to.
+const LISTED: usize = 6;
+
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+
+/// Goes on until it is interrupted, through outages too.
+pub async fn watch(api: &Api, output: Output) -> Result<()> {
+    let clear = if stdout().is_terminal() { "\x1b[H\x1b[J" } else { "\n" };
+    loop {
+        match api.status().await {
+            Ok(status) if !output.offer(&status, format!("{clear}{}", describe(&status)))? => {
+                return Ok(());
+            }
+            Ok(_) => {}
+            Err(error) if may_pass(&error) => eprintln!("{error:#}; trying again"),
+            Err(error) => return Err(error),
+        }
+        sleep(WATCH_EVERY).await;
+    }
+}
+
+pub fn describe(status: &Status) -> String {
+    let Status { shards, tolerate, nodes_can_fail, margin_shards, .. } = status;
+    let nodes: Vec<_> = status.nodes.iter().filter(|node| !node.is_history()).collect();
+    let in_use = nodes.iter().filter(|node| node.state != NodeState::Retired);
+    let stored = in_use.map(|node| node.stored_bytes).sum();
+    let margin = match margin_shards {
+        0.. if *nodes_can_fail == 1 => format!("1 more node can fail, or {margin_shards} shards"),
+        0.. => format!("{nodes_can_fail} more nodes can fail, or {margin_shards} shards"),
+        _ => format!("none: {} shards too many have failed", -margin_shards),
+    };
+    let mut facts = vec![("Margin", margin)];
+    facts.extend(change(status));
+    facts.extend(unplug(&status.unplug));
+    facts.extend([
+        ("Nodes", census(&nodes)),
+        ("Blobs", format!("{}, {}; {} on disk", status.blobs, size(status.bytes), size(stored))),
+        ("Code", format!("{shards} shards, of which {tolerate} may fail")),
+        ("Repair", format!("up to {}/s a node", size(status.repair_rate))),
+        ("Cluster", status.cluster.to_string()),
+        ("Public key", status.public_keys.last().map(ToString::to_string).unwrap_or_default()),
+    ]);
+    let facts: Vec<_> = facts.into_iter().map(|(label, fact)| [label.into(), fact]).collect();
+    let mut parts = vec![table(&facts)];
+    parts.extend(status.warnings.iter().map(|warning| format!("Warning: {warning}\n")));
+    parts.push(notable(nodes));
+    parts.join("\n")
+}
+
+fn change(status: &Status) -> Vec<(&'static str, String)> {
+    let epoch = status.epoch;
+    let Some(change) = &status.change else {
+        let next = status.next_change_seconds.map(|due| time(due as f64));
+        let next = next.map_or(String::new(), |due| format!("; the next change starts in {due}"));
+        return vec![("Epoch", format!("{epoch}, settled{next}"))];
+    };
+    let (elapsed, bound) = (time(change.elapsed_seconds), time(change.bound_seconds));
+    let [copied, rebuilt, left] =
+        [change.copied_bytes, change.rebuilt_bytes, change.left_bytes].map(size);
+    let time_left = epoch::time_left(change);
+    vec![
+        ("Epoch", format!("{epoch}, changing for {elapsed} of at most {bound}; {time_left}")),
+        ("Moved", format!("{copied} copied, {rebuilt} rebuilt, {left} to go")),
+        ("Waiting for", change.waiting_for.clone()),
+    ]
+}
+
+fn unplug(machines: &[Machine]) -> Vec<(&'static str, String)> {
+    let (whole, shared): (Vec<_>, Vec<_>) = machines.iter().partition(|m| m.in_use == 0);
+    let named = |machine: &Machine| format!("{} ({})", machine.host, few(&machine.retired, 2));
+    let whole: Vec<_> = whole.into_iter().map(named).collect();
+    let disks: Vec<_> = shared.into_iter().flat_map(|m| m.retired.clone()).collect();
+    let mut facts = vec![("Can unplug", few(&whole, 2))];
+    if !disks.is_empty() {
+        facts.push(("Can stop", format!("{}, on machines still in use", few(&disks, 3))));
+    }
+    facts
+}
+
+fn census(nodes: &[&NodeStatus]) -> String {
+    let mut counts = BTreeMap::<_, usize>::new();
+    nodes.iter().for_each(|node| *counts.entry(node.state).or_default() += 1);
+    let counts = counts.into_iter().map(|(state, count)| format!("{count} {}", state_name(state)));
+    let counts = counts.collect::<Vec<_>>().join(", ");
+    match nodes.iter().filter(|node| node.maintenance_seconds.is_some()).count() {
+        0 => counts,
+        resting => format!("{counts}; {resting} in maintenance"),
+    }
+}
+
+fn notable(nodes: Vec<&NodeStatus>) -> String {
+    let (all, mut listed) = (nodes.len(), nodes::in_order(nodes));
+    if all <= SMALL_FLEET {
+        return nodes::list(&listed);
+    }
+    listed.retain(|node| nodes::is_unready(node) || node.maintenance_seconds.is_some());
+    listed.sort_by_key(|node| (node.state != NodeState::Dead, !node.stuck));
+    listed.truncate(LISTED);
+    let table = if listed.is_empty() { String::new() } else { nodes::list(&listed) };
+    format!("{table}`shardtide nodes` lists all {all} nodes, and filters them.")
+}

@@ -1,0 +1,65 @@
+//! The web console, in a real browser that can reach nothing but the gateway.
+
+use crate::harness::{Browser, Cluster, nodes};
+
+#[test]
+fn an_admin_takes_a_change_through_a_crash() {
+    let cluster = Cluster::up("--rack-size 2");
+    let mut blobs = cluster.fill();
+    let (listing, old) = (cluster.listing(), blobs[5].id.clone());
+    let browser = Browser::open(&listing.gateways[0]);
+    browser.enter("#token", "wrong");
+    browser.sees("#refusal", "the token is wrong");
+    assert_eq!(browser.text("main").unwrap(), "");
+    assert!(!browser.complaints().is_empty());
+    browser.enter("#token", &listing.token);
+    browser.sees("#safety", "Yes: 2 more nodes can fail");
+    browser.sees("#change", "No change is running");
+    browser.complaints();
+
+    cluster.under_load(&mut blobs, |_| {
+        cluster.add(2);
+        browser.sees("#legend", "2 joining");
+        browser.click(".domain > button");
+        browser.click("#retire");
+        browser.sees("#unplug", "Wait for 2 nodes");
+        browser.enter("#rate-mb", "0.1");
+        browser.sees("#outcome", "100 kB/s");
+        browser.click("#preview");
+        browser.sees("#forecast", "Leaving node-0, node-1");
+        assert_eq!(cluster.status().epoch.0, 1);
+        browser.click("#start");
+        browser.sees("#change", "copying");
+        browser.sees("#change", "to report ready");
+
+        cluster.kill(&nodes(0..1));
+        browser.sees("#map .dead", "node-0");
+        browser.sees("#safety", "Yes: 1 more node can fail");
+        browser.sees("#change", "rebuilding");
+        browser.enter("#blob-id", &old);
+        browser.sees("#blob", "Degraded, and readable");
+        browser.sees("#unplug", "None");
+        browser.screenshot("console-changing");
+
+        browser.enter("#rate-mb", "50");
+        browser.sees("#unplug", "2 machines");
+    });
+    browser.sees("#unplug", "(node-1)");
+    browser.sees("#safety", "Yes: 2 more nodes can fail");
+    browser.enter("#blob-id", &old);
+    browser.sees("#blob", "Healthy");
+    browser.click("#blob summary");
+    browser.sees("#blob pre", "signature");
+    browser.sees("#epochs tr:nth-child(2) td", "2");
+    browser.sees("#charts", "To a certificate");
+    assert!(browser.text("#charts rect").is_some(), "the change is not marked");
+    browser.screenshot("console-settled");
+    assert_eq!(browser.complaints(), [""; 0]);
+
+    browser.click("#sign-out");
+    browser.enter("#token", cluster.run("token create viewer --role read").ok().trim());
+    browser.sees("#sign-out", "viewer");
+    assert_eq!(browser.text("#retire").unwrap(), "");
+    cluster.kill(&["coordinator-0".into()]);
+    browser.sees("#outage", "out of date");
+}

@@ -1,0 +1,117 @@
+//! Headless Chromium, driven over WebDriver with real clicks and keys.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+
+use super::{FOREVER, wait_for};
+
+pub struct Browser {
+    driver: Child,
+    http: reqwest::blocking::Client,
+    session: String,
+}
+
+impl Browser {
+    pub fn open(url: &str) -> Browser {
+        let driver = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
+        let mut driver = driver.expect("`scripts/test` installs chromedriver");
+        let mut said = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let started = said.find(|line| line.contains("started successfully")).unwrap();
+        let port = started.trim_end_matches('.').rsplit(' ').next().unwrap();
+        let http = reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy();
+        let http = http.timeout(FOREVER).build().unwrap();
+        let mut browser =
+            Browser { driver, http, session: format!("http://127.0.0.1:{port}/session") };
+
+        let args = [
+            "--headless",
+            "--no-sandbox",
+            "--window-size=1440,1150",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        ];
+        let wanted = json!({"goog:chromeOptions": {"args": args}});
+        let begun = browser.post("", json!({"capabilities": {"alwaysMatch": wanted}})).unwrap();
+        browser.session += &format!("/{}", begun["sessionId"].as_str().unwrap());
+        browser.post("/url", json!({"url": url})).unwrap();
+        browser
+    }
+
+    fn post(&self, path: &str, body: Value) -> Result<Value, Value> {
+        answer(self.http.post(format!("{}{path}", self.session)).json(&body))
+    }
+
+    fn get(&self, path: &str) -> Result<Value, Value> {
+        answer(self.http.get(format!("{}{path}", self.session)))
+    }
+
+    /// The path of the first element that a CSS selector finds.
+    fn find(&self, selector: &str) -> Option<String> {
+        let found = self.post("/element", json!({"using": "css selector", "value": selector}));
+        Some(format!("/element/{}", found.ok()?.as_object()?.values().next()?.as_str()?))
+    }
+
+    #[track_caller]
+    fn act(&self, selector: &str, action: &str, body: Value) {
+        let act = || self.post(&format!("{}/{action}", self.find(selector)?), body.clone()).ok();
+        wait_for(&format!("{action} on {selector}"), act);
+    }
+
+    #[track_caller]
+    pub fn click(&self, selector: &str) {
+        self.act(selector, "click", json!({}));
+    }
+
+    /// Types into a field, and presses Enter.
+    #[track_caller]
+    pub fn enter(&self, selector: &str, text: &str) {
+        self.act(selector, "clear", json!({}));
+        self.act(selector, "value", json!({"text": format!("{text}\u{e007}")}));
+    }
+
+    /// As far as it can be seen.
+    pub fn text(&self, selector: &str) -> Option<String> {
+        Some(self.get(&format!("{}/text", self.find(selector)?)).ok()?.as_str()?.into())
+    }
+
+    #[track_caller]
+    pub fn sees(&self, selector: &str, words: &str) {
+        let look = || self.text(selector).filter(|text| text.contains(words));
+        wait_for(&format!("{selector} says {words:?}"), look);
+    }
+
+    /// What the page has logged since the last call: exceptions, and whatever failed to load.
+    pub fn complaints(&self) -> Vec<Value> {
+        serde_json::from_value(self.post("/se/log", json!({"type": "browser"})).unwrap()).unwrap()
+    }
+
+    /// Saves `target/tmp/NAME.png`.
+    pub fn screenshot(&self, name: &str) {
+        let png = BASE64_STANDARD.decode(self.get("/screenshot").unwrap().as_str().unwrap());
+        let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{name}.png"));
+        fs::write(path, png.unwrap()).unwrap();
+    }
+}
+
+fn answer(request: reqwest::blocking::RequestBuilder) -> Result<Value, Value> {
+    let response = request.send().unwrap();
+    let worked = response.status().is_success();
+    let value = response.json::<Value>().unwrap()["value"].take();
+    if worked { Ok(value) } else { Err(value) }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.text("body").unwrap_or_default());
+        }
+        self.http.delete(&self.session).send().ok();
+        self.driver.kill().and_then(|()| self.driver.wait()).ok();
+    }
+}

@@ -1,0 +1,73 @@
+# Prometheus alert rules. `promtool test rules alerts.test.yml` tests them, and
+# docs/operating.md says what to do about each.
+#
+# Every coordinator reports on the whole fleet, so their series are merged. To watch several
+# clusters from one Prometheus, give each cluster's targets a `cluster` label.
+groups:
+  - name: shardtide
+    rules:
+      - alert: ShardtideMarginLow
+        expr: min by (cluster) (shardtide_margin_shards / shardtide_tolerate_shards) < 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Over half of f has failed. Bring the nodes back, or advance the epoch.
+
+      - alert: ShardtideMarginGone
+        expr: min by (cluster) (shardtide_margin_shards) <= 0 and on (cluster) shardtide_epoch > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No more shards can fail within f. Bring the nodes back, or advance the epoch.
+
+      - alert: ShardtideChangeLate
+        expr: >
+          max by (cluster) (
+            shardtide_change_elapsed_seconds + shardtide_change_left_seconds
+              - shardtide_change_bound_seconds
+          ) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The change will miss its bound, or has. `shardtide status` says what it waits for.
+
+      # No plan fills a node beyond 90%, so a fleet that is that full can't replace one.
+      - alert: ShardtideDiskFilling
+        expr: >
+          shardtide_stored_bytes / shardtide_capacity_bytes > 0.8
+            or predict_linear(shardtide_stored_bytes[1d], 14 * 86400) / shardtide_capacity_bytes > 0.9
+              and shardtide_stored_bytes / shardtide_capacity_bytes > 0.5
+              unless max_over_time(shardtide_owed_slivers[1d]) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: A node is over 80% full, or will be 90% in two weeks. Add nodes.
+
+      - alert: ShardtideDiskStuck
+        expr: shardtide_stuck == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A node's disk takes no writes. Free some space, or retire the node.
+
+      - alert: ShardtideScrubOverdue
+        expr: shardtide_scrub_age_seconds > 45 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A node has not checked its whole disk in 45 days. Raise the repair rate.
+
+      # A coordinator that starts while the ledger is away serves no metrics, hence the `absent`.
+      - alert: ShardtideLedgerAway
+        expr: >
+          min by (cluster) (shardtide_ledger_age_seconds) > 10
+            or absent(shardtide_ledger_age_seconds)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No coordinator reaches the ledger, so nothing can be saved. See docs/ledger.md.
+
+      - alert: ShardtideLedgerRestored
+        expr: max by (cluster) (shardtide_ledger_restored) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The ledger is older than the nodes, and must be rebuilt. See docs/ledger.md.
