@@ -46,7 +46,7 @@ pub struct Coordinator {
     ack_keys: Vec<AckKey>,
     duties: Mutex<nodes::DutiesCache>,
     rounds: Mutex<rounds::Rounds>,
-    pace: Mutex<outlook::Pace>,
+    outlook: Mutex<outlook::Outlook>,
     rehearsal: tokio::sync::Mutex<warnings::Rehearsal>,
 }
 
@@ -69,7 +69,7 @@ impl Coordinator {
         };
         let rounds = Mutex::new(rounds::Rounds::new(ledger.mirror().now()));
         let ack_keys = secrets.accepted().iter().map(AckKey::new).collect();
-        let (duties, pace, rehearsal) = Default::default();
+        let (duties, outlook, rehearsal) = Default::default();
         Ok(Arc::new(Coordinator {
             ledger,
             network,
@@ -77,7 +77,7 @@ impl Coordinator {
             ack_keys,
             duties,
             rounds,
-            pace,
+            outlook,
             rehearsal,
         }))
     }

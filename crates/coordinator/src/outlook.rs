@@ -14,26 +14,45 @@ use protocol::{
 };
 
 /// What is left of a change.
-#[derive(Clone, Copy, Default)]
-pub struct Work {
+pub struct Left {
     pub to_copy: u64,
     pub to_rebuild: u64,
     /// What the busiest node needs, if it reaches the repair rate.
+    pub seconds_at_full_rate: f64,
     pub seconds: f64,
 }
 
-impl Work {
-    pub fn of(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Work {
+/// What one coordinator has seen of a change. One that starts midway begins to look from there.
+#[derive(Default)]
+pub struct Outlook {
+    epoch: Epoch,
+    /// Nodes count what they owe in slivers. These averages are kept from the switch, since
+    /// newer stripes don't move, and may be of quite another size.
+    sliver_bytes: f64,
+    slivers_per_slice: f64,
+    pace: Pace,
+}
+
+impl Outlook {
+    pub fn look(&mut self, mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Left {
         let fleet = &mirror.view().fleet;
-        let slivers = 2 * mirror.live_stripes();
-        let stored: u64 = mirror.volume_bytes().iter().sum();
-        let sliver_bytes = stored as f64 / (slivers.max(1) as f64 * fleet.code.shards() as f64);
-        let whole_slice = slivers as f64 / fleet.committee.len().max(1) as f64;
-        let load = Load::of(fleet, whole_slice, vitals);
-        Work {
-            to_copy: (load.to_copy * sliver_bytes) as u64,
-            to_rebuild: (load.to_rebuild * sliver_bytes) as u64,
-            seconds: load.busiest * sliver_bytes / fleet.settings.repair_rate as f64,
+        if self.epoch != fleet.epoch {
+            let slivers = 2.0 * mirror.live_stripes().max(1) as f64;
+            let stored = mirror.volume_bytes().iter().sum::<u64>() as f64;
+            *self = Outlook {
+                epoch: fleet.epoch,
+                sliver_bytes: stored / slivers / fleet.code.shards() as f64,
+                slivers_per_slice: slivers / fleet.committee.len() as f64,
+                pace: Pace::default(),
+            };
+        }
+        let load = Load::of(fleet, self.slivers_per_slice, vitals);
+        let seconds = load.busiest * self.sliver_bytes / fleet.settings.repair_rate as f64;
+        Left {
+            to_copy: (load.to_copy * self.sliver_bytes) as u64,
+            to_rebuild: (load.to_rebuild * self.sliver_bytes) as u64,
+            seconds_at_full_rate: seconds,
+            seconds: self.pace.correct(fleet, seconds, mirror.now()),
         }
     }
 }
@@ -121,33 +140,29 @@ impl Load {
 /// How fast the work has really gone, since it last took a turn. Disks, networks and editors all
 /// keep nodes below the repair rate, and nothing but watching tells by how much.
 #[derive(Default)]
-pub struct Pace {
-    circumstances: Circumstances,
+struct Pace {
+    /// The repair rate, and how many old copies are with the dead.
+    circumstances: (u64, usize),
     since: Duration,
     seconds_then: f64,
 }
-
-/// The epoch, the repair rate, and how many nodes that the change relies on are dead.
-type Circumstances = (Epoch, u64, usize);
 
 impl Pace {
     /// The nodes count as having kept to the repair rate for this long before they were watched.
     /// It outweighs the second by which their reports lag.
     const BENEFIT_OF_DOUBT: f64 = 2.0;
 
-    pub fn watch(&mut self, fleet: &Fleet, work: Work, now: Duration) {
+    /// Takes the seconds left at the full rate, and gives them at the pace seen.
+    fn correct(&mut self, fleet: &Fleet, seconds: f64, now: Duration) -> f64 {
         let keepers = fleet.committee.iter().flatten().flat_map(|seat| &seat.keepers);
         let dead = keepers.filter(|&&keeper| fleet.member(keeper).is_dead()).count();
-        let circumstances = (fleet.epoch, fleet.settings.repair_rate, dead);
-        if circumstances != self.circumstances || work.seconds > self.seconds_then {
-            *self = Pace { circumstances, since: now, seconds_then: work.seconds };
+        let circumstances = (fleet.settings.repair_rate, dead);
+        if circumstances != self.circumstances || seconds > self.seconds_then {
+            *self = Pace { circumstances, since: now, seconds_then: seconds };
         }
-    }
-
-    pub fn seconds_left(&self, work: Work, now: Duration) -> f64 {
         let took = now.saturating_sub(self.since).as_secs_f64() + Self::BENEFIT_OF_DOUBT;
-        let done = (self.seconds_then - work.seconds).max(0.0) + Self::BENEFIT_OF_DOUBT;
-        work.seconds * took / done
+        let done = self.seconds_then - seconds + Self::BENEFIT_OF_DOUBT;
+        seconds * took / done
     }
 }
 
@@ -195,9 +210,7 @@ mod tests {
     fn a_slow_fleet_is_believed_until_a_crash_changes_the_work() {
         let (mut fleet, mut pace) = (changing(), Pace::default());
         let mut left = |fleet: &Fleet, seconds, now| {
-            let (work, now) = (Work { seconds, ..Work::default() }, Duration::from_secs(now));
-            pace.watch(fleet, work, now);
-            pace.seconds_left(work, now).round()
+            pace.correct(fleet, seconds, Duration::from_secs(now)).round()
         };
         assert_eq!(left(&fleet, 900.0, 0), 900.0);
         assert_eq!(left(&fleet, 600.0, 600), 1196.0);

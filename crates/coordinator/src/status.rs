@@ -12,7 +12,6 @@ use protocol::{
 
 use crate::{
     Coordinator, operators,
-    outlook::Work,
     rounds::Census,
     warnings::{self, names},
 };
@@ -37,9 +36,7 @@ impl Coordinator {
     pub(crate) fn progress(&self, mirror: &Mirror, census: &Census) -> Option<Progress> {
         let (fleet, now) = (&mirror.view().fleet, mirror.now());
         let change = fleet.change()?;
-        let work = Work::of(mirror, vitals(census));
-        let mut pace = self.pace.lock();
-        pace.watch(fleet, work, now);
+        let left = self.outlook.lock().look(mirror, vitals(census));
 
         let current = census.iter().map(|s| s.vitals).filter(|vitals| vitals.epoch == fleet.epoch);
         let sum = |of: fn(Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
@@ -48,11 +45,11 @@ impl Coordinator {
         Some(Progress {
             elapsed_seconds: now.saturating_sub(change.began).as_secs_f64(),
             bound_seconds: change.due.saturating_sub(change.began).as_secs_f64(),
-            left_seconds: pace.seconds_left(work, now),
-            left_at_full_rate_seconds: work.seconds,
+            left_seconds: left.seconds,
+            left_at_full_rate_seconds: left.seconds_at_full_rate,
             total_bytes,
-            left_bytes: work.to_copy.saturating_add(work.to_rebuild).min(total_bytes),
-            left_to_rebuild_bytes: work.to_rebuild.min(total_bytes),
+            left_bytes: left.to_copy.saturating_add(left.to_rebuild).min(total_bytes),
+            left_to_rebuild_bytes: left.to_rebuild.min(total_bytes),
             copied_bytes: sum(|vitals| vitals.copied_bytes),
             rebuilt_bytes: sum(|vitals| vitals.rebuilt_bytes),
             blocked: matches!(hindrance, Some(Hindrance::Failed { .. })),

@@ -75,7 +75,7 @@ function unplug({ unplug: machines, nodes }) {
 function epochs({ changes, epoch }) {
   const line = (change) => row("td", [
     `${change.epoch}`,
-    `${time(Math.ceil(change.began_seconds_ago / 60) * 60)} ago`,
+    change.began_seconds_ago < 60 ? "just now" : `${time(60 * Math.floor(change.began_seconds_ago / 60))} ago`,
     change.took_seconds !== null ? time(change.took_seconds)
       : change.epoch === epoch ? "running" : "superseded",
     time(change.bound_seconds),
