@@ -30,7 +30,8 @@ impl Choice {
 
     /// Fails if any word matches nothing: a slip must not pass for a rack that is done with.
     fn among<'a>(&self, nodes: &'a [NodeStatus]) -> Result<Vec<&'a NodeStatus>> {
-        let ways: [(_, _, fn(&NodeStatus) -> &str); 3] = [
+        type Field = fn(&NodeStatus) -> &str;
+        let ways: [(_, _, Field); 3] = [
             (&self.names, "called", |node| &node.name),
             (&self.machines, "on the machine", NodeStatus::host),
             (&self.racks, "in the domain", |node| &node.domain),
