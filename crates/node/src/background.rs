@@ -1,32 +1,43 @@
-//! Threads for repair. They are not the ones that serve editors, and they yield to those.
+//! Threads for repair: its reads, its arithmetic, and both ends of its connections. They are not
+//! the ones that serve editors, and they yield to those.
 
-use std::{num::NonZero, sync::LazyLock};
+use std::sync::LazyLock;
 
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     task::JoinHandle,
 };
 
-/// About a third of the weight of an editor's thread, for the processor and the disk. Any less,
-/// and a saturated machine would hold up a change.
-const NICENESS: i32 = 5;
+/// A tenth of the weight of an editor's thread, for the processor and the disk. Any less, and a
+/// saturated machine would hold up a change.
+const NICENESS: i32 = 10;
 
-/// Only its pool of blocking threads is used, which start on demand and end when idle.
-static POOL: LazyLock<Runtime> = LazyLock::new(|| {
-    Builder::new_current_thread()
-        .max_blocking_threads(threads().get())
+/// Started on first use, with as many workers as the node has for editors.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let priority = getpriority_process(None).unwrap_or(0) + NICENESS;
+    Builder::new_multi_thread()
+        .worker_threads(Handle::current().metrics().num_workers())
+        .max_blocking_threads(threads())
         .thread_name("repair")
-        .on_thread_start(|| _ = rustix::process::nice(NICENESS))
+        // On Linux a priority belongs to a thread.
+        .on_thread_start(move || _ = setpriority_process(None, priority))
+        .enable_all()
         .build()
-        .expect("a runtime with no drivers")
+        .expect("threads and descriptors for a runtime")
 });
 
-pub fn threads() -> NonZero<usize> {
-    NonZero::<usize>::MIN.saturating_add(Handle::current().metrics().num_workers())
+pub fn runtime() -> &'static Handle {
+    RUNTIME.handle()
+}
+
+/// How many pieces of blocking work can run at once.
+pub fn threads() -> usize {
+    Handle::current().metrics().num_workers() + 1
 }
 
 pub fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
-    POOL.spawn_blocking(work)
+    RUNTIME.spawn_blocking(work)
 }
 
 pub async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -61,8 +61,11 @@ impl Node {
     /// Returns only if the ledger no longer knows this run of the node.
     pub(crate) async fn follow(&self, joined: Joined) -> anyhow::Result<()> {
         let (mut away, mut witness_due) = (false, Instant::now());
+        let mut period = RETRY;
         loop {
-            let orders = match self.coordinators.call(&self.heartbeat(joined)).await {
+            // A frozen coordinator must be left well before its silence passes for this node's.
+            let heartbeat = self.heartbeat(joined);
+            let orders = match self.coordinators.call_impatiently(&heartbeat, 2 * period).await {
                 Ok(Some(orders)) => orders,
                 Ok(None) => bail!(
                     "another process has joined as {}, or the ledger was rebuilt",
@@ -91,7 +94,7 @@ impl Node {
                     (self.store.clone(), witness(joined, orders.duties.epoch, orders.tick));
                 drop(background::spawn(move || store.record_witness(seen)));
             }
-            let period = orders.heartbeat;
+            period = orders.heartbeat;
             if self.standing.lock().adopt(orders) {
                 self.work_found.notify_one();
             } else {

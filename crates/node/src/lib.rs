@@ -42,6 +42,7 @@ pub struct Config {
 pub struct Node {
     profile: Profile,
     store: Store,
+    /// All that a node asks of other nodes is for healing.
     network: Network,
     coordinators: AnyOf,
     ack_key: AckKey,
@@ -80,7 +81,7 @@ impl Node {
             profile: Profile { name, address, domain, capacity },
             store,
             coordinators: AnyOf::new(&network, &coordinators),
-            network,
+            network: network.background(),
             ack_key: AckKey::new(secrets.current()),
             joined: SetOnce::new(),
             standing: Mutex::default(),
@@ -111,7 +112,8 @@ impl Node {
             .call(Self::scrub_now)
             .call(Self::inventory)
             .call(Self::identify)
-            .build();
+            .build()
+            .background(background::runtime);
         let keep_up = async {
             let joined = self.join().await?;
             tokio::select! {

@@ -39,7 +39,7 @@ impl Node {
         let _alone = self.scrubbing.lock().await;
         let checks =
             stream::iter(self.everything()).map(|(id, shards)| self.check(code, id, shards));
-        checks.buffer_unordered(background::threads().get()).count().await;
+        checks.buffer_unordered(background::threads()).count().await;
         self.counts.scrubbed();
         Ok(())
     }

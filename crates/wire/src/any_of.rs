@@ -6,9 +6,11 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+time::Duration,
 };
 
 use protocol::{Call, Refusal};
+use tokio::time::timeout;
 
 use crate::Network;
 
@@ -33,10 +35,19 @@ impl AnyOf {
 
     /// Tries each server once, at most. The call must be safe to repeat.
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply, Refusal> {
+        self.call_impatiently(call, Duration::MAX).await
+    }
+
+    /// The same, but it moves on from a server that has not answered within `patience`, unless
+    /// that is the last.
+    pub async fn call_impatiently<C: Call>(&self, call: &C, patience: Duration) -> Result<C::Reply, Refusal> {
         let mut why = Refusal::invalid("no address was given");
         let (first, count) = (self.favourite.load(Relaxed), self.addresses.len());
         for (tried, at) in (0..count).map(|tried| (tried, (first + tried) % count)) {
-            match self.network.peer(&self.addresses[at]).call(call).await {
+            let peer = self.network.peer(&self.addresses[at]);
+            let patience = if tried + 1 < count { patience } else { Duration::MAX };
+            let slow = |_| crate::Error::Unreachable(format!("{} is slow", self.addresses[at]));
+            match timeout(patience, peer.call(call)).await.map_err(slow).flatten() {
                 Ok(reply) => {
                     self.favourite.store(at, Relaxed);
                     return Ok(reply);

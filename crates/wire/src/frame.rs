@@ -142,6 +142,7 @@ impl Outgoing {
         Ok(Outgoing { head, body, body_len })
     }
 
+    /// The caller flushes the end of it, once it has no more frames to write.
     pub async fn write(
         &self,
         label: Label,
@@ -160,6 +161,7 @@ impl Outgoing {
                 (piece, room) = (later, room - now.len());
                 if room == 0 {
                     write_batch(&mut batch, label, to, meter).await?;
+                    to.flush().await?;
                     room = BATCH;
                 }
             }
@@ -183,7 +185,7 @@ async fn write_batch(
         }
     }
     batch.clear();
-    to.flush().await
+    Ok(())
 }
 
 #[cfg(test)]

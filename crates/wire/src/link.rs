@@ -11,16 +11,16 @@ use std::{
 use parking_lot::Mutex;
 use protocol::Purpose;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     sync::{Notify, oneshot},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, timeout_at},
 };
 use tokio_rustls::client::TlsStream;
 
 use crate::{
     frame::{Header, Incoming, Label, Outgoing, garbage},
     network::Pool,
-    socket::{BEAT, Pulse, Socket},
+    socket::{Pulse, Socket, next_beat},
     tcp,
 };
 
@@ -204,13 +204,17 @@ impl Link {
         let endpoint = &self.pool.endpoint;
         let slot = endpoint.dials.clone().acquire_owned().await.expect("it is never closed");
         let steps = async {
-            let stream = tcp::dial(&self.address, self.pool.from).await?;
+            let mut stream = tcp::dial(&self.address, self.pool.from).await?;
+            if self.pool.is_background {
+                stream.write_u8(tcp::BACKGROUND).await?;
+            }
             endpoint.tls.connect(Socket::new(stream, pulse.clone())).await.map(Box::new)
         };
-        endpoint.handshake(slot, pulse, steps).await
+        endpoint.handshake(Some(slot), pulse, steps).await
     }
 
-    async fn converse(&self, stream: Box<TlsStream<Socket>>, pulse: Arc<Pulse>) {
+    async fn converse(&self, mut stream: Box<TlsStream<Socket>>, pulse: Arc<Pulse>) {
+        stream.get_mut().0.hold_writes();
         let _open = self.pool.endpoint.meter.open();
         {
             let mut state = self.state.lock();
@@ -260,7 +264,10 @@ impl Link {
                 Some((label, frame)) => {
                     frame.write(label, &mut to, &self.pool.endpoint.meter).await?;
                 }
-                None => self.queued.notified().await,
+                None => {
+                    to.flush().await?;
+                    self.queued.notified().await;
+                }
             }
         }
     }
@@ -308,7 +315,7 @@ impl Link {
             if waiting_since.is_some() {
                 let wait_ends = async {
                     while self.state.lock().waiting_since == waiting_since {
-                        sleep(BEAT).await;
+                        next_beat().await;
                     }
                 };
                 tokio::select! {

@@ -13,7 +13,7 @@ use protocol::{Purpose, Secrets};
 use tokio::{
     net::TcpListener,
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::sleep,
+    time::timeout,
 };
 
 use crate::{Peer, Router, link::Link, meter::Meter, server, socket::Pulse, tls::Tls};
@@ -32,6 +32,8 @@ pub struct Network(Arc<Pool>);
 pub struct Pool {
     pub endpoint: Arc<Endpoint>,
     pub from: Option<IpAddr>,
+    /// Its calls can wait for other callers'.
+    pub is_background: bool,
     /// A link stays for as long as it is in use, or somebody holds its `Peer`.
     pub links: RwLock<HashMap<Box<str>, Weak<Link>>>,
 }
@@ -47,23 +49,28 @@ impl Network {
     pub fn new(secrets: &Secrets) -> Network {
         let dials = Arc::new(Semaphore::new(HANDSHAKES));
         let endpoint = Endpoint { tls: Tls::new(secrets), meter: Meter::default(), dials };
-        Network::with(Arc::new(endpoint), None)
+        Network::with(Arc::new(endpoint), None, false)
     }
 
-    fn with(endpoint: Arc<Endpoint>, from: Option<IpAddr>) -> Network {
-        Network(Arc::new(Pool { endpoint, from, links: RwLock::default() }))
+    fn with(endpoint: Arc<Endpoint>, from: Option<IpAddr>, is_background: bool) -> Network {
+        Network(Arc::new(Pool { endpoint, from, is_background, links: RwLock::default() }))
     }
 
     /// Dials from `ip` if that is a loopback address other than 127.0.0.1, so that a firewall can
     /// tell the processes of one machine apart. With any other address the kernel chooses.
     pub fn from_address(self, ip: IpAddr) -> Network {
-        Network::with(self.0.endpoint.clone(), Some(ip))
+        Network::with(self.0.endpoint.clone(), Some(ip), self.0.is_background)
     }
 
     /// The same keys and counters with connections of its own, so that small calls needn't queue
     /// behind large ones.
     pub fn separate(&self) -> Network {
-        Network::with(self.0.endpoint.clone(), self.0.from)
+        Network::with(self.0.endpoint.clone(), self.0.from, self.0.is_background)
+    }
+
+    /// A separate one whose calls servers may put behind all others; see [`Router::background`].
+    pub fn background(&self) -> Network {
+        Network::with(self.0.endpoint.clone(), self.0.from, true)
     }
 
     /// The process at `host:port`. Nothing is dialled until it is used.
@@ -105,23 +112,30 @@ impl Endpoint {
     /// Sees a handshake through, in either direction, and counts its bytes.
     pub async fn handshake<T>(
         &self,
-        slot: OwnedSemaphorePermit,
+        mut slot: Option<OwnedSemaphorePermit>,
         pulse: &Pulse,
         steps: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
-        let give_up_slot = async {
-            sleep(SLOT_TIME).await;
-            drop(slot);
-            std::future::pending().await
-        };
         let outcome = tokio::select! {
-            outcome = steps => outcome,
+            outcome = yielding(&mut slot, steps) => outcome,
             silence = pulse.silence() => Err(silence),
-            never = give_up_slot => never,
         };
         let progress = pulse.progress();
         self.meter.received.add(Purpose::Control, progress.received);
         self.meter.sent.add(Purpose::Control, progress.sent);
         outcome
     }
+}
+
+/// Runs a step of a handshake, and gives up the slot if that is slow.
+pub async fn yielding<T>(
+    slot: &mut Option<OwnedSemaphorePermit>,
+    step: impl Future<Output = T>,
+) -> T {
+    let mut step = std::pin::pin!(step);
+    if let Ok(outcome) = timeout(SLOT_TIME, &mut step).await {
+        return outcome;
+    }
+    *slot = None;
+    step.await
 }

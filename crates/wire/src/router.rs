@@ -5,6 +5,7 @@ use std::{any::type_name, collections::HashMap, panic::AssertUnwindSafe, sync::A
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use protocol::{Call, Refusal};
+use tokio::runtime::Handle;
 
 use crate::frame::{Incoming, Outgoing};
 
@@ -12,7 +13,10 @@ type Handler = Box<dyn Fn(Incoming) -> BoxFuture<'static, Result<Outgoing, Refus
 
 /// The calls that a process answers.
 #[derive(Clone)]
-pub struct Router(Arc<HashMap<u8, Handler>>);
+pub struct Router {
+    handlers: Arc<HashMap<u8, Handler>>,
+    pub(crate) background: Option<fn() -> &'static Handle>,
+}
 
 /// A [`Router`] in the making, whose handlers share a state.
 pub struct Routes<S> {
@@ -26,12 +30,18 @@ impl Router {
         Routes { state, handlers: HashMap::new() }
     }
 
+    /// Where to serve callers on a [`Network::background`](crate::Network::background): their
+    /// handshakes and frames as well as their handlers.
+    pub fn background(self, runtime: fn() -> &'static Handle) -> Router {
+        Router { background: Some(runtime), ..self }
+    }
+
     /// Every call gets an answer, or its caller would wait for ever on a living server.
     pub(crate) async fn answer(&self, kind: u8, call: Incoming) -> Outgoing {
         let handle = async {
             let unknown =
                 || Refusal::Invalid(format!("this process serves no call of kind {kind}"));
-            self.0.get(&kind).ok_or_else(unknown)?(call).await
+            self.handlers.get(&kind).ok_or_else(unknown)?(call).await
         };
         let panicked = |_| Err(Refusal::Unavailable("the call's handler panicked".into()));
         let outcome = AssertUnwindSafe(handle).catch_unwind().await.unwrap_or_else(panicked);
@@ -78,6 +88,6 @@ impl<S: Send + Sync + 'static> Routes<S> {
     }
 
     pub fn build(self) -> Router {
-        Router(Arc::new(self.handlers))
+        Router { handlers: Arc::new(self.handlers), background: None }
     }
 }

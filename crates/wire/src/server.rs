@@ -11,18 +11,18 @@ use std::{
 };
 
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{sleep, timeout},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Router,
     frame::{Header, Label, MAX_BODY, MAX_HEAD, Outgoing},
-    network::{Endpoint, HANDSHAKES},
-    socket::{BEAT, PATIENCE, Pulse, Socket},
+    network::{Endpoint, HANDSHAKES, yielding},
+    socket::{BEAT, PATIENCE, Pulse, Socket, next_beat},
     tcp,
 };
 
@@ -86,8 +86,13 @@ async fn take(from: &Arc<Semaphore>, count: usize) -> OwnedSemaphorePermit {
 }
 
 impl Server {
-    async fn attend(&self, stream: TcpStream, caller: SocketAddr, slot: OwnedSemaphorePermit) {
-        let Err(error) = self.converse(stream, slot).await else { return };
+    async fn attend(
+        self: Arc<Self>,
+        stream: TcpStream,
+        caller: SocketAddr,
+        slot: OwnedSemaphorePermit,
+    ) {
+        let Err(error) = self.assign(stream, slot).await else { return };
         if error.kind() == io::ErrorKind::InvalidData {
             tracing::warn!("refused {caller}: {error}");
         } else {
@@ -95,15 +100,37 @@ impl Server {
         }
     }
 
-    async fn converse(&self, stream: TcpStream, slot: OwnedSemaphorePermit) -> io::Result<()> {
+    /// Moves the connection to the background's threads, if it belongs there.
+    async fn assign(
+        self: Arc<Self>,
+        mut stream: TcpStream,
+        slot: OwnedSemaphorePermit,
+    ) -> io::Result<()> {
+        let mut slot = Some(slot);
+        let first_byte = timeout(BEAT * PATIENCE, tcp::is_background(&mut stream));
+        let is_background = yielding(&mut slot, first_byte).await??;
+        let Some(background) = self.router.background.filter(|_| is_background) else {
+            return self.converse(stream, slot).await;
+        };
+        let stream = stream.into_std()?;
+        let moved = async move { self.converse(TcpStream::from_std(stream)?, slot).await };
+        AbortOnDropHandle::new(background().spawn(moved)).await?
+    }
+
+    async fn converse(
+        &self,
+        stream: TcpStream,
+        slot: Option<OwnedSemaphorePermit>,
+    ) -> io::Result<()> {
         let pulse = Arc::new(Pulse::default());
         // Boxed, so that the task of an open connection doesn't keep room for a handshake.
-        let stream = Box::pin(self.endpoint.handshake(slot, &pulse, async {
+        let mut stream = Box::pin(self.endpoint.handshake(slot, &pulse, async {
             let accept = self.endpoint.tls.accept(Socket::new(stream, pulse.clone()));
             timeout(HANDSHAKE_TIME, accept).await?.map(Box::new)
         }))
         .await?;
 
+        stream.get_mut().0.hold_writes();
         let _open = self.endpoint.meter.open();
         let (reader, writer) = tokio::io::split(stream);
         let (replies, to_write) = mpsc::unbounded_channel();
@@ -168,6 +195,9 @@ impl Connection<'_> {
         while let Some(reply) = replies.recv().await {
             self.writing.store(true, Relaxed);
             reply.frame.write(reply.label, &mut to, &self.server.endpoint.meter).await?;
+            if replies.is_empty() {
+                to.flush().await?;
+            }
             self.writing.store(false, Relaxed);
         }
         Ok(())
@@ -177,7 +207,7 @@ impl Connection<'_> {
     async fn beat(&self, pulse: &Pulse) -> io::Result<()> {
         let (mut before, mut stalled) = (pulse.progress(), 0);
         while stalled < STALL {
-            sleep(BEAT).await;
+            next_beat().await;
             let now = pulse.progress();
             let (heard, spoke) = (now.received > before.received, now.sent > before.sent);
             before = now;
@@ -204,7 +234,7 @@ impl Connection<'_> {
 #[cfg(test)]
 mod tests {
     use protocol::Secret;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncReadExt;
 
     use super::*;
     use crate::{Network, tls::Tls};

@@ -3,7 +3,7 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -23,6 +23,17 @@ pub const BEAT: Duration = Duration::from_millis(500);
 
 /// A peer that misses this many beats in a row is frozen or cut off.
 pub const PATIENCE: u32 = 6;
+
+/// Waits for the next beat. All of a process's connections share the same ones, so a node with
+/// many callers wakes for its beats no more often than a node with one.
+pub async fn next_beat() {
+    static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let past = FIRST.elapsed().as_millis() % BEAT.as_millis();
+    sleep(BEAT - Duration::from_millis(past as u64)).await;
+}
+
+/// Small frames that are sent together share a system call, up to this much.
+const WRITE_BEHIND: usize = 16 << 10;
 
 /// rustls asks for 4 KB at a time, which would be a system call each.
 const READ_AHEAD: usize = 64 << 10;
@@ -72,12 +83,30 @@ pub struct Socket {
     stream: TcpStream,
     /// Holds no memory while the socket is idle.
     ahead: BytesMut,
+    /// Written and not yet flushed. `None` during the handshake, whose alerts nobody flushes.
+    behind: Option<BytesMut>,
     pulse: Arc<Pulse>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream, pulse: Arc<Pulse>) -> Socket {
-        Socket { stream, ahead: BytesMut::new(), pulse }
+        Socket { stream, ahead: BytesMut::new(), behind: None, pulse }
+    }
+
+    /// From now on small writes wait for a flush.
+    pub fn hold_writes(&mut self) {
+        self.behind = Some(BytesMut::new());
+    }
+
+    fn poll_drain(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        let Some(behind) = &mut self.behind else { return Poll::Ready(Ok(())) };
+        while !behind.is_empty() {
+            let written = ready!(Pin::new(&mut self.stream).poll_write(cx, behind))?;
+            self.pulse.progress.lock().sent += written as u64;
+            behind.advance(written);
+        }
+        *behind = BytesMut::new();
+        Poll::Ready(Ok(()))
     }
 
     fn poll_fill(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
@@ -121,6 +150,12 @@ impl AsyncWrite for Socket {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        let len = slices.iter().map(|slice| slice.len()).sum();
+        if let Some(behind) = self.behind.as_mut().filter(|held| held.len() + len <= WRITE_BEHIND) {
+            slices.iter().for_each(|slice| behind.extend_from_slice(slice));
+            return Poll::Ready(Ok(len));
+        }
+        ready!(self.poll_drain(cx))?;
         let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices))?;
         self.pulse.progress.lock().sent += written as u64;
         Poll::Ready(Ok(written))
@@ -131,10 +166,11 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+        self.poll_drain(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_drain(cx))?;
         Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

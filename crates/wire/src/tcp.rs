@@ -7,13 +7,27 @@ use std::{
 };
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::{
+    io::AsyncReadExt,
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+};
 
 /// Room for a whole fleet that dials at once. A dial that finds the queue full waits a second.
 const BACKLOG: i32 = 4096;
 
 /// Callers close what they don't use, so only those that vanished are ever probed.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(120));
+
+/// Sent ahead of the handshake, which begins with another byte, by a caller who can wait. Nothing
+/// vouches for it, since all that it can get is lower priority.
+pub const BACKGROUND: u8 = b'b';
+
+/// Waits for a caller's first byte, and takes it if it is [`BACKGROUND`].
+pub async fn is_background(stream: &mut TcpStream) -> io::Result<bool> {
+    let mut first = [0];
+    stream.peek(&mut first).await?;
+    Ok(first == [BACKGROUND] && stream.read_u8().await.is_ok())
+}
 
 pub async fn dial(address: &str, from: Option<IpAddr>) -> io::Result<TcpStream> {
     let mut failure = io::Error::other("the name has no address");

@@ -14,26 +14,26 @@ mod wants;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use futures::{
-    Stream, StreamExt,
-    future::join_all,
-    stream::{self, FuturesUnordered},
-};
+use futures::{Stream, StreamExt, future::join_all, stream};
 use protocol::{
     Axis, Code, Epoch, NodeId, Refusal, Stripe, StripeSet, Volume,
     to_coordinator::{Describe, GetRoster, Joined},
 };
 use tokio::{
     sync::Semaphore,
+    task::JoinSet,
     time::{Instant, MissedTickBehavior, interval, sleep},
 };
 
 use self::{atlas::Atlas, rota::Rota, wants::Wants};
-use crate::Node;
+use crate::{Node, background};
 
 /// A gateway goes on delivering after the quorum, so a new stripe's slivers are given this long
 /// to arrive before they count as missed.
@@ -74,9 +74,9 @@ impl Node {
     /// Watches for what this node lacks, and heals each volume that lacks anything. Volumes go
     /// side by side, so that every rebuilder of a volume is at about the same place in it, and
     /// trouble with one holds up no other.
-    pub(crate) async fn heal(&self, joined: Joined) {
-        let in_flight = Semaphore::new(BYTES_IN_FLIGHT);
-        let (mut healing, mut busy) = (FuturesUnordered::new(), BTreeSet::new());
+    pub(crate) async fn heal(self: &Arc<Self>, joined: Joined) {
+        let in_flight = Arc::new(Semaphore::new(BYTES_IN_FLIGHT));
+        let (mut healing, mut busy) = (JoinSet::new(), BTreeSet::new());
         let (mut suspects, mut ripen) = (BTreeMap::new(), interval(STRAGGLER_GRACE));
         ripen.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -86,33 +86,39 @@ impl Node {
                     standing.missed = std::mem::replace(&mut suspects, standing.lacking(&self.store));
                 }
                 () = self.work_found.notified() => {}
-                Some(volume) = healing.next() => {
-                    busy.remove(&volume);
+                Some(healed) = healing.join_next() => {
+                    busy.remove(&healed.expect("a node that can't heal had better stop"));
                 }
             }
             let volumes = self.standing.lock().duties.volumes();
             for volume in volumes {
                 if !busy.contains(&volume) && self.work(volume).is_some() {
                     busy.insert(volume);
-                    healing.push(self.heal_volume(joined, volume, &in_flight));
+                    let heal = self.clone().heal_volume(joined, volume, in_flight.clone());
+                    healing.spawn_on(heal, background::runtime());
                 }
             }
         }
     }
 
     /// Makes passes until the volume lacks nothing.
-    async fn heal_volume(&self, joined: Joined, volume: Volume, in_flight: &Semaphore) -> Volume {
+    async fn heal_volume(
+        self: Arc<Self>,
+        joined: Joined,
+        volume: Volume,
+        in_flight: Arc<Semaphore>,
+    ) -> Volume {
         let mut progressed = Instant::now();
         while let Some((epoch, wants)) = self.work(volume) {
             let pass = Pass {
-                node: self,
+                node: &self,
                 me: joined.node,
                 code: joined.code,
                 epoch,
                 volume,
                 stalled: progressed.elapsed(),
                 ends: Instant::now() + PASS_FOR,
-                in_flight,
+                in_flight: &in_flight,
                 upset: AtomicBool::new(false),
                 progressed: AtomicBool::new(false),
             };
