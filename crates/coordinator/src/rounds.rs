@@ -185,6 +185,14 @@ async fn take_census(
     txn.set_document("census", &census).await?;
 
     let dead_after = txn.fleet().settings.dead_after;
-    txn.fleet_mut().observe(|node| now > census[node.index()].at + dead_after, now);
+    let silent = |node: NodeId| now > census[node.index()].at + dead_after;
+    for (node, member) in txn.fleet().nodes() {
+        match (member.is_dead(), silent(node)) {
+            (false, true) => tracing::warn!("{} counts as dead", member.profile.name),
+            (true, false) => tracing::info!("{} is back", member.profile.name),
+            _ => {}
+        }
+    }
+    txn.fleet_mut().observe(silent, now);
     Ok(Arc::new(census))
 }

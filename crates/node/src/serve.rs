@@ -38,9 +38,11 @@ impl Node {
         {
             let mut standing = self.standing.lock();
             standing.acknowledged = standing.acknowledged.max(call.epoch);
+            standing.arriving.push(stripe.id);
         }
-        let durable = self.write(slivers, Purpose::Upload).await?;
-        Ok((self.acknowledge(call, durable).await?, vec![]))
+        let durable = self.write(slivers, Purpose::Upload).await;
+        self.standing.lock().arrived(stripe.id);
+        Ok((self.acknowledge(call, durable?).await?, vec![]))
     }
 
     async fn acknowledge(&self, call: Put, _: Durable) -> Result<Ack, Refusal> {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use protocol::{
-    Axis, Epoch, Slice, Stock, StripeSet, Tick, Volume,
+    Axis, Epoch, Slice, Stock, StripeId, StripeSet, Tick, Volume,
     fleet::{Duties, Readiness},
     to_coordinator::Orders,
 };
@@ -27,6 +27,8 @@ pub struct Standing {
     pub owed: BTreeMap<Volume, StripeSet>,
     /// Newer stripes that should have arrived by now.
     pub missed: BTreeMap<Volume, StripeSet>,
+    /// Stripes whose slivers have arrived and are waiting for the disk, once for each call.
+    pub arriving: Vec<StripeId>,
     /// The latest epoch for which a gateway has asked for an acknowledgement. That can be ahead
     /// of the duties, since uploads don't wait for nodes to hear of a switch.
     pub acknowledged: Epoch,
@@ -59,6 +61,12 @@ impl Standing {
         switched
     }
 
+    pub fn arrived(&mut self, id: StripeId) {
+        if let Some(place) = self.arriving.iter().position(|&arriving| arriving == id) {
+            self.arriving.swap_remove(place);
+        }
+    }
+
     /// The live stripes of which some held slice lacks a sliver.
     pub fn lacking(&self, store: &Store) -> BTreeMap<Volume, StripeSet> {
         let mut lacking = BTreeMap::<_, StripeSet>::new();
@@ -74,7 +82,12 @@ impl Standing {
     /// The stripes of a volume that no gateway is going to deliver any more.
     pub fn due(&self, volume: Volume) -> Option<StripeSet> {
         let (live, owed) = (&self.stock.get(&volume)?.live, self.owed.get(&volume)?);
-        Some(self.missed.get(&volume).map_or_else(StripeSet::new, |missed| missed & live) | owed)
+        let mut due =
+            self.missed.get(&volume).map_or_else(StripeSet::new, |missed| missed & live) | owed;
+        for id in self.arriving.iter().filter(|id| id.volume == volume) {
+            due.remove(id.number);
+        }
+        Some(due)
     }
 
     /// Which slices are ready, going by the disk alone (rule 3), and how many slivers each of

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-time::Duration,
+    time::Duration,
 };
 
 use protocol::{Call, Refusal};
@@ -40,7 +40,11 @@ impl AnyOf {
 
     /// The same, but it moves on from a server that has not answered within `patience`, unless
     /// that is the last.
-    pub async fn call_impatiently<C: Call>(&self, call: &C, patience: Duration) -> Result<C::Reply, Refusal> {
+    pub async fn call_impatiently<C: Call>(
+        &self,
+        call: &C,
+        patience: Duration,
+    ) -> Result<C::Reply, Refusal> {
         let mut why = Refusal::invalid("no address was given");
         let (first, count) = (self.favourite.load(Relaxed), self.addresses.len());
         for (tried, at) in (0..count).map(|tried| (tried, (first + tried) % count)) {

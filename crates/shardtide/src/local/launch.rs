@@ -20,13 +20,8 @@ use super::{folder::Folder, pid::Pid};
 /// Of the processes that didn't start, how many are named.
 const NAMED: usize = 10;
 
-/// Starts those of these processes that aren't running, and waits until each is ready or has
-/// ended, or patience has. They outlive this process.
-pub async fn launch(
-    folder: &mut Folder,
-    indices: &[usize],
-    patience: Duration,
-) -> Result<Launched> {
+/// Starts those of these processes that aren't running. They outlive this process.
+pub async fn launch(folder: &mut Folder, indices: &[usize]) -> Result<Starting> {
     let mut children = vec![];
     let spawned = async {
         for &index in indices {
@@ -41,25 +36,33 @@ pub async fn launch(
     // Even after a failure, or `local down` would miss what did start.
     folder.save()?;
     spawned?;
+    let describe =
+        |(index, child)| (folder.process(index).name.clone(), folder.log_file(index), child);
+    Ok(Starting(children.into_iter().map(describe).collect()))
+}
 
-    let give_up = Instant::now() + patience;
-    let mut launched = Launched::default();
-    for (index, mut child) in children {
-        let mut announcement = child.stdout.take().expect("it is piped");
-        let last_words = || {
-            let log = folder.log_file(index);
-            format!("{}: {}", folder.process(index).name, last_line(log))
-        };
-        match timeout_at(give_up, announcement.read_u8()).await {
-            Ok(Ok(_)) => {}
-            Ok(Err(_)) => {
-                child.wait().await?;
-                launched.ended.push(last_words());
+/// Each process with its name and its log. Waiting for them takes no lock on the folder.
+pub struct Starting(Vec<(String, PathBuf, Child)>);
+
+impl Starting {
+    /// Waits until each is ready or has ended, or patience has.
+    pub async fn wait(self, patience: Duration) -> Result<Launched> {
+        let give_up = Instant::now() + patience;
+        let mut launched = Launched::default();
+        for (name, log, mut child) in self.0 {
+            let mut announcement = child.stdout.take().expect("it is piped");
+            let last_words = || format!("{name}: {}", last_line(log));
+            match timeout_at(give_up, announcement.read_u8()).await {
+                Ok(Ok(_)) => {}
+                Ok(Err(_)) => {
+                    child.wait().await?;
+                    launched.ended.push(last_words());
+                }
+                Err(_) => launched.slow.push(last_words()),
             }
-            Err(_) => launched.slow.push(last_words()),
         }
+        Ok(launched)
     }
-    Ok(launched)
 }
 
 fn spawn(folder: &mut Folder, index: usize) -> Result<Child> {

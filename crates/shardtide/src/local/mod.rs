@@ -149,7 +149,7 @@ pub async fn add(dir: &Path, count: usize) -> Result<Vec<String>> {
         .await
         .context("new nodes would have nobody to join")?;
     let nodes = folder.enlist(Role::Node, count)?;
-    launch(&mut folder, &nodes, PATIENCE).await?.all_ready()?;
+    launch(&mut folder, &nodes).await?.wait(PATIENCE).await?.all_ready()?;
     Ok(nodes.into_iter().map(|index| folder.process(index).name.clone()).collect())
 }
 
@@ -158,13 +158,16 @@ async fn start(dir: &Path, names: &[String]) -> Result<()> {
     let named = names.iter().map(|name| folder.find(name)).collect::<Result<Vec<_>>>()?;
     let (first, rest): (Vec<_>, Vec<_>) =
         named.into_iter().partition(|&index| folder.process(index).role == Role::Coordinator);
-    let first = launch(&mut folder, &first, LEDGER_PATIENCE).await?;
+    let (first, rest) = (launch(&mut folder, &first).await?, launch(&mut folder, &rest).await?);
+    let coordinators = Coordinators::of(&folder)?;
+    // They may be waiting for a process that somebody else is about to start.
+    drop(folder);
+    let first = first.wait(LEDGER_PATIENCE).await?;
 
     // Only by joining does a node learn that its folder is another cluster's.
-    let coordinators = Coordinators::of(&folder)?;
     let joinable = tokio::time::timeout(GLANCE, coordinators.ask(&GetStatus, GLANCE)).await;
     let patience = if matches!(joinable, Ok(Ok(_))) { LEDGER_PATIENCE } else { GLANCE };
-    let rest = launch(&mut folder, &rest, patience).await?;
+    let rest = rest.wait(patience).await?;
     first.all_alive().and(rest.all_alive())
 }
 

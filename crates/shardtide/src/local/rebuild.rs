@@ -21,7 +21,7 @@ pub async fn rebuild_ledger(dir: &Path, abandon_fragments: bool) -> Result<Repor
     let mut folder = Folder::open(dir)?;
     folder.stop().await?;
     let (indices, nodes) = (folder.all(Role::Node), folder.addresses(Role::Node));
-    launch(&mut folder, &indices, GLANCE).await?.all_alive()?;
+    launch(&mut folder, &indices).await?.wait(GLANCE).await?.all_alive()?;
     // With nobody to join they never say that they are ready. The rebuild names any that isn't.
     let listening = async {
         for address in &nodes {

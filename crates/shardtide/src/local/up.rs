@@ -44,7 +44,13 @@ pub async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
         outcome => outcome,
     };
     let coordinators = Coordinators::of(folder)?;
-    excuse(launch(folder, &folder.all(Role::Coordinator), LEDGER_PATIENCE).await?.all_ready())?;
+    excuse(
+        launch(folder, &folder.all(Role::Coordinator))
+            .await?
+            .wait(LEDGER_PATIENCE)
+            .await?
+            .all_ready(),
+    )?;
     let before = coordinators.ask(&GetStatus, LEDGER_PATIENCE).await?;
     ensure!(!new || before.epoch == Epoch(0), "that ledger belongs to another cluster");
 
@@ -52,7 +58,7 @@ pub async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
     let retired: HashSet<_> = retired.map(|node| &node.name).collect();
     let mut rest = [folder.all(Role::Gateway), folder.all(Role::Node)].concat();
     rest.retain(|&index| !retired.contains(&folder.process(index).name));
-    excuse(launch(folder, &rest, PATIENCE).await?.all_ready())?;
+    excuse(launch(folder, &rest).await?.wait(PATIENCE).await?.all_ready())?;
 
     let founding = before.epoch == Epoch(0);
     if founding {

@@ -139,3 +139,15 @@ async fn calls_come_from_the_loopback_address_given() {
     member().from_address(ip).separate().peer(&listener.local_addr().unwrap().to_string()).warm();
     assert_eq!(soon(listener.accept()).await.unwrap().1.ip(), ip);
 }
+
+/// A node must leave a frozen coordinator sooner than its link would find it frozen.
+#[tokio::test]
+async fn an_impatient_caller_leaves_a_server_that_sits_on_its_call() {
+    let (slow, quick) = (Server::start().await, Server::start().await);
+    quick.open_gate();
+    let addresses = [slow.address.clone(), quick.address.clone()];
+    while slow.entered() == 0 {
+        let either = wire::AnyOf::new(&member(), &addresses);
+        soon(either.call_impatiently(&Hold(()), Duration::from_secs(1))).await.unwrap();
+    }
+}
