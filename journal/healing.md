@@ -1,0 +1,48 @@
+# One healing loop
+
+**The problem.** Handoffs, missed writes, wiped or restored disks and rot all leave a node lacking
+slivers. Walrus has separate paths for them, and its pull requests show what goes wrong: recovery that
+restarts at each epoch, asks the wrong committee, chases deleted blobs and races slow uploads.
+
+## Ask first, remember nothing
+
+A pass takes *live minus held* as bitmaps, **surveys** peers for what they lack of those stripes, and
+only then fetches. It keeps no queue and no cursor. After a crash, a switch or a dead source it starts
+over, and what is already on the disk is simply not lacking any more.
+
+| how to find sources | |
+| --- | --- |
+| Ask every helper for symbols, use the first that arrive | No survey. But 2,000 symbols arrive where 1,700 are needed: 1.18 bytes for each rebuilt before framing, against a bar of 1.25. |
+| Try the previous holder, then fall back stripe by stripe | Needs a memory of what failed, and learns nothing about margins. |
+| **Survey, then ask exactly enough** | Chosen. Measured 1.01 on handoff-20 and 1.15 on storm-400. |
+
+The first two were reasoned, not built. The survey turned out to give three more things:
+
+- **Margins.** Intersecting the answers says how many shards have lost each stripe, so the worst go
+  first. It is done on bitmaps, without visiting stripes.
+- **No waiting protocol.** With f shards never written and f more lost, primaries need secondaries
+  that other rebuilders are still making. A pass sees that there are too few, fetches nothing in vain,
+  and does the secondaries. A later pass finds enough.
+- **The lost set**, which helpers need for [storm control](storm-control.md).
+
+A healthy handoff surveys only the previous holders, so it troubles nobody else.
+
+A leaver that is being copied from is spared requests for symbols: its rate is already spent, and its
+successor can give the same symbols from a rate that is idle. After 2 s without progress it is asked
+anyway. Whole stripes are decoded only after longer than that, and are counted.
+
+## What failed
+
+- **One pass for all volumes.** Any failure restarted them all, and a volume with new work waited for
+  the slowest. Each volume now has its own loop (f1a3a3a).
+- **Believing the survey for ever.** A leaver whose reads fail with something other than rot goes on
+  saying that it has the slivers, and was chosen again on every pass. After 3 s of that they are
+  rebuilt. One whose disk hangs now says so itself.
+- **A fixed grace for stragglers.** A new stripe counts as missed after 1.5 to 3 s. Flat out on a
+  starved machine, slivers waited longer than that in the node's own queue: one run received 2 MB of
+  symbols and wrote nothing. A node now leaves alone what it is in the middle of writing.
+
+## Left alone
+
+Rebuilding starts as soon as a source doesn't answer, not when the ledger calls it dead. A leaver
+that only reboots therefore costs some needless scanning, at the repair rate, until the next pass.

@@ -1,0 +1,54 @@
+# Storm control
+
+**The problem.** Thirty leavers crash, and their successors all turn to the same survivors. Red Stuff
+makes that cheap on the network. It is not cheap for the survivors' disks, and, as it turned out, not
+for their processors either.
+
+## One scan serves every rebuilder
+
+A symbol takes a read of the whole sliver. So a helper that is asked about a stripe computes the
+symbols for every shard that any rebuilder has called lost, and keeps them, up to 256 MB. Rebuilders
+walk each volume in the same order, all volumes side by side, so the rest find theirs waiting. On
+storm-400 survivors read 9.7 GB for rebuilding, and stored 11 GB of stripes from before the switch.
+
+The cache is by stripe and not by batch, so rebuilders needn't agree on batches.
+
+## What editors felt was calls, not bytes
+
+The repair rate bounds bytes, and the bytes were small: 2 MB/s a node. Yet uploads were several times
+slower during the change. The profile was flat. No function stood out, and nearly half of it was the
+kernel waking processes whose caches had gone cold. A rebuild on 2,000 nodes is 55,000 handshakes and
+1.3 million calls, and they came in bursts.
+
+The figures below are single runs on tmpfs on a busy machine, so only the large steps mean much.
+Upload latency is p50 / p99 in ms; CPU is all nodes' for the whole run.
+
+| storm-400, with 10 s of calm | calm | change | CPU, s |
+| --- | --- | --- | --- |
+| at first | 43 / 198 | 102 / 387 | 318 (under a profiler) |
+| a rota, scans in batches, cached reads without a thread (b507a9c) | 44 / 207 | 66 / 331 | 230 |
+
+| fleet-2000, with 4 s of calm | calm | change | CPU, s |
+| --- | --- | --- | --- |
+| with the rota | 40 / 139 | 221 / 1,757 | 665 (under a profiler) |
+| small frames share a write, connections share their beats | 43 / 160 | 185 / 1,013 | 547 |
+| repair's connections on threads that yield (01e891f) | 30 / 101 | 72 / 311 | 442 |
+
+- **The rota** gives each helper a moment in a period of up to 2 s. Calls are spread evenly, and all
+  those for one helper reach it together. At a high repair rate the period shrinks to nothing.
+- **Priority** did the most. Only the reads and the arithmetic had been on low-priority threads, and
+  those were a sixth of the cost. Now a rebuilder marks its connection with one byte, and the helper
+  does the handshake, the frames and the handler on those threads too.
+
+## Wrong guesses
+
+- *It is the allocator.* Page zeroing led the first profile, and jemalloc made it vanish, with no
+  change in latency or CPU that the noise let us see. See [allocator.md](allocator.md).
+- *Larger batches will cut the framing.* Doubling them left 1.21 bytes received for each rebuilt, on
+  the short run. Most of a call was the set of lost shards, which a helper is now told once a pass.
+
+## Not built
+
+Calls to one helper for different volumes travel together but are still separate calls. Merging them
+would cut their number about sixfold on 2,000 nodes. It matters only while nodes hold a few megabytes.
+
