@@ -1,7 +1,7 @@
 //! The ledger's own failure, on the three servers that `scripts/ha-ledger` starts.
 
 use std::{
-    env, fs,
+    fs,
     io::{BufRead, BufReader},
     path::PathBuf,
     process::{Child, Command, Stdio},
@@ -19,25 +19,7 @@ use parking_lot::Mutex;
 use reqwest::Method;
 use tempfile::TempDir;
 
-use crate::harness::{Blob, Cluster, Ran, eventually, nodes, wait_for};
-
-/// Says whether this process has a network of its own, whose firewall it may change. If not, it
-/// runs the test in one that has.
-fn isolated() -> bool {
-    if env::var_os("SHARDTIDE_TEST_ISOLATED").is_some() {
-        Ran::of(Command::new("ip").args(["link", "set", "lo", "up"])).ok();
-        return true;
-    }
-    let mut unshare = Command::new("unshare");
-    if Ran::of(Command::new("id").arg("-u")).ok().trim() != "0" {
-        unshare.args(["--map-current-user", "--keep-caps"]);
-    }
-    unshare.arg("--net").arg(env::current_exe().unwrap()).env("SHARDTIDE_TEST_ISOLATED", "1");
-    let ran = Ran::of(unshare.args(["--exact", thread::current().name().unwrap(), "--nocapture"]));
-    eprintln!("{}", ran.stderr);
-    assert!(ran.code == 0 && ran.stdout.contains("1 passed"), "{}", ran.stdout);
-    false
-}
+use crate::harness::{Blob, Cluster, Over, Ran, eventually, isolated, nodes, wait_for};
 
 fn psql(url: &str, sql: &str) -> String {
     let mut psql = Command::new("psql");
@@ -194,14 +176,6 @@ fn under_watch(cluster: &Cluster, work: impl FnOnce(&dyn Fn())) {
     blobs.dedup_by_key(|blob| blob.id.clone());
     cluster.await_healed(&blobs);
     cluster.read_back(&blobs);
-}
-
-struct Over<'a>(&'a AtomicBool);
-
-impl Drop for Over<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Relaxed);
-    }
 }
 
 fn survives(fault: fn(&Server) -> Fault) {

@@ -5,7 +5,9 @@ use std::{io::Write, thread};
 use protocol::report::{Forecast, NodeState, Saved};
 use reqwest::{Method, blocking::Body};
 
-use crate::harness::{Blob, Cluster, DEAD_AFTER, Ledger, eventually, nodes};
+use crate::harness::{
+    Blob, Cluster, DEAD_AFTER, FOREVER, Ledger, SmallDisk, eventually, isolated, nodes,
+};
 
 on_both_ledgers!(
     a_healthy_handoff_copies_and_refuses_nothing,
@@ -143,6 +145,47 @@ fn a_dead_incoming_node_holds_nothing_up() {
 #[test]
 fn a_frozen_incoming_node_holds_nothing_up() {
     a_lost_successor_holds_nothing_up(Cluster::freeze, Cluster::thaw);
+}
+
+#[test]
+fn an_incoming_node_whose_disk_fills_holds_nothing_up() {
+    if !isolated() {
+        return;
+    }
+    let cluster = Cluster::up("");
+    let mut blobs = cluster.fill();
+    let leaving = nodes(0..1);
+    let incoming = cluster.replace(&leaving);
+    cluster.kill(&incoming);
+    let capacity = cluster.node("node-0").capacity;
+    let disk = SmallDisk::mount(&cluster.process(&incoming[0]).data_dir, capacity);
+    cluster.start(&incoming);
+    cluster.await_state(&incoming, NodeState::Joining);
+    // The node has promised as much room as the others, and has a third of what it will need.
+    disk.resize(1_200_000);
+
+    cluster.begin_held_change();
+    let bound = cluster.status().change.unwrap().bound_seconds;
+    assert!(bound > 2.0 * FOREVER.as_secs_f64(), "only the full disk may end the waiting");
+    cluster.under_load(&mut blobs, |traffic| {
+        cluster.await_finish();
+        traffic.go_on();
+    });
+    let (kept, full) = (cluster.node("node-0"), cluster.node(&incoming[0]));
+    assert_eq!((kept.state, kept.shards), (NodeState::Retiring, 50));
+    assert_eq!((full.state, full.unready_slices), (NodeState::Active, 50));
+    cluster.freeze(&nodes(1..5));
+    cluster.read_back(&blobs[..10]);
+    cluster.thaw(&nodes(1..5));
+
+    // The next change finds its slices another home, and only then may the predecessor go.
+    cluster.operate("repair-rate 50MB").ok();
+    cluster.replace(&incoming);
+    cluster.change();
+    cluster.await_state(&leaving, NodeState::Retired);
+    cluster.wipe(&leaving);
+    cluster.await_healed(&blobs);
+    cluster.read_back(&blobs);
 }
 
 #[test]

@@ -96,6 +96,24 @@ fn flipped_bits_are_never_served_or_handed_on() {
 }
 
 #[test]
+fn the_scrub_finds_rot_that_nobody_reads() {
+    let cluster = Cluster::up("");
+    let blobs = cluster.fill();
+    cluster.await_healed(&blobs);
+    let count = |counter| cluster.count("node-0", counter, "");
+    let stored = || cluster.gauge("node-0", "stored_bytes", "");
+    let (whole, scrubs) = (stored(), count("scrubs"));
+    cluster.rot("node-0");
+
+    eventually("a scrub has ended", || count("scrubs") > scrubs);
+    let found = count("rotten_slivers");
+    assert!(found > 0);
+    eventually("it heals by itself", || stored() == whole);
+    assert_eq!((cluster.fsck().degraded, count("rotten_slivers")), (0, found));
+    assert_healed(&cluster, &blobs);
+}
+
+#[test]
 fn a_node_wakes_several_epochs_late() {
     let cluster = Cluster::up("");
     let mut blobs = cluster.fill();

@@ -64,6 +64,15 @@ impl Traffic {
     }
 }
 
+/// Tells a test's threads to stop when it is dropped, even by a panic.
+pub struct Over<'a>(pub &'a AtomicBool);
+
+impl Drop for Over<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
 impl Cluster {
     pub fn anonymous(&self, method: Method, path: &str) -> RequestBuilder {
         let gateway = &self.listing().gateways[self.gateway.load(Relaxed)];

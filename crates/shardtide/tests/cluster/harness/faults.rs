@@ -1,6 +1,12 @@
 //! Things that go wrong with processes and disks.
 
-use std::{fs, os::unix::fs::FileExt, path::Path, process::Command};
+use std::{
+    env, fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+};
 
 use nix::{
     sys::signal::{Signal, kill},
@@ -8,6 +14,47 @@ use nix::{
 };
 
 use super::{Cluster, Process, Ran, eventually, files};
+
+/// Says whether this process has a network and mounts of its own, which it may change. If not, it
+/// runs the test in one that has.
+pub fn isolated() -> bool {
+    if env::var_os("SHARDTIDE_TEST_ISOLATED").is_some() {
+        Ran::of(Command::new("ip").args(["link", "set", "lo", "up"])).ok();
+        return true;
+    }
+    let mut unshare = Command::new("unshare");
+    if Ran::of(Command::new("id").arg("-u")).ok().trim() != "0" {
+        unshare.args(["--map-current-user", "--keep-caps"]);
+    }
+    unshare.args(["--net", "--mount"]).arg(env::current_exe().unwrap());
+    unshare.env("SHARDTIDE_TEST_ISOLATED", "1");
+    let ran = Ran::of(unshare.args(["--exact", thread::current().name().unwrap(), "--nocapture"]));
+    eprintln!("{}", ran.stderr);
+    assert!(ran.code == 0 && ran.stdout.contains("1 passed"), "{}", ran.stdout);
+    false
+}
+
+/// A file system in memory, for a test that is [`isolated`].
+pub struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    pub fn mount(dir: &Path, bytes: u64) -> SmallDisk {
+        Ran::of(Command::new("mount").args(["-t", "tmpfs", "small"]).arg(dir)).ok();
+        let disk = SmallDisk(dir.into());
+        disk.resize(bytes);
+        disk
+    }
+
+    pub fn resize(&self, bytes: u64) {
+        Ran::of(Command::new("mount").arg(format!("-oremount,size={bytes}")).arg(&self.0)).ok();
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        Ran::of(Command::new("umount").arg("--lazy").arg(&self.0));
+    }
+}
 
 impl Process {
     /// As `ps` shows it; `None` once its last thread has ended.

@@ -15,7 +15,8 @@ use std::{
 };
 
 pub use browser::Browser;
-pub use editor::Blob;
+pub use editor::{Blob, Over};
+pub use faults::{SmallDisk, isolated};
 use ledger::testing::Postgres;
 use parking_lot::{Condvar, Mutex};
 use protocol::report::{Fsck, NodeState, NodeStatus, Status};
@@ -238,7 +239,11 @@ impl Cluster {
     /// A counter, added up over the running processes whose names begin so, and over the series
     /// whose labels hold this word.
     pub fn count(&self, who: &str, counter: &str, label: &str) -> u64 {
-        let counter = format!("shardtide_{counter}_total");
+        self.gauge(who, &format!("{counter}_total"), label)
+    }
+
+    pub fn gauge(&self, who: &str, name: &str, label: &str) -> u64 {
+        let counter = format!("shardtide_{name}");
         let pages = self.metrics(who);
         assert!(pages.contains(&counter), "{who} has no {counter}");
         let series =
