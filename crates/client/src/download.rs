@@ -18,7 +18,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Client, Error, Result, memory::Room};
+use crate::{
+    Client, Error, Result,
+    memory::{Room, Tally},
+};
 
 /// Pieces that may be on their way at once. For a fast reader a piece is a whole stripe.
 const WINDOW: usize = 4;
@@ -26,12 +29,13 @@ const WINDOW: usize = 4;
 /// A piece is held as slivers and as verified bytes at the same time.
 const BLOWUP: usize = 2;
 
-const ROOM_PATIENCE: Duration = Duration::from_secs(5);
-
 /// When memory is tight, a reader that takes longer than this over a piece gives up all that was
 /// fetched for it, which can be fetched again, and goes on in small pieces.
 const SLOW_AFTER: Duration = Duration::from_millis(500);
 const SMALL_PIECE: u64 = 256 << 10;
+
+/// A reader that keeps up is trusted with pieces this many times as large.
+const GROWTH: u64 = 4;
 
 /// Verified bytes, in order. It ends with an error if it can't give them all.
 pub struct Download {
@@ -55,11 +59,13 @@ struct Feeder {
     unsent: Range<u64>,
     /// Fetching has begun up to here.
     fetched: u64,
+    /// It begins as a share of the memory, since nothing says yet whether the reader is slow.
     most_piece: u64,
     ahead: VecDeque<(AbortOnDropHandle<Result<Vec<Bytes>>>, Room)>,
     /// Of all that has been sent, if that is to be the whole blob.
     hasher: Option<blake3::Hasher>,
     frames: mpsc::Sender<Result<Bytes>>,
+    _sharing: Tally,
 }
 
 impl Client {
@@ -79,7 +85,8 @@ impl Client {
             blob,
             fetched: range.start,
             unsent: range,
-            most_piece: u64::MAX,
+            _sharing: self.memory.reading.join(),
+            most_piece: (self.memory.reading.share() / BLOWUP) as u64,
             ahead: VecDeque::new(),
             frames: sender,
         };
@@ -98,13 +105,19 @@ impl Feeder {
         while !self.unsent.is_empty() {
             self.fetch_ahead().await?;
             let (piece, room) = self.ahead.pop_front().expect("something is unsent");
-            if self.send(piece.await??).await? {
-                self.most_piece = self.most_piece.saturating_mul(2);
-            } else {
-                drop(room);
+            let piece = piece.await??;
+            let began = Instant::now();
+            if !self.send(piece).await? {
                 self.ahead.clear();
-                (self.fetched, self.most_piece) = (self.unsent.start, SMALL_PIECE);
+                (self.fetched, self.most_piece) = (self.unsent.start, 0);
+            }
+            drop(room);
+            if self.ahead.is_empty() {
+                // A slow reader waits here, where it holds nothing of the pool's.
                 self.frames.reserve().await.map_err(Error::unavailable)?;
+            }
+            if began.elapsed() < SLOW_AFTER {
+                self.most_piece = self.most_piece.max(SMALL_PIECE).saturating_mul(GROWTH);
             }
         }
         Ok(())
@@ -117,13 +130,16 @@ impl Feeder {
             let index = self.ends.partition_point(|&end| end <= self.fetched);
             let certified = self.blob.stripes[index].clone();
             let start = self.ends[index] - u64::from(certified.stripe.data_len);
-            let end = self.ends[index]
-                .min(self.unsent.end)
-                .min(self.fetched.saturating_add(self.most_piece));
+            let rest = self.ends[index].min(self.unsent.end);
+            // A piece that is cut short ends where a frame does.
+            let most = (self.fetched - start).saturating_add(self.most_piece.max(SMALL_PIECE));
+            let end = rest.min(start.saturating_add(most - most % SMALL_PIECE));
             let bytes = (self.fetched - start) as usize..(end - start) as usize;
             let room = match self.ahead.is_empty() {
-                true => Some(pool.take(BLOWUP * bytes.len(), ROOM_PATIENCE).await?),
-                false if pool.is_tight() => None,
+                true => Some(pool.take(BLOWUP * bytes.len()).await?),
+                false if pool.is_tight() || self.most_piece < certified.stripe.data_len.into() => {
+                    None
+                }
                 false => pool.try_take(BLOWUP * bytes.len()),
             };
             let Some(room) = room else { break };

@@ -3,20 +3,24 @@
 //! Each stage has a pool of its own, and waits only for a later stage's, so a full pool slows
 //! the stages before it and never deadlocks them.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{Error, Result};
+
+/// With this many transfers waiting for a pool, it takes on no more. So fewer clients than this
+/// are never refused, however hard they work.
+const CROWD: usize = 32;
+
+/// How long a new transfer waits for the crowd to thin before it is turned away.
+const ADMISSION: Duration = Duration::from_millis(500);
+
+/// One that has been let in waits much longer, since its failure would waste the work done.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Bytes of a pool, given back on drop.
 pub type Room = OwnedSemaphorePermit;
@@ -47,44 +51,65 @@ impl Memory {
 pub struct Pool {
     size: usize,
     free: Arc<Semaphore>,
-    /// Bytes that have been asked for and not yet given.
-    queued: AtomicUsize,
+    users: Tally,
+    waiting: Tally,
+}
+
+/// Counts its clones.
+#[derive(Clone, Default)]
+pub struct Tally(Arc<()>);
+
+impl Tally {
+    fn count(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
 }
 
 impl Pool {
     fn new(size: usize) -> Pool {
         let size = size.clamp(1, u32::MAX as usize);
-        Pool { size, free: Arc::new(Semaphore::new(size)), queued: AtomicUsize::new(0) }
+        let free = Arc::new(Semaphore::new(size));
+        Pool { size, free, users: Tally::default(), waiting: Tally::default() }
+    }
+
+    /// Turns a new transfer away if the pool has more work than it can take.
+    pub async fn admit(&self) -> Result<()> {
+        let began = Instant::now();
+        while self.waiting.count() >= CROWD {
+            if began.elapsed() > ADMISSION {
+                return Err(overloaded());
+            }
+            sleep(ADMISSION / 25).await;
+        }
+        Ok(())
+    }
+
+    /// Counts a transfer among those that share the pool, until this is dropped.
+    pub fn join(&self) -> Tally {
+        self.users.clone()
+    }
+
+    /// What each transfer could hold without making the pool tight.
+    pub fn share(&self) -> usize {
+        self.size / 2 / self.users.count().max(1)
     }
 
     pub fn try_take(&self, bytes: usize) -> Option<Room> {
         self.free.clone().try_acquire_many_owned(bytes.min(self.size) as u32).ok()
     }
 
-    pub async fn take(&self, bytes: usize, patience: Duration) -> Result<Room> {
-        struct Queued<'a>(&'a AtomicUsize, usize);
-        impl Drop for Queued<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(self.1, Relaxed);
-            }
-        }
-        self.queued.fetch_add(bytes, Relaxed);
-        let _queued = Queued(&self.queued, bytes);
+    pub async fn take(&self, bytes: usize) -> Result<Room> {
+        let _waiting = self.waiting.clone();
         let room = self.free.clone().acquire_many_owned(bytes.min(self.size) as u32);
-        timeout(patience, room).await.ok().and_then(Result::ok).ok_or_else(overloaded)
+        timeout(PATIENCE, room).await.ok().and_then(Result::ok).ok_or_else(overloaded)
     }
 
     /// Whether over half of it is in use.
     pub fn is_tight(&self) -> bool {
         self.free.available_permits() < self.size / 2
     }
-
-    /// Whether as much is waiting for it as it holds.
-    pub fn is_swamped(&self) -> bool {
-        self.queued.load(Relaxed) > self.size
-    }
 }
 
-pub fn overloaded() -> Error {
+fn overloaded() -> Error {
     Error::unavailable("the gateway is overloaded")
 }

@@ -1,7 +1,7 @@
 //! Uploads that come in parts. A part is a run of stripes, and the blob is its parts' stripes
 //! and one more with the manifest, so putting it together writes nothing else.
 
-use std::{sync::Arc, time::Duration, time::SystemTime};
+use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,9 +14,6 @@ use crate::{Client, Error, Result, Staged, Upload, compute};
 
 /// Stripes that may be on their way back at once, when parts have to be hashed again.
 const WINDOW: usize = 4;
-
-/// As long as an upload that has been let in waits for memory.
-const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Dropping it abandons the part.
 pub struct PartUpload {
@@ -119,7 +116,7 @@ impl Client {
         let read = |certified: CertifiedStripe| async move {
             let len = certified.stripe.data_len as usize;
             // It is held as slivers and as verified bytes at the same time.
-            let room = self.memory.reading.take(2 * len, ROOM_PATIENCE).await?;
+            let room = self.memory.reading.take(2 * len).await?;
             Result::<_>::Ok((self.clone().read(certified, 0..len).await?, room))
         };
         let stripes: Vec<_> = parts.iter().flat_map(|part| part.stripes.clone()).collect();

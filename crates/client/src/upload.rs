@@ -7,15 +7,12 @@ use protocol::{
     ContentId, Manifest, Root, Sealed, Stripe, StripeId,
     to_coordinator::{Record, Recorded},
 };
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep},
-};
+use tokio::{sync::oneshot, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Client, Error, Result, Staged, compute,
-    memory::{self, Room},
+    memory::{Room, Tally},
     session::Claim,
 };
 
@@ -25,14 +22,12 @@ const WINDOW: usize = 5;
 /// Saving a stripe holds its payload and all its slivers, which is about this many times its size.
 const BLOWUP: usize = 4;
 
-/// How long a new upload waits for an overloaded gateway before it is turned away.
-const ADMISSION: Duration = Duration::from_millis(500);
+/// However little data a stripe has, it takes a thousand slivers, a call to each of their holders
+/// and a ledger's decision. That is charged as this many bytes more.
+const OVERHEAD: usize = 2 << 20;
 
-/// One that has been let in waits much longer, since it has more to lose.
-const ROOM_PATIENCE: Duration = Duration::from_secs(20);
-
-/// When memory is tight, an upload that has taken this long over a stripe saves what it has, so
-/// that slow editors can't crowd out the rest.
+/// When memory is tight, an upload that has taken this long over a stripe and holds more than its
+/// share saves what it has, so that slow editors can't crowd out the rest.
 const SLOW_AFTER: Duration = Duration::from_secs(2);
 
 /// But no stripe is cut shorter than this, and smaller pieces of input are joined up to it.
@@ -49,6 +44,7 @@ pub struct Upload {
     roots: Vec<oneshot::Receiver<Root>>,
     saving: VecDeque<AbortOnDropHandle<Result<StripeId>>>,
     saved: Vec<StripeId>,
+    _sharing: Tally,
 }
 
 /// The next stripe's data, as it arrived.
@@ -92,13 +88,7 @@ impl Filling {
 impl Client {
     /// Starts an upload, unless the gateway already has more than it can take.
     pub async fn upload(self: &Arc<Self>) -> Result<Upload> {
-        let began = Instant::now();
-        while self.memory.saving.is_swamped() {
-            if began.elapsed() > ADMISSION {
-                return Err(memory::overloaded());
-            }
-            sleep(ADMISSION / 25).await;
-        }
+        self.memory.saving.admit().await?;
         Ok(Upload {
             client: self.clone(),
             claim: self.session.begin_upload(),
@@ -108,6 +98,7 @@ impl Client {
             roots: vec![],
             saving: VecDeque::new(),
             saved: vec![],
+            _sharing: self.memory.filling.join(),
         })
     }
 }
@@ -124,17 +115,15 @@ impl Upload {
         while !bytes.is_empty() {
             // A full stripe waits for the next byte, since the last one carries the manifest.
             let slow = self.filling.began.is_some_and(|began| began.elapsed() > SLOW_AFTER);
-            let worth_saving = self.filling.len >= LEAST_BYTES;
-            if self.filling.len == self.capacity || slow && worth_saving && pool.is_tight() {
+            let greedy = self.filling.len >= pool.share().max(LEAST_BYTES);
+            if self.filling.len == self.capacity || slow && greedy && pool.is_tight() {
                 self.cut(None).await?;
             }
             let len = bytes.len().min(self.capacity - self.filling.len);
             match pool.try_take(len) {
                 Some(room) => self.filling.push(bytes.split_to(len), room),
                 None if self.filling.len >= LEAST_BYTES => self.cut(None).await?,
-                None => {
-                    self.filling.push(bytes.split_to(len), pool.take(len, ROOM_PATIENCE).await?)
-                }
+                None => self.filling.push(bytes.split_to(len), pool.take(len).await?),
             }
         }
         Ok(())
@@ -176,7 +165,7 @@ impl Upload {
     /// Starts saving what has arrived as a stripe.
     async fn cut(&mut self, manifest: Option<Manifest>) -> Result<()> {
         self.wait_until_saving(WINDOW - 1).await?;
-        let room = self.client.memory.saving.take(BLOWUP * self.filling.len, ROOM_PATIENCE).await?;
+        let room = self.client.memory.saving.take(BLOWUP * self.filling.len + OVERHEAD).await?;
         let filling = std::mem::take(&mut self.filling);
         let (client, upload) = (self.client.clone(), self.claim.id);
         let (tell_root, root) = oneshot::channel();

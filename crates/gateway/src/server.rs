@@ -1,6 +1,6 @@
 //! Accepting HTTP connections, with or without TLS, and within bounds.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use axum::Router;
@@ -9,9 +9,10 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     sync::Semaphore,
     time::{sleep, timeout},
 };
@@ -29,7 +30,8 @@ use tokio_util::sync::CancellationToken;
 const CONNECTIONS: u32 = 10_000;
 const BUFFER: usize = 256 << 10;
 
-/// How long a connection may stay idle, or take over a handshake or a request's head.
+/// How long a connection may stay idle, take over a handshake or a request's head, or leave an
+/// answer unread.
 const IDLE: Duration = Duration::from_secs(120);
 
 /// How long requests in progress get to finish when the gateway is told to stop.
@@ -64,7 +66,7 @@ impl Server {
                 sleep(Duration::from_millis(50)).await; // Out of files, most likely.
                 continue;
             };
-            socket.set_nodelay(true).ok();
+            tune(&socket).ok();
             let (tls, routes, stop) = (self.tls.clone(), routes.clone(), stop.clone());
             tokio::spawn(async move {
                 let _slot = slot;
@@ -75,6 +77,14 @@ impl Server {
             });
         }
     }
+}
+
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    // Or the kernel takes megabytes for each slow reader, which then passes for a fast one.
+    socket.set_tcp_notsent_lowat(BUFFER as u32)?;
+    socket.set_tcp_user_timeout(Some(IDLE))
 }
 
 async fn converse(

@@ -222,7 +222,9 @@ impl Gateway {
         let memory = memory.map_or((ram / 4).min(4_000_000_000), |bytes| bytes.0).try_into()?;
         let config = gateway::Config { coordinators, memory, tls };
         memory::use_huge_pages(true);
-        service.runtime().build()?.block_on(async {
+        let mut runtime = service.runtime();
+        // They only compute, and each keeps its own encoders and its own heap.
+        runtime.max_blocking_threads(service.threads() + 1).build()?.block_on(async {
             let (secrets, network) = service.network(listen)?;
             let gateway = gateway::Gateway::open(config, secrets, network)?;
             let (listener, stop) = service.listen(listen, |to| gateway.register(to)).await?;

@@ -14,7 +14,7 @@ on_both_ledgers!(
 );
 
 #[track_caller]
-fn assert_try_later(response: Response) {
+pub fn assert_try_later(response: Response) {
     assert_eq!(response.status(), 503);
     assert!(response.headers().contains_key("retry-after"));
     assert_eq!(response.headers()["content-type"], "application/problem+json");

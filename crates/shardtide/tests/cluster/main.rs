@@ -18,6 +18,7 @@ mod healing;
 mod lost_ledger;
 mod openapi;
 mod operating;
+mod overload;
 mod repair_traffic;
 mod resuming;
 mod security;

@@ -1,0 +1,164 @@
+//! A gateway that has more work than it can take, or thousands of slow connections.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Read, Write},
+    net::TcpStream,
+    process::{Child, Stdio},
+    thread,
+    time::Duration,
+};
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use parking_lot::Mutex;
+use reqwest::Method;
+
+use crate::{
+    failures::assert_try_later,
+    harness::{Blob, Cluster, FOREVER, eventually, nodes},
+};
+
+/// Takes the place of the cluster's own.
+struct SmallGateway(Child);
+
+impl SmallGateway {
+    fn start(cluster: &Cluster, megabytes: u64) -> SmallGateway {
+        cluster.kill(&["gateway-0".into()]);
+        let flags = format!("--config cluster/config/gateway-0.toml --memory {megabytes}MB");
+        let mut command = cluster.command(&format!("gateway --threads 4 {flags}"));
+        let gateway =
+            SmallGateway(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        let ready = || cluster.anonymous(Method::GET, "/readyz").send()?.error_for_status();
+        eventually("the gateway is ready", || ready().is_ok());
+        gateway
+    }
+
+    fn peak_megabytes(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.0.id())).unwrap();
+        let kilobytes = status.split_once("VmHWM:").unwrap().1.split_whitespace().next();
+        kilobytes.unwrap().parse::<u64>().unwrap() / 1000
+    }
+}
+
+impl Drop for SmallGateway {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+#[test]
+fn a_few_clients_flat_out_are_slowed_and_never_refused() {
+    let cluster = Cluster::up("");
+    // It has room to save one of these blobs at a time.
+    let _gateway = SmallGateway::start(&cluster, 64);
+    let work = || {
+        for blob in [5_000_000; 3].map(Blob::random) {
+            cluster.put(&blob);
+            cluster.read_back(&[blob]);
+        }
+    };
+    thread::scope(|scope| (0..16).for_each(|_| _ = scope.spawn(work)));
+}
+
+#[test]
+fn the_excess_gets_503_and_the_rest_is_served() {
+    let cluster = Cluster::up("");
+    let gateway = SmallGateway::start(&cluster, 64);
+    let old = Blob::random(2_000_000);
+    cluster.put(&old);
+    let (saved, refused) = (Mutex::new(vec![]), Mutex::new([false; 2]));
+    let upload = || {
+        let blob = Blob::random(200_000);
+        let response = cluster.try_put(&blob).unwrap();
+        if response.status().is_success() {
+            saved.lock().push(blob);
+        } else {
+            assert_try_later(response);
+            refused.lock()[0] = true;
+        }
+    };
+    let read = || {
+        let response = cluster.get(&old);
+        if response.status().is_success() {
+            assert!(response.bytes().unwrap() == old.bytes());
+        } else {
+            assert_try_later(response);
+            refused.lock()[1] = true;
+        }
+    };
+    // With the nodes frozen, any load is too much, however fast the machine.
+    cluster.freeze(&nodes(0..20));
+    let arrivals = thread::scope(|scope| {
+        let mut arrivals = 0;
+        while *refused.lock() != [true; 2] && arrivals < 300 {
+            scope.spawn(upload);
+            scope.spawn(read);
+            arrivals += 1;
+            thread::sleep(Duration::from_millis(10));
+        }
+        cluster.thaw(&nodes(0..20));
+        arrivals
+    });
+    let saved = saved.into_inner();
+    assert_eq!(refused.into_inner(), [true; 2]);
+    assert!(saved.len() >= 32, "{} of {arrivals} were saved", saved.len());
+    assert!(gateway.peak_megabytes() < 300, "{} MB", gateway.peak_megabytes());
+    cluster.read_back(&saved);
+}
+
+#[test]
+fn three_thousand_slow_connections_keep_nobody_out() {
+    let most_files = getrlimit(Resource::RLIMIT_NOFILE).unwrap().1;
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
+    let cluster = Cluster::up("");
+    let gateway = SmallGateway::start(&cluster, 1000);
+    let (long, unsent) = (Blob::random(2 * Blob::stripe()), Blob::random(1_000_000));
+    cluster.put(&long);
+    let (listing, bytes) = (cluster.listing(), unsent.bytes());
+    let connect = || TcpStream::connect(listing.gateways[0].trim_start_matches("http://")).unwrap();
+    let ask = |method, blob: &Blob, len| {
+        let (mut socket, path, token) = (connect(), blob.path(), &listing.token);
+        let head = format!(
+            "{method} {path} HTTP/1.1\r\nHost: reel\r\nAuthorization: Bearer {token}\r\n\
+             Content-Length: {len}\r\n\r\n"
+        );
+        socket.set_read_timeout(Some(FOREVER)).unwrap();
+        socket.write_all(head.as_bytes()).unwrap();
+        BufReader::new(socket)
+    };
+    let (mut idle, mut uploaders, mut readers) = (vec![], vec![], vec![]);
+    for _ in 0..1000 {
+        idle.push(connect());
+        let mut uploader = ask("PUT", &unsent, unsent.len);
+        uploader.get_mut().write_all(&bytes[..50_000]).unwrap();
+        uploaders.push(uploader);
+        let mut reader = ask("GET", &long, 0);
+        assert_eq!(status(&mut reader), "200");
+        readers.push(reader);
+    }
+
+    cluster.read_back(&cluster.fill());
+    // A stripe for each reader would be 23 GB.
+    let fetched = cluster.count("node", "disk_read_bytes", "download");
+    assert!(fetched < 5_000_000_000, "{fetched} bytes were fetched");
+    // Besides its memory, each connection may hold three frames.
+    assert!(gateway.peak_megabytes() < 2000, "{} MB", gateway.peak_megabytes());
+
+    // The slow ones lose nothing by it.
+    for at in [0, 999] {
+        uploaders[at].get_mut().write_all(&bytes[50_000..]).unwrap();
+        assert!(status(&mut uploaders[at]).starts_with("20"));
+        let mut body = vec![0; long.len];
+        readers[at].read_exact(&mut body).unwrap();
+        assert!(body == long.bytes());
+    }
+    cluster.read_back(&[unsent]);
+}
+
+/// Reads an answer's head.
+fn status(answer: &mut impl BufRead) -> String {
+    let lines = answer.lines().map(Result::unwrap);
+    let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+    head[0].split(' ').nth(1).unwrap().into()
+}
