@@ -25,7 +25,7 @@ use tokio::{
 };
 use wire::Peer;
 
-use crate::{Client, Error, PAUSE, Result, compute};
+use crate::{Client, Error, PAUSE, Result, compute, memory::Room};
 
 /// Verified bytes are handed on in buffers of this size, each of which can be freed alone.
 const FRAME: usize = 256 << 10;
@@ -96,6 +96,7 @@ impl Client {
 struct Rows {
     slivers: Vec<Option<Bytes>>,
     decode: bool,
+    _room: Option<Room>,
 }
 
 impl Rows {
@@ -151,6 +152,8 @@ struct Gather<'a> {
     /// Each node that has come up, and whether it looks well.
     peers: HashMap<NodeId, (Peer, bool)>,
     unsent: BTreeMap<NodeId, Vec<Shard>>,
+    /// To decode the stripe in.
+    room: Option<Room>,
 }
 
 #[derive(Clone, Default)]
@@ -182,6 +185,7 @@ impl<'a> Gather<'a> {
             rows: (0..fleet.code.shards()).map(row).collect(),
             peers: HashMap::new(),
             unsent: BTreeMap::new(),
+            room: None,
         }
     }
 
@@ -194,11 +198,13 @@ impl<'a> Gather<'a> {
             let direct = wanted.iter().all(|&row| self.rows[row].sliver.is_some());
             if direct || have >= needed {
                 let slivers = self.rows.into_iter().map(|row| row.sliver).collect();
-                return Ok(Rows { slivers, decode: !direct });
+                return Ok(Rows { slivers, decode: !direct, _room: self.room });
             }
             let now = Instant::now();
             if waiting == 0 || reconsider.is_some_and(|when| when <= now) {
-                self.choose(&wanted, needed, now);
+                if !self.expect_all(&wanted, now, true) && self.may_decode(&wanted, needed).await? {
+                    self.expect_any(needed, Instant::now());
+                }
                 waiting += self.send(&answer_to);
                 reconsider =
                     self.rows.iter().filter_map(|row| row.due).filter(|&due| due > now).min();
@@ -227,12 +233,34 @@ impl<'a> Gather<'a> {
         }
     }
 
-    /// Chooses whom to ask for what, so that either the wanted rows or enough rows are expected.
-    /// Nodes that look unwell are asked only if the others can't do it.
-    fn choose(&mut self, wanted: &[usize], needed: usize, now: Instant) {
-        if wanted.iter().filter(|&&row| !self.expect(row, now, true)).count() == 0 {
-            return;
+    fn expect_all(&mut self, wanted: &[usize], now: Instant, only_well: bool) -> bool {
+        wanted.iter().filter(|&&row| !self.expect(row, now, only_well)).count() == 0
+    }
+
+    /// Finds room to decode the whole stripe, unless it is better to go on waiting for the wanted
+    /// rows. For a small read a hedge is a hundred times the work, and would feed an overload.
+    async fn may_decode(&mut self, wanted: &[usize], needed: usize) -> Result<bool> {
+        if self.room.is_some() || 2 * wanted.len() >= needed {
+            return Ok(true);
         }
+        let (memory, now) = (&self.client.memory, Instant::now());
+        let bytes = 2 * self.certified.stripe.data_len as usize;
+        self.room = memory.decoding.try_take(bytes).filter(|_| !memory.reading.is_tight());
+        if self.room.is_none() {
+            for &row in wanted {
+                self.rows[row].due = self.rows[row].due.map(|_| now + self.hedge_after);
+            }
+            if self.expect_all(wanted, now, false) {
+                return Ok(false);
+            }
+            self.room = Some(memory.decoding.take(bytes).await?);
+        }
+        Ok(true)
+    }
+
+    /// Chooses whom to ask for what, so that enough rows to decode are expected. Nodes that look
+    /// unwell are asked only if the others can't do it.
+    fn expect_any(&mut self, needed: usize, now: Instant) {
         for only_well in [true, false] {
             let expected =
                 |row: &&Row| row.sliver.is_some() || row.due.is_some_and(|due| due > now);

@@ -3,7 +3,7 @@
 //! Each stage has a pool of its own, and waits only for a later stage's, so a full pool slows
 //! the stages before it and never deadlocks them.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZero, sync::Arc, thread::available_parallelism, time::Duration};
 
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -22,6 +22,10 @@ const ADMISSION: Duration = Duration::from_millis(500);
 /// One that has been let in waits much longer, since its failure would waste the work done.
 const PATIENCE: Duration = Duration::from_secs(20);
 
+/// This lets each core save a full stripe at a time. More work in hand would only wait, and would
+/// cost page faults meanwhile.
+const WORK_PER_CORE: usize = 32 << 20;
+
 /// Bytes of a pool, given back on drop.
 pub type Room = OwnedSemaphorePermit;
 
@@ -34,16 +38,21 @@ pub struct Memory {
     pub straggling: Pool,
     /// Downloads' bytes, from their fetching to their sending.
     pub reading: Pool,
+    /// Whole stripes that are fetched and decoded for the sake of a small part.
+    pub decoding: Pool,
 }
 
 impl Memory {
     pub fn new(bytes: usize) -> Memory {
-        let eighths = |count| Pool::new(bytes / 8 * count);
+        let ninth = bytes / 9;
+        let cores = available_parallelism().map_or(1, NonZero::get).max(4);
+        let working = ninth.min(cores * WORK_PER_CORE);
         Memory {
-            filling: eighths(2),
-            saving: eighths(3),
-            straggling: eighths(1),
-            reading: eighths(2),
+            filling: Pool::new(2 * ninth),
+            saving: Pool::new(3 * working),
+            straggling: Pool::new(ninth),
+            reading: Pool::new(2 * working),
+            decoding: Pool::new(working),
         }
     }
 }
