@@ -82,7 +82,7 @@ impl Client {
         mut blob: Arc<Blob>,
         range: Range<u64>,
     ) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
-        self.memory.reading.admit().await?;
+        drop(self.memory.reading.admit().await?);
         loop {
             let mut download = self.download(blob.clone(), range.clone());
             let why = match download.next().await.transpose() {

@@ -34,9 +34,6 @@ const BLOWUP: usize = 2;
 const SLOW_AFTER: Duration = Duration::from_millis(500);
 const SMALL_PIECE: u64 = 256 << 10;
 
-/// A reader that keeps up is trusted with pieces this many times as large.
-const GROWTH: u64 = 4;
-
 /// Verified bytes, in order. It ends with an error if it can't give them all.
 pub struct Download {
     frames: mpsc::Receiver<Result<Bytes>>,
@@ -117,7 +114,7 @@ impl Feeder {
                 self.frames.reserve().await.map_err(Error::unavailable)?;
             }
             if began.elapsed() < SLOW_AFTER {
-                self.most_piece = self.most_piece.max(SMALL_PIECE).saturating_mul(GROWTH);
+                self.most_piece = self.most_piece.max(SMALL_PIECE).saturating_mul(2);
             }
         }
         Ok(())

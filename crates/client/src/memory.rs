@@ -5,10 +5,12 @@
 
 use std::{num::NonZero, sync::Arc, thread::available_parallelism, time::Duration};
 
+use futures::FutureExt;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Error, Result};
 
@@ -82,15 +84,19 @@ impl Pool {
     }
 
     /// Turns a new transfer away if the pool has more work than it can take.
-    pub async fn admit(&self) -> Result<()> {
+    ///
+    /// One that is let in counts as waiting until the answer is dropped, or for a moment if it is
+    /// slow to begin. Otherwise all who were at the door would come in for one free place.
+    pub async fn admit(&self) -> Result<AbortOnDropHandle<()>> {
         let began = Instant::now();
-        while self.waiting.count() >= CROWD {
+        while self.is_tight() && self.waiting.count() >= CROWD {
             if began.elapsed() > ADMISSION {
                 return Err(overloaded());
             }
             sleep(ADMISSION / 25).await;
         }
-        Ok(())
+        let place = self.waiting.clone();
+        Ok(AbortOnDropHandle::new(tokio::spawn(sleep(ADMISSION).map(|()| drop(place)))))
     }
 
     /// Counts a transfer among those that share the pool, until this is dropped.

@@ -44,6 +44,8 @@ pub struct Upload {
     roots: Vec<oneshot::Receiver<Root>>,
     saving: VecDeque<AbortOnDropHandle<Result<StripeId>>>,
     saved: Vec<StripeId>,
+    /// Its place in the queue, until it has a stripe to wait with.
+    arriving: Option<AbortOnDropHandle<()>>,
     _sharing: Tally,
 }
 
@@ -88,8 +90,8 @@ impl Filling {
 impl Client {
     /// Starts an upload, unless the gateway already has more than it can take.
     pub async fn upload(self: &Arc<Self>) -> Result<Upload> {
-        self.memory.saving.admit().await?;
         Ok(Upload {
+            arriving: Some(self.memory.saving.admit().await?),
             client: self.clone(),
             claim: self.session.begin_upload(),
             capacity: Stripe::capacity(self.view()?.fleet.code),
@@ -164,6 +166,7 @@ impl Upload {
 
     /// Starts saving what has arrived as a stripe.
     async fn cut(&mut self, manifest: Option<Manifest>) -> Result<()> {
+        self.arriving = None;
         self.wait_until_saving(WINDOW - 1).await?;
         let room = self.client.memory.saving.take(BLOWUP * self.filling.len + OVERHEAD).await?;
         let filling = std::mem::take(&mut self.filling);
