@@ -6,11 +6,15 @@ use std::time::Duration;
 use axum::http::HeaderMap;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use futures::{StreamExt, future::BoxFuture, stream::BoxStream};
+use futures::{StreamExt, stream::BoxStream};
 use md5::{Digest, Md5};
 use protocol::catalog::{Algorithm, Checksum, Multipart};
 use s3s::{S3Error, S3ErrorCode, TrailingHeaders, dto::StreamingBlob, s3_error};
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    sync::mpsc,
+    task::{JoinHandle, spawn_blocking},
+    time::timeout,
+};
 
 use crate::{
     checksum::{self, Hasher},
@@ -21,9 +25,9 @@ use crate::{
 /// An upload that sends nothing for this long is abandoned.
 const SILENCE: Duration = Duration::from_secs(120);
 
-/// MD5 is slower than all else that is done to a body, so it runs on another thread, on a batch
-/// of this many bytes while the next one arrives.
-const BATCH: usize = 1 << 20;
+/// MD5 is slower than all else that is done to a body, so it runs on another thread, and may lag
+/// by twice this many pieces. Those are mostly in the upload's memory too.
+const LAG: usize = 16;
 
 pub struct Incoming {
     pub size: u64,
@@ -31,9 +35,7 @@ pub struct Incoming {
     body: BoxStream<'static, Result<Bytes>>,
     claims: Claims,
     trailers: Option<TrailingHeaders>,
-    batch: Vec<Bytes>,
-    batched: usize,
-    digests: BoxFuture<'static, Digests>,
+    digester: Digester,
 }
 
 /// What a request says that its body hashes to.
@@ -44,7 +46,10 @@ struct Claims {
     checksum: Option<(Algorithm, Option<String>)>,
 }
 
-struct Digests(Md5, Option<Hasher>);
+struct Digester {
+    pieces: mpsc::Sender<Bytes>,
+    digests: JoinHandle<(Md5, Option<Hasher>)>,
+}
 
 /// The digests of a body that is what its request said.
 pub struct Verified {
@@ -64,8 +69,8 @@ impl Incoming {
         let body = futures::stream::iter(body).flatten().map(|next| next.map_err(explain));
         let incoming = Incoming::of(body.boxed(), size)?;
         let claims = Claims::of(headers)?;
-        let digests = Digests::new(claims.checksum.as_ref().map(|(algorithm, _)| *algorithm));
-        Ok(Incoming { claims, trailers, digests, ..incoming })
+        let digester = Digester::new(claims.checksum.as_ref().map(|(algorithm, _)| *algorithm));
+        Ok(Incoming { claims, trailers, digester, ..incoming })
     }
 
     /// Bytes of which nothing is claimed.
@@ -73,9 +78,8 @@ impl Incoming {
         if size > Multipart::MOST_PART_BYTES {
             fail!(EntityTooLarge, "one request takes at most 5 GiB; upload it in parts");
         }
-        let (claims, digests) = (Claims::default(), Digests::new(None));
-        let (trailers, batch) = (None, vec![]);
-        Ok(Incoming { size, left: size, body, claims, trailers, batch, batched: 0, digests })
+        let (claims, digester) = (Claims::default(), Digester::new(None));
+        Ok(Incoming { size, left: size, body, claims, trailers: None, digester })
     }
 
     /// Has the checksum worked out that a multipart upload needs of all its parts.
@@ -83,7 +87,7 @@ impl Incoming {
         if self.claims.checksum.as_ref().is_some_and(|(claimed, _)| *claimed != algorithm) {
             fail!(InvalidRequest, "the upload was begun with the checksum {algorithm:?}");
         }
-        self.digests = Digests::new(Some(algorithm));
+        self.digester = Digester::new(Some(algorithm));
         Ok(())
     }
 
@@ -95,34 +99,17 @@ impl Incoming {
         let bytes = bytes?;
         let long = || s3_error!(IncompleteBody, "the body is longer than its request says");
         self.left = self.left.checked_sub(bytes.len() as u64).ok_or_else(long)?;
-        self.batched += bytes.len() + size_of::<Bytes>();
-        self.batch.push(bytes.clone());
-        if self.batched >= BATCH {
-            self.digest_batch().await;
-        }
+        self.digester.pieces.send(bytes.clone()).await.expect("hashing doesn't panic");
         Ok(Some(bytes))
     }
 
-    async fn digest_batch(&mut self) {
-        let (mut digests, batch) = ((&mut self.digests).await, std::mem::take(&mut self.batch));
-        let work = spawn_blocking(move || {
-            for bytes in &batch {
-                digests.0.update(bytes);
-                digests.1.iter_mut().for_each(|hasher| hasher.update(bytes));
-            }
-            digests
-        });
-        self.digests = Box::pin(async { work.await.expect("hashing doesn't panic") });
-        self.batched = 0;
-    }
-
     /// For after [`Incoming::next`] has given `None`.
-    pub async fn verify(mut self) -> Result<Verified> {
+    pub async fn verify(self) -> Result<Verified> {
         if self.left > 0 {
             fail!(IncompleteBody, "the body is shorter than its request says");
         }
-        self.digest_batch().await;
-        let Digests(md5, hasher) = self.digests.await;
+        drop(self.digester.pieces);
+        let (md5, hasher) = self.digester.digests.await.expect("hashing doesn't panic");
         let found = Verified { md5: md5.finalize().into(), checksum: hasher.map(Hasher::finish) };
         if self.claims.md5.is_some_and(|claimed| claimed != found.md5) {
             fail!(BadDigest, "the body doesn't match its Content-MD5");
@@ -141,9 +128,25 @@ impl Incoming {
     }
 }
 
-impl Digests {
-    fn new(algorithm: Option<Algorithm>) -> BoxFuture<'static, Digests> {
-        Box::pin(std::future::ready(Digests(Md5::new(), algorithm.map(Hasher::new))))
+impl Digester {
+    /// It takes a thread only while it has something to hash.
+    fn new(algorithm: Option<Algorithm>) -> Digester {
+        let (pieces, mut waiting) = mpsc::channel::<Bytes>(LAG);
+        let digests = tokio::spawn(async move {
+            let (mut md5, mut hasher, mut batch) = (Md5::new(), algorithm.map(Hasher::new), vec![]);
+            while waiting.recv_many(&mut batch, LAG).await > 0 {
+                let hash = spawn_blocking(move || {
+                    for bytes in batch.drain(..) {
+                        md5.update(&bytes);
+                        hasher.iter_mut().for_each(|hasher| hasher.update(&bytes));
+                    }
+                    (md5, hasher, batch)
+                });
+                (md5, hasher, batch) = hash.await.expect("hashing doesn't panic");
+            }
+            (md5, hasher)
+        });
+        Digester { pieces, digests }
     }
 }
 
