@@ -75,9 +75,13 @@ impl Clerks {
             let mut dice = crate::dice(self.seed, "clerk", number);
             while !stop.is_cancelled() {
                 let generation = ((now() - self.began) / GENERATION_SECONDS) as u64;
-                match number < RACERS {
-                    true => self.race(&format!("{BUCKET}/shared-{generation}"), &mut dice).await,
-                    false => self.keep_and_drop(100 + generation, &mut dice).await,
+                if number < RACERS {
+                    self.race(&format!("{BUCKET}/shared-{generation}"), &mut dice).await;
+                } else {
+                    // Back to back, since with no grace a dropped blob lasts only a moment.
+                    for _ in 0..4 {
+                        self.keep_and_drop(100 + generation, &mut dice).await;
+                    }
                 }
                 pause(&mut dice).await;
             }
@@ -224,13 +228,18 @@ impl Clerks {
     /// Reads a blob by its ID. If it is absent, then so is whatever was to keep it.
     async fn look_for(&self, keeper: &str, size: u64) {
         let (began, (bytes, id)) = (now(), self.blob(size));
-        let act = match self.desk.native(Method::GET, &id, vec![]).await {
-            Some(Reply { status: 200, body, .. }) if body != bytes => Act::WrongBytes,
-            Some(Reply { status: 200, .. }) | None => return,
-            Some(Reply { status: 404 | 410, .. }) => Act::Saw(None),
-            Some(reply) => refused(&reply),
-        };
-        self.record(keeper, began, act);
+        // A gateway may serve a blob that it remembers, but gets a certificate from the ledger.
+        for path in [format!("{id}/certificate"), id.clone()] {
+            let act = match self.desk.native(Method::GET, &path, vec![]).await {
+                Some(Reply { status: 200, body, .. }) if path == id && body != bytes => {
+                    Act::WrongBytes
+                }
+                Some(Reply { status: 200, .. }) | None => continue,
+                Some(Reply { status: 404 | 410, .. }) => Act::Saw(None),
+                Some(reply) => refused(&reply),
+            };
+            self.record(keeper, began, act);
+        }
     }
 
     fn record(&self, place: &str, began: Moment, act: Act) {
