@@ -133,12 +133,13 @@ impl Txn {
             .bind(id.clone())
             .execute(&mut self.db)
             .await?;
-        let size: i64 = query_scalar("DELETE FROM blobs WHERE id = $1 RETURNING size")
+        // It is there. But were it not, an error here would stop every round, and so every change.
+        let size: Option<i64> = query_scalar("DELETE FROM blobs WHERE id = $1 RETURNING size")
             .bind(id.clone())
-            .fetch_one(&mut self.db)
+            .fetch_optional(&mut self.db)
             .await?;
-        self.head.blobs -= 1;
-        self.head.bytes -= size as u64;
+        self.head.blobs -= u64::from(size.is_some());
+        self.head.bytes -= size.unwrap_or(0) as u64;
         Ok(Some(self.drop_stripes_of(Owner::Blob(decode(&id)?)).await?))
     }
 
