@@ -21,7 +21,7 @@ use crate::{ContentId, Root, Shard, StripeId};
 const BLOCK: usize = 64 << 10;
 
 /// The most payload in a stripe; `journal/stripe-size.md` has the trade-off.
-const MOST_PAYLOAD: usize = 48_000_000;
+const MOST_PAYLOAD: usize = 24_000_000;
 
 /// Sliver numbers turn by stripe, so that no shard always holds parity. There are only a few
 /// turns, since only stripes of the same turn can share a decode when they are rebuilt.
