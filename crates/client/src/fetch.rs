@@ -48,7 +48,7 @@ impl Pace {
     }
 
     fn hedge_after(&self) -> Duration {
-        FETCH_WITHIN
+        Duration::from_millis(10)
     }
 }
 
