@@ -47,8 +47,9 @@ impl Pace {
         self.0.store((self.0.load(Relaxed) * 63 + took) / 64, Relaxed);
     }
 
+    /// It grows with the load, so that hedging doesn't add to an overload.
     fn hedge_after(&self) -> Duration {
-        Duration::from_millis(10)
+        Duration::from_millis(20) + 4 * Duration::from_micros(self.0.load(Relaxed))
     }
 }
 
