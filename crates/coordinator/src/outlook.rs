@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledger::Mirror;
 use protocol::{
-    Epoch, NodeId,
+    Epoch, NodeId, Shard, Slice,
     fleet::{Fleet, Seat},
     to_coordinator::Vitals,
 };
@@ -34,7 +34,11 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    pub fn look(&mut self, mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals) -> Left {
+    pub fn look<'a>(
+        &mut self,
+        mirror: &Mirror,
+        vitals: impl Fn(NodeId) -> Option<&'a Vitals>,
+    ) -> Left {
         let fleet = &mirror.view().fleet;
         if self.epoch != fleet.epoch {
             let slivers = 2.0 * mirror.live_stripes().max(1) as f64;
@@ -66,59 +70,33 @@ struct Load {
     busiest: f64,
 }
 
-/// A node's unready slices, by where they will come from.
-#[derive(Clone, Copy, Default)]
-struct Unready {
-    copied: f64,
-    lost: f64,
-    unmoved: f64,
-}
-
-impl Unready {
-    /// What each copied slice lacks, and each of the others. A node reports only the sum and the
-    /// worst, and rebuilding is the slower, so the worst is taken to be a rebuilt one.
-    fn lack(self, vitals: Vitals) -> (f64, f64) {
-        let (owed, worst) = (vitals.owed_slivers as f64, vitals.most_owed as f64);
-        if self.copied == 0.0 {
-            return (0.0, owed / (self.lost + self.unmoved).max(1.0));
-        }
-        let rebuilt = if self.lost == 0.0 { 0.0 } else { worst.min(owed / self.lost) };
-        ((owed - rebuilt * self.lost) / self.copied, rebuilt)
-    }
-}
-
 impl Load {
-    fn of(fleet: &Fleet, whole_slice: f64, vitals: impl Fn(NodeId) -> Vitals) -> Load {
+    fn of<'a>(
+        fleet: &Fleet,
+        whole_slice: f64,
+        vitals: impl Fn(NodeId) -> Option<&'a Vitals>,
+    ) -> Load {
         let alive = |node: &NodeId| !fleet.member(*node).is_dead();
         let keeper = |seat: &Seat| seat.keepers.iter().rev().copied().find(alive);
-        let awaited = |seat: &&Seat| !seat.ready && fleet.member(seat.holder).is_sound();
-
-        let mut unready = vec![Unready::default(); fleet.members.len()];
-        for seat in fleet.committee.iter().flatten().filter(awaited) {
-            let slices = &mut unready[seat.holder.index()];
-            match keeper(seat) {
-                Some(_) => slices.copied += 1.0,
-                None if seat.keepers.is_empty() => slices.unmoved += 1.0,
-                None => slices.lost += 1.0,
+        let awaited = |seat: &Seat| !seat.ready && fleet.member(seat.holder).is_sound();
+        let lacks = |slice, seat: &Seat| match vitals(seat.holder) {
+            Some(Vitals { epoch, owed, .. }) if *epoch == fleet.epoch => {
+                let found = owed.binary_search_by_key(&slice, |(slice, _)| *slice);
+                found.map_or(0.0, |at| owed[at].1 as f64)
             }
-        }
-        let lacks = |seat: &Seat| match vitals(seat.holder) {
             // It hasn't heard of the switch yet.
-            old if old.epoch != fleet.epoch && seat.keepers.is_empty() => 0.0,
-            old if old.epoch != fleet.epoch => whole_slice,
-            vitals => {
-                let (copied, rebuilt) = unready[seat.holder.index()].lack(vitals);
-                if keeper(seat).is_some() { copied } else { rebuilt }
-            }
+            _ if seat.keepers.is_empty() => 0.0,
+            _ => whole_slice,
         };
 
         let mut load = Load::default();
-        let (mut reads, mut receives) = (vec![0.0; unready.len()], vec![0.0; unready.len()]);
-        for seats in &fleet.committee {
+        let mut reads = vec![0.0; fleet.members.len()];
+        let mut receives = reads.clone();
+        for (volume, seats) in fleet.volumes().zip(&fleet.committee) {
             // Rebuilders share the helpers' reads, so the one furthest behind decides them.
             let mut scan = 0.0_f64;
-            for seat in seats.iter().filter(awaited) {
-                let lacks = lacks(seat);
+            for (shard, seat) in (0..).map(Shard).zip(seats).filter(|(_, seat)| awaited(seat)) {
+                let lacks = lacks(Slice { volume, shard }, seat);
                 receives[seat.holder.index()] += lacks;
                 if let Some(keeper) = keeper(seat) {
                     reads[keeper.index()] += lacks;
@@ -169,7 +147,7 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use protocol::{
-        ClusterId, Code,
+        ClusterId, Code, Volume,
         fleet::{Profile, Settings},
     };
 
@@ -195,12 +173,17 @@ mod tests {
     #[test]
     fn the_work_is_charged_to_the_old_holder_and_after_its_crash_to_the_helpers() {
         let mut fleet = changing();
-        let owing = |node: NodeId| {
-            let most_owed = if node.0 == 10 { 10 } else { 30 };
-            Vitals { epoch: Epoch(2), owed_slivers: 2 * most_owed, most_owed, ..Vitals::default() }
-        };
+        let vitals = [(0, 10), (2, 30)].map(|(first, lacks)| {
+            let owed = |shard| (Slice { volume: Volume(0), shard: Shard(shard) }, lacks);
+            Vitals {
+                epoch: Epoch(2),
+                owed: vec![owed(first), owed(first + 1)],
+                ..Vitals::default()
+            }
+        });
+        let owing = |node: NodeId| vitals.get(node.index() - 10);
         let load = |to_copy, to_rebuild, busiest| Load { to_copy, to_rebuild, busiest };
-        assert_eq!(Load::of(&fleet, 50.0, |_| Vitals::default()), load(200.0, 0.0, 200.0));
+        assert_eq!(Load::of(&fleet, 50.0, |_| None), load(200.0, 0.0, 200.0));
         assert_eq!(Load::of(&fleet, 50.0, owing), load(80.0, 0.0, 80.0));
         fleet.members[0].dead_since = Some(Duration::ZERO);
         assert_eq!(Load::of(&fleet, 50.0, owing), load(0.0, 80.0, 120.0));

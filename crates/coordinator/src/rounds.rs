@@ -23,7 +23,7 @@ const ROUND: Duration = Duration::from_millis(200);
 const SESSION_PATIENCE: u32 = 6;
 
 /// When any coordinator last heard a node, in the ledger's time.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sighting {
     at: Duration,
     incarnation: Option<Incarnation>,
@@ -170,10 +170,10 @@ async fn take_census(
     let now = txn.now();
     let mut census: Vec<Sighting> = txn.document("census").await?.unwrap_or_default();
     census.resize(txn.fleet().members.len(), Sighting::default());
-    for (node, &(when, incarnation, vitals)) in heard {
+    for (node, (when, incarnation, vitals)) in heard {
         let at = now.saturating_sub(when.elapsed());
         if let Some(sighting) = census.get_mut(node.index()).filter(|sighting| sighting.at <= at) {
-            *sighting = Sighting { at, incarnation: Some(incarnation), vitals };
+            *sighting = Sighting { at, incarnation: Some(*incarnation), vitals: vitals.clone() };
         }
     }
     for (sighting, member) in census.iter_mut().zip(&txn.fleet().members) {

@@ -16,15 +16,15 @@ use crate::{
     warnings::{self, names},
 };
 
-fn vitals(census: &Census) -> impl Fn(NodeId) -> Vitals + Copy {
-    |node| census.get(node.index()).map(|sighting| sighting.vitals).unwrap_or_default()
+fn vitals<'a>(census: &'a Census) -> impl Fn(NodeId) -> Option<&'a Vitals> {
+    |node| census.get(node.index()).map(|sighting| &sighting.vitals)
 }
 
 impl Coordinator {
     pub(crate) async fn status(self: Arc<Self>, _: GetStatus) -> Result<Status, Refusal> {
         let census = self.rounds.lock().census.clone();
         let look = |mirror: &Mirror| {
-            let status = status(mirror, vitals(&census), self.progress(mirror, &census));
+            let status = status(mirror, &census, self.progress(mirror, &census));
             (status, mirror.view().clone(), operators::slice_bytes(mirror))
         };
         let (mut status, view, slice_bytes) = self.current(look).await?;
@@ -38,8 +38,8 @@ impl Coordinator {
         let change = fleet.change()?;
         let left = self.outlook.lock().look(mirror, vitals(census));
 
-        let current = census.iter().map(|s| s.vitals).filter(|vitals| vitals.epoch == fleet.epoch);
-        let sum = |of: fn(Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
+        let current = census.iter().map(|s| &s.vitals).filter(|vitals| vitals.epoch == fleet.epoch);
+        let sum = |of: fn(&Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
         let total_bytes = change.move_bytes + change.rebuild_bytes;
         let hindrance = fleet.hindrance(now);
         Some(Progress {
@@ -58,14 +58,14 @@ impl Coordinator {
     }
 }
 
-fn status(mirror: &Mirror, vitals: impl Fn(NodeId) -> Vitals, change: Option<Progress>) -> Status {
+fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status {
     let (fleet, now) = (&mirror.view().fleet, mirror.now());
     let (blobs, bytes) = mirror.totals();
     let nodes = fleet.nodes().zip(fleet.shares()).map(|((node, member), share)| NodeStatus {
         name: member.profile.name.clone(),
         state: member.state(share),
         shards: share.most_shards,
-        stored_bytes: vitals(node).stored_bytes,
+        stored_bytes: vitals(census)(node).map_or(0, |vitals| vitals.stored_bytes),
         capacity: member.profile.capacity,
         domain: member.profile.domain.clone(),
         address: member.profile.address.clone(),

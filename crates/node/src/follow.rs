@@ -112,7 +112,7 @@ impl Node {
             incarnation: joined.incarnation,
             tick: standing.tick,
             following: standing.stock.keys().copied().collect(),
-            vitals: self.vitals(readiness.epoch, &owed),
+            vitals: self.vitals(&readiness, owed),
             readiness,
         }
     }

@@ -7,7 +7,7 @@ use std::sync::{
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use protocol::{Epoch, Purpose, to_coordinator::Vitals};
+use protocol::{Epoch, Purpose, fleet::Readiness, to_coordinator::Vitals};
 use telemetry::Sink;
 use tokio::time::Instant;
 
@@ -51,7 +51,8 @@ impl Node {
     }
 
     /// `owed` is the slivers that each unready slice lacks.
-    pub(crate) fn vitals(&self, epoch: Epoch, owed: &[u64]) -> Vitals {
+    pub(crate) fn vitals(&self, readiness: &Readiness, owed: Vec<u64>) -> Vitals {
+        let epoch = readiness.epoch;
         let stats = self.store.stats();
         let healed = [Purpose::Copy, Purpose::Rebuild].map(|purpose| stats.written_bytes(purpose));
         let mut before = self.counts.healed_before.lock();
@@ -60,8 +61,7 @@ impl Node {
         }
         Vitals {
             stored_bytes: stats.stored_bytes,
-            owed_slivers: owed.iter().sum(),
-            most_owed: owed.iter().copied().max().unwrap_or(0),
+            owed: readiness.unready.iter().copied().zip(owed).collect(),
             epoch,
             copied_bytes: healed[0] - before.1[0],
             rebuilt_bytes: healed[1] - before.1[1],

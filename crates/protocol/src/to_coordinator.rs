@@ -8,8 +8,8 @@ use utoipa::ToSchema;
 
 use crate::{
     Access, Ack, Blob, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation, Lease,
-    NodeId, Session, StockDelta, Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId, Volume,
-    Witness,
+    NodeId, Session, Slice, StockDelta, Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId,
+    Volume, Witness,
     call::calls,
     fleet::{Duties, Fleet, Profile, Readiness, Seat},
     report::{Forecast, Status},
@@ -77,13 +77,11 @@ pub struct Heartbeat {
 }
 
 /// Figures for operators. No decision rests on them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
     pub stored_bytes: u64,
-    /// Slivers to fetch before all its slices are ready.
-    pub owed_slivers: u64,
-    /// The most of them for any one slice.
-    pub most_owed: u64,
+    /// The slivers that each unready slice lacks. In order.
+    pub owed: Vec<(Slice, u64)>,
     /// The epoch whose slices those are.
     pub epoch: Epoch,
     /// Since that epoch began, or since the node started if that was later.
