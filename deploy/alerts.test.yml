@@ -40,7 +40,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: The change will miss its bound, or has. `shardtide status` says what it waits for.
+              summary: The change will run to its bound, or past it. `shardtide status` says what it waits for.
 
   - name: full and fast-filling disks, but not one that is being handed its share
     interval: 5m

@@ -23,13 +23,13 @@ groups:
       - alert: ShardtideChangeLate
         expr: >
           max by (cluster) (
-            shardtide_change_elapsed_seconds + shardtide_change_left_seconds
-              - shardtide_change_bound_seconds
-          ) > 0
+            (shardtide_change_elapsed_seconds + shardtide_change_left_seconds)
+              / shardtide_change_bound_seconds
+          ) > 0.99
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The change will miss its bound, or has. `shardtide status` says what it waits for.
+          summary: The change will run to its bound, or past it. `shardtide status` says what it waits for.
 
       # No plan fills a node beyond 90%, so a fleet that is that full can't replace one.
       - alert: ShardtideDiskFilling

@@ -121,8 +121,9 @@ impl Load {
 struct Pace {
     /// The repair rate, and how many old copies are with the dead.
     circumstances: (u64, usize),
-    since: Duration,
-    seconds_then: f64,
+    /// The time, and the seconds then left at the full rate: at the turn, and when those last moved.
+    first: (f64, f64),
+    last: (f64, f64),
 }
 
 impl Pace {
@@ -130,17 +131,29 @@ impl Pace {
     /// It outweighs the second by which their reports lag.
     const BENEFIT_OF_DOUBT: f64 = 2.0;
 
+    /// Until this share of the work has been seen done, they are taken to keep to it still.
+    const EVIDENCE: f64 = 0.05;
+
     /// Takes the seconds left at the full rate, and gives them at the pace seen.
     fn correct(&mut self, fleet: &Fleet, seconds: f64, now: Duration) -> f64 {
         let keepers = fleet.committee.iter().flatten().flat_map(|seat| &seat.keepers);
         let dead = keepers.filter(|&&keeper| fleet.member(keeper).is_dead()).count();
-        let circumstances = (fleet.settings.repair_rate, dead);
-        if circumstances != self.circumstances || seconds > self.seconds_then {
-            *self = Pace { circumstances, since: now, seconds_then: seconds };
+        let (circumstances, now) = ((fleet.settings.repair_rate, dead), now.as_secs_f64());
+        if circumstances != self.circumstances || seconds > self.first.1 {
+            *self = Pace { circumstances, first: (now, seconds), last: (now, seconds) };
+        } else if seconds != self.last.1 {
+            self.last = (now, seconds);
         }
-        let took = now.saturating_sub(self.since).as_secs_f64() + Self::BENEFIT_OF_DOUBT;
-        let done = self.seconds_then - seconds + Self::BENEFIT_OF_DOUBT;
-        seconds * took / done
+        let (took, done) = (self.last.0 - self.first.0, self.first.1 - seconds);
+        let slowness = (took + Self::BENEFIT_OF_DOUBT) / (done + Self::BENEFIT_OF_DOUBT);
+        let (when, left) = match done >= Self::EVIDENCE * self.first.1 {
+            true => (self.last.0, seconds * slowness),
+            false => self.first,
+        };
+        // A batch shows only once it is written, and a rebuild's can be all that a small node
+        // owes. So the clock runs on between them; but what is overdue gets later, not nearer.
+        let waited = now - when;
+        (left - waited).max(waited / 4.0)
     }
 }
 
@@ -199,5 +212,7 @@ mod tests {
         assert_eq!(left(&fleet, 600.0, 600), 1196.0);
         fleet.members[0].dead_since = Some(Duration::ZERO);
         assert_eq!(left(&fleet, 800.0, 601), 800.0);
+        assert_eq!(left(&fleet, 800.0, 901), 500.0, "a long batch is no stall");
+        assert_eq!(left(&fleet, 800.0, 4601), 1000.0);
     }
 }

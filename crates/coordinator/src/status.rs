@@ -42,10 +42,15 @@ impl Coordinator {
         let sum = |of: fn(&Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
         let total_bytes = change.move_bytes + change.rebuild_bytes;
         let hindrance = fleet.hindrance(now);
+        // At the bound, slow holders that are within f stop being waited for.
+        let limit = match fleet.hindrance(change.due) {
+            None => change.due.saturating_sub(now).as_secs_f64(),
+            Some(_) => f64::INFINITY,
+        };
         Some(Progress {
             elapsed_seconds: now.saturating_sub(change.began).as_secs_f64(),
             bound_seconds: change.due.saturating_sub(change.began).as_secs_f64(),
-            left_seconds: left.seconds,
+            left_seconds: left.seconds.min(limit),
             left_at_full_rate_seconds: left.seconds_at_full_rate,
             total_bytes,
             left_bytes: left.to_copy.saturating_add(left.to_rebuild).min(total_bytes),

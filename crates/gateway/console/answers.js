@@ -42,7 +42,7 @@ function change({ change, epoch, next_change_seconds: next }) {
   const { elapsed_seconds: elapsed, left_seconds: seconds, bound_seconds: bound } = change;
   const [tone, answer] = change.blocked
     ? [".bad", "It can't finish"]
-    : [elapsed + seconds > bound ? ".warn" : "", `In about ${time(Math.max(seconds, 1))}`];
+    : [elapsed + seconds > 0.99 * bound ? ".warn" : "", `In about ${time(Math.max(seconds, 1))}`];
   const stage =
     left === 0 ? "finishing"
     : change.left_to_rebuild_bytes > left / 100 ? "rebuilding what no living node has"

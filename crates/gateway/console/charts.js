@@ -1,6 +1,6 @@
 // Rates and latency over time, with the changes shaded.
 
-import { $, key, make, number, show, time } from "./page.js";
+import { $, key, make, show, time } from "./page.js";
 
 const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [330, 120, 36, 10, 102];
 
@@ -38,7 +38,7 @@ export function showCharts(windows, { changes }) {
       draw("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title },
         ...[0, top / 2, top].flatMap((value) => [
           draw("line", { x1: LEFT, x2: WIDTH, y1: y(value), y2: y(value) }),
-          label(LEFT - 4, y(value) + 3, "end", number(value)),
+          label(LEFT - 4, y(value) + 3, "end", value.toLocaleString("en", { notation: "compact" })),
         ]),
         ...shades.map(({ epoch, began, ended }) => draw("rect",
           { x: x(began), width: Math.max(x(ended) - x(began), 1), y: TOP, height: BOTTOM - TOP },
