@@ -124,6 +124,8 @@ struct Pace {
     /// The time, and the seconds then left at the full rate: at the turn, and when those last moved.
     first: (f64, f64),
     last: (f64, f64),
+    /// The first batches have arrived. Waiting for those says nothing of the pace after them.
+    under_way: bool,
 }
 
 impl Pace {
@@ -140,13 +142,22 @@ impl Pace {
         let dead = keepers.filter(|&&keeper| fleet.member(keeper).is_dead()).count();
         let (circumstances, now) = ((fleet.settings.repair_rate, dead), now.as_secs_f64());
         if circumstances != self.circumstances || seconds > self.first.1 {
-            *self = Pace { circumstances, first: (now, seconds), last: (now, seconds) };
+            *self = Pace {
+                circumstances,
+                first: (now, seconds),
+                last: (now, seconds),
+                under_way: false,
+            };
         } else if seconds != self.last.1 {
             self.last = (now, seconds);
         }
+        let evident = |(_, then): (f64, f64)| then - seconds >= Self::EVIDENCE * then;
+        if !self.under_way && evident(self.first) {
+            (self.first, self.under_way) = (self.last, true);
+        }
         let (took, done) = (self.last.0 - self.first.0, self.first.1 - seconds);
         let slowness = (took + Self::BENEFIT_OF_DOUBT) / (done + Self::BENEFIT_OF_DOUBT);
-        let (when, left) = match done >= Self::EVIDENCE * self.first.1 {
+        let (when, left) = match evident(self.first) {
             true => (self.last.0, seconds * slowness),
             false => self.first,
         };
@@ -209,7 +220,8 @@ mod tests {
             pace.correct(fleet, seconds, Duration::from_secs(now)).round()
         };
         assert_eq!(left(&fleet, 900.0, 0), 900.0);
-        assert_eq!(left(&fleet, 600.0, 600), 1196.0);
+        assert_eq!(left(&fleet, 800.0, 400), 800.0);
+        assert_eq!(left(&fleet, 700.0, 600), 1386.0);
         fleet.members[0].dead_since = Some(Duration::ZERO);
         assert_eq!(left(&fleet, 800.0, 601), 800.0);
         assert_eq!(left(&fleet, 800.0, 901), 500.0, "a long batch is no stall");
