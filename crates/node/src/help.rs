@@ -23,6 +23,7 @@ use tokio::time::Instant;
 use crate::{
     Node,
     serve::{Answer, distinct, fits_a_reply},
+    trial::SCAN_FOR_EACH,
 };
 
 /// With f shards lost this is the symbols of over 2 GB of slivers, which is how far one rebuilder
@@ -67,6 +68,9 @@ struct Kept {
 
 impl Scans {
     fn note(&self, call: &Symbols) {
+        if *SCAN_FOR_EACH {
+            return;
+        }
         let mut kept = self.0.lock();
         kept.asked = Some(Instant::now());
         let lost = call.lost.iter().chain(call.targets.iter().copied());
@@ -80,6 +84,9 @@ impl Scans {
     }
 
     fn slot(&self, id: StripeId, axis: Axis) -> Slot {
+        if *SCAN_FOR_EACH {
+            return Slot::default();
+        }
         let mut kept = self.0.lock();
         kept.asked = Some(Instant::now());
         kept.slots.entry((id, axis)).or_default().clone()
@@ -114,6 +121,7 @@ impl Node {
         }
         check_stripe_count(&call.stripes)?;
         distinct(&call.from).and(distinct(&call.targets))?;
+        self.counts.repair_call();
         self.scans.note(&call);
         let (mut gave, mut body) = (Gave::default(), vec![]);
         let numbers: Vec<u32> = call.stripes.iter().collect();

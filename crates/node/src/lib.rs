@@ -11,6 +11,7 @@ mod serve;
 mod standing;
 mod sweep;
 mod throttle;
+mod trial;
 mod watchdog;
 
 use std::{path::PathBuf, sync::Arc};
@@ -52,6 +53,7 @@ pub struct Node {
     reading: Throttle,
     receiving: Throttle,
     scans: help::Scans,
+    rounds: heal::Rounds,
     watchdog: watchdog::Watchdog,
     scrubbing: tokio::sync::Mutex<()>,
     /// Wakes the healing loop.
@@ -88,6 +90,7 @@ impl Node {
             reading: Throttle::new(),
             receiving: Throttle::new(),
             scans: help::Scans::default(),
+            rounds: heal::Rounds::default(),
             watchdog: watchdog::Watchdog::default(),
             scrubbing: tokio::sync::Mutex::default(),
             work_found: Notify::new(),
@@ -107,6 +110,8 @@ impl Node {
             .exchange(Self::handoff)
             .exchange(Self::salvage)
             .exchange(Self::symbols)
+            .exchange(Self::deliver)
+            .call(Self::gather)
             .call(Self::survey)
             .call(Self::audit)
             .call(Self::scrub_now)
