@@ -23,7 +23,6 @@ use tokio::time::Instant;
 use crate::{
     Node,
     serve::{Answer, distinct, fits_a_reply},
-    trial::SCAN_FOR_EACH,
 };
 
 /// With f shards lost this is the symbols of over 2 GB of slivers, which is how far one rebuilder
@@ -68,9 +67,6 @@ struct Kept {
 
 impl Scans {
     fn note(&self, call: &Symbols) {
-        if *SCAN_FOR_EACH {
-            return;
-        }
         let mut kept = self.0.lock();
         kept.asked = Some(Instant::now());
         let lost = call.lost.iter().chain(call.targets.iter().copied());
@@ -84,9 +80,6 @@ impl Scans {
     }
 
     fn slot(&self, id: StripeId, axis: Axis) -> Slot {
-        if *SCAN_FOR_EACH {
-            return Slot::default();
-        }
         let mut kept = self.0.lock();
         kept.asked = Some(Instant::now());
         kept.slots.entry((id, axis)).or_default().clone()
@@ -121,7 +114,6 @@ impl Node {
         }
         check_stripe_count(&call.stripes)?;
         distinct(&call.from).and(distinct(&call.targets))?;
-        self.counts.repair_call();
         self.scans.note(&call);
         let (mut gave, mut body) = (Gave::default(), vec![]);
         let numbers: Vec<u32> = call.stripes.iter().collect();

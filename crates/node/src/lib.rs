@@ -11,7 +11,6 @@ mod serve;
 mod standing;
 mod sweep;
 mod throttle;
-mod trial;
 mod watchdog;
 
 use std::{path::PathBuf, sync::Arc};
@@ -53,7 +52,6 @@ pub struct Node {
     reading: Throttle,
     receiving: Throttle,
     scans: help::Scans,
-    rounds: heal::Rounds,
     watchdog: watchdog::Watchdog,
     scrubbing: tokio::sync::Mutex<()>,
     /// Wakes the healing loop.
@@ -90,7 +88,6 @@ impl Node {
             reading: Throttle::new(),
             receiving: Throttle::new(),
             scans: help::Scans::default(),
-            rounds: heal::Rounds::default(),
             watchdog: watchdog::Watchdog::default(),
             scrubbing: tokio::sync::Mutex::default(),
             work_found: Notify::new(),
@@ -110,8 +107,6 @@ impl Node {
             .exchange(Self::handoff)
             .exchange(Self::salvage)
             .exchange(Self::symbols)
-            .exchange(Self::deliver)
-            .call(Self::gather)
             .call(Self::survey)
             .call(Self::audit)
             .call(Self::scrub_now)

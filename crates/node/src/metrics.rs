@@ -15,7 +15,6 @@ use crate::Node;
 
 pub struct Counts {
     scrubs: AtomicU64,
-    repair_calls: AtomicU64,
     /// When the last pass ended, or else when the node started.
     scrubbed: Mutex<Instant>,
     whole_stripe_decodes: AtomicU64,
@@ -27,7 +26,6 @@ impl Default for Counts {
     fn default() -> Counts {
         Counts {
             scrubs: AtomicU64::default(),
-            repair_calls: AtomicU64::default(),
             scrubbed: Mutex::new(Instant::now()),
             whole_stripe_decodes: AtomicU64::default(),
             healed_before: Mutex::default(),
@@ -39,10 +37,6 @@ impl Counts {
     pub fn scrubbed(&self) {
         self.scrubs.fetch_add(1, Relaxed);
         *self.scrubbed.lock() = Instant::now();
-    }
-
-    pub fn repair_call(&self) {
-        self.repair_calls.fetch_add(1, Relaxed);
     }
 
     pub fn decoded_whole_stripe(&self) {
@@ -92,11 +86,6 @@ impl Node {
             unscrubbed.as_secs_f64(),
         );
         sink.counter("rotten_slivers", "Slivers that failed their checksum", stats.rotten);
-        sink.counter(
-            "repair_calls",
-            "Served for rebuilding",
-            self.counts.repair_calls.load(Relaxed),
-        );
         sink.counter("scrubs", "Finished passes over the disk", self.counts.scrubs.load(Relaxed));
         sink.counter(
             "whole_stripe_decodes",

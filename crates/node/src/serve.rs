@@ -101,7 +101,6 @@ impl Node {
     }
 
     pub(crate) async fn salvage(self: Arc<Self>, call: Salvage, _: Bytes) -> Answer<Fetched> {
-        self.counts.repair_call();
         self.fetch_for_repair(call.0, Purpose::Rebuild).await
     }
 
@@ -116,7 +115,6 @@ impl Node {
     pub(crate) async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
         self.joined()?;
         self.watchdog.check()?;
-        self.counts.repair_call();
         let mut alike: Vec<Holding> = vec![];
         for slice in self.slices_of(call.volume) {
             let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));

@@ -17,8 +17,6 @@ calls! {
     6: Symbols => Gave, Rebuild;
     7: Scrub => (), Scrub;
     8: Audit => Vec<Holding>, Scrub;
-    9: Gather => (), Rebuild;
-    10: Deliver => (), Rebuild;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
 }
@@ -138,21 +136,6 @@ impl Gave {
         roots.wrapping_add(u64::from_le_bytes(*stripe.root.0.first_chunk().expect("32 bytes")))
     }
 }
-
-/// Asks a node to rebuild, for every holder, the stripes whose numbers are `place` modulo `of`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Gather {
-    pub volume: Volume,
-    pub stripes: StripeSet,
-    pub place: u32,
-    pub of: u32,
-    /// How long the caller has got nowhere.
-    pub stalled: std::time::Duration,
-}
-
-/// Brings rebuilt slivers to their holder. They are the body, in order.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Deliver(pub Fetch);
 
 /// Reads and checks all that the node holds, and forgets what has rotted.
 #[derive(Debug, Serialize, Deserialize)]

@@ -84,7 +84,7 @@ impl Layout {
     }
 
     pub(crate) fn secondary_len(self) -> usize {
-        if *crate::FLAT { 0 } else { self.primaries_needed() * self.symbol_len }
+        self.primaries_needed() * self.symbol_len
     }
 
     /// How many symbols at the start of a sliver of `axis` can be anything but zeros.

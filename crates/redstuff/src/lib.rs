@@ -32,10 +32,6 @@ pub use layout::Layout;
 pub use repair::{Rebuild, Source, rebuild, symbols};
 pub use stripe::Encoded;
 
-/// `STORM_CODE=flat`: every secondary is empty, which leaves plain Reed-Solomon.
-pub static FLAT: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("STORM_CODE").is_ok_and(|value| value == "flat"));
-
 /// Why slivers or symbols could not be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {

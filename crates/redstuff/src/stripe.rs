@@ -35,7 +35,7 @@ impl Layout {
             layout: self,
             payload,
             parity_primaries: self.parity_primaries(payload),
-            secondaries: if *crate::FLAT { vec![] } else { self.secondaries(payload) },
+            secondaries: self.secondaries(payload),
         }
     }
 

@@ -22,7 +22,7 @@ const SURVEY_LULL: Duration = Duration::from_secs(4);
 
 pub struct Atlas {
     survey: Survey,
-    pub roster: Roster,
+    roster: Roster,
     asked: BTreeSet<NodeId>,
     /// In the order in which they are asked for help, which is the same for every rebuilder.
     sources: Vec<Source>,
@@ -137,20 +137,6 @@ impl Atlas {
 
     pub fn healable_shards(&self) -> usize {
         self.roster.healable
-    }
-
-    /// The slivers that nobody has, of the shards whose holders are alive.
-    pub fn everyones_wants(&self) -> Wants {
-        let mut wants = Wants::default();
-        for (shard, seat) in (0..).map(Shard).zip(&self.roster.seats) {
-            if self.roster.addresses.contains_key(&seat.holder) {
-                for axis in Axis::BOTH {
-                    wants.add(axis, shard, self.survey.stripes.clone());
-                }
-            }
-        }
-        self.take_copies(&mut wants);
-        wants
     }
 
     /// For each shard, the stripes whose sliver nobody has.

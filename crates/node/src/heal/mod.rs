@@ -7,7 +7,6 @@
 
 mod atlas;
 mod copy;
-mod gatherer;
 mod rebuild;
 mod rota;
 mod salvage;
@@ -33,9 +32,8 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, sleep},
 };
 
-pub use self::gatherer::Rounds;
 use self::{atlas::Atlas, rota::Rota, wants::Wants};
-use crate::{Node, background, trial::GATHERERS};
+use crate::{Node, background};
 
 /// A gateway goes on delivering after the quorum, so a new stripe's slivers are given this long
 /// to arrive before they count as missed.
@@ -164,9 +162,7 @@ impl Pass<'_> {
         }
         let copy = join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has)));
         let rebuild = async {
-            if let Some(gatherers) = GATHERERS.filter(|_| !wants.is_empty()) {
-                self.ask_gatherers(&atlas.roster, &wants, gatherers).await;
-            } else if !wants.is_empty() {
+            if !wants.is_empty() {
                 atlas.survey(&self.node.network, atlas.everyone(), self.rota(&atlas)).await;
                 join_all(Axis::BOTH.map(|axis| self.rebuild(&atlas, &wants, axis))).await;
             }
@@ -212,15 +208,6 @@ impl Pass<'_> {
         if !self.is_over() {
             self.note(work.await);
         }
-    }
-
-    /// Puts rebuilt slivers where they belong.
-    async fn place(&self, atlas: &Atlas, slivers: Vec<store::Sliver>) -> Result<(), Refusal> {
-        if GATHERERS.is_none() {
-            return self.write(slivers, protocol::Purpose::Rebuild).await;
-        }
-        self.pass_on(&atlas.roster, slivers).await;
-        Ok(())
     }
 
     async fn write(

@@ -11,7 +11,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use protocol::{
-    Axis, Code, Refusal, Shard, ShardSet, Stripe, StripeSet,
+    Axis, Code, Purpose, Refusal, Shard, ShardSet, Stripe, StripeSet,
     to_node::{Gave, Symbols},
 };
 use redstuff::Rebuild;
@@ -110,12 +110,12 @@ impl Pass<'_> {
             targets: shards.clone(),
             lost: source.news_of(lost),
         };
-        while !*redstuff::FLAT && self.gather(atlas, axis, &mut jobs, call).await {}
+        while self.gather(atlas, axis, &mut jobs, call).await {}
 
         let (done, short): (Vec<_>, Vec<_>) =
             jobs.into_iter().partition(|j| j.rebuild.missing() == 0);
         slivers.extend(background::run(move || decode(code, axis, done)).await?);
-        self.place(atlas, slivers).await?;
+        self.write(slivers, Purpose::Rebuild).await?;
         if axis == Axis::Primary {
             for Job { stripe, targets, .. } in short {
                 self.salvage_if_hopeless(atlas, stripe, &targets).await?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use protocol::{
-    Axis, Refusal, Shard, ShardSet, Stripe, Tree,
+    Axis, Purpose, Refusal, Shard, ShardSet, Stripe, Tree,
     to_node::{Fetch, Salvage},
 };
 use store::Sliver;
@@ -27,8 +27,7 @@ impl Pass<'_> {
     ) -> Result<(), Refusal> {
         let (code, axis) = (self.code, Axis::Primary);
         let hopeful = atlas.healable_shards() >= code.columns();
-        let patience = if hopeful { LONG_PATIENCE } else { PATIENCE };
-        if (self.stalled < patience && !*redstuff::FLAT) || self.is_over() {
+        if self.stalled < if hopeful { LONG_PATIENCE } else { PATIENCE } || self.is_over() {
             return Ok(());
         }
         let layout = stripe.layout(code);
@@ -72,6 +71,6 @@ impl Pass<'_> {
         });
         let slivers = slivers.await?;
         self.node.counts.decoded_whole_stripe();
-        self.place(atlas, slivers).await
+        self.write(slivers, Purpose::Rebuild).await
     }
 }
