@@ -52,3 +52,27 @@ Upload latency is p50 / p99 in ms; CPU is all nodes' for the whole run.
 Calls to one helper for different volumes travel together but are still separate calls. Merging them
 would cut their number about sixfold on 2,000 nodes. It matters only while nodes hold a few megabytes.
 
+## Switched off
+
+In commit 7216d57, `STORM_CONTROL=off` has helpers keep no symbols, and scan anew for each request.
+The rest, the rota and the rate included, is as it was. On [a short storm](gatherer.md#the-storm),
+400 nodes at 2 MB/s with 30 crashes, on a busy machine:
+
+| each run | on | off |
+| --- | --- | --- |
+| survivors read, GB | 4.52, 4.56 | 116, 133 |
+| **over the 4.9 GB that they stored** | **0.92, 0.93** | **24, 27** |
+| rebuilt, MB | 402, 401 | 352, 401 |
+| all nodes' CPU, s | 74, 67 | 689, 766 |
+| **until every holder was whole, s** | **9.9, 9.8** | **190, 205** |
+
+Each rebuilder costs every survivor a scan, so reads and time grow with the number of crashes. The
+network sees none of it: 434 MB either way.
+
+Switched off, the change still "finished" within its bound of 33 s, but only by counting the 30
+successors as failed. A run that was stopped there had read 40 GB and **rebuilt nothing**: helpers
+serve everybody in turn, so no batch is complete until nearly all are.
+
+No answer was wrong. The first run with it off twice stalled for 6 s, over the limit of 5, while
+other work had the load average in the hundreds. The second, on a quieter machine and rebased over
+01e891f, had no stall.
