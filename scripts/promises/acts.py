@@ -1,0 +1,332 @@
+"""What is done to the cluster, act by act. The seed picks its shape, the order and the victims."""
+
+import contextlib
+import json
+import os
+import random
+import sqlite3
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .clients import HOLDERS, MIB, STRIPE, Client, Crowd
+from .cluster import Cluster, Stuck, wait_for
+from .record import Record, bytes_of, digest, id_of, new_blob, now
+
+# Nodes, n and f. Each lets two nodes fail.
+SHAPES = [(10, 40, 8), (10, 1000, 200), (7, 7, 2), (12, 100, 18)]
+
+# In these only nodes fail, and within f, so nothing may be refused or slow.
+GENTLE = ["leavers_crash", "successors_fail", "disks_go_back", "disks_rot"]
+ROUGH = ["others_crash_next", "the_front_fails", "everything_is_killed", "a_change_sticks", "transfers_resume"]
+LAST = ["more_than_f_die", "the_ledger_goes_back", "everything_rots"]
+NAMES = GENTLE + ROUGH + LAST
+
+
+def play(program, seed, folder, names):
+    record = Record(folder / "record.jsonl")
+    threading.Thread(target=take_pulse, args=(record,), daemon=True).start()
+    stage = Stage(Cluster(program, folder / "cluster", record), record, seed, folder / "scratch")
+    try:
+        stage.set_up()
+        stage.crowd.work()
+        for name in stage.rng.sample(2 * (GENTLE + ROUGH), 2 * len(GENTLE + ROUGH)):
+            if name in names:
+                stage.act(name)
+                stage.act("recover")
+        stage.act("take_stock")
+        for name in LAST:
+            if name in names:
+                stage.act(name)
+        record.add("end")
+    except Stuck as why:
+        record.add("broke-off", why=str(why), said=stage.cluster.run("status", "--json").stdout)
+    finally:
+        stage.cluster.down()
+
+
+def take_pulse(record):
+    """Notes when this process itself was kept waiting, to tell a busy machine from a stalled cluster."""
+    while True:
+        t0 = now()
+        time.sleep(0.05)
+        if now() - t0 > 0.25:
+            record.add("starved", t0=t0)
+
+
+class Stage:
+    def __init__(self, cluster, record, seed, scratch):
+        self.cluster, self.record, self.seed, self.scratch = cluster, record, seed, scratch
+        self.rng = random.Random(seed)
+        scratch.mkdir()
+
+    def set_up(self):
+        nodes, n, f = SHAPES[self.seed % len(SHAPES)]
+        self.cluster.up("--nodes", nodes, "--shards", n, "--tolerate", f, "--gateways", 3, "--coordinators", 2,
+                        "--dead-after", "4s", "--repair-rate", "20MB")
+        grace = self.rng.choice([0, 0, 1])
+        self.cluster.ask("retention", "--grace", f"{grace}s")
+        roles = {name: "write" for name in HOLDERS} | {"reader": "read"}
+        tokens = {name: self.cluster.ask("token", "create", name, "--role", role)["token"] for name, role in roles.items()}
+        self.record.add("begin", seed=self.seed, nodes=nodes, n=n, f=f, grace=grace)
+        self.crowd = Crowd(self.seed, self.cluster.file(), self.record, tokens)
+        self.me = Client(self.crowd, "stage")
+        wait_for("a bucket", lambda: self.me.web.s3("PUT").status in (200, 409))
+        for size in (0, STRIPE, STRIPE + 1):
+            self.me.put(new_blob(self.rng, size))
+
+    def act(self, name):
+        t0 = now()
+        try:
+            getattr(self, name)()
+        finally:
+            ended = self.cluster.ended_by_themselves()
+            self.record.add("act", t0=t0, name=name, gentle=name in GENTLE, ended=ended, load=os.getloadavg()[0])
+            print(f"{name}: {now() - t0:.0f} s", flush=True)
+
+    def pause(self, most):
+        time.sleep(self.rng.uniform(most / 3, most))
+
+    def status(self):
+        return self.cluster.ask("status")
+
+    def nodes(self, state):
+        return sorted(node["name"] for node in self.status()["nodes"] if node["state"] == state)
+
+    def victims(self, count=2):
+        return self.rng.sample(self.nodes("active"), count)
+
+    def replace(self, leavers):
+        joiners = self.cluster.local("add", len(leavers))
+        wait_for("new nodes to join", lambda: set(joiners) <= set(self.nodes("joining")))
+        self.cluster.ask("retire", *leavers)
+        return joiners
+
+    @contextlib.contextmanager
+    def change(self, *flags, bounded=True):
+        """The body runs while the epoch changes. A node is wiped the moment that it is called retired."""
+        epoch, bound = self.status()["epoch"], self.cluster.ask("epoch", "plan")["bound_seconds"]
+        self.cluster.ask("epoch", "advance", "--from", epoch, *flags)
+        t0 = now()
+        yield
+        last_seen_changing = t0
+
+        def finished():
+            nonlocal last_seen_changing
+            asked, status = now(), self.status()
+            for node in status["nodes"]:
+                if node["state"] == "retired" and node["name"] not in self.cluster.killed:
+                    self.cluster.kill(node["name"])
+                    self.cluster.wipe(node["name"])
+            if status["changing"]:
+                last_seen_changing = asked
+            return not status["changing"] and status
+
+        after = wait_for("the change to finish", finished, bound + 60)["epoch"]
+        self.record.add("change", t0=t0, t1=last_seen_changing, bound=bound if bounded else None, epochs=[epoch, after])
+
+    def recover(self):
+        """Coming back doesn't undo a failure, so the next act gets a new epoch."""
+        wait_for("the nodes to heal", lambda: (s := self.status())["margin_shards"] == s["tolerate"])
+        with self.change():
+            pass
+
+    def come_clean(self):
+        wait_for("a clean fsck", lambda: self.cluster.run("fsck").returncode == 0)
+
+    def read_back(self, must_work, blobs=None):
+        blobs = blobs or sorted(set(self.crowd.archive))
+
+        def read(blob):
+            deadline = now() + 15
+            while not self.me.read(blob).ok and must_work and now() < deadline:
+                time.sleep(0.5)
+
+        t0 = now()
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(read, blobs))
+        if must_work:
+            self.record.add("read-back", t0=t0, blobs=blobs)
+
+    def some_blobs(self, count):
+        return sorted({*self.crowd.archive[:3], *self.rng.choices(self.crowd.archive, k=count)})
+
+    def leavers_crash(self):
+        leavers = self.victims()
+        self.replace(leavers)
+        with self.change():
+            self.pause(0.6)
+            self.rng.choice([self.cluster.kill, self.cluster.freeze])(leavers[0])
+            self.cluster.kill(leavers[1])
+        self.cluster.kill(*self.cluster.frozen)
+
+    def successors_fail(self):
+        lost, asleep = self.replace(self.victims())
+        with self.change():
+            self.pause(1)
+            self.cluster.kill(lost)
+            self.cluster.freeze(asleep)
+        self.cluster.wipe(lost)
+        self.cluster.start(lost)
+        with self.change():
+            self.cluster.thaw(asleep)
+
+    def disks_go_back(self):
+        """The old disk is from an earlier epoch, and both disks change in the middle of a handoff."""
+        old, empty, leaver = self.victims(3)
+        self.cluster.copy_disk(old, self.scratch / "disk")
+        self.pause(3)
+        self.recover()
+        self.replace([leaver])
+        with self.change():
+            self.cluster.kill(old, empty)
+            self.cluster.roll_back(old, self.scratch / "disk")
+            self.cluster.wipe(empty)
+            self.cluster.start(old, empty)
+
+    def disks_rot(self):
+        """A leaver hands over rotten slivers, and a rotten helper stays."""
+        leaver, stayer = self.victims()
+        for name in (leaver, stayer):
+            self.cluster.rot(name, self.rng, 300)
+        self.replace([leaver])
+        with self.change():
+            pass
+        self.cluster.run("fsck")
+
+    def others_crash_next(self):
+        """f shards miss some writes, and f others crash as they wake. What they missed has n - 2f left."""
+        nodes = self.victims(4)
+        self.cluster.freeze(*nodes[:2])
+        before = len(self.crowd.archive)
+        self.pause(5)
+        self.cluster.kill(*nodes)
+        self.cluster.wipe(nodes[2])
+        self.cluster.wipe(nodes[3])
+        self.cluster.start(*nodes[:2])
+        self.read_back(True, self.crowd.archive[before:])
+        self.cluster.start(*nodes[2:])
+
+    def the_front_fails(self):
+        """One gateway sleeps through two changes with uploads in hand, while the rest fail in turn."""
+        sleeper, *gateways = self.rng.sample(self.cluster.names("gateway"), 3)
+        first, second = self.rng.sample(self.cluster.names("coordinator"), 2)
+        self.replace(self.victims(1))
+        with self.change(bounded=False):
+            self.cluster.freeze(sleeper)
+            self.cluster.kill(first, gateways[0])
+            self.cluster.start(first, gateways[0])
+            self.cluster.freeze(second)
+            self.pause(5)
+            self.cluster.thaw(second)
+        self.recover()
+        self.cluster.kill(first, second, gateways[1])
+        self.cluster.thaw(sleeper)
+        self.cluster.start(gateways[1])
+        self.pause(3)
+        self.cluster.start(first, second)
+
+    def everything_is_killed(self):
+        self.replace(self.victims(1))
+        with self.change(bounded=False):
+            for _ in range(2):
+                self.pause(1.5)
+                everyone = self.cluster.names()
+                self.cluster.kill(*everyone)
+                self.cluster.start(*self.rng.sample(everyone, len(everyone)))
+
+    def a_change_sticks(self):
+        """More than f fail at the switch. It is superseded, and only then do they come back."""
+        away = self.victims(4)
+        self.replace(away[:1])
+        self.cluster.ask("epoch", "advance", "--from", self.status()["epoch"])
+        self.cluster.kill(*away[1:])
+        wait_for("the deaths to be seen", lambda: set(away[1:]) <= set(self.nodes("dead")))
+        self.cluster.run("retire", "--undo", away[0])
+        self.record.add("supersede", code=self.cluster.run("epoch", "advance", "--supersede").returncode)
+        self.pause(3)
+        self.cluster.start(*away[1:])
+        wait_for("the change to finish", lambda: not self.status()["changing"])
+        self.recover()
+        # Later acts count on the fleet's size.
+        spare = len(self.nodes("active")) - SHAPES[self.seed % len(SHAPES)][0]
+        if spare > 0:
+            self.cluster.ask("retire", *self.victims(spare))
+
+    def transfers_resume(self):
+        blob, source, target = new_blob(self.rng, 70 * MIB), self.scratch / "master", self.scratch / "copy"
+        source.write_bytes(bytes_of(blob))
+        for command in (("put", source), ("get", id_of(blob), "-o", target)):
+            for attempt in range(5):
+                child = self.cluster.spawn(*command)
+                if attempt < 4:
+                    self.pause(0.2 * (attempt + 1))
+                    child.kill()
+                out, err = child.communicate()
+                got = digest(target.read_bytes()) if target.exists() else None
+                self.record.add(f"cli-{command[0]}", blob=blob, id=id_of(blob), code=child.returncode, out=out, err=err, got=got)
+        self.cluster.ask("rm", id_of(blob))
+        self.record.add("gone", went=wait_for("a 410", lambda: self.me.web.native("HEAD", f"/v1/blobs/{id_of(blob)}").status == 410))
+
+    def take_stock(self):
+        self.crowd.rest()
+        self.come_clean()
+        for key in self.crowd.etags:
+            self.me.read_name(key)
+        self.read_back(True)
+        key, path = self.status()["public_keys"][0], self.scratch / "certificate.json"
+        for blob in self.some_blobs(20):
+            certificate = wait_for("a certificate", lambda: (a := self.me.web.native("GET", f"/v1/blobs/{id_of(blob)}/certificate")).ok and a).json()
+            for forged, paper in ((False, certificate), (True, certificate | {"size": certificate["size"] + 1})):
+                path.write_text(json.dumps(paper))
+                self.record.add("verify", forged=forged, code=self.cluster.run("verify", path, "--key", key, SHARDTIDE_ENDPOINT="http://127.0.0.1:1").returncode)
+
+    def more_than_f_die(self):
+        nodes, fail = self.victims(5), self.rng.choice([self.cluster.kill, self.cluster.freeze])
+        fail(*nodes[:4])
+        self.read_back(True, self.some_blobs(40))
+        with ThreadPoolExecutor(3) as pool:
+            pool.submit(self.me.put, new_blob(self.rng, 1000), doomed=True)
+            pool.submit(self.me.put, new_blob(self.rng, 3 * MIB), doomed=True)
+            fail(nodes[4])
+            self.read_back(False, self.some_blobs(4))
+        self.cluster.kill(*nodes)
+        self.cluster.start(*nodes)
+        self.recover()
+
+    def the_ledger_goes_back(self):
+        """A backup is restored that lacks some blobs and a change. None may be denied, before the rebuild or after."""
+        ledger, backup = self.cluster.folder / "ledger", self.scratch / "backup"
+        with contextlib.closing(sqlite3.connect(ledger / "ledger.db")) as database:
+            database.execute("VACUUM INTO ?", [str(backup)])
+        before = len(self.crowd.archive)
+        for _ in range(20):
+            self.me.upload()
+            time.sleep(0.3)
+        if self.rng.random() < 0.5:
+            self.replace(self.victims(1))
+            self.recover()
+        coordinators = self.cluster.names("coordinator")
+        self.cluster.kill(*coordinators)
+        for path in ledger.glob("ledger.db*"):
+            path.unlink()
+        backup.rename(ledger / "ledger.db")
+        # Gateways that have never looked these blobs up have only the ledger to go by.
+        restarted = self.cluster.names("gateway") if self.rng.random() < 0.5 else []
+        self.cluster.kill(*restarted)
+        starting = self.cluster.spawn("local", "start", "--dir", self.cluster.folder, *coordinators, *restarted)
+        deadline = now() + 4
+        while now() < deadline:
+            self.read_back(False, self.crowd.archive[before:][-8:])
+            time.sleep(0.02)
+        starting.kill()
+        self.cluster.killed.difference_update(coordinators + restarted)
+        rebuilt = self.cluster.run("ledger", "rebuild", "--dir", self.cluster.folder, "--abandon-fragments")
+        if rebuilt.returncode:
+            raise Stuck(f"ledger rebuild: {rebuilt.stderr}")
+        self.read_back(True)
+
+    def everything_rots(self):
+        for name in self.nodes("active"):
+            self.cluster.rot(name, self.rng, 10_000)
+        self.read_back(False, self.some_blobs(20))

@@ -1,0 +1,144 @@
+"""A local cluster, driven by the command line and signals, and what can be done to its disks."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from .record import now
+
+
+class Stuck(Exception):
+    """Something that is promised to happen didn't, so the run can't go on."""
+
+
+def wait_for(what, condition, seconds=90):
+    deadline = now() + seconds
+    while not (result := condition()):
+        if now() > deadline:
+            raise Stuck(f"waited {seconds} s for {what}")
+        time.sleep(0.2)
+    return result
+
+
+def is_running(pid):
+    try:
+        # A process has let go of its files and ports only when its last thread has ended.
+        zombie = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] == "Z"
+        return not zombie or len(os.listdir(f"/proc/{pid}/task")) > 1
+    except OSError:
+        return False
+
+
+class Cluster:
+    def __init__(self, program, folder, record):
+        self.program, self.folder, self.record = program, folder, record
+        self.env = dict(os.environ)
+        self.killed, self.frozen = set(), set()
+
+    def up(self, *flags):
+        self.local("up", "--detach", *flags)
+        self.killed.clear()
+        self.env.update(SHARDTIDE_ENDPOINT=",".join(self.file()["gateways"]), SHARDTIDE_TOKEN=self.file()["token"])
+
+    def down(self):
+        self.thaw(*self.frozen)
+        self.run("local", "down", "--dir", self.folder)
+
+    def file(self):
+        return json.loads((self.folder / "cluster.json").read_text())
+
+    def process(self, name):
+        return next(process for process in self.file()["processes"] if process["name"] == name)
+
+    def names(self, role=None):
+        return [p["name"] for p in self.file()["processes"] if role in (None, p["role"]) and p["name"] not in self.killed]
+
+    def spawn(self, *args, **env):
+        command = [self.program, *map(str, args)]
+        return subprocess.Popen(command, env=self.env | env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def run(self, *args, **env):
+        child = self.spawn(*args, **env)
+        try:
+            out, err = child.communicate(timeout=120)
+        except subprocess.TimeoutExpired:
+            child.kill()
+            raise Stuck(f"waited 120 s for {args}") from None
+        return subprocess.CompletedProcess(args, child.returncode, out, err)
+
+    def local(self, verb, *args):
+        done = self.run("local", verb, "--dir", self.folder, *args)
+        if done.returncode:
+            raise Stuck(f"local {verb} {args}: {done.stderr}")
+        return done.stdout.split()
+
+    def ask(self, *args):
+        """Runs a command, again for as long as it says to try later."""
+        done = wait_for(args, lambda: (d := self.run(*args, "--json")).returncode != 75 and d)
+        if not done.stdout:
+            raise Stuck(f"{args}: {done.stderr}")
+        return json.loads(done.stdout.splitlines()[0])
+
+    def signal(self, number, names):
+        self.record.add("signal", signal=number.name, names=list(names))
+        for name in names:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.process(name)["pid"], number)
+
+    def kill(self, *names):
+        self.signal(signal.SIGKILL, names)
+        self.killed.update(names)
+        self.frozen.difference_update(names)
+        wait_for("the killed to end", lambda: not any(is_running(self.process(name)["pid"]) for name in names))
+
+    def freeze(self, *names):
+        self.signal(signal.SIGSTOP, names)
+        self.frozen.update(names)
+
+    def thaw(self, *names):
+        self.signal(signal.SIGCONT, names)
+        self.frozen.difference_update(names)
+
+    def start(self, *names):
+        self.record.add("start", names=names)
+        self.local("start", *names)
+        self.killed.difference_update(names)
+
+    def ended_by_themselves(self):
+        return [name for name in self.names() if not is_running(self.process(name)["pid"])]
+
+    def disk(self, name):
+        return Path(self.process(name)["data_dir"])
+
+    def wipe(self, name):
+        self.record.add("wipe", name=name)
+        shutil.rmtree(self.disk(name))
+        self.disk(name).mkdir()
+
+    def copy_disk(self, name, to):
+        self.freeze(name)
+        subprocess.run(["cp", "-a", self.disk(name), to])
+        self.thaw(name)
+
+    def roll_back(self, name, copy):
+        self.record.add("rollback", name=name)
+        shutil.rmtree(self.disk(name))
+        copy.rename(self.disk(name))
+
+    def rot(self, name, rng, bits):
+        """Flips bits under a running node. A file's chance grows with its size."""
+        self.record.add("rot", name=name, bits=bits)
+        sizes = {}
+        for path in self.disk(name).rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                sizes[path] = path.stat().st_size if path.is_file() else 0
+        for path in rng.choices(list(sizes), list(sizes.values()), k=bits):
+            with contextlib.suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
+                at = rng.randrange(sizes[path])
+                if byte := os.pread(file.fileno(), 1, at):
+                    os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << rng.randrange(8)]), at)

@@ -1,0 +1,52 @@
+"""Changes one event of a true record at a time, to show that each check can fail."""
+
+from . import judge
+from .judge import succeeded
+
+
+def forgeries(events):
+    """Each is a check, a test for the event to change, and the change."""
+    gentle = {id(event) for event in judge.in_gentle_acts(events)}
+    first_etags = {key: writes[0]["etag"] for key, writes in judge.grouped(judge.of(events, "name-write"), "key").items()}
+    read_back = judge.of(events, "read-back")[-1]
+
+    def good(op, also=lambda event: True):
+        return lambda event: event["op"] == op and succeeded(event) and also(event)
+
+    def any_of(op):
+        return lambda event: event["op"] == op
+
+    download = good("read", lambda e: e["method"] == "GET" and e["got"][0] and not e.get("race"))
+    gentle_put = good("put", lambda e: id(e) in gentle)
+    overwritten = good("name-list", lambda e: e["etags"] and e["etags"] != [first_etags[e["key"]]])
+    return [
+        (judge.right_bytes, download, lambda e: {"got": [e["got"][0], "0" * 24]}),
+        (judge.right_bytes, good("name-read"), lambda e: {"got": [e["got"][0] - 1, e["got"][1]]}),
+        (judge.never_denied, download, lambda e: {"status": 404}),
+        (judge.still_readable, lambda e: download(e) and read_back["t0"] < e["t0"] < read_back["t1"], lambda e: {"status": 503}),
+        (judge.saved_only_with_a_quorum, any_of("begin"), lambda e: {"f": e["f"] - 1}),
+        (judge.saved_only_with_a_quorum, good("put"), lambda e: {"id": "0" * 64}),
+        (judge.certificates_verify, any_of("verify"), lambda e: {"code": 1 - e["code"]}),
+        (judge.nothing_invented, any_of("ghost"), lambda e: {"status": 200}),
+        (judge.only_retryable_errors, good("put"), lambda e: {"status": 500}),
+        (judge.names_are_linearizable, overwritten, lambda e: {"etags": [first_etags[e["key"]]]}),
+        (judge.only_unkept_blobs_go, good("standing", lambda e: len(e["keepers"]) > 2), lambda e: {"status": 410}),
+        (judge.transfers_resume, good("parts"), lambda e: {"listed": e["listed"][1:]}),
+        (judge.transfers_resume, any_of("cli-get"), lambda e: {"got": "0" * 24}),
+        (judge.changes_refuse_nothing, gentle_put, lambda e: {"status": 503}),
+        (judge.stalls_are_bounded, gentle_put, lambda e: {"slow": -judge.STALL_SECONDS}),
+        (judge.changes_keep_their_bound, lambda e: e["op"] == "change" and e["bound"], lambda e: {"t1": e["t0"] + e["bound"] + 1}),
+        (judge.no_process_dies, any_of("act"), lambda e: {"ended": ["node-0"]}),
+        (judge.the_run_ends, any_of("begin"), lambda e: {"op": "broke-off"}),
+    ]
+
+
+def report(events):
+    all_caught = True
+    for check, wanted, change in forgeries(events):
+        victim = next(filter(wanted, events))
+        doctored = [event | change(event) if event is victim else event for event in events]
+        caught = len(list(check(doctored))) > len(list(check(events)))
+        print(f"{'caught' if caught else 'MISSED'} {check.__name__}: {victim['op']} with {str(change(victim))[:70]}")
+        all_caught &= caught
+    return all_caught

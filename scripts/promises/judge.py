@@ -1,0 +1,205 @@
+"""Holds a record against each promise. Every check yields the events that break it."""
+
+import json
+from collections import Counter, defaultdict
+
+from . import order
+from .record import NOT_SENT, bytes_of, digest, size_of
+
+STALL_SECONDS = 10
+CHECKS = []
+
+
+def check(function):
+    CHECKS.append(function)
+    return function
+
+
+def of(events, *ops):
+    return [event for event in events if event["op"] in ops]
+
+
+def succeeded(event):
+    return 200 <= event["status"] < 300 and not event["cut"]
+
+
+def grouped(events, field):
+    groups = defaultdict(list)
+    for event in events:
+        groups[event[field]].append(event)
+    return groups
+
+
+def is_prefix(event, data):
+    length, seen = event["got"]
+    return seen == digest(data[:length]) and (event["cut"] or length == len(data))
+
+
+@check
+def right_bytes(events):
+    for blob, reads in grouped([e for e in of(events, "read") if e["status"] in (200, 206)], "blob").items():
+        for read in reads:
+            first, end = read["span"] or (0, size_of(blob))
+            shape = (206, f"bytes {first}-{end - 1}/{size_of(blob)}") if read["span"] else (200, None)
+            if (read["status"], read["headers"].get("content-range")) != shape:
+                yield read
+            elif read["headers"].get("content-length") != str(end - first):
+                yield read
+            elif read["method"] == "GET" and not is_prefix(read, bytes_of(blob)[first:end]):
+                yield read
+    written = {write["etag"]: write for write in of(events, "name-write")}
+    for read in of(events, "name-read"):
+        if read["status"] == 200:
+            write = written.get(read["headers"].get("etag"))
+            if not write or not is_prefix(read, bytes_of(write["blob"])) or read["headers"].get("x-shardtide-content-id") != write["id"]:
+                yield read
+
+
+@check
+def never_denied(events):
+    certified = {}
+    for put in of(events, "put"):
+        if succeeded(put) and not put.get("race"):
+            certified[put["blob"]] = min(put["t1"], certified.get(put["blob"], put["t1"]))
+    for read in of(events, "read", "certificate"):
+        if not read.get("race") and (read["status"] == 410 or read["status"] == 404 and read["t0"] > certified.get(read["blob"], read["t0"])):
+            yield read
+
+
+@check
+def still_readable(events):
+    whole = grouped([e for e in of(events, "read") if succeeded(e) and e["method"] == "GET" and not e["span"]], "blob")
+    for back in of(events, "read-back"):
+        for blob in back["blobs"]:
+            if not any(back["t0"] <= read["t0"] <= back["t1"] for read in whole[blob]):
+                yield {"op": "unreadable", "t0": back["t0"], "t1": back["t1"], "blob": blob}
+
+
+@check
+def saved_only_with_a_quorum(events):
+    begin = of(events, "begin")[0]
+    for event in filter(succeeded, of(events, "put", "certificate")):
+        certificate = event["answer"].get("certificate", event["answer"])
+        stripes, size = certificate["stripes"], size_of(event["blob"])
+        if event.get("doomed") or any((paper["id"], paper["size"]) != (event["id"], size) for paper in (event["answer"], certificate)):
+            yield event
+        elif sum(stripe["stripe"]["data_len"] for stripe in stripes) != size:
+            yield event
+        elif any(bin(int(stripe["shards"], 16)).count("1") < begin["n"] - begin["f"] for stripe in stripes):
+            yield event
+
+
+@check
+def certificates_verify(events):
+    return [event for event in of(events, "verify") if event["code"] != int(event["forged"])]
+
+
+@check
+def nothing_invented(events):
+    return [event for event in of(events, "bad-put", "ghost") if 200 <= event["status"] < 300 or event["status"] == 410]
+
+
+@check
+def only_retryable_errors(events):
+    deserved = {"bad-put": (400, 403), "name-write": (404, 412), "put": (), "keep": (), "part": (), "parts": (), "name-list": (), "name-delete": ()}
+    for event in events:
+        status = event.get("status", 0)
+        if status < 300:
+            continue
+        native = not event.get("s3") and event.get("kind") != "s3-cut"
+        if status != 503 and status not in deserved.get(event["op"], (404, 410)):
+            yield event
+        elif status == 503 and "retry-after" not in event["headers"]:
+            yield event
+        elif native and event["headers"].get("content-type") != "application/problem+json":
+            yield event
+
+
+@check
+def names_are_linearizable(events):
+    asked = [e for e in of(events, "name-write", "name-delete") if e["status"] != NOT_SENT]
+    asked += [e for e in of(events, "name-list") if succeeded(e)] + [e for e in of(events, "name-read") if e["status"] in (200, 404)]
+    return filter(None, (order.first_unexplained(history, None, order.name_model) for history in grouped(asked, "key").values()))
+
+
+@check
+def only_unkept_blobs_go(events):
+    model = order.blob_model(of(events, "begin")[0]["grace"])
+    asked = [e for e in events if e.get("race") and e["status"] != NOT_SENT]
+    asked = [e for e in asked if not (e["op"] in ("read", "standing") and (order.unclear(e) or e["cut"]))]
+    return filter(None, (order.first_unexplained(history, order.UNBORN, model) for history in grouped(asked, "blob").values()))
+
+
+@check
+def transfers_resume(events):
+    yield from (event for event in of(events, "parts") if succeeded(event) and event["listed"] != event["sent"])
+    for event in of(events, "cli-put", "cli-get"):
+        if event["code"] > 0 or event["got"] not in (None, digest(bytes_of(event["blob"]))):
+            yield event
+        elif event["code"] == 0 and not (event["got"] if event["op"] == "cli-get" else event["out"].strip() == event["id"]):
+            yield event
+
+
+def in_gentle_acts(events):
+    """The requests that began and ended while only nodes were failing, within f."""
+    for act in of(events, "act"):
+        if act["gentle"]:
+            yield from (e for e in events if "status" in e and act["t0"] <= e["t0"] and e["t1"] <= act["t1"])
+
+
+@check
+def changes_refuse_nothing(events):
+    for event in in_gentle_acts(events):
+        # A blob that is deleted while it is being read can't be finished.
+        may_vanish = event["op"] == "name-read" or event["op"] == "read" and event.get("race")
+        if (event["status"] <= 0 or event["status"] >= 500 or event["cut"]) and event["op"] != "bad-put" and not may_vanish:
+            yield event
+
+
+@check
+def stalls_are_bounded(events):
+    return [event for event in in_gentle_acts(events) if event["t1"] - event["t0"] - event.get("slow", 0) > STALL_SECONDS]
+
+
+@check
+def changes_keep_their_bound(events):
+    for change in of(events, "change"):
+        if change["epochs"][1] != change["epochs"][0] + 1 or change["bound"] and change["t1"] - change["t0"] > change["bound"]:
+            yield change
+
+
+@check
+def no_process_dies(events):
+    return [act for act in of(events, "act") if act["ended"]]
+
+
+@check
+def the_run_ends(events):
+    """Each wait of the run is for something promised: healing, a clean fsck, a 410, the end of a change."""
+    yield from of(events, "broke-off")
+    if not of(events, "end"):
+        yield {"op": "no-end", "t0": events[-1]["t0"], "t1": events[-1]["t0"]}
+
+
+def describe(event, events):
+    acts = [act["name"] for act in of(events, "act") if act["t0"] <= event["t1"] and event["t0"] <= act["t1"]]
+    starved = sum(max(0, min(gap["t1"], event["t1"]) - max(gap["t0"], event["t0"])) for gap in of(events, "starved"))
+    facts = json.dumps({name: value for name, value in event.items() if name not in ("t0", "t1", "answer")})
+    return f"at {event['t0']:.2f} in {'+'.join(acts)}, took {event['t1'] - event['t0']:.2f} s ({starved:.1f} s starved): {facts[:700]}"
+
+
+def report(events):
+    requests = [event for event in events if "status" in event]
+    print({name: value for name, value in of(events, "begin")[0].items() if name not in ("op", "t0", "t1")})
+    print(f"{len(requests)} requests, by status {dict(sorted(Counter(e['status'] for e in requests).items()))}")
+    print(f"{len({e['blob'] for e in of(events, 'put') if succeeded(e)})} blobs, {len(of(events, 'change'))} changes, "
+          f"{sum(len(e['names']) for e in of(events, 'signal') if e['signal'] != 'SIGCONT')} kills and freezes, "
+          f"{len(of(events, 'wipe', 'rollback', 'rot'))} disks harmed, load up to {max((a['load'] for a in of(events, 'act')), default=0):.0f}")
+    kept = True
+    for promise in CHECKS:
+        broken = list(promise(events))
+        print(f"{'BROKEN' if broken else 'kept':6} {promise.__name__}" + (f" ({len(broken)})" if broken else ""))
+        for event in broken[:4]:
+            print("      ", describe(event, events))
+        kept &= not broken
+    return kept

@@ -1,0 +1,83 @@
+"""Linearizability: is there one order of the requests, agreeing with the clock, that explains every answer?
+
+A model takes a state and an event, and gives each state that could follow. A request with no clear
+answer may take effect at any later time, or never.
+"""
+
+import math
+
+
+def unclear(event):
+    return event["status"] == 0 or event["status"] >= 500
+
+
+def first_unexplained(events, start, model):
+    """The event that no order gets past, or None."""
+    ends = [math.inf if unclear(event) else event["t1"] for event in events]
+    required = sum(1 << i for i, end in enumerate(ends) if end < math.inf)
+    seen, stack, furthest = {}, [(0, start)], None
+    while stack:
+        done, state = stack.pop()
+        # Having used fewer of the unclear requests leaves every choice open that using more does.
+        used = seen.setdefault((done & required, state), [])
+        if any(other & done == other for other in used):
+            continue
+        used.append(done)
+        if done & required == required:
+            return None
+        left = [i for i in range(len(events)) if not done >> i & 1]
+        due = min(left, key=ends.__getitem__)
+        if furthest is None or ends[due] > ends[furthest]:
+            furthest = due
+        for i in sorted((i for i in left if events[i]["t0"] <= ends[due]), key=ends.__getitem__, reverse=True):
+            stack += [(done | 1 << i, after) for after in model(state, events[i])]
+    return events[furthest]
+
+
+def name_model(etag, event):
+    """The state of an S3 name is its ETag, or None."""
+    op, status = event["op"], event["status"]
+    if op == "name-delete":
+        return [None]
+    if op == "name-list":
+        return [etag] if event["etags"] == ([etag] if etag else []) else []
+    if op == "name-read":
+        return [etag] if etag == (event["headers"].get("etag") if status == 200 else None) else []
+    condition = event["condition"]
+    allowed = etag is None if "if-none-match" in condition else condition.get("if-match", etag) == etag
+    if status in (404, 412):
+        return [] if allowed else [etag]
+    return [event["etag"]] if allowed else []
+
+
+# A blob's state is its life, its keepers, and the earliest time that it can have lost the last one.
+UNBORN = ("unborn", frozenset(), 0)
+GONE = ("gone", frozenset(), 0)
+
+
+def blob_model(grace):
+    def model(state, event):
+        life, keepers, dropped = state
+        op, status, holder = event["op"], event["status"], event.get("holder")
+        kept = [("alive", keepers | {holder}, 0)]
+        if op == "copy":
+            return ([] if status == 404 else kept) if event["source"] in keepers else [state] if status == 404 else []
+        if op in ("put", "keep"):
+            return kept
+        if status == 404:
+            return [state] if life == "unborn" else []
+        if status == 410:
+            return [GONE] if life != "unborn" and not keepers and event["t1"] >= dropped + grace else []
+        if op == "read":  # A gateway may serve a blob for a while after it has gone.
+            return [state] if life != "unborn" else []
+        if op == "drop" and event.get("s3") and holder not in keepers:
+            return [state]
+        if life != "alive":
+            return []
+        if op == "restore":
+            return kept
+        if op == "standing":
+            return [state] if keepers == set(event["keepers"]) else []
+        return [(life, keepers - {holder}, event["t0"] if keepers == {holder} else dropped)]
+
+    return model
