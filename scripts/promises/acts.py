@@ -11,15 +11,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .clients import HOLDERS, MIB, STRIPE, Client, Crowd
 from .cluster import Cluster, Stuck, wait_for
-from .record import Record, bytes_of, digest, id_of, new_blob, now
+from .record import Record, bytes_of, digest, id_of, new_blob, now, size_of
 
 # Nodes, n and f. Each lets two nodes fail.
 SHAPES = [(10, 40, 8), (10, 1000, 200), (7, 7, 2), (12, 100, 18)]
 
 # In these only nodes fail, and within f, so nothing may be refused or slow.
 GENTLE = ["leavers_crash", "successors_fail", "disks_go_back", "disks_rot"]
-ROUGH = ["others_crash_next", "the_front_fails", "everything_is_killed", "a_change_sticks", "transfers_resume"]
-LAST = ["more_than_f_die", "the_ledger_goes_back", "everything_rots"]
+ROUGH = ["others_crash_next", "the_front_fails", "a_gateway_oversleeps", "everything_is_killed", "a_change_sticks"]
+ROUGH += ["transfers_resume"]
+LAST = ["more_than_f_die", "uploads_expire", "the_ledger_goes_back", "the_ledger_loses_a_moment", "everything_rots"]
 NAMES = GENTLE + ROUGH + LAST
 
 
@@ -93,6 +94,9 @@ class Stage:
     def nodes(self, state):
         return sorted(node["name"] for node in self.status()["nodes"] if node["state"] == state)
 
+    def stored_bytes(self):
+        return sum(node["stored_bytes"] for node in self.status()["nodes"])
+
     def victims(self, count=2):
         return self.rng.sample(self.nodes("active"), count)
 
@@ -135,7 +139,7 @@ class Stage:
         wait_for("a clean fsck", lambda: self.cluster.run("fsck").returncode == 0)
 
     def read_back(self, must_work, blobs=None):
-        blobs = blobs or sorted(set(self.crowd.archive))
+        blobs = sorted(set(self.crowd.archive if blobs is None else blobs))
 
         def read(blob):
             deadline = now() + 15
@@ -208,23 +212,34 @@ class Stage:
         self.cluster.start(*nodes[2:])
 
     def the_front_fails(self):
-        """One gateway sleeps through two changes with uploads in hand, while the rest fail in turn."""
-        sleeper, *gateways = self.rng.sample(self.cluster.names("gateway"), 3)
+        gateways = self.rng.sample(self.cluster.names("gateway"), 2)
         first, second = self.rng.sample(self.cluster.names("coordinator"), 2)
         self.replace(self.victims(1))
         with self.change(bounded=False):
-            self.cluster.freeze(sleeper)
             self.cluster.kill(first, gateways[0])
             self.cluster.start(first, gateways[0])
             self.cluster.freeze(second)
             self.pause(5)
             self.cluster.thaw(second)
-        self.recover()
+        self.pause(2)
         self.cluster.kill(first, second, gateways[1])
-        self.cluster.thaw(sleeper)
         self.cluster.start(gateways[1])
         self.pause(3)
         self.cluster.start(first, second)
+
+    def a_gateway_oversleeps(self):
+        """It has uploads in hand, and wakes two changes later, when some of its nodes have been wiped."""
+        sleeper = self.cluster.names("gateway")[-1]
+        self.replace(self.victims())
+        self.cluster.freeze(sleeper)
+        everywhere = self.cluster.env["SHARDTIDE_ENDPOINT"]
+        self.cluster.env["SHARDTIDE_ENDPOINT"] = everywhere.rpartition(",")[0]
+        self.recover()
+        self.pause(20)
+        self.recover()
+        self.cluster.thaw(sleeper)
+        self.cluster.env["SHARDTIDE_ENDPOINT"] = everywhere
+        self.pause(3)
 
     def everything_is_killed(self):
         self.replace(self.victims(1))
@@ -243,7 +258,7 @@ class Stage:
         self.cluster.kill(*away[1:])
         wait_for("the deaths to be seen", lambda: set(away[1:]) <= set(self.nodes("dead")))
         self.cluster.run("retire", "--undo", away[0])
-        self.record.add("supersede", code=self.cluster.run("epoch", "advance", "--supersede").returncode)
+        self.cluster.ask("epoch", "advance", "--supersede")
         self.pause(3)
         self.cluster.start(*away[1:])
         wait_for("the change to finish", lambda: not self.status()["changing"])
@@ -265,8 +280,10 @@ class Stage:
                 out, err = child.communicate()
                 got = digest(target.read_bytes()) if target.exists() else None
                 self.record.add(f"cli-{command[0]}", blob=blob, id=id_of(blob), code=child.returncode, out=out, err=err, got=got)
+        full = self.stored_bytes()
         self.cluster.ask("rm", id_of(blob))
-        self.record.add("gone", went=wait_for("a 410", lambda: self.me.web.native("HEAD", f"/v1/blobs/{id_of(blob)}").status == 410))
+        wait_for("a 410", lambda: self.me.web.native("HEAD", f"/v1/blobs/{id_of(blob)}").status == 410)
+        wait_for("the space to come back", lambda: self.stored_bytes() < full - size_of(blob))
 
     def take_stock(self):
         self.crowd.rest()
@@ -275,11 +292,21 @@ class Stage:
             self.me.read_name(key)
         self.read_back(True)
         key, path = self.status()["public_keys"][0], self.scratch / "certificate.json"
-        for blob in self.some_blobs(20):
-            certificate = wait_for("a certificate", lambda: (a := self.me.web.native("GET", f"/v1/blobs/{id_of(blob)}/certificate")).ok and a).json()
+        for certificate in [self.crowd.certificates[blob] for blob in self.some_blobs(20)]:
             for forged, paper in ((False, certificate), (True, certificate | {"size": certificate["size"] + 1})):
                 path.write_text(json.dumps(paper))
-                self.record.add("verify", forged=forged, code=self.cluster.run("verify", path, "--key", key, SHARDTIDE_ENDPOINT="http://127.0.0.1:1").returncode)
+                verdict = self.cluster.run("verify", path, "--key", key, SHARDTIDE_ENDPOINT="http://127.0.0.1:1")
+                self.record.add("verify", forged=forged, code=verdict.returncode)
+
+    def uploads_expire(self):
+        """Finishing races expiry. Either may win, but a blob that is certified has to stay."""
+        self.cluster.ask("retention", "--abandon-after", "1s")
+        before = len(self.crowd.archive)
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(self.me.upload_late, [self.rng.uniform(0.5, 3) for _ in range(48)]))
+        self.recover()
+        self.pause(4)
+        self.read_back(True, self.crowd.archive[before:])
 
     def more_than_f_die(self):
         nodes, fail = self.victims(5), self.rng.choice([self.cluster.kill, self.cluster.freeze])
@@ -295,36 +322,49 @@ class Stage:
         self.recover()
 
     def the_ledger_goes_back(self):
-        """A backup is restored that lacks some blobs and a change. None may be denied, before the rebuild or after."""
-        ledger, backup = self.cluster.folder / "ledger", self.scratch / "backup"
+        """The backup lacks several seconds of blobs, and perhaps a change."""
+        with self.ledger_restored():
+            for _ in range(20):
+                self.me.upload()
+                time.sleep(0.3)
+            if self.rng.random() < 0.5:
+                self.replace(self.victims(1))
+                self.recover()
+        self.read_back(True)
+
+    def the_ledger_loses_a_moment(self):
+        """The backup lacks one blob, saved just before the coordinators died. The nodes never stop."""
+        blob = new_blob(self.rng, 100_000)
+        self.pause(3)
+        with self.ledger_restored():
+            self.me.put(blob)
+        if blob in self.crowd.archive:
+            self.crowd.archive.remove(blob)
+            self.read_back(True, [blob])
+
+    @contextlib.contextmanager
+    def ledger_restored(self):
+        """The ledger forgets what the body does. Its blobs are asked for, and then the ledger is rebuilt."""
+        ledger, backup, before = self.cluster.folder / "ledger", self.scratch / "backup", len(self.crowd.archive)
         with contextlib.closing(sqlite3.connect(ledger / "ledger.db")) as database:
             database.execute("VACUUM INTO ?", [str(backup)])
-        before = len(self.crowd.archive)
-        for _ in range(20):
-            self.me.upload()
-            time.sleep(0.3)
-        if self.rng.random() < 0.5:
-            self.replace(self.victims(1))
-            self.recover()
+        yield
         coordinators = self.cluster.names("coordinator")
         self.cluster.kill(*coordinators)
         for path in ledger.glob("ledger.db*"):
             path.unlink()
         backup.rename(ledger / "ledger.db")
-        # Gateways that have never looked these blobs up have only the ledger to go by.
-        restarted = self.cluster.names("gateway") if self.rng.random() < 0.5 else []
+        # A gateway that has never looked these blobs up has only the ledger to go by.
+        restarted = self.cluster.names("gateway")[: self.rng.choice([0, 3])]
         self.cluster.kill(*restarted)
-        starting = self.cluster.spawn("local", "start", "--dir", self.cluster.folder, *coordinators, *restarted)
-        deadline = now() + 4
-        while now() < deadline:
+        self.cluster.start(*coordinators, *restarted)
+        for _ in range(20):
             self.read_back(False, self.crowd.archive[before:][-8:])
-            time.sleep(0.02)
-        starting.kill()
-        self.cluster.killed.difference_update(coordinators + restarted)
+            time.sleep(0.2)
         rebuilt = self.cluster.run("ledger", "rebuild", "--dir", self.cluster.folder, "--abandon-fragments")
         if rebuilt.returncode:
             raise Stuck(f"ledger rebuild: {rebuilt.stderr}")
-        self.read_back(True)
+        wait_for("the rebuild's change to finish", lambda: not self.status()["changing"])
 
     def everything_rots(self):
         for name in self.nodes("active"):

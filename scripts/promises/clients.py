@@ -29,12 +29,14 @@ class Client:
     def saved(self, answer, blob, **facts):
         self.web.note("put", answer, blob=blob, id=id_of(blob), answer=answer.json() if answer.ok else None, **facts)
         if answer.ok and "race" not in facts:
+            self.crowd.certificates.setdefault(blob, answer.json()["certificate"])
             self.crowd.archive.append(blob)
+        return answer
 
     def put(self, blob, slow=0, token=None, **facts):
         path = self.rng.choice(["/v1/blobs", f"/v1/blobs/{id_of(blob)}"])
         answer = self.web.native("PUT", path, token, body=bytes_of(blob), chunked=self.rng.random() < 0.3, slow=slow)
-        self.saved(answer, blob, slow=slow, **facts)
+        return self.saved(answer, blob, slow=slow, **facts)
 
     def read(self, blob, ranged=False, method="GET", slow=0, **facts):
         size, headers, span = size_of(blob), {}, None
@@ -103,6 +105,25 @@ class Client:
         self.saved(self.finish(blob, len(parts)), blob)
         self.read(blob)
         time.sleep(0.5)
+
+    def upload_late(self, delay):
+        blob = new_blob(self.rng, 50_000)
+        if self.web.native("PUT", f"/v1/uploads/{id_of(blob)}/parts/1", body=bytes_of(blob)).ok:
+            time.sleep(delay)
+            if (answer := self.finish(blob, 1)).status in (404, 409):
+                self.crowd.record.add("expired", delay=delay)
+            else:
+                self.saved(answer, blob)
+
+    def revive(self):
+        """The second upload meets the first copy at any stage of its deletion, and then has to last."""
+        blob, facts = new_blob(self.rng, 60_000), {"race": True, "holder": "local"}
+        if self.put(blob, **facts).ok:
+            self.read(blob, race=True)
+            if self.web.note("drop", self.web.native("DELETE", f"/v1/blobs/{id_of(blob)}"), blob=blob, **facts).ok:
+                time.sleep(self.rng.uniform(0, 3))
+                if self.put(blob).ok:
+                    self.read(blob)
 
     def browse(self):
         blob = self.rng.choice(self.rng.choice([self.crowd.archive, self.crowd.archive[-5:]]))
@@ -190,11 +211,11 @@ class Crowd:
     """All the clients, which can be told to rest."""
 
     HABITS = [Client.upload, Client.upload_slowly, Client.upload_badly, Client.upload_in_parts, Client.download_slowly]
-    HABITS += [Client.upload_twin, Client.browse] * 2 + [Client.race_over_a_name, Client.race_over_a_blob] * 4
+    HABITS += [Client.upload_twin, Client.revive, Client.browse] * 2 + [Client.race_over_a_name, Client.race_over_a_blob] * 4
 
     def __init__(self, seed, cluster_file, record, tokens):
         self.seed, self.cluster_file, self.record, self.tokens = seed, cluster_file, record, tokens
-        self.archive, self.etags = [], {}
+        self.archive, self.certificates, self.etags = [], {}, {}
         self.threads, self.resting = [], threading.Event()
 
     def turn(self, seconds):

@@ -8,7 +8,7 @@ def forgeries(events):
     """Each is a check, a test for the event to change, and the change."""
     gentle = {id(event) for event in judge.in_gentle_acts(events)}
     first_etags = {key: writes[0]["etag"] for key, writes in judge.grouped(judge.of(events, "name-write"), "key").items()}
-    read_back = judge.of(events, "read-back")[-1]
+    read_back = max(judge.of(events, "read-back"), key=lambda event: len(event["blobs"]))
 
     def good(op, also=lambda event: True):
         return lambda event: event["op"] == op and succeeded(event) and also(event)
