@@ -280,6 +280,7 @@ class Stage:
                 out, err = child.communicate()
                 got = digest(target.read_bytes()) if target.exists() else None
                 self.record.add(f"cli-{command[0]}", blob=blob, id=id_of(blob), code=child.returncode, out=out, err=err, got=got)
+        target.unlink(missing_ok=True)
         full = self.stored_bytes()
         self.cluster.ask("rm", id_of(blob))
         wait_for("a 410", lambda: self.me.web.native("HEAD", f"/v1/blobs/{id_of(blob)}").status == 410)

@@ -5,6 +5,7 @@ answer may take effect at any later time, or never.
 """
 
 import math
+from collections import deque
 
 
 def unclear(event):
@@ -15,9 +16,9 @@ def first_unexplained(events, start, model):
     """The event that no order gets past, or None."""
     ends = [math.inf if unclear(event) else event["t1"] for event in events]
     required = sum(1 << i for i, end in enumerate(ends) if end < math.inf)
-    seen, stack, furthest = {}, [(0, start)], None
-    while stack:
-        done, state = stack.pop()
+    seen, queue, furthest = {}, deque([(0, start)]), None
+    while queue:
+        done, state = queue.pop()
         # Having used fewer of the unclear requests leaves every choice open that using more does.
         used = seen.setdefault((done & required, state), [])
         if any(other & done == other for other in used):
@@ -29,8 +30,10 @@ def first_unexplained(events, start, model):
         due = min(left, key=ends.__getitem__)
         if furthest is None or ends[due] > ends[furthest]:
             furthest = due
-        for i in sorted((i for i in left if events[i]["t0"] <= ends[due]), key=ends.__getitem__, reverse=True):
-            stack += [(done | 1 << i, after) for after in model(state, events[i])]
+        for i in (i for i in left if events[i]["t0"] <= ends[due]):
+            # Orders that use fewer unclear requests go first, so that they rule out the rest.
+            add = queue.extendleft if unclear(events[i]) else queue.extend
+            add((done | 1 << i, after) for after in model(state, events[i]))
     return events[furthest]
 
 
