@@ -53,8 +53,8 @@ that are alive but not ready stop being waited for, within f. Their predecessors
   The drill found it (seed 6: the rest went from 50 shards each to 77). A heartbeat now moves on to
   another coordinator after two periods. We did not add a grace period to the planner instead, since
   an operator who sees `dead` and advances expects the node to be replaced.
-- *Marking nodes dead is harmless, so a blind coordinator may.* It is, but when they came back one
-  by one the last few had been "dead" for long enough to start a change. While more than 2f shards
+- *Marking nodes dead is harmless, so a blind coordinator may.* It is, but when they come back one
+  by one the last few have been "dead" for long enough to start a change (found by reading). While more than 2f shards
   are silent, nobody's time of death ages.
 
 ## Measured

@@ -17,8 +17,8 @@ The cache is by stripe and not by batch, so rebuilders needn't agree on batches.
 
 The repair rate bounds bytes, and the bytes were small: 2 MB/s a node. Yet uploads were several times
 slower during the change. The profile was flat. No function stood out, and nearly half of it was the
-kernel waking processes whose caches had gone cold. A rebuild on 2,000 nodes is 55,000 handshakes and
-1.3 million calls, and they came in bursts.
+kernel waking processes whose caches had gone cold. By arithmetic, 30 rebuilders among 2,000 nodes make
+55,000 handshakes and 1.3 million calls, and they came in bursts.
 
 The figures below are single runs on tmpfs on a busy machine, so only the large steps mean much.
 Upload latency is p50 / p99 in ms; CPU is all nodes' for the whole run.
@@ -37,7 +37,7 @@ Upload latency is p50 / p99 in ms; CPU is all nodes' for the whole run.
 - **The rota** gives each helper a moment in a period of up to 2 s. Calls are spread evenly, and all
   those for one helper reach it together. At a high repair rate the period shrinks to nothing.
 - **Priority** did the most. Only the reads and the arithmetic had been on low-priority threads, and
-  those were a sixth of the cost. Now a rebuilder marks its connection with one byte, and the helper
+  those were about a tenth of the cost. Now a rebuilder marks its connection with one byte, and the helper
   does the handshake, the frames and the handler on those threads too.
 
 ## Wrong guesses
@@ -45,7 +45,7 @@ Upload latency is p50 / p99 in ms; CPU is all nodes' for the whole run.
 - *It is the allocator.* Page zeroing led the first profile, and jemalloc made it vanish, with no
   change in latency or CPU that the noise let us see. See [allocator.md](allocator.md).
 - *Larger batches will cut the framing.* Doubling them left 1.21 bytes received for each rebuilt, on
-  the short run. Most of a call was the set of lost shards, which a helper is now told once a pass.
+  the short run. About half of a call was the set of lost shards, which a helper is now told once a pass.
 
 ## Not built
 
