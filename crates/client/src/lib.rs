@@ -12,6 +12,7 @@ mod keep;
 mod manifest;
 mod memory;
 mod parts;
+mod seek;
 mod session;
 mod upload;
 

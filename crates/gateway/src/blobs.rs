@@ -162,7 +162,10 @@ pub async fn get(
         Method::HEAD => Body::empty(),
         _ => {
             gateway.meters.downloaded.inc_by(range.end - range.start);
-            Body::from_stream(gateway.client.open(blob, range).await?)
+            match asked.is_some_and(|asked| asked.ends_with('-')) {
+                true => Body::from_stream(gateway.client.seek(blob, range).await?),
+                false => Body::from_stream(gateway.client.open(blob, range).await?),
+            }
         }
     };
     Ok((status, part, headers, body).into_response())

@@ -7,10 +7,7 @@ use std::{
 
 use axum::http::HeaderMap;
 use bytes::Bytes;
-use futures::{
-    StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
-};
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use protocol::catalog::{Attributes, GetObject, Name, Object};
 use s3s::{S3Error, S3Request, S3Response, dto::*, s3_error};
 
@@ -18,10 +15,6 @@ use crate::{
     Archive, checksum,
     terms::{self, Reply, Result, STORED, about, fail, header, parameters, set},
 };
-
-/// Where the steps of a wary read end. They go on past what the sockets' buffers can swallow.
-const WARY_STEPS: [u64; 8] =
-    [256 << 10, 1 << 20, 2 << 20, 4 << 20, 6 << 20, 8 << 20, 12 << 20, 16 << 20];
 
 /// What a GET and a HEAD have in common.
 struct Found {
@@ -37,7 +30,10 @@ impl Archive {
         let Found { object, metadata, range, headers } =
             self.find(name, request.input.range, &request).await?;
         let body = match request.input.range {
-            Some(Range::Int { last: None, .. }) => self.read_warily(&object, range).await?,
+            Some(Range::Int { last: None, .. }) => {
+                let blob = self.client.find(object.blob).await?;
+                self.client.seek(blob, range).await?.err_into().boxed()
+            }
             _ => self.read(&object, range).await?,
         };
         let body = body.map_err(S3Error::from);
@@ -146,22 +142,6 @@ impl Archive {
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
         let blob = self.client.find(object.blob).await?;
         Ok(self.client.open(blob, range).await?.err_into().boxed())
-    }
-
-    /// A player seeks by asking for all from some point on, and hanging up when it has enough.
-    /// So such a read fetches far ahead only once it has shown that it goes on.
-    async fn read_warily(
-        &self,
-        object: &Object,
-        range: ops::Range<u64>,
-    ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let cuts = WARY_STEPS.map(|step| range.end.min(range.start + step));
-        let (client, blob) = (self.client.clone(), self.client.find(object.blob).await?);
-        let first = client.open(blob.clone(), range.start..cuts[0]).await?;
-        let later = cuts.into_iter().zip(cuts.into_iter().skip(1).chain([range.end]));
-        let later = stream::iter(later.filter(|(start, end)| start < end))
-            .flat_map(move |(start, end)| client.download(blob.clone(), start..end));
-        Ok(first.chain(later).err_into().boxed())
     }
 }
 

@@ -48,9 +48,13 @@ pub fn describe(status: &Status) -> String {
     let nodes: Vec<_> = status.nodes.iter().filter(|node| !node.is_history()).collect();
     let in_use = nodes.iter().filter(|node| node.state != NodeState::Retired);
     let stored = in_use.map(|node| node.stored_bytes).sum();
+    let shards_can_fail = match margin_shards {
+        1 => "1 shard".into(),
+        more => format!("{more} shards"),
+    };
     let margin = match margin_shards {
-        0.. if *nodes_can_fail == 1 => format!("1 more node can fail, or {margin_shards} shards"),
-        0.. => format!("{nodes_can_fail} more nodes can fail, or {margin_shards} shards"),
+        0.. if *nodes_can_fail == 1 => format!("1 more node can fail, or {shards_can_fail}"),
+        0.. => format!("{nodes_can_fail} more nodes can fail, or {shards_can_fail}"),
         _ => format!("none: {} shards too many have failed", -margin_shards),
     };
     let mut facts = vec![("Margin", margin)];

@@ -223,13 +223,15 @@ fn a_coordinator_freezes_while_it_holds_the_lock() {
     under_watch(&cluster, |uploads_go_on| {
         cluster.replace(&nodes(0..2));
         cluster.begin_held_change();
-        for name in ["coordinator-0", "coordinator-1"] {
+        // One is caught at its first statement, and the other after it has read and written.
+        let blocks = ["UPDATE head SET tick = tick", "LOCK documents IN EXCLUSIVE MODE"];
+        for (name, block) in ["coordinator-0", "coordinator-1"].into_iter().zip(blocks) {
             let pids = [Pid::from_raw(cluster.process(name).pid)];
             let _frozen = wait_for("it is caught with the lock", || {
-                // It queues behind this transaction, so the server gives it the lock while frozen.
-                let block = "UPDATE head SET tick = tick; SELECT pg_sleep(1)";
+                // It queues behind this transaction, so it is frozen at that very statement.
+                let block = format!("{block}; SELECT pg_sleep(1)");
                 let frozen = thread::scope(|scope| {
-                    scope.spawn(|| psql(&db.url(), block));
+                    scope.spawn(|| psql(&db.url(), &block));
                     thread::sleep(Duration::from_millis(700));
                     signal(&pids, Signal::SIGSTOP);
                     Fault(Box::new(move || signal(&pids, Signal::SIGCONT)))

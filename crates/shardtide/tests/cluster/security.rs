@@ -173,8 +173,11 @@ impl Drop for Extra {
     }
 }
 
+/// For a gateway, which takes the next port too. Outgoing connections take none this low.
 fn free_address() -> String {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut ports = std::iter::repeat_with(|| rand::random_range(2000..7000));
+    format!("127.0.0.1:{}", ports.find(|&port| is_free(port) && is_free(port + 1)).unwrap())
 }
 
 #[track_caller]

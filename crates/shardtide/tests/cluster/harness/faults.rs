@@ -59,6 +59,12 @@ impl Drop for SmallDisk {
 impl Process {
     /// As `ps` shows it; `None` once its last thread has ended.
     fn state(&self) -> Option<char> {
+        // Its pid may be a stranger's by now. A process that is ending has no command line.
+        let command = fs::read_to_string(format!("/proc/{}/cmdline", self.pid)).ok()?;
+        let config = self.data_dir.ancestors().nth(2)?.join(format!("config/{}.toml", self.name));
+        if !command.is_empty() && !command.contains(config.to_str()?) {
+            return None;
+        }
         let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
         let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
         fields[0].chars().next().filter(|&state| state != 'Z' || fields[17] != "1")
