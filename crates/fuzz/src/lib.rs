@@ -14,8 +14,10 @@ pub use rig::Rig;
 macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{to_coordinator::*, to_node::*};
+        type Surveys = protocol::Many<Survey>;
+        type ManySymbols = protocol::Many<Symbols>;
         $apply! {
-            node: Put Fetch Handoff Salvage Survey Symbols Scrub Audit Identify;
+            node: Put Fetch Handoff Salvage Surveys ManySymbols Scrub Audit Identify;
             coordinator: Join Heartbeat GetRoster Describe Watch Renew Certify Record Lookup
                 GetCertificate GetStatus PlanEpoch Advance Retire SetRepairRate GrantToken
                 RevokeToken GetLive BlobsOf Maintain;

@@ -2,8 +2,8 @@
 
 use protocol::{
     AckKey, Axis, Blob, Call, Certificate, CertifiedStripe, ClusterId, Code, ContentId, Epoch,
-    Grant, Incarnation, Lease, Manifest, NodeId, Notary, Role, Sealed, Secret, Session, Shard,
-    Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId, Volume, Witness,
+    Grant, Incarnation, Lease, Manifest, Many, NodeId, Notary, Role, Sealed, Secret, Session,
+    Shard, Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId, Volume, Witness,
     fleet::{Profile, Readiness},
     to_coordinator::*,
     to_node::*,
@@ -72,8 +72,8 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', fetch()),
         spell(b'n', Handoff(fetch())),
         spell(b'n', Salvage(fetch())),
-        spell(b'n', survey()),
-        spell(b'n', symbols),
+        spell(b'n', Many(vec![survey()])),
+        spell(b'n', Many(vec![symbols])),
         spell(b'n', Scrub),
         spell(b'n', Audit(survey())),
         spell(b'n', Identify(stripe().id.slice(Shard(0)), numbers())),

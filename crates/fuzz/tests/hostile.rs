@@ -6,8 +6,8 @@ use cap::Cap;
 use fuzz::Rig;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
 use protocol::{
-    Axis, Epoch, Incarnation, Refusal, Sealed, Session, Shard, ShardSet, StripeId, StripeSet, Tick,
-    Volume,
+    Axis, Epoch, Incarnation, Many, Refusal, Sealed, Session, Shard, ShardSet, StripeId, StripeSet,
+    Tick, Volume,
     to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
     to_node::{Fetch, Handoff, Put, Symbols},
 };
@@ -83,9 +83,8 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
     assert_invalid(rig.call(&rig.node, &Put { sent_before: again.clone(), ..put(stripe, vec![]) }));
     for (stripes, targets) in [(StripeSet::full(), vec![Shard(1)]), ([0].into(), again)] {
         let (from, lost) = (vec![Shard(0)], ShardSet::default());
-        assert_invalid(
-            rig.call(&rig.node, &Symbols { volume, axis, stripes, from, targets, lost }),
-        );
+        let call = Many(vec![Symbols { volume, axis, stripes, from, targets, lost }]);
+        assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0).map_err(wire::Error::Refused));
     }
     rig.assert_sound();
 }

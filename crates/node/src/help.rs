@@ -13,7 +13,8 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Purpose, Refusal, Shard, ShardSet, Stripe, StripeId, Volume, check_stripe_count,
+    Axis, Code, Many, Purpose, Refusal, Shard, ShardSet, Stripe, StripeId, Volume,
+    check_stripe_count,
     to_node::{Gave, Symbols},
 };
 use redstuff::Source;
@@ -22,7 +23,7 @@ use tokio::time::Instant;
 
 use crate::{
     Node,
-    serve::{Answer, distinct, fits_a_reply},
+    serve::{Answer, AnswerMany, distinct, each, fits_a_reply},
 };
 
 /// With f shards lost this is the symbols of over 2 GB of slivers, which is how far one rebuilder
@@ -106,7 +107,15 @@ impl Scans {
 }
 
 impl Node {
-    pub(crate) async fn symbols(self: Arc<Self>, call: Symbols, _: Bytes) -> Answer<Gave> {
+    pub(crate) async fn symbols(
+        self: Arc<Self>,
+        calls: Many<Symbols>,
+        _: Bytes,
+    ) -> AnswerMany<Symbols> {
+        each(calls, |call| self.give_symbols(call)).await
+    }
+
+    async fn give_symbols(&self, call: Symbols) -> Answer<Gave> {
         let code = self.joined()?.code;
         let named = call.lost.iter().chain(call.targets.iter().chain(&call.from).copied());
         if named.max().is_some_and(|shard| shard.index() >= code.shards()) {

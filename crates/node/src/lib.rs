@@ -52,6 +52,7 @@ pub struct Node {
     reading: Throttle,
     receiving: Throttle,
     scans: help::Scans,
+    couriers: heal::Couriers,
     watchdog: watchdog::Watchdog,
     scrubbing: tokio::sync::Mutex<()>,
     /// Wakes the healing loop.
@@ -88,6 +89,7 @@ impl Node {
             reading: Throttle::new(),
             receiving: Throttle::new(),
             scans: help::Scans::default(),
+            couriers: heal::Couriers::default(),
             watchdog: watchdog::Watchdog::default(),
             scrubbing: tokio::sync::Mutex::default(),
             work_found: Notify::new(),
@@ -107,7 +109,7 @@ impl Node {
             .exchange(Self::handoff)
             .exchange(Self::salvage)
             .exchange(Self::symbols)
-            .call(Self::survey)
+            .exchange(Self::surveys)
             .call(Self::audit)
             .call(Self::scrub_now)
             .call(Self::inventory)

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use protocol::{
-    Ack, Axis, Purpose, Refusal, Shard, ShardSet, Slice, Volume,
+    Ack, Axis, Call, Many, Purpose, Refusal, Shard, ShardSet, Slice, Volume,
     to_node::{Audit, Fetch, Fetched, Handoff, Holding, Put, Salvage, Survey},
 };
 use store::{Durable, Sliver, Store};
@@ -15,7 +16,11 @@ use crate::Node;
 /// Up to this much is read from the page cache in less time than it takes to wake a thread for it.
 const AT_ONCE_BYTES: usize = 512 << 10;
 
+/// In one bundle. A rebuilder has up to six under way for each of its volumes.
+const MOST_CALLS: usize = 2048;
+
 pub type Answer<T> = Result<(T, Vec<Bytes>), Refusal>;
+pub type AnswerMany<C> = Answer<<Many<C> as Call>::Reply>;
 
 impl Node {
     /// Takes slivers for any shard. Whether this node holds the shard in that epoch is for the
@@ -112,7 +117,7 @@ impl Node {
         self.watchdog.read(move || read(&store, &call, purpose)).await?
     }
 
-    pub(crate) async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
+    async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
         self.joined()?;
         self.watchdog.check()?;
         let mut alike: Vec<Holding> = vec![];
@@ -136,6 +141,14 @@ impl Node {
         Ok(alike)
     }
 
+    pub(crate) async fn surveys(
+        self: Arc<Self>,
+        calls: Many<Survey>,
+        _: Bytes,
+    ) -> AnswerMany<Survey> {
+        each(calls, |call| self.clone().survey(call).map_ok(|found| (found, vec![]))).await
+    }
+
     pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, Refusal> {
         self.survey(call.0).await
     }
@@ -147,6 +160,26 @@ impl Node {
         slices.sort_unstable();
         slices
     }
+}
+
+pub async fn each<C: Call, F: Future<Output = Answer<C::Reply>>>(
+    Many(calls): Many<C>,
+    answer: impl Fn(C) -> F,
+) -> AnswerMany<C> {
+    if calls.len() > MOST_CALLS {
+        return Err(Refusal::invalid("that is too many calls in one"));
+    }
+    let (mut answers, mut bodies, mut bytes) = (vec![], vec![], 0);
+    for call in calls {
+        answers.push(answer(call).await.map(|(reply, body)| {
+            let len: usize = body.iter().map(Bytes::len).sum();
+            bytes += len;
+            bodies.extend(body);
+            (reply, len as u32)
+        }));
+        fits_a_reply(bytes)?;
+    }
+    Ok((answers, bodies))
 }
 
 /// Each mention of a shard costs memory, so a list that repeats one could cost any amount.

@@ -12,6 +12,17 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
+/// Calls of one kind, carried out in turn for the price of one. Each answer comes with the length
+/// of its part of the body.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Many<C>(pub Vec<C>);
+
+impl<C: Call> Call for Many<C> {
+    const KIND: u8 = C::KIND + 128;
+    const PURPOSE: Purpose = C::PURPOSE;
+    type Reply = Vec<Result<(C::Reply, u32), Refusal>>;
+}
+
 /// Declares calls, one a line: `kind: Request => Reply, Purpose;`.
 macro_rules! calls {
     ($($kind:literal: $call:ty => $reply:ty, $purpose:ident;)*) => {$(

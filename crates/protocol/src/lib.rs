@@ -24,7 +24,7 @@ mod subtrees;
 pub use access::{Access, Grant, Role, TokenHash};
 pub use access_key::AccessKey;
 pub use ack::{Ack, AckKey};
-pub use call::{Call, Purpose, Refusal, check_stripe_count};
+pub use call::{Call, Many, Purpose, Refusal, check_stripe_count};
 pub use certificate::{BadCertificate, Blob, Certificate, CertifiedStripe, Notary};
 pub use history::{History, Witness};
 pub use losses::Losses;

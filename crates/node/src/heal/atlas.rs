@@ -13,9 +13,10 @@ use protocol::{
     to_node::{Holding, Survey},
 };
 use tokio::time::timeout;
-use wire::{Network, Peer};
+use wire::Peer;
 
 use super::{rota::Rota, wants::Wants};
+use crate::Node;
 
 /// A survey is answered from memory, so when none has come in for this long the rest won't.
 const SURVEY_LULL: Duration = Duration::from_secs(4);
@@ -71,15 +72,15 @@ impl Atlas {
     }
 
     /// Asks those of these nodes that haven't been asked. One that gives no answer has nothing.
-    pub async fn survey(&mut self, network: &Network, nodes: BTreeSet<NodeId>, rota: Rota) {
+    pub async fn survey(&mut self, me: &Node, nodes: BTreeSet<NodeId>, rota: Rota) {
         let survey = &self.survey;
         let mut answers = FuturesUnordered::new();
         for node in nodes.into_iter().filter(|&node| self.asked.insert(node)) {
             let Some(address) = self.roster.addresses.get(&node) else { continue };
-            let peer = network.peer(address);
+            let peer = me.network.peer(address);
             answers.push(async move {
-                rota.turn_of(node).await;
-                (node, peer.call(survey).await, peer)
+                let answer = me.couriers.surveys.ask(node, &peer, rota, survey.clone()).await;
+                (node, answer.map(|(holdings, _)| holdings), peer)
             });
         }
         while let Ok(Some((node, answer, peer))) = timeout(SURVEY_LULL, answers.next()).await {

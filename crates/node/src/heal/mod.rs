@@ -7,6 +7,7 @@
 
 mod atlas;
 mod copy;
+mod courier;
 mod rebuild;
 mod rota;
 mod salvage;
@@ -25,6 +26,7 @@ use futures::{Stream, StreamExt, future::join_all, stream};
 use protocol::{
     Axis, Code, Epoch, NodeId, Refusal, Stripe, StripeSet, Volume,
     to_coordinator::{Describe, GetRoster, Joined},
+    to_node::{Survey, Symbols},
 };
 use tokio::{
     sync::Semaphore,
@@ -32,7 +34,7 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, sleep},
 };
 
-use self::{atlas::Atlas, rota::Rota, wants::Wants};
+use self::{atlas::Atlas, courier::Courier, rota::Rota, wants::Wants};
 use crate::{Node, background};
 
 /// A gateway goes on delivering after the quorum, so a new stripe's slivers are given this long
@@ -53,6 +55,12 @@ const PAGE: usize = 2048;
 
 /// Slivers and symbols being fetched at any one time.
 const BYTES_IN_FLIGHT: usize = 64 << 20;
+
+#[derive(Default)]
+pub struct Couriers {
+    surveys: Courier<Survey>,
+    symbols: Courier<Symbols>,
+}
 
 /// One volume's part in a pass.
 struct Pass<'a> {
@@ -148,7 +156,7 @@ impl Pass<'_> {
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
         let keepers = atlas.keepers_of(wants.shards()).filter(|&node| node != self.me).collect();
-        atlas.survey(&self.node.network, keepers, Rota::AT_ONCE).await;
+        atlas.survey(self.node, keepers, Rota::AT_ONCE).await;
         let mut copies = atlas.take_copies(&mut wants);
         if self.stalled > COPY_PATIENCE {
             // Copying still gets its try, in case it is rebuilding that can't be done.
@@ -163,7 +171,7 @@ impl Pass<'_> {
         let copy = join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has)));
         let rebuild = async {
             if !wants.is_empty() {
-                atlas.survey(&self.node.network, atlas.everyone(), self.rota(&atlas)).await;
+                atlas.survey(self.node, atlas.everyone(), self.rota(&atlas)).await;
                 join_all(Axis::BOTH.map(|axis| self.rebuild(&atlas, &wants, axis))).await;
             }
         };

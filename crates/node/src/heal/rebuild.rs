@@ -149,8 +149,12 @@ impl Pass<'_> {
             let source = atlas.source(place);
             let call = call(stripes, source);
             answers.push(async move {
-                self.rota(atlas).turn_of(source.node).await;
-                (source, source.peer.exchange(&call, vec![]).await, call)
+                let courier = &self.node.couriers.symbols;
+                (
+                    source,
+                    courier.ask(source.node, &source.peer, self.rota(atlas), call.clone()).await,
+                    call,
+                )
             });
         }
         while let Some((source, answer, call)) = answers.next().await {

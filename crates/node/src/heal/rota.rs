@@ -3,7 +3,7 @@
 //! Left alone, every rebuilder calls a thousand helpers at the same instant, and editors queue
 //! behind the burst. Instead each helper has its own moment in a period. The calls are spread
 //! evenly, and those for one helper, of all volumes and all rebuilders, reach it together, which
-//! costs it little more than one would.
+//! costs it far less than waking for each.
 
 use std::time::{Duration, SystemTime};
 
