@@ -36,7 +36,7 @@ impl Staged {
         let Staged { id, stripes, multipart, .. } = self;
         let source = Some(Source { stripes, upload: self.claim.id, multipart });
         let kept = self.client.edit(Keep { id, source, keeper }).await?;
-        self.client.catalog.forget(id);
+        self.client.recorded(id, kept.tick);
         Ok(kept)
     }
 }

@@ -135,7 +135,7 @@ impl Upload {
     pub async fn finish(self, expected: Option<ContentId>, holder: &str) -> Result<Recorded> {
         let Staged { client, claim, id, stripes, .. } = self.stage(expected).await?;
         let record = Record { upload: claim.id, id, stripes, holder: holder.into() };
-        client.call_patiently(&record).await.inspect(|_| client.catalog.forget(id))
+        client.call_patiently(&record).await.inspect(|recorded| client.recorded(id, recorded.tick))
     }
 
     /// Saves the rest, with the manifest.

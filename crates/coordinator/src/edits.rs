@@ -35,7 +35,7 @@ impl Decide for Keep {
                 txn.put_object(&naming.name, &object, &naming.attributes).await?
             }
         }
-        Ok(Kept { created })
+        Ok(Kept { created, tick: txn.changes() })
     }
 }
 

@@ -21,8 +21,9 @@ use futures::FutureExt;
 use ledger::{Ledger, Mirror};
 use parking_lot::Mutex;
 use protocol::{
-    AckKey, ClusterId, Code, Notary, Refusal, Secrets,
+    AckKey, ClusterId, Code, Notary, Refusal, Secrets, Tick,
     fleet::{Fleet, Settings},
+    to_coordinator::Attest,
 };
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -93,6 +94,7 @@ impl Coordinator {
             .call(Self::roster)
             .call(Self::describe)
             .call(Self::watch)
+            .call(|this, Attest(seen)| async move { this.witness(seen).await })
             .call(Self::renew)
             .call(Self::certify)
             .call(Self::record)
@@ -127,6 +129,19 @@ impl Coordinator {
             return Err(Refusal::unavailable("the ledger is unreachable"));
         }
         Ok(answer(&mirror))
+    }
+
+    /// Refuses if somebody has seen a tick that the ledger doesn't have, as it will from then on.
+    async fn witness(&self, seen: Tick) -> Result<(), Refusal> {
+        if self.mirrored(|mirror| mirror.view().fleet.history.lacks(seen, mirror.tick()))? {
+            // Either the mirror is behind, or the ledger is.
+            let witness = self.ledger.decide(move |txn| {
+                txn.witness(seen);
+                Ok(())
+            });
+            witness.await?;
+        }
+        Ok(())
     }
 
     /// Answers from the mirror, once it has all that was committed before this call.

@@ -65,20 +65,12 @@ impl Coordinator {
         self: Arc<Self>,
         call: Heartbeat,
     ) -> Result<Option<Orders>, Refusal> {
-        let (fleet, tick) = self.mirrored(|m| (m.view().fleet.clone(), m.tick()))?;
+        let fleet = self.mirrored(|mirror| mirror.view().fleet.clone())?;
         same_cluster(call.cluster, fleet.cluster)?;
         if fleet.history.was_rebuilt_after(call.tick) {
             return Ok(None); // Its number may be another node's now.
         }
-        if fleet.history.lacks(call.tick, tick) {
-            // Either the mirror is behind, or the ledger is.
-            let seen = call.tick;
-            let witness = self.ledger.decide(move |txn| {
-                txn.witness(seen);
-                Ok(())
-            });
-            witness.await?;
-        }
+        self.witness(call.tick).await?;
         let orders = self.mirrored(|mirror| self.orders(mirror, &call))?;
         if orders.is_some() {
             self.rounds.lock().hear(call);

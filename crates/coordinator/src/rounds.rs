@@ -18,6 +18,9 @@ use crate::{Coordinator, operators, retention};
 /// Also the longest that a coordinator takes to learn of what another has decided.
 const ROUND: Duration = Duration::from_millis(200);
 
+/// A coordinator that has just started waits this long for gateways to attest to the ledger too.
+const GATEWAYS_CALL_WITHIN: Duration = Duration::from_millis(500);
+
 /// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
 /// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
 const SESSION_PATIENCE: u32 = 6;
@@ -107,7 +110,7 @@ impl Coordinator {
             self.progress(&self.ledger.mirror(), &census);
             let fleet = self.ledger.mirror().view().fleet.clone();
             let mut rounds = self.rounds.lock();
-            let started = rounds.started;
+            let started = rounds.started + GATEWAYS_CALL_WITHIN;
             let recent = |node: NodeId| census.get(node.index()).is_some_and(|s| s.at > started);
             // Up to f shards may be on old or empty disks, which remember nothing.
             rounds.witnessed |=

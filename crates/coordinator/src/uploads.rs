@@ -42,7 +42,8 @@ impl Coordinator {
 
     pub(crate) async fn record(self: Arc<Self>, call: Record) -> Result<Recorded, Refusal> {
         let (blob, created) = self.ledger.transact(|txn| record(txn, call).boxed()).await?;
-        Ok(Recorded { certificate: self.sign(blob)?, created })
+        let tick = self.ledger.mirror().tick();
+        Ok(Recorded { certificate: self.sign(blob)?, created, tick })
     }
 
     pub(crate) async fn lookup(

@@ -91,7 +91,7 @@ impl Rig {
     /// Panics unless the ledger still commits, the node still answers, and nothing has panicked.
     pub fn assert_sound(&self) {
         self.call(&self.coordinator, &GetStatus).unwrap();
-        self.call(&self.node, &seeds::survey()).unwrap();
+        self.call(&self.node, &protocol::Many(vec![seeds::survey()])).unwrap();
         assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
     }
 }

@@ -84,7 +84,7 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
     for (stripes, targets) in [(StripeSet::full(), vec![Shard(1)]), ([0].into(), again)] {
         let (from, lost) = (vec![Shard(0)], ShardSet::default());
         let call = Many(vec![Symbols { volume, axis, stripes, from, targets, lost }]);
-        assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0).map_err(wire::Error::Refused));
+        assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0));
     }
     rig.assert_sound();
 }

@@ -104,7 +104,7 @@ async fn upload(
     while let Some(bytes) = incoming.next().await? {
         upload.write(bytes).await?;
     }
-    let Recorded { certificate, created } = upload.finish(id, &writer.0.name).await?;
+    let Recorded { certificate, created, .. } = upload.finish(id, &writer.0.name).await?;
     Ok(saved(gateway, certificate, created))
 }
 

@@ -113,7 +113,7 @@ pub async fn finish(
         // Nobody can tell which part is wrong, and a client that resumed would send none again.
         client.edit(AbortMultipart(upload)).await?;
     }
-    let Kept { created } = staged?.keep(Keeper::Hold(writer.0.name)).await?;
+    let Kept { created, .. } = staged?.keep(Keeper::Hold(writer.0.name)).await?;
     Ok(blobs::saved(&gateway, blobs::certificate_of(&gateway, id).await?, created))
 }
 

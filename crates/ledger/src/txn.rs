@@ -102,7 +102,7 @@ impl Txn {
     }
 
     /// Notes that this transaction changes something, and gives its tick.
-    pub(crate) fn changes(&mut self) -> Tick {
+    pub fn changes(&mut self) -> Tick {
         self.head.tick = self.next_tick;
         self.head.tick
     }

@@ -28,6 +28,7 @@ calls! {
     23: Record => Recorded, Control;
     24: Lookup => Option<Blob>, Control;
     25: GetCertificate => Option<Certificate>, Control;
+    26: Attest => (), Control;
     // From gateways, for operators.
     40: GetStatus => Status, Control;
     41: PlanEpoch => Forecast, Control;
@@ -124,6 +125,11 @@ pub struct Watch {
     pub at_once: bool,
 }
 
+/// "The ledger has told me of a blob as of this tick." For the newest blobs a gateway is the only
+/// witness, until the nodes' next heartbeats (rule 6).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Attest(pub Tick);
+
 /// What a gateway needs to know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct View {
@@ -185,6 +191,8 @@ pub struct Record {
 pub struct Recorded {
     pub certificate: Certificate,
     pub created: bool,
+    /// The ledger has the blob as of this.
+    pub tick: Tick,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

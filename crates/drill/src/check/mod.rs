@@ -112,7 +112,7 @@ impl Verdict {
         for sample in history::samples(events) {
             for node in &sample.nodes {
                 let held = shards.insert(&node.name, node.shards).unwrap_or(0);
-                if node.state == "active" {
+                if node.state == "active" || node.state == "joining" {
                     left_in.remove(&node.name);
                     continue;
                 }

@@ -1,6 +1,7 @@
 //! Faults of a node's disk. They know nothing of what is in its files.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     os::unix::fs::FileExt,
     path::Path,
@@ -28,22 +29,28 @@ pub async fn copy(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// Flips bits in bytes that aren't zero, since most zeros are only room that is set aside.
-pub fn rot(dir: &Path, dice: &mut Dice) -> Result<()> {
-    let open = |path| File::options().read(true).write(true).open(path).ok();
-    let files = fs::read_dir(dir)?.filter_map(|entry| open(entry.ok()?.path()));
-    let files: Vec<_> =
-        files.filter_map(|file| Some((file.metadata().ok()?.len(), file))).collect();
+/// Gives the names of the files that were hit.
+pub fn rot(dir: &Path, dice: &mut Dice) -> Result<BTreeSet<String>> {
+    let open = |entry: fs::DirEntry| {
+        let file = File::options().read(true).write(true).open(entry.path()).ok()?;
+        Some((file.metadata().ok()?.len(), file, entry.file_name().into_string().ok()?))
+    };
+    let files: Vec<_> = fs::read_dir(dir)?.filter_map(|entry| open(entry.ok()?)).collect();
+    let mut hit = BTreeSet::new();
     let mut flips = dice.random_range(1..=40);
     for _ in 0..10_000 {
         // Mostly the big files, which hold the data, but the small ones too.
-        let Ok((size, file)) = files.choose_weighted(dice, |file| file.0.isqrt()) else { break };
+        let Ok((size, file, name)) = files.choose_weighted(dice, |file| file.0.isqrt()) else {
+            break;
+        };
         let (at, mut byte) = (dice.random_range(0..*size), [0]);
         if flips > 0 && file.read_at(&mut byte, at)? == 1 && byte != [0] {
             file.write_all_at(&[byte[0] ^ 1 << dice.random_range(0..8)], at)?;
+            hit.insert(name.clone());
             flips -= 1;
         }
     }
-    Ok(())
+    Ok(hit)
 }
 
 /// A tracer that holds up each of a process's calls to its disk.

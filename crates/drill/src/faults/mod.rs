@@ -3,7 +3,9 @@
 mod disk;
 mod network;
 
-use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, collections::BTreeSet, fs, path::PathBuf, sync::Arc, time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -53,7 +55,8 @@ pub struct Saboteur<'a> {
 #[derive(Default)]
 pub struct Condition {
     on_tmpfs: bool,
-    rotten: bool,
+    /// The files that rot has hit since the folder was last empty.
+    rotten: BTreeSet<String>,
     /// A fault that was left in place.
     lasting: Option<Remedy>,
 }
@@ -139,6 +142,7 @@ impl Saboteur<'_> {
                 cluster.stop(process, Signal::KILL).await?;
                 if blow.kind != Kind::Kill {
                     disk::empty(dir).await?;
+                    condition.rotten.clear();
                 }
                 if blow.kind == Kind::Rollback {
                     disk::copy(&self.attic.join(&process.name), dir).await?;
@@ -146,8 +150,8 @@ impl Saboteur<'_> {
                 Remedy::Start
             }
             Kind::Rot => {
-                condition.rotten = true;
-                disk::rot(dir, dice).map(|()| Remedy::Nothing)?
+                condition.rotten.append(&mut disk::rot(dir, dice)?);
+                Remedy::Nothing
             }
             Kind::SlowDisk => {
                 Remedy::Release(Brake::apply(process, dice.random_range(20..800)).await?)
@@ -202,8 +206,10 @@ impl Saboteur<'_> {
         condition: &Condition,
         environment: &[(&str, &str)],
     ) -> Result<()> {
+        let nameless =
+            ["identity-0", "identity-1"].iter().all(|file| condition.rotten.contains(*file));
         match self.cluster.start(process, environment).await {
-            Err(refusal) if condition.rotten && refusal.to_string().contains("empty it") => {
+            Err(refusal) if nameless && refusal.to_string().contains("empty it") => {
                 let text = format!("{} was emptied, as it asked to be after rot", process.name);
                 self.recorder.record(Event::Remark { text });
                 disk::empty(&process.data_dir).await?;

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
 
 use super::records::*;
-use crate::{Call, ContentId, MultipartId, Purpose, Receipt, StripeId, UploadId, call::calls};
+use crate::{
+    Call, ContentId, MultipartId, Purpose, Receipt, StripeId, Tick, UploadId, call::calls,
+};
 
 /// The ledger's considered no, which is as certain as a yes (rule 5).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -139,6 +141,8 @@ impl Expect {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Kept {
+    /// The ledger has the blob as of this.
+    pub tick: Tick,
     pub created: bool,
 }
 

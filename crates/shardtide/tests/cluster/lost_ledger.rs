@@ -15,6 +15,7 @@ use crate::{
 on_both_ledgers!(
     a_restored_ledger_is_noticed_and_rebuilt,
     a_ledger_restored_while_everything_is_down_is_noticed,
+    a_ledger_that_lacks_only_the_last_blob_is_noticed,
     a_ledger_lost_mid_change_is_rebuilt,
 );
 
@@ -112,6 +113,27 @@ fn a_ledger_restored_while_everything_is_down_is_noticed(ledger: Ledger) {
     refuses_and_deletes_nothing(&cluster, &blobs[5], stored);
     start.kill().unwrap();
     start.wait().unwrap();
+}
+
+/// No node has had a heartbeat since, so only the gateway knows.
+fn a_ledger_that_lacks_only_the_last_blob_is_noticed(ledger: Ledger) {
+    let (db, cluster) = up(ledger);
+    cluster.add(2);
+    let (before, blob) = (cluster.status(), Blob::random(500_000));
+    let mut doomed = cluster.names();
+    doomed.retain(|name| name != "gateway-0");
+    db.back_up();
+    cluster.put(&blob);
+    cluster.kill(&doomed);
+    db.restore();
+    let mut start = cluster.command(&format!("local start --dir cluster {}", doomed.join(" ")));
+    let mut start = start.spawn().unwrap();
+    refuses_and_deletes_nothing(&cluster, &blob, 0);
+    start.kill().unwrap();
+    start.wait().unwrap();
+
+    cluster.run("ledger rebuild --dir cluster").ok();
+    carries_on(&cluster, &before, vec![blob]);
 }
 
 fn a_ledger_lost_mid_change_is_rebuilt(ledger: Ledger) {
