@@ -6,7 +6,7 @@ use bytes::Bytes;
 use protocol::{
     Ack, Axis, Code, NodeId, Sealed, Shard, Stripe, StripeId, UploadId,
     fleet::Fleet,
-    to_coordinator::{Certify, Verdict},
+    to_coordinator::{Certify, Setback},
     to_node::Put,
 };
 use redstuff::Encoded;
@@ -16,7 +16,7 @@ use tokio::{
 };
 use wire::Peer;
 
-use crate::{Client, Error, LEDGER_PATIENCE, PAUSE, Result, compute};
+use crate::{Client, Error, LEDGER_PATIENCE, PAUSE, Result, compute, session::Ticket};
 
 /// How long holders that are alive may take over their acknowledgements.
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_secs(20);
@@ -29,10 +29,11 @@ const QUORUM_PATIENCE: Duration = Duration::from_millis(1500);
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 /// One stripe on its way to the nodes, through however many epochs that takes.
-struct Delivery {
+pub struct Delivery {
     client: Arc<Client>,
+    upload: UploadId,
     sealed: Arc<Sealed>,
-    stripe: Stripe,
+    ticket: Ticket,
     /// For each shard, the node that has acknowledged it, in whichever epoch.
     stored_on: Vec<Option<NodeId>>,
 }
@@ -44,36 +45,55 @@ impl Client {
     pub(crate) async fn save(
         self: Arc<Self>,
         upload: UploadId,
-        sealed: Arc<Sealed>,
+        sealed: Sealed,
     ) -> Result<StripeId> {
-        let code = self.view()?.fleet.code;
-        let stored_len = code.layout(sealed.payload().len()).stored_len();
-        loop {
-            let ticket = self.session.ticket(stored_len as u64).await?;
-            let (client, sealed, stripe) = (self.clone(), sealed.clone(), sealed.named(ticket.id));
-            let mut delivery =
-                Delivery { client, sealed, stripe, stored_on: vec![None; code.shards()] };
-            loop {
-                match self.call_patiently(&delivery.reach_quorum(upload).await?).await? {
-                    Verdict::Certified => return Ok(ticket.id),
-                    Verdict::LeaseClosed => break ticket.void(),
-                    Verdict::Switched(epoch) => timeout(LEDGER_PATIENCE, self.epoch_reaches(epoch))
-                        .await
-                        .map_err(|_| Error::unavailable("the new committee is not known yet"))?,
-                }
-            }
+        let mut delivery = Delivery::new(&self, upload, sealed).await?;
+        while let Err(setback) = self.call_patiently(&delivery.reach_quorum().await?).await? {
+            delivery.recover_from(setback).await?;
         }
+        Ok(delivery.ticket.id)
+    }
+
+    async fn ticket_for(&self, sealed: &Sealed) -> Result<Ticket> {
+        let stored_len = self.view()?.fleet.code.layout(sealed.payload().len()).stored_len();
+        self.session.ticket(stored_len as u64).await
     }
 }
 
 impl Delivery {
-    async fn reach_quorum(&mut self, upload: UploadId) -> Result<Certify> {
+    pub async fn new(client: &Arc<Client>, upload: UploadId, sealed: Sealed) -> Result<Delivery> {
+        Ok(Delivery {
+            ticket: client.ticket_for(&sealed).await?,
+            stored_on: vec![None; client.view()?.fleet.code.shards()],
+            client: client.clone(),
+            upload,
+            sealed: Arc::new(sealed),
+        })
+    }
+
+    /// Gets ready to reach another quorum, since the ledger wouldn't take the last.
+    pub async fn recover_from(&mut self, setback: Setback) -> Result<()> {
+        match setback {
+            Setback::Switched(epoch) => timeout(LEDGER_PATIENCE, self.client.epoch_reaches(epoch))
+                .await
+                .map_err(|_| Error::unavailable("the new committee is not known yet"))?,
+            Setback::LeaseClosed => {
+                self.ticket.void();
+                self.ticket = self.client.ticket_for(&self.sealed).await?;
+                self.stored_on.fill(None);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn reach_quorum(&mut self) -> Result<Certify> {
+        let (upload, stripe) = (self.upload, self.sealed.named(self.ticket.id));
         let began = Instant::now();
         loop {
             let fleet = self.client.view()?.fleet;
-            match self.round(&fleet).await {
+            match self.round(&fleet, stripe).await {
                 Ok(acks) => {
-                    return Ok(Certify { upload, stripe: self.stripe, epoch: fleet.epoch, acks });
+                    return Ok(Certify { upload, stripe, epoch: fleet.epoch, acks });
                 }
                 Err(why) => {
                     let switch = self.client.epoch_reaches(fleet.epoch.next());
@@ -88,9 +108,9 @@ impl Delivery {
     }
 
     /// Asks every holder to acknowledge, sending only the slivers that it isn't known to have.
-    async fn round(&mut self, fleet: &Arc<Fleet>) -> Result<Vec<Ack>> {
+    async fn round(&mut self, fleet: &Arc<Fleet>, stripe: Stripe) -> Result<Vec<Ack>> {
         let mut puts = BTreeMap::<NodeId, Put>::new();
-        let (epoch, stripe, code) = (fleet.epoch, self.stripe, fleet.code);
+        let (epoch, code) = (fleet.epoch, fleet.code);
         for (shard, seat) in (0..).map(Shard).zip(fleet.seats(stripe.id.volume)) {
             let empty = || Put { epoch, stripe, sent: vec![], sent_before: vec![] };
             let put = puts.entry(seat.holder).or_insert_with(empty);

@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Client, Error, Result,
+    content_hash::ContentHash,
     memory::{Room, Tally},
 };
 
@@ -60,7 +61,7 @@ struct Feeder {
     most_piece: u64,
     ahead: VecDeque<(AbortOnDropHandle<Result<Vec<Bytes>>>, Room)>,
     /// Of all that has been sent, if that is to be the whole blob.
-    hasher: Option<blake3::Hasher>,
+    hash: Option<ContentHash>,
     frames: mpsc::Sender<Result<Bytes>>,
     _sharing: Tally,
 }
@@ -78,7 +79,7 @@ impl Client {
         let mut feeder = Feeder {
             client: self.clone(),
             ends: ends.collect(),
-            hasher: (range == (0..blob.size)).then(blake3::Hasher::new),
+            hash: (range == (0..blob.size)).then(ContentHash::default),
             blob,
             fetched: range.start,
             unsent: range,
@@ -160,10 +161,10 @@ impl Feeder {
                 }
             };
             self.unsent.start += frame.len() as u64;
-            if let Some(hasher) = &mut self.hasher {
-                hasher.update(&frame);
+            if let Some(hash) = &mut self.hash {
+                hash.update(frame.clone()).await?;
                 // Without its last bytes, nobody takes a download for whole.
-                if self.unsent.is_empty() && hasher.finalize() != self.blob.id.0 {
+                if self.unsent.is_empty() && hash.finish().await?.0 != self.blob.id {
                     return Err(Error::unavailable("the blob's stripes don't hash to its ID"));
                 }
             }

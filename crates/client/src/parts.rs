@@ -75,7 +75,7 @@ impl Client {
         let (mut stripes, earlier): (Vec<_>, _) = earlier.unzip();
         let sealed = Sealed::new(vec![], Some(&Manifest { id, size, earlier }));
         let claim = self.session.begin_upload();
-        stripes.push(self.clone().save(claim.id, Arc::new(sealed)).await?);
+        stripes.push(self.clone().save(claim.id, sealed).await?);
         Ok(Staged { id, size, client: self.clone(), claim, stripes, multipart: Some(multipart) })
     }
 

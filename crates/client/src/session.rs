@@ -67,7 +67,7 @@ pub struct Ticket {
 
 impl Ticket {
     /// The ledger has closed the lease.
-    pub fn void(self) {
+    pub fn void(&self) {
         self.state.lock().leases.remove(&Lease::of(self.id));
     }
 }

@@ -12,12 +12,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Client, Error, Result, Staged, compute,
+    content_hash::ContentHash,
+    deliver::Delivery,
     memory::{Room, Tally},
     session::Claim,
 };
 
 /// Stripes of one upload that may be on their way at once.
-const WINDOW: usize = 5;
+const WINDOW: usize = 7;
 
 /// Saving a stripe holds its payload and all its slivers, which is about this many times its size.
 const BLOWUP: usize = 4;
@@ -38,7 +40,7 @@ pub struct Upload {
     client: Arc<Client>,
     claim: Claim,
     capacity: usize,
-    hasher: blake3::Hasher,
+    hash: ContentHash,
     filling: Filling,
     /// Of every stripe so far. They are known long before the stripes are saved.
     roots: Vec<oneshot::Receiver<Root>>,
@@ -95,7 +97,7 @@ impl Client {
             client: self.clone(),
             claim: self.session.begin_upload(),
             capacity: Stripe::capacity(self.view()?.fleet.code),
-            hasher: blake3::Hasher::new(),
+            hash: ContentHash::default(),
             filling: Filling::default(),
             roots: vec![],
             saving: VecDeque::new(),
@@ -107,7 +109,7 @@ impl Client {
 
 impl Upload {
     pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
-        self.hasher.update(&bytes);
+        self.hash.update(bytes.clone()).await?;
         self.write_unhashed(bytes).await
     }
 
@@ -132,15 +134,38 @@ impl Upload {
     }
 
     /// Saves the rest and has the blob recorded, under a hold in the name of `holder`.
-    pub async fn finish(self, expected: Option<ContentId>, holder: &str) -> Result<Recorded> {
-        let Staged { client, claim, id, stripes, .. } = self.stage(expected).await?;
-        let record = Record { upload: claim.id, id, stripes, holder: holder.into() };
-        client.call_patiently(&record).await.inspect(|recorded| client.recorded(id, recorded.tick))
+    pub async fn finish(mut self, expected: Option<ContentId>, holder: &str) -> Result<Recorded> {
+        let manifest = self.manifest(expected).await?;
+        let (client, upload, id) = (self.client.clone(), self.claim.id, manifest.id);
+        let (sealing, _room) = self.seal(Some(manifest)).await?;
+        let mut last = Delivery::new(&client, upload, sealing.await?).await?;
+        // The last stripe is certified in the transaction that records the blob, which spares the
+        // editor one sync of the ledger.
+        loop {
+            let certify = last.reach_quorum().await?;
+            self.wait_until_saving(0).await?;
+            let stripes = [&self.saved[..], &[certify.stripe.id]].concat();
+            let record = Record { upload, id, stripes, holder: holder.into(), last: Some(certify) };
+            match client.call_patiently(&record).await? {
+                Ok(recorded) => {
+                    client.recorded(id, recorded.tick);
+                    return Ok(recorded);
+                }
+                Err(setback) => last.recover_from(setback).await?,
+            }
+        }
     }
 
     /// Saves the rest, with the manifest.
     pub async fn stage(mut self, expected: Option<ContentId>) -> Result<Staged> {
-        let id = ContentId(self.hasher.finalize().into());
+        let manifest = self.manifest(expected).await?;
+        let (client, id, size) = (self.client.clone(), manifest.id, manifest.size);
+        let (claim, stripes) = self.save_rest(Some(manifest)).await?;
+        Ok(Staged { id, size, client, claim, stripes, multipart: None })
+    }
+
+    async fn manifest(&mut self, expected: Option<ContentId>) -> Result<Manifest> {
+        let (id, size) = self.hash.finish().await?;
         if let Some(expected) = expected.filter(|&expected| expected != id) {
             return Err(Error::WrongId { expected, actual: id });
         }
@@ -148,9 +173,7 @@ impl Upload {
         for root in self.roots.drain(..) {
             earlier.push(root.await.map_err(Error::unavailable)?);
         }
-        let (client, size) = (self.client.clone(), self.hasher.count());
-        let (claim, stripes) = self.save_rest(Some(Manifest { id, size, earlier })).await?;
-        Ok(Staged { id, size, client, claim, stripes, multipart: None })
+        Ok(Manifest { id, size, earlier })
     }
 
     pub(crate) async fn save_rest(
@@ -166,20 +189,29 @@ impl Upload {
 
     /// Starts saving what has arrived as a stripe.
     async fn cut(&mut self, manifest: Option<Manifest>) -> Result<()> {
-        self.arriving = None;
-        self.wait_until_saving(WINDOW - 1).await?;
-        let room = self.client.memory.saving.take(BLOWUP * self.filling.len + OVERHEAD).await?;
-        let filling = std::mem::take(&mut self.filling);
+        let (sealing, room) = self.seal(manifest).await?;
         let (client, upload) = (self.client.clone(), self.claim.id);
         let (tell_root, root) = oneshot::channel();
         self.roots.push(root);
         self.saving.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             let _room = room;
-            let sealed = compute(move || Sealed::new(filling.join(), manifest.as_ref())).await?;
+            let sealed = sealing.await?;
             tell_root.send(sealed.root()).ok();
-            client.save(upload, Arc::new(sealed)).await
+            client.save(upload, sealed).await
         })));
         Ok(())
+    }
+
+    /// Waits for room to save one more stripe, and gives the work of making it from what has arrived.
+    async fn seal(
+        &mut self,
+        manifest: Option<Manifest>,
+    ) -> Result<(impl Future<Output = Result<Sealed>> + use<>, Room)> {
+        self.arriving = None;
+        self.wait_until_saving(WINDOW - 1).await?;
+        let room = self.client.memory.saving.take(BLOWUP * self.filling.len + OVERHEAD).await?;
+        let filling = std::mem::take(&mut self.filling);
+        Ok((compute(move || Sealed::new(filling.join(), manifest.as_ref())), room))
     }
 
     async fn wait_until_saving(&mut self, at_most: usize) -> Result<()> {

@@ -8,7 +8,7 @@ use protocol::{
     Blob, Certificate, CertifiedStripe, ContentId, Lease, Refusal, StripeId, UploadId,
     fleet::NoQuorum,
     to_coordinator::{
-        Certify, GetCertificate, Lookup, Record, Recorded, Renew, Renewed, Verdict, View, Watch,
+        Certify, GetCertificate, Lookup, Record, Recorded, Renew, Renewed, Setback, View, Watch,
     },
 };
 
@@ -35,15 +35,29 @@ impl Coordinator {
         self.mirrored(|mirror| Renewed { leases, volume_bytes: mirror.volume_bytes() })
     }
 
-    pub(crate) async fn certify(self: Arc<Self>, mut call: Certify) -> Result<Verdict, Refusal> {
-        call.acks.retain(|ack| self.ack_keys.iter().any(|k| k.made(ack, call.epoch, &call.stripe)));
+    pub(crate) async fn certify(
+        self: Arc<Self>,
+        mut call: Certify,
+    ) -> Result<Result<(), Setback>, Refusal> {
+        self.discard_forgeries(&mut call);
         Ok(self.ledger.transact(|txn| certify(txn, call).boxed()).await?)
     }
 
-    pub(crate) async fn record(self: Arc<Self>, call: Record) -> Result<Recorded, Refusal> {
-        let (blob, created) = self.ledger.transact(|txn| record(txn, call).boxed()).await?;
+    pub(crate) async fn record(
+        self: Arc<Self>,
+        mut call: Record,
+    ) -> Result<Result<Recorded, Setback>, Refusal> {
+        call.last.iter_mut().for_each(|last| self.discard_forgeries(last));
+        let (blob, created) = match self.ledger.transact(|txn| record(txn, call).boxed()).await? {
+            Ok(recorded) => recorded,
+            Err(setback) => return Ok(Err(setback)),
+        };
         let tick = self.ledger.mirror().tick();
-        Ok(Recorded { certificate: self.sign(blob)?, created, tick })
+        Ok(Ok(Recorded { certificate: self.sign(blob)?, created, tick }))
+    }
+
+    fn discard_forgeries(&self, Certify { acks, epoch, stripe, .. }: &mut Certify) {
+        acks.retain(|ack| self.ack_keys.iter().any(|key| key.made(ack, *epoch, stripe)));
     }
 
     pub(crate) async fn lookup(
@@ -104,30 +118,35 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32
 }
 
 /// The transaction's lock keeps out the switch and the lease's closing (rules 1 and 2).
-async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Verdict> {
+async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), Setback>> {
     let Certify { upload, stripe, epoch, acks } = call;
     if txn.is_live(stripe.id).await? {
-        return Ok(Verdict::Certified); // The first answer was lost.
+        return Ok(Ok(())); // The first answer was lost.
     }
     if txn.lessee(Lease::of(stripe.id)).await? != Some(upload.session) {
-        return Ok(Verdict::LeaseClosed);
+        return Ok(Err(Setback::LeaseClosed));
     }
     let shards = match txn.fleet().quorum(stripe.id.volume, epoch, &acks) {
         Ok(shards) => shards,
-        Err(NoQuorum::OtherEpoch) => return Ok(Verdict::Switched(txn.fleet().epoch)),
+        Err(NoQuorum::OtherEpoch) => return Ok(Err(Setback::Switched(txn.fleet().epoch))),
         Err(NoQuorum::TooFew(shards)) => {
             return Err(Refusal::Invalid(format!("only {shards} shards acknowledged")).into());
         }
     };
     txn.add_stripe(upload.into(), &CertifiedStripe { stripe, epoch, shards }).await?;
-    Ok(Verdict::Certified)
+    Ok(Ok(()))
 }
 
 /// Gives the blob, and whether it is new.
-async fn record(txn: &mut Txn, call: Record) -> ledger::Result<(Blob, bool)> {
+async fn record(txn: &mut Txn, call: Record) -> ledger::Result<Result<(Blob, bool), Setback>> {
+    if let Some(last) = call.last
+        && let Err(setback) = certify(txn, last).await?
+    {
+        return Ok(Err(setback));
+    }
     let recorded = enter_blob(txn, call.upload, call.id, &call.stripes).await?;
     txn.add_hold(call.id, &call.holder).await?;
-    Ok(recorded)
+    Ok(Ok(recorded))
 }
 
 /// Makes a blob of an upload's stripes, unless it exists. The caller must see that it is kept.

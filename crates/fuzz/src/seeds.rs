@@ -105,7 +105,13 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', Certify { upload: UPLOAD, stripe: stripe(), epoch, acks }),
         spell(
             b'c',
-            Record { upload: UPLOAD, id: BLOB, stripes: vec![stripe().id], holder: name() },
+            Record {
+                upload: UPLOAD,
+                id: BLOB,
+                stripes: vec![stripe().id],
+                holder: name(),
+                last: None,
+            },
         ),
         spell(b'c', Describe(VOLUME, numbers())),
         spell(b'c', Lookup(BLOB)),

@@ -24,8 +24,8 @@ calls! {
     // From gateways, for editors.
     20: Watch => Option<View>, Control;
     21: Renew => Renewed, Control;
-    22: Certify => Verdict, Control;
-    23: Record => Recorded, Control;
+    22: Certify => Result<(), Setback>, Control;
+    23: Record => Result<Recorded, Setback>, Control;
     24: Lookup => Option<Blob>, Control;
     25: GetCertificate => Option<Certificate>, Control;
     26: Attest => (), Control;
@@ -160,7 +160,7 @@ pub struct Renewed {
 }
 
 /// Makes a stripe live, on a quorum of acknowledgements.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Certify {
     pub upload: UploadId,
     pub stripe: Stripe,
@@ -168,9 +168,9 @@ pub struct Certify {
     pub acks: Vec<Ack>,
 }
 
+/// Why a stripe was not certified, though it still can be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    Certified,
+pub enum Setback {
     /// The committee has changed, and this epoch's has to acknowledge.
     Switched(Epoch),
     /// The stripe's slivers may be garbage by now. It needs a new number.
@@ -185,6 +185,8 @@ pub struct Record {
     pub stripes: Vec<StripeId>,
     /// The name of the token whose hold keeps the blob.
     pub holder: String,
+    /// One of the stripes, if it has yet to be certified.
+    pub last: Option<Certify>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

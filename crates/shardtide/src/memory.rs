@@ -14,6 +14,11 @@ pub fn use_huge_pages(wanted: bool) {
     nix::sys::prctl::set_thp_disable(!wanted).ok();
 }
 
+/// Keeps freed memory through the pauses between uploads, which would otherwise fault it in anew.
+pub fn keep_freed_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 10_000);
+}
+
 /// Returns memory that has long been free. Left alone, the allocator does so only while it is busy.
 pub fn tidy_now_and_then() {
     thread_local!(static TIDIED: Cell<Instant> = Cell::new(Instant::now()));

@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{self, IoSlice, IoSliceMut},
     ops::Range,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::OpenOptionsExt,
     path::PathBuf,
     sync::{Arc, OnceLock},
 };
@@ -178,10 +178,9 @@ fn read_at_once(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>>
 fn read_direct(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
     let lead = (offset % BLOCK) as usize;
     let blocks = (lead + len).next_multiple_of(BLOCK as usize);
-    let mut bytes = vec![0; blocks + BLOCK as usize];
-    let start = bytes.as_ptr().align_offset(BLOCK as usize);
-    let got = file.read_at(&mut bytes[start..start + blocks], offset - lead as u64)?;
-    bytes.truncate(start + got.clamp(lead, lead + len));
-    bytes.drain(..start + lead);
-    Ok(bytes)
+    let mut room = Vec::<u8>::with_capacity(blocks + BLOCK as usize);
+    let start = room.as_ptr().align_offset(BLOCK as usize);
+    let aligned = &mut room.spare_capacity_mut()[start..start + blocks];
+    let (got, _) = pread(file, aligned, offset - lead as u64)?;
+    Ok(got[lead.min(got.len())..got.len().min(lead + len)].to_vec())
 }

@@ -91,7 +91,7 @@ async fn measure(url: &str, blobs: u64, week: usize) -> Result<()> {
     };
     let verdicts = stream::iter(uploads.into_iter().flatten()).map(certify);
     let verdicts: Vec<_> = verdicts.buffer_unordered(IN_FLIGHT).try_collect().await?;
-    ensure!(verdicts.iter().all(|verdict| *verdict == Ok(Verdict::Certified)));
+    ensure!(verdicts.iter().all(|verdict| *verdict == Ok(Ok(()))));
     println!("{:<24} {:.0}", "certified a second", count as f64 / began.elapsed().as_secs_f64());
     bench.time("record", records).await?;
 
@@ -114,6 +114,7 @@ fn record(upload: &[Certify]) -> Record {
         id: ContentId(rand::random()),
         stripes,
         holder: "editor".into(),
+        last: None,
     }
 }
 

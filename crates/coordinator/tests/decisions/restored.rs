@@ -17,8 +17,8 @@ on_both_databases!(
 async fn move_on(db: &Scratch, desk: &Desk) -> Joined {
     let gateway = desk.gateway().await;
     db.back_up();
-    desk.ask(&gateway.certify(0, 0)).await;
-    desk.ask(&gateway.record(0, BLOB, &[0])).await;
+    desk.ask(&gateway.certify(0, 0)).await.unwrap();
+    desk.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
     desk.join(0, None).await.unwrap()
 }
 

@@ -146,6 +146,7 @@ impl Gateway {
             id,
             stripes,
             holder: "editor".into(),
+            last: None,
         }
     }
 

@@ -15,6 +15,7 @@ on_both_databases!(
     nothing_is_certified_for_an_epoch_that_has_ended,
     nothing_is_certified_under_a_lease_that_has_closed,
     a_call_whose_answer_was_lost_can_be_repeated,
+    a_last_stripe_is_held_to_the_same_rules_as_any,
     twin_uploads_make_one_blob,
     an_abandoned_upload_becomes_garbage_once_its_lease_closes,
     a_silent_gateway_loses_its_uploads_and_not_its_blobs,
@@ -34,26 +35,26 @@ async fn only_a_quorum_of_this_epoch_certifies(db: &Scratch) {
     }
     let mut stranger = gateway.certify(0, 0);
     stranger.upload.session = a.gateway().await.session;
-    assert_eq!(a.ask(&stranger).await, Verdict::LeaseClosed);
+    assert_eq!(a.ask(&stranger).await, Err(Setback::LeaseClosed));
 
     b.ask(&Advance { from: None, supersede: true }).await;
-    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Verdict::Switched(Epoch(2)));
+    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Err(Setback::Switched(Epoch(2))));
     assert!(matches!(a.call(&relabelled).await, Err(Refusal::Invalid(_))));
     assert!(a.live().await.is_empty());
     gateway.fleet = a.fleet().await;
-    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Verdict::Certified);
+    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Ok(()));
 }
 
 /// Certifies at one coordinator, eight at a time, until `end` at another stops that. What is live
 /// just after it must be all that ever is, since nodes act on that.
-async fn race([a, b]: &[Desk; 2], gateway: &Gateway, end: impl Future, verdict: Verdict) {
+async fn race([a, b]: &[Desk; 2], gateway: &Gateway, end: impl Future, setback: Setback) {
     let lanes = (0..8).map(async |lane| {
         let mut certified = StripeSet::new();
         for nth in (lane..1024).step_by(8) {
             match a.ask(&gateway.certify(0, nth)).await {
-                Verdict::Certified => certified.insert(gateway.stripe(nth).number),
-                other => {
-                    assert_eq!(other, verdict);
+                Ok(()) => certified.insert(gateway.stripe(nth).number),
+                Err(other) => {
+                    assert_eq!(other, setback);
                     break;
                 }
             };
@@ -74,14 +75,14 @@ async fn nothing_is_certified_for_an_epoch_that_has_ended(db: &Scratch) {
     let desks = cluster(db, NEVER).await;
     let gateway = desks[0].gateway().await;
     let switch = desks[1].ask(&Advance { from: None, supersede: true });
-    race(&desks, &gateway, switch, Verdict::Switched(Epoch(2))).await;
+    race(&desks, &gateway, switch, Setback::Switched(Epoch(2))).await;
 }
 
 async fn nothing_is_certified_under_a_lease_that_has_closed(db: &Scratch) {
     let desks = cluster(db, NEVER).await;
     let gateway = desks[0].gateway().await;
     let close = Renew { leases: vec![], ..gateway.renew() };
-    race(&desks, &gateway, desks[1].ask(&close), Verdict::LeaseClosed).await;
+    race(&desks, &gateway, desks[1].ask(&close), Setback::LeaseClosed).await;
 
     // It stays closed, even for a renewal that was delayed.
     assert!(desks[0].ask(&gateway.renew()).await.leases.is_empty());
@@ -90,20 +91,37 @@ async fn nothing_is_certified_under_a_lease_that_has_closed(db: &Scratch) {
 async fn a_call_whose_answer_was_lost_can_be_repeated(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let gateway = a.gateway().await;
-    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Verdict::Certified);
+    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Ok(()));
 
     let advance = Advance { from: Some(Epoch(1)), supersede: true };
     assert_eq!([a.ask(&advance).await, b.ask(&advance).await], [Epoch(2); 2]);
     assert_eq!(a.fleet().await.epoch, Epoch(2));
     a.ask(&Renew { leases: vec![], ..gateway.renew() }).await;
-    assert_eq!(b.ask(&gateway.certify(0, 0)).await, Verdict::Certified);
+    assert_eq!(b.ask(&gateway.certify(0, 0)).await, Ok(()));
 
     let record = gateway.record(0, BLOB, &[0]);
-    let (first, again) = (a.ask(&record).await, b.ask(&record).await);
+    let (first, again) = (a.ask(&record).await.unwrap(), b.ask(&record).await.unwrap());
     assert_eq!((first.created, &first.certificate), (true, &again.certificate));
     first.certificate.verify(&a.fleet().await.keys).unwrap();
     let status = a.ask(&GetStatus).await;
     assert_eq!((status.blobs, status.bytes, a.live().await), (1, 9, gateway.numbers(&[0])));
+}
+
+async fn a_last_stripe_is_held_to_the_same_rules_as_any(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let mut gateway = a.gateway().await;
+    let record = |last| Record { last: Some(last), ..gateway.record(0, BLOB, &[0]) };
+    let stale = record(gateway.certify(0, 0));
+    let relabelled = record(Certify { epoch: Epoch(2), ..gateway.certify(0, 0) });
+    b.ask(&Advance { from: None, supersede: true }).await;
+    assert_eq!(a.ask(&stale).await.err(), Some(Setback::Switched(Epoch(2))));
+    assert!(matches!(a.call(&relabelled).await, Err(Refusal::Invalid(_))));
+    assert_eq!((a.ask(&GetStatus).await.blobs, a.live().await.len()), (0, 0));
+
+    gateway.fleet = a.fleet().await;
+    let fresh = Record { last: Some(gateway.certify(0, 0)), ..stale };
+    let (first, again) = (a.ask(&fresh).await.unwrap(), b.ask(&fresh).await.unwrap());
+    assert_eq!((first.created, first.certificate), (true, again.certificate));
 }
 
 async fn twin_uploads_make_one_blob(db: &Scratch) {
@@ -115,8 +133,8 @@ async fn twin_uploads_make_one_blob(db: &Scratch) {
     });
     let gateways = join_all(uploads).await;
     let records = desks.iter().zip(&gateways);
-    let records =
-        records.map(async |(desk, gateway)| desk.ask(&gateway.record(0, BLOB, &[2, 0])).await);
+    let records = records
+        .map(async |(desk, gateway)| desk.ask(&gateway.record(0, BLOB, &[2, 0])).await.unwrap());
     let answers = join_all(records).await;
 
     assert_ne!(answers[0].created, answers[1].created);
@@ -140,7 +158,7 @@ async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch)
     let gateway = a.gateway().await;
     // Serial numbers of one byte and of two. The last began after the renewal was written.
     for (serial, nth) in [(5, 0), (200, 1), (201, 2), (300, 3)] {
-        a.ask(&gateway.certify(serial, nth)).await;
+        a.ask(&gateway.certify(serial, nth)).await.unwrap();
     }
     let renew = Renew { uploads: vec![201], next_upload: 300, ..gateway.renew() };
     b.ask(&renew).await;
@@ -150,16 +168,16 @@ async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch)
     b.ask(&Renew { leases: vec![], ..renew }).await;
     assert_eq!(garbage(&a, &gateway).await, gateway.numbers(&[0, 1]));
     assert!(a.call(&gateway.record(5, BLOB, &[0])).await.is_err());
-    assert!(a.ask(&gateway.record(201, BLOB, &[2])).await.created);
+    assert!(a.ask(&gateway.record(201, BLOB, &[2])).await.unwrap().created);
 }
 
 async fn a_silent_gateway_loses_its_uploads_and_not_its_blobs(db: &Scratch) {
     let [a, b] = cluster(db, Duration::from_secs(1)).await;
     let (silent, heard) = (a.gateway().await, a.gateway().await);
     for call in [silent.certify(0, 0), silent.certify(1, 1), heard.certify(0, 0)] {
-        assert_eq!(a.ask(&call).await, Verdict::Certified);
+        assert_eq!(a.ask(&call).await, Ok(()));
     }
-    a.ask(&silent.record(0, BLOB, &[0])).await;
+    a.ask(&silent.record(0, BLOB, &[0])).await.unwrap();
     eventually(async || {
         b.ask(&heard.renew()).await;
         b.live().await.len() < 3
@@ -168,7 +186,7 @@ async fn a_silent_gateway_loses_its_uploads_and_not_its_blobs(db: &Scratch) {
 
     assert_eq!(a.live().await, silent.numbers(&[0]) | heard.numbers(&[0]));
     assert_eq!(garbage(&a, &silent).await, silent.numbers(&[1, 2, 3]));
-    assert_eq!(a.ask(&silent.certify(1, 1)).await, Verdict::LeaseClosed);
+    assert_eq!(a.ask(&silent.certify(1, 1)).await, Err(Setback::LeaseClosed));
     assert!(a.call(&silent.record(1, ContentId([8; 32]), &[1])).await.is_err());
     assert!(a.ask(&Lookup(BLOB)).await.is_some());
 }
@@ -183,8 +201,8 @@ async fn coordinators_share_one_order(db: &Scratch) {
     for (nth, desk) in (0..10).zip(desks.iter().cycle()) {
         let (id, other) = (ContentId([nth as u8 + 1; 32]), &desks[1 - nth as usize % 2]);
         assert_eq!(other.ask(&Lookup(id)).await, None);
-        desk.ask(&gateway.certify(nth.into(), nth)).await;
-        desk.ask(&gateway.record(nth.into(), id, &[nth])).await;
+        desk.ask(&gateway.certify(nth.into(), nth)).await.unwrap();
+        desk.ask(&gateway.record(nth.into(), id, &[nth])).await.unwrap();
         assert!(other.ask(&Lookup(id)).await.is_some());
     }
     let [a, b] = desks;

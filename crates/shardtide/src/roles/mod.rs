@@ -222,6 +222,7 @@ impl Gateway {
         let memory = memory.map_or((ram / 4).min(4_000_000_000), |bytes| bytes.0).try_into()?;
         let config = gateway::Config { coordinators, memory, tls };
         memory::use_huge_pages(true);
+        memory::keep_freed_memory();
         let mut runtime = service.runtime();
         // They only compute, and each keeps its own encoders and its own heap.
         runtime.max_blocking_threads(service.threads() + 1).build()?.block_on(async {

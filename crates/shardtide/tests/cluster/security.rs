@@ -12,7 +12,7 @@ use protocol::{
     AckKey, Axis, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session, Shard,
     StripeId, Tick, TokenHash, UploadId, Volume,
     fleet::Profile,
-    to_coordinator::{Certify, Join, Renew, Verdict, Watch},
+    to_coordinator::{Certify, Join, Renew, Watch},
     to_node::{Fetch, Put},
 };
 use reqwest::Method;
@@ -145,7 +145,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
         };
         turned_away(outsider.peer(&coordinator).call(&certify(ours.current())).await.err());
         assert!(matches!(ledger.call(&certify(&theirs)).await, Err(Error::Refused(_))));
-        assert_eq!(ledger.call(&certify(ours.current())).await, Ok(Verdict::Certified));
+        assert_eq!(ledger.call(&certify(ours.current())).await, Ok(Ok(())));
     });
     assert_eq!(cluster.status().nodes.len(), 4);
 }

@@ -1,0 +1,73 @@
+//! The content ID of a stream. It is the one part of a transfer that can't be split by stripe, so
+//! for a fast stream it runs a little behind, on a thread of its own.
+
+use bytes::Bytes;
+use protocol::ContentId;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::Result;
+
+/// Less than this is hashed sooner than a thread could be woken for it.
+const WORTH_A_THREAD: usize = 64 << 10;
+
+/// How far the hash may fall behind. Only a stream that outruns it holds as much.
+const MOST_BEHIND: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct ContentHash {
+    /// Stands in while `running` has the real one.
+    hasher: blake3::Hasher,
+    running: Option<JoinHandle<blake3::Hasher>>,
+    waiting: Vec<Bytes>,
+}
+
+impl ContentHash {
+    pub async fn update(&mut self, bytes: Bytes) -> Result<()> {
+        self.waiting.push(bytes);
+        let behind: usize = self.waiting.iter().map(Bytes::len).sum();
+        if behind < MOST_BEHIND && self.running.as_ref().is_some_and(|job| !job.is_finished()) {
+            return Ok(());
+        }
+        let work = self.catch_up().await?;
+        match behind < WORTH_A_THREAD {
+            true => self.hasher = work(),
+            false => self.running = Some(spawn_blocking(work)),
+        }
+        Ok(())
+    }
+
+    /// The ID and the size of all that has been given.
+    pub async fn finish(&mut self) -> Result<(ContentId, u64)> {
+        let hasher = self.catch_up().await?();
+        Ok((ContentId(hasher.finalize().into()), hasher.count()))
+    }
+
+    /// Waits for what is running, and gives the work that is left.
+    async fn catch_up(&mut self) -> Result<impl FnOnce() -> blake3::Hasher + use<>> {
+        let mut hasher = match self.running.take() {
+            Some(job) => job.await?,
+            None => std::mem::take(&mut self.hasher),
+        };
+        let waiting = std::mem::take(&mut self.waiting);
+        Ok(move || {
+            waiting.iter().for_each(|bytes| _ = hasher.update(bytes));
+            hasher
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn pieces_of_any_size_hash_as_the_whole_does() {
+        let (mut hash, mut whole) = (ContentHash::default(), vec![]);
+        for (fill, len) in (0..).zip([5, 9 << 20, 1, 3 << 20, 2 << 20, 0, 70_000, 3]) {
+            whole.resize(whole.len() + len, fill);
+            hash.update(vec![fill; len].into()).await.unwrap();
+        }
+        let expected = (ContentId(blake3::hash(&whole).into()), whole.len() as u64);
+        assert_eq!(hash.finish().await.unwrap(), expected);
+    }
+}
