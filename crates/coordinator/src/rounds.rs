@@ -108,13 +108,14 @@ impl Coordinator {
         };
         if let Some(census) = self.ledger.transact(|txn| round.decide(txn).boxed()).await? {
             self.progress(&self.ledger.mirror(), &census);
-            let fleet = self.ledger.mirror().view().fleet.clone();
+            let (fleet, now) =
+                self.mirrored(|mirror| (mirror.view().fleet.clone(), mirror.now()))?;
             let mut rounds = self.rounds.lock();
-            let started = rounds.started + GATEWAYS_CALL_WITHIN;
+            let started = rounds.started;
             let recent = |node: NodeId| census.get(node.index()).is_some_and(|s| s.at > started);
             // Up to f shards may be on old or empty disks, which remember nothing.
-            rounds.witnessed |=
-                fleet.most_shards_with(|node, _| recent(node)) > fleet.code.tolerance();
+            rounds.witnessed |= now > started + GATEWAYS_CALL_WITHIN
+                && fleet.most_shards_with(|node, _| recent(node)) > fleet.code.tolerance();
             (rounds.census, rounds.census_taken) = (census, Instant::now());
         }
         Ok(())
