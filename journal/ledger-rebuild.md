@@ -46,3 +46,14 @@ Who holds a blob is known only as of the backup, so each gets one more hold. All
 
 Not measured at size. It holds every stripe's description in memory and counts its shards one by one, which won't do for 40 PB:
 that needs a volume at a time, and `COPY`.
+
+## The last second
+
+[The independent check](independent-check.md) restored a backup that lacked one blob, certified just
+before its coordinator was killed. No node had had a heartbeat since, so nobody noticed: the blob was
+denied, and 3 s later the gateway closed its lease and the nodes deleted it. We had thought of nodes as
+the only witnesses, and the gateway had known all along.
+
+Now the answer that records a blob carries the ledger's tick, and a gateway attests to the newest that
+it has before each renewal and each watch. A coordinator that starts gives gateways half a second to do
+so before it denies anything. If that gateway has stopped too, the gap remains, and is documented.

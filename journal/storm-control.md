@@ -33,12 +33,21 @@ Upload latency is p50 / p99 in ms; CPU is all nodes' for the whole run.
 | with the rota | 40 / 139 | 221 / 1,757 | 665 (under a profiler) |
 | small frames share a write, connections share their beats | 43 / 160 | 185 / 1,013 | 547 |
 | repair's connections on threads that yield (01e891f) | 30 / 101 | 72 / 311 | 442 |
+| one call for each helper and turn (9261963) | 28 / 101 | 61 / 356 | 386 (under a profiler) |
 
 - **The rota** gives each helper a moment in a period of up to 2 s. Calls are spread evenly, and all
   those for one helper reach it together. At a high repair rate the period shrinks to nothing.
 - **Priority** did the most. Only the reads and the arithmetic had been on low-priority threads, and
   those were about a tenth of the cost. Now a rebuilder marks its connection with one byte, and the helper
   does the handshake, the frames and the handler on those threads too.
+
+- **The courier** puts all that a rebuilder has for a helper, of every volume and axis, into one call.
+  Repair's threads went from 210 to 158 CPU seconds, the change from 17.2 to 13.6 s, and bytes received
+  for each rebuilt from 5.5 to 3.4. That last is so high because those nodes hold 3 MB each.
+
+On the whole of fleet-2000 the last version gave 37 / 136 calm and 54 / 313 in the change, a ratio of
+2.3 from one run of 157 uploads. What is left is 55,000 handshakes and the waking of 2,000 processes on
+32 cores, which a fleet of real machines doesn't share.
 
 ## Wrong guesses
 
@@ -49,8 +58,9 @@ Upload latency is p50 / p99 in ms; CPU is all nodes' for the whole run.
 
 ## Not built
 
-Calls to one helper for different volumes travel together but are still separate calls. Merging them
-would cut their number about sixfold on 2,000 nodes. It matters only while nodes hold a few megabytes.
+A small read of a row that is lost fetches and decodes its whole stripe. The secondaries hold that row
+as it is, a symbol each, so it could be fetched at its own size. It would still call every node, which is
+most of the cost on one machine, and it needs n − f holders where the path that we have needs n − 2f.
 
 ## Switched off
 
