@@ -13,14 +13,17 @@ pub use rig::Rig;
 /// Applies a macro to every call, with the [`Rig`]'s field for whoever serves it.
 macro_rules! each_call {
     ($apply:ident) => {{
-        use protocol::{to_coordinator::*, to_node::*};
-        type Surveys = protocol::Many<Survey>;
-        type ManySymbols = protocol::Many<Symbols>;
+        use protocol::{Many, catalog::*, to_coordinator::*, to_node::*};
         $apply! {
-            node: Put Fetch Handoff Salvage Surveys ManySymbols Scrub Audit Identify;
-            coordinator: Join Heartbeat GetRoster Describe Watch Renew Certify Record Lookup
-                GetCertificate GetStatus PlanEpoch Advance Retire SetRepairRate GrantToken
-                RevokeToken GetLive BlobsOf Maintain;
+            node: Put, Fetch, Handoff, Salvage, Many<Survey>, Many<Symbols>, Scrub, Audit,
+                TakeInventory, Identify;
+            coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Record,
+                Lookup, GetCertificate, Attest, GetStatus, PlanEpoch, Advance, Retire,
+                SetRepairRate, GrantToken, RevokeToken, GetLive, BlobsOf, Maintain;
+            coordinator: Once<Keep>, Once<DropHolds>, Once<ChangeRetention>, Once<CreateBucket>,
+                Once<DeleteBucket>, Once<DeleteObjects>, Once<BeginMultipart>, Once<AddPart>,
+                Once<AbortMultipart>, GetStanding, ListBlobs, GetRetention, ListBuckets, GetBucket,
+                GetObject, ListObjects, ListMultiparts, GetMultipart;
         }
     }};
 }

@@ -11,7 +11,7 @@ use crate::each_call;
 /// Panics if any parser does, or accepts a value that doesn't survive being written and read.
 pub fn parse(bytes: &[u8]) {
     macro_rules! both_ways {
-        ($($role:ident: $($call:ident)*;)*) => {$($(
+        ($($role:ident: $($call:ty),*;)*) => {$($(
             binary::<$call>(bytes);
             binary::<Result<<$call as Call>::Reply, Refusal>>(bytes);
         )*)*};

@@ -1,6 +1,7 @@
 //! A coordinator and four nodes in this process, and a member that may send them anything.
 
 use std::{
+    hash::{DefaultHasher, Hash, Hasher},
     panic,
     sync::{
         Once,
@@ -12,8 +13,9 @@ use std::{
 use bytes::Bytes;
 use protocol::{
     Call, Code, Refusal, Secrets,
+    catalog::{self, Edit},
     fleet::Settings,
-    to_coordinator::{Advance, GetStatus, Heartbeat, Join, Renew},
+    to_coordinator::{Advance, Attest, GetStatus, Heartbeat, Join, Renew},
 };
 use tempfile::TempDir;
 use tokio::{
@@ -67,9 +69,10 @@ impl Rig {
     /// Panics if any server has, and gives the reply's head if one came in time.
     pub fn offer(&self, input: &[u8]) -> Option<Vec<u8>> {
         let [role, kind, head @ ..] = input else { return None };
+        let head = &with_its_own_receipt(*kind, head);
         macro_rules! dispatch {
-            ($($to:ident: $($call:ident)*;)*) => {$($(
-                if (*role, *kind) == (stringify!($to).as_bytes()[0], $call::KIND) {
+            ($($to:ident: $($call:ty),*;)*) => {$($(
+                if (*role, *kind) == (stringify!($to).as_bytes()[0], <$call>::KIND) {
                     return self.offer_as::<$call>(&self.$to, head);
                 }
             )*)*};
@@ -105,9 +108,23 @@ fn claims_a_later_tick(kind: u8, head: &[u8]) -> bool {
     let tick = match kind {
         Join::KIND => postcard::from_bytes(head).ok().and_then(|j: Join| Some(j.witness?.tick)),
         Heartbeat::KIND => postcard::from_bytes(head).ok().map(|beat: Heartbeat| beat.tick),
+        Attest::KIND => postcard::from_bytes(head).ok().map(|Attest(tick)| tick),
         _ => None,
     };
     tick.is_some_and(|tick| tick.0 > 0)
+}
+
+/// A mutated edit that kept its seed's receipt would be taken for a repeat, and never carried out.
+fn with_its_own_receipt(kind: u8, head: &[u8]) -> Vec<u8> {
+    let mut hasher = DefaultHasher::new();
+    (kind, head).hash(&mut hasher);
+    let mut head = head.to_vec();
+    if (catalog::Keep::KIND..catalog::GetStanding::KIND).contains(&kind)
+        && let Some(receipt) = head.first_chunk_mut()
+    {
+        *receipt = hasher.finish().to_le_bytes();
+    }
+    head
 }
 
 fn count_panics() {

@@ -1,9 +1,13 @@
 //! Sound input of every kind, for mutation to start from.
 
+use std::time::SystemTime;
+
 use protocol::{
     AckKey, Axis, Blob, Call, Certificate, CertifiedStripe, ClusterId, Code, ContentId, Epoch,
-    Grant, Incarnation, Lease, Manifest, Many, NodeId, Notary, Role, Sealed, Secret, Session,
-    Shard, Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId, Volume, Witness,
+    Grant, Incarnation, Lease, Manifest, Many, MultipartId, NodeId, Notary, Receipt, Role, Sealed,
+    Secret, Session, Shard, Stripe, StripeId, StripeSet, SubtreeHasher, Tick, TokenHash, UploadId,
+    Volume, Witness,
+    catalog::*,
     fleet::{Profile, Readiness},
     to_coordinator::*,
     to_node::*,
@@ -76,6 +80,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Many(vec![symbols])),
         spell(b'n', Scrub),
         spell(b'n', Audit(survey())),
+        spell(b'n', TakeInventory),
         spell(b'n', Identify(stripe().id.slice(Shard(0)), numbers())),
     ]
 }
@@ -96,13 +101,14 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     };
     let vouch = |node| AckKey::new(&SECRET).vouch(NodeId(node), epoch, &stripe(), shards());
     let acks = (0..4).map(vouch).collect();
+    let certify = Certify { upload: UPLOAD, stripe: stripe(), epoch, acks };
     vec![
         spell(b'c', Join { profile, incarnation, witness }),
         spell(b'c', heartbeat),
         spell(b'c', GetRoster(VOLUME)),
         spell(b'c', Watch { known: tick, at_once: true }),
         spell(b'c', renew()),
-        spell(b'c', Certify { upload: UPLOAD, stripe: stripe(), epoch, acks }),
+        spell(b'c', certify.clone()),
         spell(
             b'c',
             Record {
@@ -110,12 +116,13 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 id: BLOB,
                 stripes: vec![stripe().id],
                 holder: name(),
-                last: None,
+                last: Some(certify),
             },
         ),
         spell(b'c', Describe(VOLUME, numbers())),
         spell(b'c', Lookup(BLOB)),
         spell(b'c', GetCertificate(BLOB)),
+        spell(b'c', Attest(tick)),
         spell(b'c', GetStatus),
         spell(b'c', PlanEpoch),
         spell(b'c', Advance { from: None, supersede: true }),
@@ -129,11 +136,83 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     ]
 }
 
+fn edit<E: Edit>(edit: E) -> Vec<u8> {
+    spell(b'c', Once(Receipt([0; 16]), edit))
+}
+
+/// What takes away comes first, so that a bucket, an object and an upload are left to be hit.
+fn to_catalog() -> Vec<Vec<u8>> {
+    let (id, modified) = (MultipartId([4; 16]), SystemTime::UNIX_EPOCH);
+    let (bucket, key) = (|| "b".to_owned(), || "a/b/c".to_owned());
+    let name = || Name { bucket: bucket(), key: key() };
+    let attributes = || Attributes { headers: [(key(), key())].into(), metadata: [].into() };
+    let algorithm = Algorithm::Crc32;
+    let checksum = || Some(Checksum { algorithm, digest: vec![0; 4], parts: Some(1) });
+    let object = Object {
+        blob: BLOB,
+        size: 1000,
+        etag: key(),
+        checksum: checksum(),
+        modified,
+        multipart: Some(id),
+    };
+    let naming =
+        Naming { name: name(), object, attributes: attributes(), expect: Expect::Anything };
+    let multipart = Multipart {
+        id,
+        name: Some(name()),
+        began: modified,
+        attributes: attributes(),
+        algorithm: Some(algorithm),
+        composite: true,
+    };
+    let subtrees = SubtreeHasher::new(0, 0).finish();
+    let part = Part {
+        number: 1,
+        size: 0,
+        modified,
+        md5: Some([5; 16]),
+        checksum: checksum(),
+        subtrees,
+        stripes: vec![],
+    };
+    let source = Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: Some(id) };
+    let walk = || Walk {
+        bucket: bucket(),
+        prefix: "a/".into(),
+        delimiter: "/".into(),
+        after: "a".into(),
+        limit: 10,
+    };
+    let day = Some(24 * 3600);
+    vec![
+        edit(DropHolds(BLOB, Some("x".into()))),
+        edit(DeleteObjects { bucket: bucket(), keys: vec![(key(), Expect::Etag(key()))] }),
+        edit(AbortMultipart(id)),
+        edit(DeleteBucket(bucket())),
+        edit(ChangeRetention { grace_seconds: day, abandon_seconds: day }),
+        edit(CreateBucket(Bucket { name: bucket(), created: modified })),
+        edit(Keep { id: BLOB, source: None, keeper: Keeper::Name(naming.into()) }),
+        edit(Keep { id: BLOB, source: Some(source), keeper: Keeper::Hold("x".into()) }),
+        edit(BeginMultipart(multipart)),
+        edit(AddPart { multipart: id, part, upload: UPLOAD, stripes: vec![] }),
+        spell(b'c', GetStanding(BLOB)),
+        spell(b'c', ListBlobs { holder: Some("x".into()), after: Some(BLOB) }),
+        spell(b'c', GetRetention),
+        spell(b'c', ListBuckets),
+        spell(b'c', GetBucket(bucket())),
+        spell(b'c', GetObject(name())),
+        spell(b'c', ListObjects(walk())),
+        spell(b'c', ListMultiparts(walk(), Some(id))),
+        spell(b'c', GetMultipart { id, after: 0, limit: 10 }),
+    ]
+}
+
 impl Rig {
     /// One call of each kind, for [`Rig::offer`]. In this order they save a blob.
     pub fn calls(&self) -> Vec<Vec<u8>> {
         let cluster = self.call(&self.coordinator, &GetStatus).unwrap().cluster;
-        [to_node(), to_coordinator(cluster)].concat()
+        [to_node(), to_coordinator(cluster), to_catalog()].concat()
     }
 
     /// For [`crate::parse`]: those calls, the replies that they get, and what files hold.

@@ -59,7 +59,7 @@ fn no_call_panics_a_server() {
         while rig.offer(call).is_none() {} // Each is safe to repeat.
     }
     assert_eq!(rig.call(&rig.coordinator, &GetStatus).unwrap().blobs, 1, "the seeds are sound");
-    try_mutations(&calls, 3000, |call| drop(rig.offer(call)));
+    try_mutations(&calls, 5000, |call| drop(rig.offer(call)));
     rig.assert_sound();
 }
 
