@@ -16,7 +16,7 @@ use crate::Node;
 /// Up to this much is read from the page cache in less time than it takes to wake a thread for it.
 const AT_ONCE_BYTES: usize = 512 << 10;
 
-/// In one bundle. A rebuilder has up to six under way for each of its volumes.
+/// In one [`Many`]. A rebuilder has only a few under way for each of its volumes.
 const MOST_CALLS: usize = 2048;
 
 pub type Answer<T> = Result<(T, Vec<Bytes>), Refusal>;

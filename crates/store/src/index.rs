@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Divides a sector, so a torn write can't harm an entry that it didn't carry.
-pub const ENTRY_BYTES: usize = 64;
+const ENTRY_BYTES: usize = 64;
 const STRIPES_PER_BLOCK: u32 = BLOCK as u32 / (2 * ENTRY_BYTES as u32);
 
 /// A sliver's name.
