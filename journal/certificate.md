@@ -43,7 +43,7 @@ kept in the ledger, so that it outlives a lost one. The ledger lists every publi
 used, which is what keeps old certificates valid after a rotation.
 
 **The price:** every member knows the secret, so a certificate proves something to outsiders and
-nothing against a member. That matches the threat in the brief: crashes, not lies.
+nothing against a member. That matches the failures that Shardtide is built for: crashes, not lies.
 
 ## Tests that can fail
 

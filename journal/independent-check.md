@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The tests and the drill were written beside the code, so they may share its blind spots. `scripts/check-promises` was written
-from the brief, the README, `docs/` and the program's own help and OpenAPI description, without reading the source or the drill.
+from the project's requirements, the README, `docs/` and the program's own help and OpenAPI description, without reading the source or the drill.
 
 **It found one broken promise, which loses a certified blob** ([below](#1-a-restored-ledger-can-go-unnoticed-and-then-a-certified-blob-is-erased)).
 Everything else that it checks held in eight full runs: 141,364 requests, 302 changes, and 1,017 kills and freezes.

@@ -1,0 +1,44 @@
+# Journal
+
+One page for each design decision: the problem, what was tried, what was measured, and what failed.
+A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) tells of it as it is.
+
+**Coding and storing**
+
+- [code](code.md): how a stripe is encoded, decoded and repaired quickly.
+- [second-dimension](second-dimension.md): what Red Stuff buys over plain Reed-Solomon, and its price in space.
+- [certificate](certificate.md): what a certificate says, and how a stripe is verified.
+- [store](store.md): a node's disk, with one sync for an upload and little memory for a sliver.
+- [page-cache](page-cache.md): why the log is written through the page cache, and not around it.
+- [transport](transport.md): plain frames over TLS, and what a call, a byte and a connection cost.
+
+**Changing the fleet**
+
+- [planner](planner.md): volumes, and a balanced plan that moves little.
+- [epoch-change](epoch-change.md): the stages of a change that neither refuses uploads nor chases them.
+- [healing](healing.md): one loop for everything that leaves a node lacking slivers.
+- [storm-control](storm-control.md): rebuilding after many crashes without swamping the survivors.
+- [gatherer](gatherer.md): why each rebuilder pulls its own symbols.
+- [time-left](time-left.md): estimating when a change will end.
+
+**The ledger**
+
+- [ledger](ledger.md): one lock, group commit, and failover.
+- [ledger-rebuild](ledger-rebuild.md): noticing a restored ledger, and rebuilding a lost one.
+- [deletion](deletion.md): deleting blobs that several editors may share.
+
+**Serving**
+
+- [s3](s3.md): objects as names for blobs, and parts as owners of stripes.
+- [overload](overload.md): bounded memory and useful throughput under too much load.
+- [allocator](allocator.md): one allocator for a busy gateway and for thousands of small nodes.
+- [console](console.md): the console, and looking after a fleet.
+
+**Checking it**
+
+- [model-check](model-check.md): searching the interleavings of the epoch's state machine.
+- [drills](drills.md): every run of faults under load, and what it found.
+- [independent-check](independent-check.md): the promises, checked by a program that was written without reading the code.
+- [fuzzing](fuzzing.md): hostile input, late calls and hung disks.
+- [local-clusters](local-clusters.md): many clusters, and large ones, on one machine.
+- [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.
