@@ -30,6 +30,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 **Serving**
 
 - [s3](s3.md): objects as names for blobs, and parts as owners of stripes.
+- [upload-path](upload-path.md): where the time of an upload goes, and what shortened it.
 - [overload](overload.md): bounded memory and useful throughput under too much load.
 - [allocator](allocator.md): one allocator for a busy gateway and for thousands of small nodes.
 - [console](console.md): the console, and looking after a fleet.
