@@ -10,9 +10,12 @@ use std::{
 };
 
 use protocol::{Call, Refusal};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::Network;
+use crate::{Network, Peer, socket::BEAT};
+
+/// With another server to turn to, there is no need to be as sure of a silence as a link is.
+const MISSED_BEATS: u32 = 2;
 
 /// Stays with one server for as long as that answers. The first is drawn at random, which
 /// spreads the callers.
@@ -49,9 +52,14 @@ impl AnyOf {
         let (first, count) = (self.favourite.load(Relaxed), self.addresses.len());
         for (tried, at) in (0..count).map(|tried| (tried, (first + tried) % count)) {
             let peer = self.network.peer(&self.addresses[at]);
-            let patience = if tried + 1 < count { patience } else { Duration::MAX };
-            let slow = |_| crate::Error::Unreachable(format!("{} is slow", self.addresses[at]));
-            match timeout(patience, peer.call(call)).await.map_err(slow).flatten() {
+            let answer = tokio::select! {
+                biased;
+                answer = peer.call(call) => answer,
+                _ = timeout(patience, falls_silent(&peer)), if tried + 1 < count => {
+                    Err(crate::Error::Unreachable(format!("{} is slow", self.addresses[at])))
+                }
+            };
+            match answer {
                 Ok(reply) => {
                     self.favourite.store(at, Relaxed);
                     return Ok(reply);
@@ -63,5 +71,11 @@ impl AnyOf {
             }
         }
         Err(why)
+    }
+}
+
+async fn falls_silent(peer: &Peer) {
+    while let Some(left) = (MISSED_BEATS * BEAT + BEAT / 2).checked_sub(peer.quiet_for()) {
+        sleep(left).await;
     }
 }
