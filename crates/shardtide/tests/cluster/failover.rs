@@ -224,9 +224,14 @@ fn a_coordinator_freezes_while_it_holds_the_lock() {
         cluster.replace(&nodes(0..2));
         cluster.begin_held_change();
         // One is caught at its first statement, and the other after it has read and written.
-        let blocks = ["UPDATE head SET tick = tick", "LOCK documents IN EXCLUSIVE MODE"];
-        for (name, block) in ["coordinator-0", "coordinator-1"].into_iter().zip(blocks) {
+        let blocks = [
+            ("UPDATE head SET tick = tick", "UPDATE head"),
+            ("LOCK documents IN EXCLUSIVE MODE", "INSERT INTO documents"),
+        ];
+        for (name, (block, statement)) in ["coordinator-0", "coordinator-1"].into_iter().zip(blocks)
+        {
             let pids = [Pid::from_raw(cluster.process(name).pid)];
+            let holding = format!("{holding} AND query LIKE '%{statement}%'");
             let _frozen = wait_for("it is caught with the lock", || {
                 // It queues behind this transaction, so it is frozen at that very statement.
                 let block = format!("{block}; SELECT pg_sleep(1)");
@@ -237,7 +242,7 @@ fn a_coordinator_freezes_while_it_holds_the_lock() {
                     Fault(Box::new(move || signal(&pids, Signal::SIGCONT)))
                 });
                 thread::sleep(Duration::from_millis(400));
-                (psql(&db.url(), holding) == "1").then_some(frozen)
+                (psql(&db.url(), &holding) == "1").then_some(frozen)
             });
             uploads_go_on();
         }
