@@ -2,7 +2,6 @@
 //!
 //! It is a member of the cluster, and keeps nothing that matters. Gateways are built on it.
 
-mod catalog;
 mod content_hash;
 mod deliver;
 mod download;
@@ -10,6 +9,7 @@ mod fetch;
 mod fsck;
 mod health;
 mod keep;
+mod lookup;
 mod manifest;
 mod memory;
 mod parts;
@@ -98,7 +98,7 @@ pub struct Client {
     newest_record: AtomicU64,
     session: session::Session,
     memory: memory::Memory,
-    catalog: catalog::Catalog,
+    found: lookup::Found,
     pace: fetch::Pace,
 }
 
@@ -114,7 +114,7 @@ impl Client {
             newest_record: AtomicU64::new(0),
             session: session::Session::new(),
             memory: memory::Memory::new(memory),
-            catalog: catalog::Catalog::new(),
+            found: lookup::Found::new(),
             pace: fetch::Pace::default(),
         })
     }
@@ -194,7 +194,7 @@ impl Client {
     /// Notes that the ledger has recorded a blob, before its editor is told.
     fn recorded(&self, id: ContentId, tick: Tick) {
         self.newest_record.fetch_max(tick.0, Relaxed);
-        self.catalog.forget(id);
+        self.found.forget(id);
     }
 
     /// Fails if the ledger has lost a blob that it recorded for this client.

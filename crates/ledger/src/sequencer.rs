@@ -77,7 +77,7 @@ impl Ledger {
     }
 
     /// Makes a decision, and answers once it is committed and in the mirror. A decision that
-    /// refuses must do so before it changes anything, since its transaction goes on.
+    /// refuses keeps what it has changed so far, since its transaction goes on.
     pub async fn transact<T: Send + 'static>(
         &self,
         decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, Result<T>> + Send + 'static,

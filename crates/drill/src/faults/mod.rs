@@ -93,7 +93,7 @@ impl Saboteur<'_> {
             Some(_) if blow.kind == Kind::Stale => {}
             Some(lasts) => {
                 sleep(lasts).await;
-                self.mend(blow.target, remedy, &condition).await.with_context(context)?;
+                self.mend(blow.target, remedy, &mut condition).await.with_context(context)?;
                 self.recorder.record(Event::Healed { at: now(), name: process.name });
             }
         }
@@ -182,7 +182,7 @@ impl Saboteur<'_> {
         })
     }
 
-    async fn mend(&self, target: Target, remedy: Remedy, condition: &Condition) -> Result<()> {
+    async fn mend(&self, target: Target, remedy: Remedy, condition: &mut Condition) -> Result<()> {
         let process = self.cluster.find(target)?;
         match remedy {
             Remedy::Nothing => Ok(()),
@@ -203,7 +203,7 @@ impl Saboteur<'_> {
     async fn start(
         &self,
         process: &Process,
-        condition: &Condition,
+        condition: &mut Condition,
         environment: &[(&str, &str)],
     ) -> Result<()> {
         let nameless =
@@ -213,6 +213,7 @@ impl Saboteur<'_> {
                 let text = format!("{} was emptied, as it asked to be after rot", process.name);
                 self.recorder.record(Event::Remark { text });
                 disk::empty(&process.data_dir).await?;
+                condition.rotten.clear();
                 self.cluster.start(process, environment).await
             }
             started => started,
@@ -220,7 +221,7 @@ impl Saboteur<'_> {
     }
 
     /// Starts a process again with its wall clock off.
-    async fn skew(&self, target: Target, offset: &str, condition: &Condition) -> Result<()> {
+    async fn skew(&self, target: Target, offset: &str, condition: &mut Condition) -> Result<()> {
         // The wrapper would wait for the process to end, so only its library is borrowed.
         let library =
             run(Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]))

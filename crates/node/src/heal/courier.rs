@@ -39,7 +39,8 @@ impl<C: Call> Courier<C> {
     }
 }
 
-/// A caller whose sender is dropped here learns that there is no answer.
+/// The bag is no larger than one call may be, since a node has only so many batches and bytes in
+/// flight. A caller whose sender is dropped here learns that there is no answer.
 async fn deliver<C: Call>(peer: &Peer, bag: Bag<C>) {
     let (calls, callers): (Vec<_>, Vec<_>) = bag.into_iter().unzip();
     let Ok((answers, mut body)) = peer.exchange(&Many(calls), vec![]).await else { return };

@@ -17,6 +17,9 @@ const PER_HELPER: Duration = Duration::from_millis(2);
 /// A rebuild waits for two or three periods in all, which has to fit in a change's slack.
 const LONGEST: Duration = Duration::from_secs(2);
 
+/// A batch is in flight for up to four periods, and rounding up can double the period.
+const HEADROOM: usize = 8;
+
 #[derive(Clone, Copy)]
 pub struct Rota {
     period_ms: u64,
@@ -29,7 +32,8 @@ impl Rota {
     /// The period is short enough that what can be in flight still fills the repair rate. It is a
     /// power of two, so that rebuilders with about as many helpers agree on it.
     pub fn new(helpers: usize, repair_rate: u64) -> Rota {
-        let affordable = Duration::from_secs_f64(BYTES_IN_FLIGHT as f64 / 8.0 / repair_rate as f64);
+        let bytes_a_period = (BYTES_IN_FLIGHT / HEADROOM) as f64;
+        let affordable = Duration::from_secs_f64(bytes_a_period / repair_rate as f64);
         let period = (PER_HELPER * helpers as u32).min(affordable).min(LONGEST);
         Rota { period_ms: (period.as_millis() as u64).next_power_of_two() }
     }

@@ -31,11 +31,11 @@ impl Weighter<ContentId, Entry> for ByStripes {
 }
 
 /// Only blobs that exist. That one doesn't is never remembered.
-pub struct Catalog(Cache<ContentId, Entry, ByStripes>);
+pub struct Found(Cache<ContentId, Entry, ByStripes>);
 
-impl Catalog {
-    pub fn new() -> Catalog {
-        Catalog(Cache::with_weighter(4096, STRIPES_REMEMBERED, ByStripes))
+impl Found {
+    pub fn new() -> Found {
+        Found(Cache::with_weighter(4096, STRIPES_REMEMBERED, ByStripes))
     }
 
     /// A blob that is deleted and uploaded again has other stripes.
@@ -47,7 +47,7 @@ impl Catalog {
 impl Client {
     /// Is denied only if the ledger has proved that there is no such blob.
     pub async fn find(self: &Arc<Self>, id: ContentId) -> Result<Arc<Blob>> {
-        match self.catalog.0.get(&id) {
+        match self.found.0.get(&id) {
             None => self.clone().look_up(id).await,
             Some((when, blob)) if when.elapsed() < FRESH_FOR => Ok(blob),
             // The lookup goes on without this read, so even a slow ledger's deletions get known.
@@ -62,10 +62,10 @@ impl Client {
 
     async fn look_up(self: Arc<Self>, id: ContentId) -> Result<Arc<Blob>> {
         let Some(blob) = self.call(&Lookup(id)).await?.map(Arc::new) else {
-            self.catalog.forget(id);
+            self.found.forget(id);
             return Err(self.why_absent(id).await);
         };
-        self.catalog.0.insert(id, (Instant::now(), blob.clone()));
+        self.found.0.insert(id, (Instant::now(), blob.clone()));
         Ok(blob)
     }
 
