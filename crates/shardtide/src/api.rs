@@ -7,9 +7,12 @@ use futures::{FutureExt, future::select_ok};
 use protocol::report::Status;
 use reqwest::{Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use crate::failure::{Failure, later, may_pass, usage};
+use crate::{
+    failure::{Failure, later, may_pass, usage},
+    patience::Patience,
+};
 
 /// An upload or an `fsck` may rightly take hours, so requests have no time limit. Instead the
 /// gateway is asked this often whether it is still there,
@@ -38,7 +41,9 @@ impl Connection {
         if self.endpoint.is_empty() || !self.endpoint.iter().all(web) {
             return Err(usage("set SHARDTIDE_ENDPOINT or --endpoint, such as http://HOST:7400"));
         }
-        let token = self.token.ok_or_else(|| usage("set SHARDTIDE_TOKEN or --token"))?;
+        // `SHARDTIDE_TOKEN=$(a command that failed)` leaves it empty.
+        let token = self.token.filter(|token| !token.is_empty());
+        let token = token.ok_or_else(|| usage("set SHARDTIDE_TOKEN or --token"))?;
         let authorities = self.ca_file.map(|path| {
             let pem = fs::read(&path).with_context(|| format!("can't read {}", path.display()))?;
             anyhow::Ok(Certificate::from_pem_bundle(&pem)?)
@@ -76,15 +81,12 @@ impl Api {
 
     /// Does the work on one gateway after another, for as long as it fails in a way that may pass.
     pub async fn attempt<T>(&self, mut work: impl AsyncFnMut(&Gateway) -> Result<T>) -> Result<T> {
-        let mut give_up = None;
+        let mut patience = Patience::new(self.patience);
         let mut pause = Duration::from_millis(100);
         loop {
-            let error = match self.round(&mut work).await {
-                Err(error) if may_pass(&error) => error,
-                outcome => return outcome,
-            };
-            if Instant::now() >= *give_up.get_or_insert(Instant::now() + self.patience) {
-                return Err(error);
+            match self.round(&mut work).await {
+                Ok(done) => return Ok(done),
+                Err(error) => patience.bear(error)?,
             }
             // At random, so that editors who were refused together don't come back together.
             sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;

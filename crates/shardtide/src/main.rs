@@ -3,6 +3,7 @@
 mod api;
 mod blobs;
 mod config;
+mod coordinators;
 mod demo;
 mod epoch;
 mod failure;
@@ -14,6 +15,7 @@ mod memory;
 mod nodes;
 mod output;
 mod parts;
+mod patience;
 mod process;
 mod roles;
 mod status;

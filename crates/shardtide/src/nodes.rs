@@ -115,7 +115,7 @@ pub fn list(nodes: &[&NodeStatus]) -> String {
 
 fn note(node: &NodeStatus) -> String {
     let notes = [
-        node.dead_seconds.map(|seconds| format!("silent for {}", time(seconds as f64))),
+        node.dead_seconds.map(|seconds| format!("dead for {}", time(seconds as f64))),
         node.maintenance_seconds.map(|left| format!("maintenance ends in {}", time(left as f64))),
         node.stuck.then(|| "can't write".into()),
         (node.leaving && node.state == NodeState::Dead).then(|| "leaving".into()),

@@ -8,12 +8,11 @@ use protocol::{AccessKey, Grant, Role, TokenHash, to_coordinator::GrantToken};
 use reqwest::{Method, Url};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use wire::{AnyOf, Network};
 
 use crate::{
     api::Connection,
+    coordinators::{Coordinators, LEDGER_PATIENCE},
     output::{Output, table},
-    roles::secret,
 };
 
 #[derive(clap::Subcommand)]
@@ -77,9 +76,12 @@ impl Command {
                 let created = match secret_file {
                     None => cluster.open()?.post("/v1/tokens", &grant).await?,
                     Some(path) => {
-                        let (token, network) = (random(), Network::new(&secret::read(&path)?));
+                        let token = random();
                         let call = GrantToken(TokenHash::of(&token), grant);
-                        AnyOf::new(&network, &coordinators).call(&call).await?;
+                        // A cluster's first token is often asked for while it is starting.
+                        Coordinators::new(&path, &coordinators)?
+                            .ask(&call, LEDGER_PATIENCE)
+                            .await?;
                         Created { token }
                     }
                 };

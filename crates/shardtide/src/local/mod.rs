@@ -19,12 +19,9 @@ use protocol::{report::Status, to_coordinator::GetStatus};
 use serde::{Deserialize, Serialize};
 
 pub use self::{folder::Folder, rebuild::rebuild_ledger, up::up};
-use self::{
-    folder::Role,
-    launch::launch,
-    up::{Coordinators, LEDGER_PATIENCE},
-};
+use self::{folder::Role, launch::launch};
 use crate::{
+    coordinators::{Coordinators, LEDGER_PATIENCE},
     process::interruption,
     roles::{Charter, Schedule},
 };

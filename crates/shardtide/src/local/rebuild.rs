@@ -13,9 +13,9 @@ use super::{
     GLANCE, PATIENCE,
     folder::{Folder, Role},
     launch::launch,
-    up::{Coordinators, bring_up},
+    up::bring_up,
 };
-use crate::roles::secret;
+use crate::{coordinators::Coordinators, roles::secret};
 
 pub async fn rebuild_ledger(dir: &Path, abandon_fragments: bool) -> Result<Report> {
     let mut folder = Folder::open(dir)?;

@@ -1,25 +1,25 @@
 //! Bringing a local cluster to where uploads work: for the first time, or again.
 
-use std::{collections::HashSet, path::Path, time::Duration};
+use std::{collections::HashSet, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use protocol::{
-    Call, Epoch, Grant, Refusal, TokenHash,
+    Epoch, Grant, TokenHash,
     report::{NodeState, Status},
     to_coordinator::{Advance, GetStatus, GrantToken},
 };
-use tokio::time::{Instant, sleep};
-use wire::{AnyOf, Network};
 
 use super::{
     PATIENCE, Shape,
     folder::{Folder, Role},
     launch::launch,
 };
-use crate::{api, epoch, process::interruptible, roles::secret};
-
-/// For a coordinator to reach its ledger.
-pub const LEDGER_PATIENCE: Duration = Duration::from_secs(20);
+use crate::{
+    api,
+    coordinators::{Coordinators, LEDGER_PATIENCE},
+    epoch,
+    process::interruptible,
+};
 
 pub async fn up(dir: &Path, shape: &Shape) -> Result<(Folder, Status)> {
     shape.charter.check(shape.auto_epoch)?;
@@ -78,28 +78,13 @@ pub async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
     coordinators.ask(&GetStatus, PATIENCE).await
 }
 
-/// A way to the coordinators that needs no gateway and no token.
-pub struct Coordinators(AnyOf);
-
 impl Coordinators {
     pub fn of(folder: &Folder) -> Result<Coordinators> {
-        let network = Network::new(&secret::read(&folder.secret_file())?);
-        Ok(Coordinators(AnyOf::new(&network, &folder.coordinators())))
+        Coordinators::new(&folder.secret_file(), &folder.coordinators())
     }
 
     pub async fn grant_token(&self, folder: &Folder) -> Result<()> {
         let admin = Grant { name: "local".into(), role: protocol::Role::Admin };
         self.ask(&GrantToken(TokenHash::of(&folder.token), admin), PATIENCE).await
-    }
-
-    pub async fn ask<C: Call>(&self, call: &C, patience: Duration) -> Result<C::Reply> {
-        let give_up = Instant::now() + patience;
-        loop {
-            match self.0.call(call).await {
-                Err(Refusal::Unavailable(_)) if Instant::now() < give_up => {}
-                answer => return Ok(answer?),
-            }
-            sleep(Duration::from_millis(100)).await;
-        }
     }
 }

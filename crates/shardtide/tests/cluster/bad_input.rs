@@ -50,6 +50,7 @@ fn wrong_ids_ranges_and_tokens() {
     fs::write(cluster.path("in"), absent.bytes()).unwrap();
     cluster.run("put in --token wrong").fails(1, "token");
     Ran::of(cluster.command("status").env_remove("SHARDTIDE_TOKEN")).fails(2, "SHARDTIDE_TOKEN");
+    Ran::of(cluster.command("status").env("SHARDTIDE_TOKEN", "")).fails(2, "SHARDTIDE_TOKEN");
 
     assert_eq!(fs::read_dir(cluster.path("")).unwrap().count(), 2, "a failed get left a file");
     assert_eq!(cluster.status().blobs, 1);

@@ -43,7 +43,8 @@ fn a_fleet_started_by_hand_serves_https() {
         spawn(format!("node {join} --listen {ip}:742{disk} --name d{disk} --data-dir d{disk}"))
     }));
 
-    let created = machine.operate(&format!("token create admin --role admin {join}"));
+    // It waits for the coordinator by itself.
+    let created = machine.run(&format!("token create admin --role admin {join} --json"));
     let token = created.json::<serde_json::Value>()["token"].as_str().unwrap().to_owned();
     let untrusting = format!("--endpoint https://{ip}:7400 --token {token}");
     let operate = |args: &str| machine.operate(&format!("{args} {untrusting} --ca-file chain.pem"));
@@ -58,4 +59,5 @@ fn a_fleet_started_by_hand_serves_https() {
     operate(&format!("get {} -o out", blob.id)).ok();
     assert!(fs::read(machine.path("out")).unwrap() == blob.bytes());
     machine.run(&format!("status {untrusting}")).fails(75, "certificate");
+    machine.run(&format!("put in {untrusting} --retry-for 10s")).fails(75, "; trying again");
 }

@@ -1,0 +1,33 @@
+//! A way to the coordinators that needs no gateway and no token, only the join secret.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::Result;
+use protocol::Call;
+use tokio::time::sleep;
+use wire::{AnyOf, Network};
+
+use crate::{patience::Patience, roles::secret};
+
+/// For a coordinator to reach its ledger.
+pub const LEDGER_PATIENCE: Duration = Duration::from_secs(20);
+
+pub struct Coordinators(AnyOf);
+
+impl Coordinators {
+    pub fn new(secret_file: &Path, addresses: &[String]) -> Result<Coordinators> {
+        let network = Network::new(&secret::read(secret_file)?);
+        Ok(Coordinators(AnyOf::new(&network, addresses)))
+    }
+
+    pub async fn ask<C: Call>(&self, call: &C, patience: Duration) -> Result<C::Reply> {
+        let mut patience = Patience::new(patience);
+        loop {
+            match self.0.call(call).await {
+                Ok(reply) => return Ok(reply),
+                Err(refusal) => patience.bear(refusal.into())?,
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
