@@ -46,3 +46,7 @@ anyway. Whole stripes are decoded only after longer than that, and are counted.
 
 Rebuilding starts as soon as a source doesn't answer, not when the ledger calls it dead. A leaver
 that only reboots therefore costs some needless scanning, at the repair rate, until the next pass.
+
+A copy is paid for at both ends in turn, which costs one batch's time at the start. A batch was at least
+a whole stripe's slivers, so at 20 KB/s nothing arrived for two minutes, and a test that waits for
+copying to begin failed half the time. Batches are now cut between slivers, down to 128 KB.

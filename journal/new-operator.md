@@ -42,5 +42,4 @@ The systemd units and the steps that write to `/etc` were not run, nor was `flee
 
 - An upload before the first committee is refused with "the ledger has leased this gateway no stripe numbers".
 - A full disk can bring the warning "Bring the dead back", when nobody is dead. The warning after it names the disk.
-- The console still says "silent for".
 - For a few seconds after a change, a node's `STORED` is what it was before.

@@ -28,7 +28,7 @@ function describe(node) {
     `${node.state}; ${count(node.shards, "shard")}; ${size(node.stored_bytes)} of ${size(node.capacity)}`,
     node.unready_slices > 0 && `${count(node.unready_slices, "slice")} unready`,
     node.stuck && "its disk takes no writes",
-    node.dead_seconds !== null && `silent for ${time(node.dead_seconds)}`,
+    node.dead_seconds !== null && `dead for ${time(node.dead_seconds)}`,
     node.maintenance_seconds !== null && `maintenance ends in ${time(node.maintenance_seconds)}`,
   ].filter(Boolean).join("\n");
 }

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, stream};
 use protocol::{
-    Axis, Purpose, Refusal, Stripe,
+    Axis, Code, Purpose, Refusal, Stripe,
     to_node::{Fetch, Handoff},
 };
 use store::Sliver;
@@ -13,29 +13,21 @@ use super::{Pass, batches, wants::Wants};
 /// One batch can be paid for, one read, one sent and one synced, all at once.
 const PIPELINE: usize = 4;
 
+/// A batch is paid for at both ends in turn, so at a low rate even one stripe's slivers are cut
+/// up. But not finer than this, since each batch is rounded up to a block on the disk.
+const LEAST_BYTES: usize = 128 << 10;
+
 impl Pass<'_> {
     pub(super) async fn copy(&self, peer: Peer, wants: &Wants) {
         let code = self.code;
+        let least = self.node.receiving.batch_bytes().max(LEAST_BYTES);
         let fetches = self.pages(vec![wants.stripes()]).flat_map(|page| {
-            let weight = |stripe: &Stripe| {
-                let bytes =
-                    |axis| stripe.bytes_on(code, axis, &wants.shards_of(axis, stripe.id.number));
-                bytes(Axis::Primary).max(bytes(Axis::Secondary))
-            };
-            let fetches = batches(page, self.node.receiving.batch_bytes(), weight)
-                .into_iter()
-                .flat_map(move |batch| {
-                    Axis::BOTH.map(|axis| {
-                        let wanted = batch
-                            .iter()
-                            .map(|&stripe| (stripe, wants.shards_of(axis, stripe.id.number)));
-                        Fetch {
-                            axis,
-                            wanted: wanted.filter(|(_, shards)| !shards.is_empty()).collect(),
-                        }
-                    })
-                });
-            stream::iter(fetches.filter(|fetch| !fetch.wanted.is_empty()))
+            let [primaries, secondaries] =
+                Axis::BOTH.map(|axis| fetches(code, axis, &page, wants, least));
+            // Stripe by stripe, so that what a crash leaves to rebuild is the same on both axes.
+            let mut fetches: Vec<_> = primaries.chain(secondaries).collect();
+            fetches.sort_by_key(|fetch| fetch.wanted[0].0.id);
+            stream::iter(fetches)
         });
         let copy = |fetch: Fetch| self.batch(fetch.bytes(code), self.copy_batch(&peer, fetch));
         fetches.for_each_concurrent(PIPELINE, copy).await;
@@ -50,4 +42,24 @@ impl Pass<'_> {
         let slivers = found.map(|(stripe, shard, bytes)| Sliver { stripe, shard, axis, bytes });
         self.write(slivers.collect(), Purpose::Copy).await
     }
+}
+
+/// What is wanted of these stripes on one axis, in batches of at least `least` bytes.
+fn fetches(
+    code: Code,
+    axis: Axis,
+    stripes: &[Stripe],
+    wants: &Wants,
+    least: usize,
+) -> impl Iterator<Item = Fetch> + use<> {
+    let slivers = stripes.iter().flat_map(|&stripe| {
+        wants.shards_of(axis, stripe.id.number).into_iter().map(move |shard| (stripe, shard))
+    });
+    let batches = batches(slivers, least, |(stripe, shard)| stripe.bytes_on(code, axis, &[*shard]));
+    batches.into_iter().map(move |batch| {
+        let by_stripe = batch.chunk_by(|a, b| a.0.id == b.0.id);
+        let wanted =
+            by_stripe.map(|same| (same[0].0, same.iter().map(|&(_, shard)| shard).collect()));
+        Fetch { axis, wanted: wanted.collect() }
+    })
 }
