@@ -1,0 +1,32 @@
+# When to hedge a read
+
+**Problem.** A read fetches just the rows that it touches, and decodes nothing. If one holder is
+late, the alternative is dear: fetch any n − 2f primaries and decode the stripe. Hedge late, and an
+editor waits for a silent node. Hedge early, and a busy cluster takes on more work just when it has
+least to spare.
+
+**Tried,** in `Pace::hedge_after`:
+
+- Never (2d29c2c). The read moves on only when the connection is declared dead, after 3 s of silence.
+- After a fixed 10 ms (b123270).
+- After 20 ms plus four times the recent mean of a fetch (477e261).
+
+Timed alternately on an idle 32-core machine with `scripts/compare`, one run each with the same
+arrivals. frozen-node was cut to 10 s of calm and 12 s of silence. Each p99 is the slowest of 74 to 91
+requests.
+
+| | never | 10 ms | by the pace |
+| --- | --- | --- | --- |
+| calm: range p99, ms | 24 | 23 | 21 |
+| calm: whole read p50 / p99, ms | 20 / 111 | 23 / 128 | 23 / 103 |
+| a node silent: range p99, ms | **2,277** | 29 | 29 |
+| a node silent: whole read p50 / p99, ms | 36 / **3,053** | 26 / 115 | 29 / 123 |
+| peak reads on tmpfs, MB/s | 4,499 | **3,629** | 4,539 |
+
+**Chosen: by the pace.** It matches never hedging under load, and the short delay when a node is
+silent. The fixed delay loses a fifth of the peak, presumably because ordinary fetches then take over
+10 ms and are hedged for nothing. Its earlier start bought nothing that we could see: only the first
+reads wait for a silent node at all, since later ones see that it has been quiet and go round it.
+
+**Not tried.** Hedging at a percentile of each node's own latency, and a slow node as against a
+silent one.
