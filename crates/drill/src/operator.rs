@@ -171,7 +171,8 @@ pub async fn run(command: &mut Command) -> Result<String> {
     let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
     let output =
         output.with_context(|| format!("can't run {:?}", command.as_std().get_program()))?;
-    ensure!(output.status.success(), "{:?} failed: {}", command.as_std(), text(&output.stderr));
+    let (status, said) = (output.status, text(&output.stderr));
+    ensure!(status.success(), "{:?} failed with {status}: {said}", command.as_std());
     Ok(text(&output.stdout))
 }
 

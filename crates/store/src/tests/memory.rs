@@ -295,6 +295,11 @@ impl File for MemoryFile {
         let inode = &mut state.inodes[self.inode];
         inode.free(size.div_ceil(BLOCK)..u64::MAX);
         inode.cache.size = size;
+        // What was cut off reads as zeros if the file grows again.
+        let (last, kept) = (size / BLOCK, (size % BLOCK) as usize);
+        if inode.cache.blocks.contains_key(&last) {
+            state.take_block(self.inode, last)?[kept..].fill(0);
+        }
         Ok(())
     }
 
