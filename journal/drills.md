@@ -1,6 +1,6 @@
 # Drills: every run, and what it found
 
-What a drill does and checks is in `docs/drills.md`. All runs were of an optimised development build,
+What a drill does and checks is in `docs/drills.md`. Runs 1 to 10 were of an optimised development build, and the rest of a release build,
 on a 32-core machine that other work kept at a load average of 50 to 460, with one shared disk.
 
 | run | code | seeds | changes | faults | failed |
@@ -15,9 +15,11 @@ on a 32-core machine that other work kept at a load average of 50 to 460, with o
 | 8 | d378e04, PostgreSQL | 101..108 | 33 | 221 | 105 (E) |
 | 9 | with E and F mended | 1..100 | 384 | 2,752 | 19: 6 (G, H); 8 (G, I); the rest (I) |
 | 10 | the same, PostgreSQL | 101..112 | 49 | 330 | 107, 108 (I) |
+| 11 | 6414796, with G and H mended | 1..100 | 384 | 2,752 | **none** |
+| 12 | 5064d92 | 201..300 | 369 | 2,729 | 210 (J) |
 
-No run found a wrong byte, a false 404, a lost blob, a bad certificate or a process that died. **No
-hundred drills have yet passed on one commit.** Run 7 took 444 s, nine at a time, and 12 s of CPU a drill.
+No run found a wrong byte, a false 404, a lost blob, a bad certificate or a process that died. Run 11 is
+the hundred that passed on one commit; its longest stall was 6.2 s. Run 7 took 444 s, nine at a time, and 12 s of CPU a drill.
 
 ## In the system
 
@@ -31,14 +33,15 @@ a second a transaction by the wall clock, which under SQLite was each coordinato
 flickered dead several times a second, a live gateway's session expired, and an upload took 15.8 s. It
 now goes by the machine's uptime: `coordinators_whose_clocks_disagree_do_not_hurry_the_ledger`.
 
-**G. A plan believes a moment's silence (open).** When one coordinator is frozen or starved, the nodes
+**G. A plan believes a moment's silence.** When one coordinator is frozen or starved, the nodes
 that report to it are called dead for a second or so. A switch at that moment gives them nothing: in seed 6
 about half of 20 nodes lost their shards, and the rest went from 50 to 77, so that one node could fail
 where two could before. A drill notes this as "faults may exceed f"; seed 8 had that note, and overran its bound.
+A node's heartbeat now leaves a slow coordinator after two periods (cf3833a).
 
-**H. `local start` holds the folder's lock while a node waits to join (open).** In seed 6 the last coordinator
+**H. `local start` holds the folder's lock while a node waits to join.** In seed 6 the last coordinator
 was killed just as a node was started. Nothing could be started for the next 21 s, which fits that command's
-20 s of patience, and the cluster was without a coordinator meanwhile.
+20 s of patience, and the cluster was without a coordinator meanwhile. It now lets go before it waits (cf3833a).
 
 ## In the machine
 
@@ -46,6 +49,11 @@ was killed just as a node was started. Nothing could be started for the next 21 
 and 8) had stalls in one of two windows, of about 25 s each, in separate clusters on both ledgers at once, while
 the load average rose to 460. Some stalled shortly before or after too. We take the cause to be the
 machine, but haven't shown it: they count as failures until the same seeds have run on a quiet one.
+Run 11 had the same seeds as run 9, at a load average near 100, and none failed. Run 10's were not repeated.
+
+**J. Unexplained.** Seven seconds in, a `local start` ended without success and without a word, though its node
+had started and joined. The drill stops when a command fails. No promise had been broken until then, and the
+kernel logged no crash, so a signal is the likeliest cause. The drill now prints how such a command ended.
 
 ## In the drill
 

@@ -88,3 +88,14 @@ seed fixes the workload, but not every interleaving.
 - Punching is taken to be atomic. If a power cut kept half of one, those blocks could leak.
 - A lone sliver keeps the blocks that it touches and its record's header. That matters only for slivers much smaller than a block.
 - Each checkpoint rewrites all the bitmaps. If they grow to many megabytes, it should write only those that changed.
+
+## Two later failures
+
+`wrecked_files_never_give_wrong_bytes` once found a sliver that was held and couldn't be read. The fault was the
+simulated disk's: truncating within a block left the old bytes there, so a damaged index entry came back to life when
+a checkpoint made the file longer again. It now zeroes them, as a real file system does, and the case is kept as a
+regression. The test's checks are unchanged.
+
+**Open:** `a_call_that_fails_at_any_step_is_never_taken_to_have_worked` failed once, on a busy machine, and its message
+was not kept. It has not failed in over 250 repeats since. The writer's timing is not fixed by the seed, so there may be
+a rare fault in the store or in the test. Whoever sees it again should keep the output, which names the seed and the step.
