@@ -15,12 +15,15 @@ from .record import Record, bytes_of, digest, id_of, new_blob, now, size_of
 
 # Nodes, n and f. Each lets two nodes fail.
 SHAPES = [(10, 40, 8), (10, 1000, 200), (7, 7, 2), (12, 100, 18)]
+REPAIR_RATE = "20MB"
 
 # In these only nodes fail, and within f, so nothing may be refused or slow.
 GENTLE = ["leavers_crash", "successors_fail", "disks_go_back", "disks_rot"]
+GENTLE += ["a_long_handoff_loses_its_leavers", "nodes_go_deaf"]
 ROUGH = ["others_crash_next", "the_front_fails", "a_gateway_oversleeps", "everything_is_killed", "a_change_sticks"]
 ROUGH += ["transfers_resume"]
-LAST = ["more_than_f_die", "uploads_expire", "the_ledger_goes_back", "the_ledger_loses_a_moment", "everything_rots"]
+LAST = ["more_than_f_die", "uploads_expire", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
+LAST += ["the_gateways_forget_it_too", "everything_rots"]
 NAMES = GENTLE + ROUGH + LAST
 
 
@@ -64,7 +67,7 @@ class Stage:
     def set_up(self):
         nodes, n, f = SHAPES[self.seed % len(SHAPES)]
         self.cluster.up("--nodes", nodes, "--shards", n, "--tolerate", f, "--gateways", 3, "--coordinators", 2,
-                        "--dead-after", "4s", "--repair-rate", "20MB")
+                        "--dead-after", "4s", "--repair-rate", REPAIR_RATE)
         grace = self.rng.choice([0, 0, 1])
         self.cluster.ask("retention", "--grace", f"{grace}s")
         roles = {name: "write" for name in HOLDERS} | {"reader": "read"}
@@ -138,12 +141,12 @@ class Stage:
     def come_clean(self):
         wait_for("a clean fsck", lambda: self.cluster.run("fsck").returncode == 0)
 
-    def read_back(self, must_work, blobs=None):
+    def read_back(self, must_work, blobs=None, **facts):
         blobs = sorted(set(self.crowd.archive if blobs is None else blobs))
 
         def read(blob):
             deadline = now() + 15
-            while not self.me.read(blob).ok and must_work and now() < deadline:
+            while not self.me.read(blob, **facts).ok and must_work and now() < deadline:
                 time.sleep(0.5)
 
         t0 = now()
@@ -197,6 +200,28 @@ class Stage:
         with self.change():
             pass
         self.cluster.run("fsck")
+
+    def a_long_handoff_loses_its_leavers(self):
+        """At the usual rate the bound is mostly its constant, and a crash may come after the copying."""
+        leavers = self.victims()
+        self.replace(leavers)
+        fullest = max(node["stored_bytes"] for node in self.status()["nodes"])
+        self.cluster.ask("repair-rate", f"{fullest // 8000}KB")
+        with self.change():
+            for leaver in leavers:
+                self.pause(3)
+                self.cluster.kill(leaver)
+                self.cluster.wipe(leaver)
+        self.cluster.ask("repair-rate", REPAIR_RATE)
+
+    def nodes_go_deaf(self):
+        """Nobody can reach two nodes during a change, though they still tell the coordinators that they are well."""
+        leaver, stayer = self.victims()
+        (successor,) = self.replace([leaver])
+        with self.cluster.deaf(*self.rng.sample([leaver, stayer, successor], 2)):
+            self.pause(2)
+            with self.change():
+                pass
 
     def others_crash_next(self):
         """f shards miss some writes, and f others crash as they wake. What they missed has n - 2f left."""
@@ -324,7 +349,7 @@ class Stage:
 
     def the_ledger_goes_back(self):
         """The backup lacks several seconds of blobs, and perhaps a change."""
-        with self.ledger_restored():
+        with self.ledger_restored(gateways_stop=self.rng.choice([False, True])):
             for _ in range(20):
                 self.me.upload()
                 time.sleep(0.3)
@@ -333,18 +358,22 @@ class Stage:
                 self.recover()
         self.read_back(True)
 
-    def the_ledger_loses_a_moment(self):
+    def the_ledger_loses_a_moment(self, gateways_stop=False):
         """The backup lacks one blob, saved just before the coordinators died. The nodes never stop."""
         blob = new_blob(self.rng, 100_000)
         self.pause(3)
-        with self.ledger_restored():
+        with self.ledger_restored(gateways_stop, excused=gateways_stop):
             self.me.put(blob)
         if blob in self.crowd.archive:
             self.crowd.archive.remove(blob)
             self.read_back(True, [blob])
 
+    def the_gateways_forget_it_too(self):
+        """The documents excuse a 404 here, until the rebuild. The rebuild still has to find the blob."""
+        self.the_ledger_loses_a_moment(gateways_stop=True)
+
     @contextlib.contextmanager
-    def ledger_restored(self):
+    def ledger_restored(self, gateways_stop, **facts):
         """The ledger forgets what the body does. Its blobs are asked for, and then the ledger is rebuilt."""
         ledger, backup, before = self.cluster.folder / "ledger", self.scratch / "backup", len(self.crowd.archive)
         with contextlib.closing(sqlite3.connect(ledger / "ledger.db")) as database:
@@ -356,11 +385,11 @@ class Stage:
             path.unlink()
         backup.rename(ledger / "ledger.db")
         # A gateway that has never looked these blobs up has only the ledger to go by.
-        restarted = self.cluster.names("gateway")[: self.rng.choice([0, 3])]
+        restarted = self.cluster.names("gateway") if gateways_stop else []
         self.cluster.kill(*restarted)
         self.cluster.start(*coordinators, *restarted)
         for _ in range(20):
-            self.read_back(False, self.crowd.archive[before:][-8:])
+            self.read_back(False, self.crowd.archive[before:][-8:], **facts)
             time.sleep(0.2)
         rebuilt = self.cluster.run("ledger", "rebuild", "--dir", self.cluster.folder, "--abandon-fragments")
         if rebuilt.returncode:

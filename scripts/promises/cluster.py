@@ -104,6 +104,21 @@ class Cluster:
         self.signal(signal.SIGCONT, names)
         self.frozen.difference_update(names)
 
+    @contextlib.contextmanager
+    def deaf(self, *names):
+        """Drops every packet to the addresses that these listen on. The connections that they open still work."""
+        listeners = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
+        owners = [f"pid={self.process(name)['pid']}," for name in names]
+        addresses = [line.split()[3] for line in listeners if any(owner in line for owner in owners)]
+        self.record.add("deaf", names=names, addresses=addresses)
+        pairs = ", ".join(addresses).replace(":", " . ")
+        rule = f"type filter hook input priority 0; ip daddr . tcp dport {{ {pairs} }} drop;"
+        subprocess.run(["nft", f"table inet promises {{ chain deaf {{ {rule} }}; }}"], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete table inet promises"], check=True)
+
     def start(self, *names):
         self.record.add("start", names=names)
         self.local("start", *names)

@@ -62,6 +62,8 @@ def never_denied(events):
         if succeeded(put) and not put.get("race"):
             certified[put["blob"]] = min(put["t1"], certified.get(put["blob"], put["t1"]))
     for read in of(events, "read", "certificate"):
+        if read.get("excused") and read["status"] == 404:
+            continue
         if not read.get("race") and (read["status"] == 410 or read["status"] == 404 and read["t0"] > certified.get(read["blob"], read["t0"])):
             yield read
 
@@ -195,6 +197,7 @@ def report(events):
     print(f"{len({e['blob'] for e in of(events, 'put') if succeeded(e)})} blobs, {len(of(events, 'change'))} changes, "
           f"{sum(len(e['names']) for e in of(events, 'signal') if e['signal'] != 'SIGCONT')} kills and freezes, "
           f"{len(of(events, 'wipe', 'rollback', 'rot'))} disks harmed, load up to {max((a['load'] for a in of(events, 'act')), default=0):.0f}")
+    print(f"{sum(e['status'] == 404 for e in requests if e.get('excused'))} denials that the documents excuse")
     kept = True
     for promise in CHECKS:
         broken = list(promise(events))
