@@ -5,6 +5,7 @@ from the project's requirements, the README, `docs/` and the program's own help 
 
 **It found one broken promise, which loses a certified blob** ([below](#1-a-restored-ledger-can-go-unnoticed-and-then-a-certified-blob-is-erased)).
 Everything else that it checks held in eight full runs: 141,364 requests, 302 changes, and 1,017 kills and freezes.
+After the fix, [a second check](#the-second-check) found no broken promise, and says what is left of that one.
 
 ## The promises
 
@@ -94,3 +95,51 @@ emptied. With 6 in each it starts. Refusing is reasonable, but the documents sho
 
 - `ledger rebuild --dir` can return before the gateways listen. Once, the next request had its connection refused.
 - A new token with a revoked token's name inherits its holds. No document says so.
+
+## The second check
+
+Made after the last fixes, from the requirements, the documents and the checker, and again without reading the source or the drill.
+**All 15 checks held on 5064d92 in six new seeds:** 193,577 requests, 315 changes, and 923 kills and freezes.
+
+Holding the checker against the promises showed two gaps, and each got an act in which nothing may be refused or slow:
+
+- Most handoffs were so short that the bound was mostly its constant. `a_long_handoff_loses_its_leavers` lowers the repair rate until
+  T is about 8 s, and kills and wipes both leavers seconds into the change.
+- Nothing was ever cut off. `nodes_go_deaf` drops every packet to two nodes' ports during a change, while their own connections work.
+  Its first form went by port alone, which a local cluster's processes share, and so cut off everybody: a mistake of the checker's.
+
+With more acts, a seed no longer plays what it did in the first table.
+
+| commit | seed | nodes, n, f | requests | blobs | changes | kills, freezes | disks harmed | excused 404s | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8c6a096 | 100 | 10, 40, 8 | 24,235 | 1,255 | 53 | 154 | 74 | 17 | kept |
+| 8c6a096 | 101 | 10, 1,000, 200 | 41,727 | 2,126 | 52 | 155 | 76 | 17 | kept |
+| 8c6a096 | 102 | 7, 7, 2 | 37,724 | 2,001 | 52 | 141 | 69 | 17 | kept |
+| 8c6a096 | 103 | 12, 100, 18 | 23,101 | 1,208 | 53 | 163 | 78 | 17 | kept |
+| 5064d92 | 204 | 10, 40, 8 | 24,064 | 1,243 | 52 | 154 | 74 | 17 | kept |
+| 5064d92 | 205 | 10, 1,000, 200 | 34,514 | 1,799 | 53 | 157 | 74 | 17 | kept |
+| 5064d92 | 206 | 7, 7, 2 | 44,492 | 2,285 | 53 | 147 | 75 | 17 | kept |
+| 5064d92 | 207 | 12, 100, 18 | 25,123 | 1,287 | 52 | 165 | 76 | 0 | kept |
+| 5064d92 | 208 | 10, 40, 8 | 22,604 | 1,165 | 52 | 153 | 72 | 17 | kept |
+| 5064d92 | 210 | 7, 7, 2 | 42,780 | 2,230 | 53 | 147 | 75 | 17 | kept |
+
+No full run was repeated or left out. The last six ran side by side, at a load of up to 211 on 32 cores. In them the longest request that
+may not stall took 4.4 s, and no change used more than 49% of its bound. `--doctor` caught all 18 forgeries, on seed 103.
+
+### What is left of the first finding
+
+**As it was reported, with the gateway still running, it no longer reproduces.** In all ten runs, and by hand, the blob is never denied:
+it answers 503 until the rebuild, and then comes back whole.
+
+**If the gateway that certified the blob has gone too, the blob still answers 404 until the rebuild.** By hand, the same happens while that
+gateway is only frozen. The fix widened the exception in `guarantees.md` to say so: from "everything stopped" to those gateways.
+Nothing was seen to be erased any more. By hand the nodes' folders kept their size for 16 s, and every rebuild found the blob.
+
+`the_ledger_loses_a_moment` used to let the seed decide whether the gateways stop, and so still failed on seeds 8, 22 and 25, for what the
+documents now exclude. Now every run plays both. With the gateways running it is as strict as before. In `the_gateways_forget_it_too` a 404
+before the rebuild is counted as excused, and the blob must still come back. **That is the one place where the checker was loosened.**
+
+### Still not covered
+
+The list [above](#the-promises) stands, but for this one kind of partition. The fleets have 7 to 12 nodes and most blobs are under 400 KB, so
+this says nothing about recovery storms or the volume of a migration. Nor is the bound judged while coordinators fail.
