@@ -96,6 +96,17 @@ simulated disk's: truncating within a block left the old bytes there, so a damag
 a checkpoint made the file longer again. It now zeroes them, as a real file system does, and the case is kept as a
 regression. The test's checks are unchanged.
 
-**Open:** `a_call_that_fails_at_any_step_is_never_taken_to_have_worked` failed once, on a busy machine, and its message
-was not kept. It has not failed in over 250 repeats since. The writer's timing is not fixed by the seed, so there may be
-a rare fault in the store or in the test. Whoever sees it again should keep the output, which names the seed and the step.
+`a_call_that_fails_at_any_step_is_never_taken_to_have_worked` failed once on a busy machine, and its message was not
+kept. Hundreds of repeats later it failed at seed 7, step 203, with a removed sliver's bytes still in the log. This
+fault was the store's. The reclaimer had punched three records of segment 4 and not yet synced it when it was given a
+record of segment 3. On finishing that segment it took every hole to be durable, segment 4's too. Then its work on
+segment 4 failed, checkpoints no longer listed the three, and a power cut brought their bytes back for good. It leaked
+space, and lost no data. Now finishing a segment settles only that segment's records.
+
+With random sleeps before the writer's turns, that seed failed in the same way in 1 of 12,238 runs, and in none of
+56,020 after the fix. That is too rare to prove much, so `turning_to_an_earlier_segment_leaks_no_record` takes those
+steps without a thread, and fails on the old code.
+
+**Open:** the folder that the damage tests start from also depends on the writer's timing. With those sleeps it lacked
+one of its kinds of file in 4 of 300 runs, which fails its own assertion (none of 300 without them). And the kept case
+of `wrecked_files_never_give_wrong_bytes` caught the old truncation in only some runs: 3 of 8, with the sleeps.

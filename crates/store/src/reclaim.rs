@@ -72,7 +72,8 @@ impl Reclaimer {
                 file.sync()?;
             }
         }
-        self.unsynced.clear();
+        // An earlier segment can cut in, and leave a later one's holes waiting for their sync.
+        self.unsynced.retain(|examined| examined.segment != position.segment);
         Ok(())
     }
 }

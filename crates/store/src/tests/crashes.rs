@@ -3,11 +3,14 @@
 use std::{
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
     thread,
 };
 
 use super::*;
-use crate::{BLOCK, Cache, Disk};
+use crate::{
+    BLOCK, Cache, Disk, folder::Folder, log::Log, record::Change, recover::recover, writer::Writer,
+};
 
 const SEEDS: u64 = 8;
 const ACTIONS: usize = 40;
@@ -146,6 +149,37 @@ fn a_failed_commit_cannot_undo_a_later_call() {
         drop(store);
         disk.state().cut_power();
         model.check(&open(&disk).unwrap());
+    }
+}
+
+/// A checkpoint that ends can send the reclaimer to an earlier segment, with holes unsynced in
+/// a later one. The next checkpoint must still list every record that a power cut can bring back.
+#[test]
+fn turning_to_an_earlier_segment_leaks_no_record() {
+    for (seed, step) in (0..20).flat_map(|seed| (0..6).map(move |step| (seed, step))) {
+        let disk = MemoryDisk::new(seed);
+        let folder = Arc::new(Folder::new(disk.clone()));
+        let Writer { shared, log, reclaimer, .. } = &mut recover(folder.clone(), 0, TINY).unwrap();
+        // The index never hears of these records, so all of their space is to be given back.
+        let slivers = slivers(&keys(&[0]));
+        let [earlier, later] = [(1, 1), (2, 5)].map(|(segment, count)| {
+            let puts = (0..count).map(|_| (Change::put(&slivers), &slivers[..])).collect();
+            let records = Log::new(folder.clone(), 0, segment, u64::MAX).commit(puts).unwrap();
+            records.iter().map(|record| record.position).collect::<Vec<_>>()
+        });
+        reclaimer.examine(later.clone());
+        reclaimer.step(shared, log);
+        assert!(!reclaimer.is_done());
+        reclaimer.examine(earlier.clone());
+        let failing = disk.state().steps + step;
+        disk.state().fail_at = Some(failing);
+        reclaimer.step(shared, log);
+        disk.state().cut_power();
+        for position in earlier.into_iter().chain(later) {
+            let is_listed = reclaimer.unfinished().any(|listed| listed == position);
+            let is_gone = log.read(position, Cache::Use).unwrap().is_none();
+            assert!(is_listed || is_gone, "seed {seed}, step {step}: {position:?}");
+        }
     }
 }
 
