@@ -24,7 +24,12 @@ Other calls are safe to repeat by their nature. These aren't: a delete whose ans
 repeated `If-None-Match` would fail because it had succeeded. Rather than an argument for each, every edit carries a random
 receipt, and the ledger keeps its answer for an hour. That is two more statements an edit.
 
-A native single `PUT` has no receipt. A late copy of it can put back a hold that was just dropped, which errs on the side of keeping.
+At first a native single `PUT` had a call of its own, with no receipt, and so had the operators' orders. That was a mistake: a late
+copy could put back a hold that had been dropped, retire a node that was to stay, or revoke the next token of the same name. Now
+they are all edits. `Keep` took over the last stripe's acknowledgements, so S3 and resumed uploads lost a transaction or two. The
+certificate is not kept with the receipt, since it grows with the blob: a repeat gets it signed anew.
+
+`Advance` needs no receipt, since it names the epoch that it ends.
 
 ## What a reader sees
 

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use protocol::{
-    Call, ContentId, MultipartId, Receipt, StripeId,
-    catalog::{Answer, Edit, Keep, Keeper, Kept, Once, Source},
+    Call, Certificate, ContentId, MultipartId, StripeId,
+    catalog::{Answer, Denial, Edit, Keep, Keeper, Kept, Once, Source},
+    to_coordinator::Certify,
 };
 
-use crate::{Client, Result, session::Claim};
+use crate::{Client, Error, Result, deliver::Delivery, memory::Room, session::Claim};
 
 impl Client {
     pub async fn ask<T>(&self, question: &impl Call<Reply = Answer<T>>) -> Result<T> {
@@ -16,27 +17,53 @@ impl Client {
 
     /// Has an edit carried out once, however many tries that takes.
     pub async fn edit<E: Edit>(&self, edit: E) -> Result<E::Outcome> {
-        Ok(self.call_patiently(&Once(Receipt(rand::random()), edit)).await??)
+        Ok(self.call_patiently(&Once::new(edit)).await??)
+    }
+
+    /// The same for an operator, who is told at once if the ledger is away.
+    pub async fn order<E: Edit>(&self, order: E) -> Result<E::Outcome> {
+        self.ask(&Once::new(order)).await
     }
 }
 
-/// A blob whose stripes are all certified. Nothing is promised until it is kept, and dropping
+/// A blob whose stripes are all on the nodes. Nothing is promised until it is kept, and dropping
 /// this abandons it.
 pub struct Staged {
     pub id: ContentId,
     pub size: u64,
     pub(crate) client: Arc<Client>,
     pub(crate) claim: Claim,
-    pub(crate) stripes: Vec<StripeId>,
     pub(crate) multipart: Option<MultipartId>,
+    /// All but the last stripe, which are certified.
+    pub(crate) earlier: Vec<StripeId>,
+    /// The last is certified in the transaction that keeps the blob, and may have to be sent again.
+    pub(crate) last: Delivery,
+    pub(crate) quorum: Certify,
+    pub(crate) _room: Option<Room>,
 }
 
 impl Staged {
-    pub async fn keep(self, keeper: Keeper) -> Result<Kept> {
-        let Staged { id, stripes, multipart, .. } = self;
-        let source = Some(Source { stripes, upload: self.claim.id, multipart });
-        let kept = self.client.edit(Keep { id, source, keeper }).await?;
-        self.client.recorded(id, kept.tick);
-        Ok(kept)
+    pub async fn keep(mut self, keeper: Keeper) -> Result<Kept> {
+        let Staged { id, multipart, .. } = self;
+        loop {
+            let stripes = [&self.earlier[..], &[self.quorum.stripe.id]].concat();
+            let source =
+                Source { stripes, upload: self.claim.id, multipart, last: Some(self.quorum) };
+            let keep = Keep { id, source: Some(source), keeper: keeper.clone() };
+            match self.client.edit(keep).await {
+                Err(Error::Denied(Denial::Setback(setback))) => {
+                    self.last.recover_from(setback).await?
+                }
+                kept => return kept.inspect(|kept| self.client.recorded(id, kept.tick)),
+            }
+            self.quorum = self.last.reach_quorum().await?;
+        }
+    }
+
+    /// Keeps it by a hold in a token's name. Gives its certificate, and whether it is new.
+    pub async fn hold(self, holder: String) -> Result<(Certificate, bool)> {
+        let Kept { certificate, created, .. } = self.keep(Keeper::Hold(holder)).await?;
+        let gone = || Error::unavailable("the blob was saved, and has been deleted since");
+        Ok((certificate.ok_or_else(gone)?, created))
     }
 }

@@ -10,7 +10,7 @@ use protocol::{
     catalog::{AddPart, Checksum, GetMultipart, Multipart, PAGE, Part},
 };
 
-use crate::{Client, Error, Result, Staged, Upload, compute};
+use crate::{Client, Error, Result, Staged, Upload, compute, deliver::Delivery};
 
 /// Stripes that may be on their way back at once, when parts have to be hashed again.
 const WINDOW: usize = 4;
@@ -72,11 +72,13 @@ impl Client {
         }
         let earlier =
             parts.iter().flat_map(|part| &part.stripes).map(|s| (s.stripe.id, s.stripe.root));
-        let (mut stripes, earlier): (Vec<_>, _) = earlier.unzip();
-        let sealed = Sealed::new(vec![], Some(&Manifest { id, size, earlier }));
-        let claim = self.session.begin_upload();
-        stripes.push(self.clone().save(claim.id, sealed).await?);
-        Ok(Staged { id, size, client: self.clone(), claim, stripes, multipart: Some(multipart) })
+        let (earlier, roots) = earlier.unzip();
+        let sealed = Sealed::new(vec![], Some(&Manifest { id, size, earlier: roots }));
+        let (client, claim, multipart) =
+            (self.clone(), self.session.begin_upload(), Some(multipart));
+        let mut last = Delivery::new(self, claim.id, sealed).await?;
+        let quorum = last.reach_quorum().await?;
+        Ok(Staged { id, size, client, claim, multipart, earlier, last, quorum, _room: None })
     }
 
     /// Reads back only those parts whose subtrees don't fit where the parts turned out to lie.
@@ -147,7 +149,7 @@ impl PartUpload {
         if hasher.left() > 0 {
             return Err(Error::Invalid("the part is shorter than it was said to be".into()));
         }
-        let (claim, stripes) = upload.save_rest(None).await?;
+        let (claim, stripes) = upload.save_rest().await?;
         let (subtrees, modified) = (hasher.finish(), SystemTime::now());
         let part = Part { number, size, modified, md5, checksum, subtrees, stripes: vec![] };
         client.edit(AddPart { multipart: multipart.id, part, upload: claim.id, stripes }).await

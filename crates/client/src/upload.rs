@@ -3,10 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
-use protocol::{
-    ContentId, Manifest, Root, Sealed, Stripe, StripeId,
-    to_coordinator::{Record, Recorded},
-};
+use protocol::{ContentId, Manifest, Root, Sealed, Stripe, StripeId};
 use tokio::{sync::oneshot, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -121,47 +118,38 @@ impl Upload {
             let slow = self.filling.began.is_some_and(|began| began.elapsed() > SLOW_AFTER);
             let greedy = self.filling.len >= pool.share().max(LEAST_BYTES);
             if self.filling.len == self.capacity || slow && greedy && pool.is_tight() {
-                self.cut(None).await?;
+                self.cut().await?;
             }
             let len = bytes.len().min(self.capacity - self.filling.len);
             match pool.try_take(len) {
                 Some(room) => self.filling.push(bytes.split_to(len), room),
-                None if self.filling.len >= LEAST_BYTES => self.cut(None).await?,
+                None if self.filling.len >= LEAST_BYTES => self.cut().await?,
                 None => self.filling.push(bytes.split_to(len), pool.take(len).await?),
             }
         }
         Ok(())
     }
 
-    /// Saves the rest and has the blob recorded, under a hold in the name of `holder`.
-    pub async fn finish(mut self, expected: Option<ContentId>, holder: &str) -> Result<Recorded> {
-        let manifest = self.manifest(expected).await?;
-        let (client, upload, id) = (self.client.clone(), self.claim.id, manifest.id);
-        let (sealing, _room) = self.seal(Some(manifest)).await?;
-        let mut last = Delivery::new(&client, upload, sealing.await?).await?;
-        // The last stripe is certified in the transaction that records the blob, which spares the
-        // editor one sync of the ledger.
-        loop {
-            let certify = last.reach_quorum().await?;
-            self.wait_until_saving(0).await?;
-            let stripes = [&self.saved[..], &[certify.stripe.id]].concat();
-            let record = Record { upload, id, stripes, holder: holder.into(), last: Some(certify) };
-            match client.call_patiently(&record).await? {
-                Ok(recorded) => {
-                    client.recorded(id, recorded.tick);
-                    return Ok(recorded);
-                }
-                Err(setback) => last.recover_from(setback).await?,
-            }
-        }
-    }
-
     /// Saves the rest, with the manifest.
     pub async fn stage(mut self, expected: Option<ContentId>) -> Result<Staged> {
         let manifest = self.manifest(expected).await?;
-        let (client, id, size) = (self.client.clone(), manifest.id, manifest.size);
-        let (claim, stripes) = self.save_rest(Some(manifest)).await?;
-        Ok(Staged { id, size, client, claim, stripes, multipart: None })
+        let (id, size) = (manifest.id, manifest.size);
+        let (sealing, room) = self.seal(Some(manifest)).await?;
+        let mut last = Delivery::new(&self.client, self.claim.id, sealing.await?).await?;
+        let quorum = last.reach_quorum().await?;
+        self.wait_until_saving(0).await?;
+        let Upload { client, claim, saved: earlier, .. } = self;
+        Ok(Staged {
+            id,
+            size,
+            client,
+            claim,
+            multipart: None,
+            earlier,
+            last,
+            quorum,
+            _room: Some(room),
+        })
     }
 
     async fn manifest(&mut self, expected: Option<ContentId>) -> Result<Manifest> {
@@ -176,20 +164,18 @@ impl Upload {
         Ok(Manifest { id, size, earlier })
     }
 
-    pub(crate) async fn save_rest(
-        mut self,
-        manifest: Option<Manifest>,
-    ) -> Result<(Claim, Vec<StripeId>)> {
-        if manifest.is_some() || self.filling.len > 0 {
-            self.cut(manifest).await?;
+    /// Saves the rest of a part, which has no manifest.
+    pub(crate) async fn save_rest(mut self) -> Result<(Claim, Vec<StripeId>)> {
+        if self.filling.len > 0 {
+            self.cut().await?;
         }
         self.wait_until_saving(0).await?;
         Ok((self.claim, self.saved))
     }
 
     /// Starts saving what has arrived as a stripe.
-    async fn cut(&mut self, manifest: Option<Manifest>) -> Result<()> {
-        let (sealing, room) = self.seal(manifest).await?;
+    async fn cut(&mut self) -> Result<()> {
+        let (sealing, room) = self.seal(None).await?;
         let (client, upload) = (self.client.clone(), self.claim.id);
         let (tell_root, root) = oneshot::channel();
         self.roots.push(root);

@@ -3,17 +3,21 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
-use ledger::{Error, Txn};
+use ledger::Txn;
 use protocol::{Refusal, Tick, catalog::*};
 use wire::Routes;
 
-use crate::{Coordinator, edits::Decide};
+use crate::{
+    Coordinator,
+    edits::Decide,
+    once::{answer, once},
+};
 
-type Reply<T> = Result<Answer<T>, Refusal>;
+pub type Reply<T> = Result<Answer<T>, Refusal>;
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     routes
-        .call(Coordinator::edit::<Keep>)
+        .call(Coordinator::keep)
         .call(Coordinator::edit::<DropHolds>)
         .call(Coordinator::edit::<ChangeRetention>)
         .call(Coordinator::edit::<CreateBucket>)
@@ -42,8 +46,26 @@ impl Coordinator {
         Ok(answer(self.ledger.transact(decide).await)?)
     }
 
-    async fn edit<E: Decide>(self: Arc<Self>, edit: Once<E>) -> Reply<E::Outcome> {
-        self.consult(|txn| once(txn, edit).boxed()).await
+    async fn edit<E: Decide>(self: Arc<Self>, Once(receipt, edit): Once<E>) -> Reply<E::Outcome> {
+        self.consult(move |txn| once(txn, receipt, |txn| edit.decide(txn).boxed()).boxed()).await
+    }
+
+    /// An edit like the others, but for the certificate, which is too big to keep with a receipt.
+    async fn keep(self: Arc<Self>, Once(receipt, mut keep): Once<Keep>) -> Reply<Kept> {
+        let last = keep.source.as_mut().and_then(|source| source.last.as_mut());
+        last.into_iter().for_each(|last| self.discard_forgeries(last));
+        let (id, signed) =
+            (keep.id, keep.source.is_some() && matches!(keep.keeper, Keeper::Hold(_)));
+        let decided = self.clone().consult(move |txn| {
+            Box::pin(async move {
+                let kept = once(txn, receipt, |txn| keep.decide(txn).boxed()).await?;
+                Ok((kept, if signed { txn.blob(id).await? } else { None }))
+            })
+        });
+        Ok(match decided.await? {
+            Ok((kept, Some(blob))) => Ok(Kept { certificate: Some(self.sign(blob)?), ..kept }),
+            other => other.map(|(kept, _)| kept),
+        })
     }
 
     async fn list_blobs(self: Arc<Self>, list: ListBlobs) -> Reply<Vec<Listed>> {
@@ -71,27 +93,6 @@ impl Coordinator {
         let found = self.clone().consult(|txn| bucket(txn, name).boxed()).await?;
         Ok(found.map(|()| self.ledger.mirror().tick()))
     }
-}
-
-/// Tells a denial, which is an answer, from a failure to get one.
-fn answer<T>(outcome: ledger::Result<T>) -> ledger::Result<Answer<T>> {
-    match outcome {
-        Err(Error::Denied(denial)) => Ok(Err(denial)),
-        other => other.map(Ok),
-    }
-}
-
-async fn once<E: Decide>(
-    txn: &mut Txn,
-    Once(receipt, edit): Once<E>,
-) -> ledger::Result<E::Outcome> {
-    if let Some(first) = txn.answer_to::<Answer<E::Outcome>>(receipt).await? {
-        return Ok(first?);
-    }
-    // A denial is noted too, or a copy of the call that was held up might yet succeed.
-    let answer = answer(edit.decide(txn).await)?;
-    txn.note_answer(receipt, &answer).await?;
-    Ok(answer?)
 }
 
 async fn bucket(txn: &mut Txn, name: String) -> ledger::Result<()> {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use ledger::{Owner, Result, Txn};
 use protocol::{MultipartId, Refusal, catalog::*};
 
-use crate::uploads::{choose_stripes, enter_blob, expired};
+use crate::uploads::{certify, choose_stripes, enter_blob, expired};
 
 pub trait Decide: Edit {
     fn decide(self, txn: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send;
@@ -21,7 +21,11 @@ impl Decide for Keep {
         }
         let created = match source {
             None => txn.size_of(id).await.map(|_| false)?,
-            Some(source) => {
+            Some(mut source) => {
+                if let Some(last) = source.last.take() {
+                    // Should a check below fail, the stripe is the upload's, like the others.
+                    certify(txn, last).await?.map_err(Denial::Setback)?;
+                }
                 if let Some(multipart) = source.multipart {
                     absorb(txn, multipart, &source).await?;
                 }
@@ -35,7 +39,7 @@ impl Decide for Keep {
                 txn.put_object(&naming.name, &object, &naming.attributes).await?
             }
         }
-        Ok(Kept { created, tick: txn.changes() })
+        Ok(Kept { created, tick: txn.changes(), certificate: None })
     }
 }
 

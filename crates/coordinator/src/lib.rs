@@ -7,6 +7,7 @@ mod catalog;
 mod edits;
 mod metrics;
 mod nodes;
+mod once;
 mod operators;
 mod outlook;
 mod retention;
@@ -97,7 +98,6 @@ impl Coordinator {
             .call(|this, Attest(seen)| async move { this.witness(seen).await })
             .call(Self::renew)
             .call(Self::certify)
-            .call(Self::record)
             .call(Self::lookup)
             .call(Self::certificate)
             .call(Self::status)

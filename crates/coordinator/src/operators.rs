@@ -2,9 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use ledger::{Mirror, Owner, Txn};
 use protocol::{
-    ContentId, Epoch, Refusal, StripeSet, check_stripe_count,
+    ContentId, Epoch, Receipt, Refusal, StripeSet,
+    catalog::Once,
+    check_stripe_count,
     report::Forecast,
     to_coordinator::{
         Advance, BlobsOf, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken,
@@ -12,7 +15,11 @@ use protocol::{
     },
 };
 
-use crate::Coordinator;
+use crate::{
+    Coordinator,
+    catalog::Reply,
+    once::{answer, once},
+};
 
 /// What one slice of each volume stores.
 pub fn slice_bytes(mirror: &Mirror) -> Vec<u64> {
@@ -56,9 +63,21 @@ impl Coordinator {
         Ok(advance.await?)
     }
 
-    pub(crate) async fn retire(self: Arc<Self>, call: Retire) -> Result<(), Refusal> {
+    /// Carries out an order once. It waits for no witnesses, since it may be what brings them.
+    async fn obey(
+        &self,
+        receipt: Receipt,
+        order: impl FnOnce(&mut Txn) -> Result<(), Refusal> + Send + 'static,
+    ) -> Reply<()> {
+        let obeyed = self.ledger.transact(move |txn| {
+            once(txn, receipt, |txn| async { Ok(order(txn)?) }.boxed()).boxed()
+        });
+        Ok(answer(obeyed.await)?)
+    }
+
+    pub(crate) async fn retire(self: Arc<Self>, Once(receipt, call): Once<Retire>) -> Reply<()> {
         let bytes = self.mirrored(slice_bytes)?;
-        let retire = self.ledger.decide(move |txn| {
+        let retire = self.obey(receipt, move |txn| {
             let mut fleet = txn.fleet().clone();
             fleet.set_leaving(&call.names, !call.undo)?;
             if !call.undo {
@@ -69,38 +88,47 @@ impl Coordinator {
             *txn.fleet_mut() = fleet;
             Ok(())
         });
-        Ok(retire.await?)
+        retire.await
     }
 
-    pub(crate) async fn maintain(self: Arc<Self>, call: Maintain) -> Result<(), Refusal> {
-        let rest = self.ledger.decide(move |txn| {
+    pub(crate) async fn maintain(
+        self: Arc<Self>,
+        Once(receipt, call): Once<Maintain>,
+    ) -> Reply<()> {
+        let rest = self.obey(receipt, move |txn| {
             let now = txn.now();
             txn.fleet_mut().rest(&call.names, Duration::from_secs(call.seconds), now)
         });
-        Ok(rest.await?)
+        rest.await
     }
 
     pub(crate) async fn set_repair_rate(
         self: Arc<Self>,
-        call: SetRepairRate,
-    ) -> Result<(), Refusal> {
+        Once(receipt, call): Once<SetRepairRate>,
+    ) -> Reply<()> {
         if call.bytes_per_second == 0 {
             return Err(Refusal::invalid("with a repair rate of 0 nothing would ever heal"));
         }
-        let set = self.ledger.decide(move |txn| {
+        let set = self.obey(receipt, move |txn| {
             let now = txn.now();
             txn.fleet_mut().set_repair_rate(call.bytes_per_second, now);
             Ok(())
         });
-        Ok(set.await?)
+        set.await
     }
 
-    pub(crate) async fn grant_token(self: Arc<Self>, call: GrantToken) -> Result<(), Refusal> {
-        Ok(self.ledger.decide(move |txn| txn.access_mut().grant(call.0, call.1)).await?)
+    pub(crate) async fn grant_token(
+        self: Arc<Self>,
+        Once(receipt, call): Once<GrantToken>,
+    ) -> Reply<()> {
+        self.obey(receipt, move |txn| txn.access_mut().grant(call.0, call.1)).await
     }
 
-    pub(crate) async fn revoke_token(self: Arc<Self>, call: RevokeToken) -> Result<(), Refusal> {
-        Ok(self.ledger.decide(move |txn| txn.access_mut().revoke(&call.0)).await?)
+    pub(crate) async fn revoke_token(
+        self: Arc<Self>,
+        Once(receipt, call): Once<RevokeToken>,
+    ) -> Reply<()> {
+        self.obey(receipt, move |txn| txn.access_mut().revoke(&call.0)).await
     }
 
     pub(crate) async fn live(self: Arc<Self>, call: GetLive) -> Result<StripeSet, Refusal> {

@@ -7,9 +7,7 @@ use ledger::{Mirror, Txn};
 use protocol::{
     Blob, Certificate, CertifiedStripe, ContentId, Lease, Refusal, StripeId, UploadId,
     fleet::NoQuorum,
-    to_coordinator::{
-        Certify, GetCertificate, Lookup, Record, Recorded, Renew, Renewed, Setback, View, Watch,
-    },
+    to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, Setback, View, Watch},
 };
 
 use crate::{Coordinator, STALE_AFTER};
@@ -43,20 +41,7 @@ impl Coordinator {
         Ok(self.ledger.transact(|txn| certify(txn, call).boxed()).await?)
     }
 
-    pub(crate) async fn record(
-        self: Arc<Self>,
-        mut call: Record,
-    ) -> Result<Result<Recorded, Setback>, Refusal> {
-        call.last.iter_mut().for_each(|last| self.discard_forgeries(last));
-        let (blob, created) = match self.ledger.transact(|txn| record(txn, call).boxed()).await? {
-            Ok(recorded) => recorded,
-            Err(setback) => return Ok(Err(setback)),
-        };
-        let tick = self.ledger.mirror().tick();
-        Ok(Ok(Recorded { certificate: self.sign(blob)?, created, tick }))
-    }
-
-    fn discard_forgeries(&self, Certify { acks, epoch, stripe, .. }: &mut Certify) {
+    pub(crate) fn discard_forgeries(&self, Certify { acks, epoch, stripe, .. }: &mut Certify) {
         acks.retain(|ack| self.ack_keys.iter().any(|key| key.made(ack, *epoch, stripe)));
     }
 
@@ -86,7 +71,7 @@ impl Coordinator {
         Ok(self.ledger.transact(move |txn| txn.blob(id).boxed()).await?)
     }
 
-    fn sign(&self, blob: Blob) -> Result<Certificate, Refusal> {
+    pub(crate) fn sign(&self, blob: Blob) -> Result<Certificate, Refusal> {
         let fleet = self.ledger.mirror().view().fleet.clone();
         if !fleet.keys.contains(&self.notary.public_key()) {
             return Err(Refusal::unavailable("this coordinator's key is not in the ledger yet"));
@@ -118,7 +103,7 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32
 }
 
 /// The transaction's lock keeps out the switch and the lease's closing (rules 1 and 2).
-async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), Setback>> {
+pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), Setback>> {
     let Certify { upload, stripe, epoch, acks } = call;
     if txn.is_live(stripe.id).await? {
         return Ok(Ok(())); // The first answer was lost.
@@ -135,18 +120,6 @@ async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), Setb
     };
     txn.add_stripe(upload.into(), &CertifiedStripe { stripe, epoch, shards }).await?;
     Ok(Ok(()))
-}
-
-/// Gives the blob, and whether it is new.
-async fn record(txn: &mut Txn, call: Record) -> ledger::Result<Result<(Blob, bool), Setback>> {
-    if let Some(last) = call.last
-        && let Err(setback) = certify(txn, last).await?
-    {
-        return Ok(Err(setback));
-    }
-    let recorded = enter_blob(txn, call.upload, call.id, &call.stripes).await?;
-    txn.add_hold(call.id, &call.holder).await?;
-    Ok(Ok(recorded))
 }
 
 /// Makes a blob of an upload's stripes, unless it exists. The caller must see that it is kept.

@@ -17,9 +17,10 @@ macro_rules! each_call {
         $apply! {
             node: Put, Fetch, Handoff, Salvage, Many<Survey>, Many<Symbols>, Scrub, Audit,
                 TakeInventory, Identify;
-            coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Record,
-                Lookup, GetCertificate, Attest, GetStatus, PlanEpoch, Advance, Retire,
-                SetRepairRate, GrantToken, RevokeToken, GetLive, BlobsOf, Maintain;
+            coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
+                GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, BlobsOf;
+            coordinator: Once<Retire>, Once<Maintain>, Once<SetRepairRate>, Once<GrantToken>,
+                Once<RevokeToken>;
             coordinator: Once<Keep>, Once<DropHolds>, Once<ChangeRetention>, Once<CreateBucket>,
                 Once<DeleteBucket>, Once<DeleteObjects>, Once<BeginMultipart>, Once<AddPart>,
                 Once<AbortMultipart>, GetStanding, ListBlobs, GetRetention, ListBuckets, GetBucket,

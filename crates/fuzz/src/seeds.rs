@@ -102,23 +102,16 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let vouch = |node| AckKey::new(&SECRET).vouch(NodeId(node), epoch, &stripe(), shards());
     let acks = (0..4).map(vouch).collect();
     let certify = Certify { upload: UPLOAD, stripe: stripe(), epoch, acks };
+    let last = Some(certify.clone());
+    let source = Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: None, last };
     vec![
         spell(b'c', Join { profile, incarnation, witness }),
         spell(b'c', heartbeat),
         spell(b'c', GetRoster(VOLUME)),
         spell(b'c', Watch { known: tick, at_once: true }),
         spell(b'c', renew()),
-        spell(b'c', certify.clone()),
-        spell(
-            b'c',
-            Record {
-                upload: UPLOAD,
-                id: BLOB,
-                stripes: vec![stripe().id],
-                holder: name(),
-                last: Some(certify),
-            },
-        ),
+        spell(b'c', certify),
+        edit(Keep { id: BLOB, source: Some(source), keeper: Keeper::Hold(name()) }),
         spell(b'c', Describe(VOLUME, numbers())),
         spell(b'c', Lookup(BLOB)),
         spell(b'c', GetCertificate(BLOB)),
@@ -126,11 +119,11 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', GetStatus),
         spell(b'c', PlanEpoch),
         spell(b'c', Advance { from: None, supersede: true }),
-        spell(b'c', Retire { names: vec![name()], undo: false }),
-        spell(b'c', Maintain { names: vec![name()], seconds: 60 }),
-        spell(b'c', SetRepairRate { bytes_per_second: 1 << 40 }),
-        spell(b'c', GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
-        spell(b'c', RevokeToken(name())),
+        edit(Retire { names: vec![name()], undo: false }),
+        edit(Maintain { names: vec![name()], seconds: 60 }),
+        edit(SetRepairRate { bytes_per_second: 1 << 40 }),
+        edit(GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
+        edit(RevokeToken(name())),
         spell(b'c', GetLive(VOLUME)),
         spell(b'c', BlobsOf(VOLUME, numbers())),
     ]
@@ -176,7 +169,8 @@ fn to_catalog() -> Vec<Vec<u8>> {
         subtrees,
         stripes: vec![],
     };
-    let source = Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: Some(id) };
+    let source =
+        Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: Some(id), last: None };
     let walk = || Walk {
         bucket: bucket(),
         prefix: "a/".into(),

@@ -64,7 +64,7 @@ pub async fn advance(
 /// Mark nodes to leave at the next epoch
 #[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retire)))]
 pub async fn retire(State(gateway): Via, _: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
-    gateway.client.call(&call).await?;
+    gateway.client.order(call.clone()).await?;
     Ok(Json(call))
 }
 
@@ -75,7 +75,7 @@ pub async fn maintain(
     _: Admin,
     Json(call): Json<Maintain>,
 ) -> Answer<Maintain> {
-    gateway.client.call(&call).await?;
+    gateway.client.order(call.clone()).await?;
     Ok(Json(call))
 }
 
@@ -105,7 +105,7 @@ pub async fn set_repair_rate(
     _: Admin,
     Json(call): Json<SetRepairRate>,
 ) -> Answer<SetRepairRate> {
-    gateway.client.call(&call).await?;
+    gateway.client.order(call).await?;
     Ok(Json(call))
 }
 
@@ -129,7 +129,7 @@ pub async fn create_token(
     Json(grant): Json<Grant>,
 ) -> Answer<Created> {
     let token = hex::encode(rand::random::<[u8; 32]>());
-    gateway.client.call(&GrantToken(TokenHash::of(&token), grant)).await?;
+    gateway.client.order(GrantToken(TokenHash::of(&token), grant)).await?;
     Ok(Json(Created { token }))
 }
 
@@ -140,7 +140,7 @@ pub async fn revoke_token(
     _: Admin,
     Path(name): Path<String>,
 ) -> Answer<Revoked> {
-    gateway.client.call(&RevokeToken(name.clone())).await?;
+    gateway.client.order(RevokeToken(name.clone())).await?;
     gateway.client.refresh_view().await?;
     Ok(Json(Revoked { revoked: name }))
 }

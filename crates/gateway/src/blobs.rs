@@ -10,11 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::StreamExt;
-use protocol::{
-    Certificate, ContentId,
-    report::Saved,
-    to_coordinator::{GetCertificate, Recorded},
-};
+use protocol::{Certificate, ContentId, report::Saved, to_coordinator::GetCertificate};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -104,7 +100,7 @@ async fn upload(
     while let Some(bytes) = incoming.next().await? {
         upload.write(bytes).await?;
     }
-    let Recorded { certificate, created, .. } = upload.finish(id, &writer.0.name).await?;
+    let (certificate, created) = upload.stage(id).await?.hold(writer.0.name).await?;
     Ok(saved(gateway, certificate, created))
 }
 
@@ -181,12 +177,8 @@ pub async fn certificate(
     _: Reader,
     Path(id): Path<ContentId>,
 ) -> Answer<Certificate> {
-    Ok(Json(certificate_of(&gateway, id).await?))
-}
-
-pub async fn certificate_of(gateway: &Gateway, id: ContentId) -> client::Result<Certificate> {
     match gateway.client.call(&GetCertificate(id)).await? {
-        Some(certificate) => Ok(certificate),
-        None => Err(gateway.client.why_absent(id).await),
+        Some(certificate) => Ok(Json(certificate)),
+        None => Err(gateway.client.why_absent(id).await.into()),
     }
 }

@@ -14,7 +14,7 @@ use axum::{
 };
 use protocol::{
     ContentId, MultipartId,
-    catalog::{AbortMultipart, BeginMultipart, Denial, Keeper, Kept, Multipart, SavedPart},
+    catalog::{AbortMultipart, BeginMultipart, Denial, Multipart, SavedPart},
     report::Saved,
 };
 use serde::Deserialize;
@@ -113,8 +113,8 @@ pub async fn finish(
         // Nobody can tell which part is wrong, and a client that resumed would send none again.
         client.edit(AbortMultipart(upload)).await?;
     }
-    let Kept { created, .. } = staged?.keep(Keeper::Hold(writer.0.name)).await?;
-    Ok(blobs::saved(&gateway, blobs::certificate_of(&gateway, id).await?, created))
+    let (certificate, created) = staged?.hold(writer.0.name).await?;
+    Ok(blobs::saved(&gateway, certificate, created))
 }
 
 /// Drop the parts that this token has saved of a blob

@@ -151,12 +151,12 @@ async fn hand_over(sicken: fn(Locked) -> Option<Locked>) {
     client.refresh_view().await.unwrap();
     let mut upload = client.upload().await.unwrap();
     upload.write(vec![7; 100_000].into()).await.unwrap();
-    upload.finish(None, "editor").await.unwrap();
+    upload.stage(None).await.unwrap().hold("editor".into()).await.unwrap();
     while client.fsck().await.unwrap().degraded > 0 {}
 
     let _hung = sicken(leavers_gate.write_owned().await);
     start("successor").await;
-    client.call(&Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     client.call(&advance).await.unwrap();
     let retired = async {
         while client.call(&GetStatus).await.unwrap().nodes[0].state != NodeState::Retired {

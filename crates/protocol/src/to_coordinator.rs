@@ -1,5 +1,6 @@
 //! The calls that a coordinator serves. Any coordinator serves any of them, and all may be
-//! repeated when their answer is lost.
+//! repeated when their answer is lost. Those that a late copy could do harm by travel in a
+//! [`Once`](crate::catalog::Once).
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -8,8 +9,8 @@ use utoipa::ToSchema;
 
 use crate::{
     Access, Ack, Blob, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation, Lease,
-    NodeId, Session, Slice, StockDelta, Stripe, StripeId, StripeSet, Tick, TokenHash, UploadId,
-    Volume, Witness,
+    NodeId, Session, Slice, StockDelta, Stripe, StripeSet, Tick, TokenHash, UploadId, Volume,
+    Witness,
     call::calls,
     fleet::{Duties, Fleet, Profile, Readiness, Seat},
     report::{Forecast, Status},
@@ -25,7 +26,6 @@ calls! {
     20: Watch => Option<View>, Control;
     21: Renew => Renewed, Control;
     22: Certify => Result<(), Setback>, Control;
-    23: Record => Result<Recorded, Setback>, Control;
     24: Lookup => Option<Blob>, Control;
     25: GetCertificate => Option<Certificate>, Control;
     26: Attest => (), Control;
@@ -33,13 +33,8 @@ calls! {
     40: GetStatus => Status, Control;
     41: PlanEpoch => Forecast, Control;
     42: Advance => Epoch, Control;
-    43: Retire => (), Control;
-    44: SetRepairRate => (), Control;
-    45: GrantToken => (), Control;
-    46: RevokeToken => (), Control;
     47: GetLive => StripeSet, Control;
     48: BlobsOf => Vec<ContentId>, Control;
-    49: Maintain => (), Control;
 }
 
 /// A node's first call after it starts. If it doesn't name the node's next incarnation, it does
@@ -175,26 +170,6 @@ pub enum Setback {
     Switched(Epoch),
     /// The stripe's slivers may be garbage by now. It needs a new number.
     LeaseClosed,
-}
-
-/// Makes a blob of an upload's stripes, or answers with the blob that exists.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Record {
-    pub upload: UploadId,
-    pub id: ContentId,
-    pub stripes: Vec<StripeId>,
-    /// The name of the token whose hold keeps the blob.
-    pub holder: String,
-    /// One of the stripes, if it has yet to be certified.
-    pub last: Option<Certify>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Recorded {
-    pub certificate: Certificate,
-    pub created: bool,
-    /// The ledger has the blob as of this.
-    pub tick: Tick,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

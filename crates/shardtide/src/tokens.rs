@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use protocol::{AccessKey, Grant, Role, TokenHash, to_coordinator::GrantToken};
+use protocol::{AccessKey, Grant, Role, TokenHash, catalog::Once, to_coordinator::GrantToken};
 use reqwest::{Method, Url};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -77,11 +77,11 @@ impl Command {
                     None => cluster.open()?.post("/v1/tokens", &grant).await?,
                     Some(path) => {
                         let token = random();
-                        let call = GrantToken(TokenHash::of(&token), grant);
+                        let call = Once::new(GrantToken(TokenHash::of(&token), grant));
                         // A cluster's first token is often asked for while it is starting.
                         Coordinators::new(&path, &coordinators)?
                             .ask(&call, LEDGER_PATIENCE)
-                            .await?;
+                            .await??;
                         Created { token }
                     }
                 };

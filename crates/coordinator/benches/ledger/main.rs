@@ -21,6 +21,7 @@ use ledger::testing::Postgres;
 use protocol::{
     AckKey, Call, Code, ContentId, Incarnation, Lease, NodeId, Root, Secret, Secrets, Session,
     Shard, Stripe, StripeId, Tick, UploadId,
+    catalog::{Keep, Keeper, Once, Source},
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
 };
@@ -102,20 +103,15 @@ async fn measure(url: &str, blobs: u64, week: usize) -> Result<()> {
     bench.time("look up, not found", (0..1000).map(|_| Lookup(ContentId(rand::random())))).await?;
 
     let names = (week * REPLACED..).take(REPLACED).map(|n| format!("node-{n}")).collect();
-    bench.peer.call(&Retire { names, undo: false }).await?;
+    bench.peer.call(&Once::new(Retire { names, undo: false })).await??;
     bench.time("plan", (0..5).map(|_| PlanEpoch)).await?;
     bench.time("switch", [Advance { from: None, supersede: true }]).await
 }
 
-fn record(upload: &[Certify]) -> Record {
+fn record(upload: &[Certify]) -> Once<Keep> {
     let stripes = upload.iter().map(|call| call.stripe.id).collect();
-    Record {
-        upload: upload[0].upload,
-        id: ContentId(rand::random()),
-        stripes,
-        holder: "editor".into(),
-        last: None,
-    }
+    let source = Some(Source { stripes, upload: upload[0].upload, multipart: None, last: None });
+    Once::new(Keep { id: ContentId(rand::random()), source, keeper: Keeper::Hold("editor".into()) })
 }
 
 /// A coordinator, and a way to call it.

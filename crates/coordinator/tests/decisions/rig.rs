@@ -7,6 +7,7 @@ use ledger::testing::Scratch;
 use protocol::{
     AckKey, Call, Code, ContentId, Incarnation, Lease, Refusal, Root, Secret, Secrets, Session,
     Shard, Stripe, StripeId, StripeSet, Tick, UploadId, Volume, Witness,
+    catalog::{Keep, Keeper, Once, Source},
     fleet::{Fleet, Profile, Readiness, Settings},
     to_coordinator::*,
 };
@@ -139,15 +140,11 @@ impl Gateway {
         Certify { upload, stripe, epoch: fleet.epoch, acks: acks.collect() }
     }
 
-    pub fn record(&self, serial: u64, id: ContentId, stripes: &[u32]) -> Record {
+    pub fn record(&self, serial: u64, id: ContentId, stripes: &[u32]) -> Once<Keep> {
         let stripes = stripes.iter().map(|&nth| self.stripe(nth)).collect();
-        Record {
-            upload: UploadId { session: self.session, serial },
-            id,
-            stripes,
-            holder: "editor".into(),
-            last: None,
-        }
+        let upload = UploadId { session: self.session, serial };
+        let source = Some(Source { stripes, upload, multipart: None, last: None });
+        Once::new(Keep { id, source, keeper: Keeper::Hold("editor".into()) })
     }
 
     /// A renewal that keeps the lease, and says nothing of uploads.

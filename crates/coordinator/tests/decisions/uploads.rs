@@ -4,7 +4,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use ledger::{on_both_databases, testing::Scratch};
-use protocol::{ContentId, Epoch, Refusal, Stock, StripeSet, to_coordinator::*};
+use protocol::{
+    ContentId, Epoch, Refusal, Stock, StripeSet,
+    catalog::{Denial, Keep, Keeper, Once, Source},
+    to_coordinator::*,
+};
 
 use crate::rig::{Desk, Gateway, NEVER, cluster, eventually};
 
@@ -102,7 +106,7 @@ async fn a_call_whose_answer_was_lost_can_be_repeated(db: &Scratch) {
     let record = gateway.record(0, BLOB, &[0]);
     let (first, again) = (a.ask(&record).await.unwrap(), b.ask(&record).await.unwrap());
     assert_eq!((first.created, &first.certificate), (true, &again.certificate));
-    first.certificate.verify(&a.fleet().await.keys).unwrap();
+    first.certificate.unwrap().verify(&a.fleet().await.keys).unwrap();
     let status = a.ask(&GetStatus).await;
     assert_eq!((status.blobs, status.bytes, a.live().await), (1, 9, gateway.numbers(&[0])));
 }
@@ -110,18 +114,22 @@ async fn a_call_whose_answer_was_lost_can_be_repeated(db: &Scratch) {
 async fn a_last_stripe_is_held_to_the_same_rules_as_any(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let mut gateway = a.gateway().await;
-    let record = |last| Record { last: Some(last), ..gateway.record(0, BLOB, &[0]) };
+    let record = |last: Certify| {
+        let (stripes, upload) = (vec![last.stripe.id], last.upload);
+        let source = Some(Source { stripes, upload, multipart: None, last: Some(last) });
+        Once::new(Keep { id: BLOB, source, keeper: Keeper::Hold("editor".into()) })
+    };
     let stale = record(gateway.certify(0, 0));
     let relabelled = record(Certify { epoch: Epoch(2), ..gateway.certify(0, 0) });
     b.ask(&Advance { from: None, supersede: true }).await;
-    assert_eq!(a.ask(&stale).await.err(), Some(Setback::Switched(Epoch(2))));
+    assert_eq!(a.ask(&stale).await.err(), Some(Denial::Setback(Setback::Switched(Epoch(2)))));
     assert!(matches!(a.call(&relabelled).await, Err(Refusal::Invalid(_))));
     assert_eq!((a.ask(&GetStatus).await.blobs, a.live().await.len()), (0, 0));
 
     gateway.fleet = a.fleet().await;
-    let fresh = Record { last: Some(gateway.certify(0, 0)), ..stale };
+    let fresh = record(gateway.certify(0, 0));
     let (first, again) = (a.ask(&fresh).await.unwrap(), b.ask(&fresh).await.unwrap());
-    assert_eq!((first.created, first.certificate), (true, again.certificate));
+    assert_eq!((first.created, first.certificate.unwrap()), (true, again.certificate.unwrap()));
 }
 
 async fn twin_uploads_make_one_blob(db: &Scratch) {
@@ -140,7 +148,8 @@ async fn twin_uploads_make_one_blob(db: &Scratch) {
     assert_ne!(answers[0].created, answers[1].created);
     assert_eq!(answers[0].certificate, answers[1].certificate);
     let winner = &gateways[usize::from(answers[1].created)];
-    let order: Vec<_> = answers[0].certificate.stripes.iter().map(|s| s.stripe.id).collect();
+    let order: Vec<_> =
+        answers[0].certificate.as_ref().unwrap().stripes.iter().map(|s| s.stripe.id).collect();
     assert_eq!(order, [winner.stripe(2), winner.stripe(0)]);
     assert_eq!(desks[0].live().await, winner.numbers(&[0, 2]));
 }

@@ -5,7 +5,9 @@ use utoipa::ToSchema;
 
 use super::records::*;
 use crate::{
-    Call, ContentId, MultipartId, Purpose, Receipt, StripeId, Tick, UploadId, call::calls,
+    Call, Certificate, ContentId, MultipartId, Purpose, Receipt, StripeId, Tick, UploadId,
+    call::calls,
+    to_coordinator::{Certify, GrantToken, Maintain, Retire, RevokeToken, SetRepairRate, Setback},
 };
 
 /// The ledger's considered no, which is as certain as a yes (rule 5).
@@ -31,11 +33,13 @@ pub enum Denial {
     TooManyBuckets,
     #[error("the object is not as the request's condition says")]
     Unexpected,
+    #[error("the last stripe has to be acknowledged again")]
+    Setback(Setback),
 }
 
 pub type Answer<T> = Result<T, Denial>;
 
-/// A change to the catalog. It travels only inside a [`Once`].
+/// A change to the catalog, or an operator's order. It travels only inside a [`Once`].
 pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
     const KIND: u8;
     type Outcome: Serialize + DeserializeOwned + Send + Sync + 'static;
@@ -45,6 +49,12 @@ pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
 /// undo a later write, or fail the condition that it had itself made false.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Once<E>(pub Receipt, pub E);
+
+impl<E: Edit> Once<E> {
+    pub fn new(edit: E) -> Once<E> {
+        Once(Receipt(rand::random()), edit)
+    }
+}
 
 impl<E: Edit> Call for Once<E> {
     const KIND: u8 = E::KIND;
@@ -71,6 +81,11 @@ edits! {
     66: BeginMultipart => ();
     67: AddPart => ();
     68: AbortMultipart => ();
+    70: Retire => ();
+    71: Maintain => ();
+    72: SetRepairRate => ();
+    73: GrantToken => ();
+    74: RevokeToken => ();
 }
 
 calls! {
@@ -87,7 +102,7 @@ calls! {
 
 /// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a
 /// blob comes to be wanted is this one transaction, so none can race with its deletion.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Keep {
     pub id: ContentId,
     /// `None` if the blob must exist: a copy, or a restoration.
@@ -95,23 +110,25 @@ pub struct Keep {
     pub keeper: Keeper,
 }
 
-/// Certified stripes that make a blob.
-#[derive(Debug, Serialize, Deserialize)]
+/// The stripes that make a blob.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Source {
     pub stripes: Vec<StripeId>,
     /// Each is owned by one of these two. What else they own is dropped.
     pub upload: UploadId,
     pub multipart: Option<MultipartId>,
+    /// One of them that has yet to be certified. That it is done here spares an editor a sync.
+    pub last: Option<Certify>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Keeper {
     /// That of the token with this name.
     Hold(String),
     Name(Box<Naming>),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Naming {
     pub name: Name,
     pub object: Object,
@@ -139,11 +156,13 @@ impl Expect {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kept {
     /// The ledger has the blob as of this.
     pub tick: Tick,
     pub created: bool,
+    /// For an upload that is kept by a hold, unless this is a repeat and the blob has gone since.
+    pub certificate: Option<Certificate>,
 }
 
 /// Drops one token's hold, or with `None` everybody's.

@@ -5,6 +5,7 @@ use std::{collections::HashSet, path::Path};
 use anyhow::{Context, Result, ensure};
 use protocol::{
     Epoch, Grant, TokenHash,
+    catalog::Once,
     report::{NodeState, Status},
     to_coordinator::{Advance, GetStatus, GrantToken},
 };
@@ -85,6 +86,7 @@ impl Coordinators {
 
     pub async fn grant_token(&self, folder: &Folder) -> Result<()> {
         let admin = Grant { name: "local".into(), role: protocol::Role::Admin };
-        self.ask(&GrantToken(TokenHash::of(&folder.token), admin), PATIENCE).await
+        let grant = Once::new(GrantToken(TokenHash::of(&folder.token), admin));
+        Ok(self.ask(&grant, PATIENCE).await??)
     }
 }
