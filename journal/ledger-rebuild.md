@@ -6,7 +6,7 @@ A lost one leaves the slivers with nothing to say what they are.
 ## Noticing
 
 Nodes note the ledger's tick on their disks, and a ledger that is shown a tick that it never had refuses everything (rule 6).
-A new coordinator denies nothing and leases nothing until the holders of more than f shards have been heard.
+A new coordinator denies nothing and leases nothing until enough nodes have been heard.
 
 **Our first rule, "a later tick than mine", was wrong.** A restored ledger goes on ticking: each join is a tick, and a fleet that
 restarts makes thousands. It soon passes the ticks that would give it away. Now each coordinator that starts skips a random
@@ -16,8 +16,6 @@ travel with every tick; a gap needs no new field in any call.
 
 A node also notes the tick at each switch, and not only in its turn, which at 1,000 holders comes every 50 to 100 s. Otherwise it
 could believe a ledger from before it had its slices.
-
-What remains: if everything stops at once, and the backup lacks only what no node had noted yet, nothing can tell.
 
 ## Rebuilding
 
@@ -54,6 +52,23 @@ before its coordinator was killed. No node had had a heartbeat since, so nobody 
 denied, and 3 s later the gateway closed its lease and the nodes deleted it. We had thought of nodes as
 the only witnesses, and the gateway had known all along.
 
-Now the answer that records a blob carries the ledger's tick, and a gateway attests to the newest that
-it has before each renewal and each watch. A coordinator that starts gives gateways half a second to do
-so before it denies anything. If that gateway has stopped too, the gap remains, and is documented.
+Our first fix had gateways attest to their newest tick (in 5064d92). The next check stopped the gateway as
+well, and the blob was lost again. We wrote that down as an exception, which was no fix.
+
+A commit that nobody outside the ledger has heard of can't be told from one that never happened. So either somebody
+hears before the editor does, or every upload in doubt is taken for certified.
+
+| option | why not, or what it costs |
+| --- | --- |
+| adopt whatever a dead gateway left with a manifest | the blob answers 404 until then, its hold or name is unknown, and every crash of a gateway leaves blobs that nobody asked for |
+| tell the nodes while the ledger commits | a commit that then fails would look like a restore, and stop the cluster |
+| a small panel of witnesses | a majority of it can fail within f, and would stop all uploads |
+| all n − f that acknowledged | a second call and sync on 900 nodes |
+| **more than f shards witness, and a new coordinator hears all but f** | about 115 small syncs on 2,000 nodes, and 3 on 20 |
+
+The gateway asks nodes that are idle, since the quorum has just shown which are quick, and uploads that end together share
+a round. Afterwards it asks the ledger whether it still has the tick: a gateway that was frozen through a restore would
+otherwise tell nodes that have moved on. Fetching a certificate does the same, as the uploader's gateway may have died halfway.
+
+The count is exact for witnesses that are silent. One that comes back with an empty disk is heard and knows nothing, and
+then the rest must be among those heard, or among the next second's heartbeats, which is well before anything is garbage.

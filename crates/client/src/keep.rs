@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::{
     Call, Certificate, ContentId, MultipartId, StripeId,
     catalog::{Answer, Denial, Edit, Keep, Keeper, Kept, Once, Source},
-    to_coordinator::Certify,
+    to_coordinator::{Certify, GetCertificate},
 };
 
 use crate::{Client, Error, Result, deliver::Delivery, memory::Room, session::Claim};
@@ -23,6 +23,24 @@ impl Client {
     /// The same for an operator, who is told at once if the ledger is away.
     pub async fn order<E: Edit>(&self, order: E) -> Result<E::Outcome> {
         self.ask(&Once::new(order)).await
+    }
+
+    /// Gives a blob a hold or a name, on which the editor can rely from then on.
+    pub async fn keep(&self, keep: Keep) -> Result<Kept> {
+        let id = keep.id;
+        let kept = self.edit(keep).await?;
+        self.found.forget(id);
+        self.have_witnessed(kept.tick).await?;
+        Ok(kept)
+    }
+
+    pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
+        let Some((certificate, tick)) = self.call(&GetCertificate(id)).await? else {
+            return Err(self.why_absent(id).await);
+        };
+        // The gateway that had it recorded may have stopped before it got this far.
+        self.have_witnessed(tick).await?;
+        Ok(certificate)
     }
 }
 
@@ -50,11 +68,11 @@ impl Staged {
             let source =
                 Source { stripes, upload: self.claim.id, multipart, last: Some(self.quorum) };
             let keep = Keep { id, source: Some(source), keeper: keeper.clone() };
-            match self.client.edit(keep).await {
+            match self.client.keep(keep).await {
                 Err(Error::Denied(Denial::Setback(setback))) => {
                     self.last.recover_from(setback).await?
                 }
-                kept => return kept.inspect(|kept| self.client.recorded(id, kept.tick)),
+                kept => return kept,
             }
             self.quorum = self.last.reach_quorum().await?;
         }

@@ -16,24 +16,18 @@ mod parts;
 mod seek;
 mod session;
 mod upload;
+mod witness;
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 pub use download::Download;
-use futures::TryFutureExt;
 pub use keep::Staged;
 pub use parts::PartUpload;
 use protocol::{
     Access, Call, ContentId, Epoch, Grant, Refusal, Tick,
     catalog::Denial,
     report::NodeState,
-    to_coordinator::{Attest, View, Watch},
+    to_coordinator::{View, Watch},
 };
 use tokio::{
     sync::{Mutex, watch},
@@ -95,7 +89,7 @@ pub struct Client {
     view: watch::Sender<Option<View>>,
     /// When the view was last refreshed for an unknown token, and how that went.
     token_refresh: Mutex<(Instant, Result<()>)>,
-    newest_record: AtomicU64,
+    witnesses: witness::Witnesses,
     session: session::Session,
     memory: memory::Memory,
     found: lookup::Found,
@@ -111,7 +105,7 @@ impl Client {
             writing: network,
             view: watch::Sender::new(None),
             token_refresh: Mutex::new((Instant::now(), Ok(()))),
-            newest_record: AtomicU64::new(0),
+            witnesses: witness::Witnesses::default(),
             session: session::Session::new(),
             memory: memory::Memory::new(memory),
             found: lookup::Found::new(),
@@ -191,22 +185,11 @@ impl Client {
         self.view.subscribe().wait_for(reached).await.ok();
     }
 
-    /// Notes that the ledger has recorded a blob, before its editor is told.
-    fn recorded(&self, id: ContentId, tick: Tick) {
-        self.newest_record.fetch_max(tick.0, Relaxed);
-        self.found.forget(id);
-    }
-
-    /// Fails if the ledger has lost a blob that it recorded for this client.
-    async fn attest(&self) -> Result<()> {
-        self.call(&Attest(Tick(self.newest_record.load(Relaxed)))).await
-    }
-
     async fn watch_ledger(&self) {
         loop {
             let known = self.view().map_or(Tick(0), |view| view.tick);
             let watch = Watch { known, at_once: false };
-            match self.attest().and_then(|()| self.call(&watch)).await {
+            match self.call(&watch).await {
                 Ok(view) => self.adopt(view),
                 Err(_) => sleep(PAUSE).await,
             }

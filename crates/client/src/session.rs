@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use futures::TryFutureExt;
 use parking_lot::Mutex;
 use protocol::{
     Epoch, Lease, StripeId, UploadId, Volume,
@@ -200,8 +199,7 @@ impl Client {
                 let mut state = session.state.lock();
                 (state.renewal(session.id, view.fleet.volumes()), state.leases.clone())
             };
-            // A restored ledger would take the stripes of the blobs that it lacks for garbage.
-            let Ok(renewed) = self.attest().and_then(|()| self.call(&renew)).await else {
+            let Ok(renewed) = self.call(&renew).await else {
                 sleep(PAUSE).await;
                 continue;
             };

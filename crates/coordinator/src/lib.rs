@@ -69,10 +69,10 @@ impl Coordinator {
             }
             tokio::time::sleep(Duration::from_millis(500)).await;
         };
-        let rounds = Mutex::new(rounds::Rounds::new(ledger.mirror().now()));
+        let rounds = Mutex::new(rounds::Rounds::new());
         let ack_keys = secrets.accepted().iter().map(AckKey::new).collect();
         let (duties, outlook, rehearsal) = Default::default();
-        Ok(Arc::new(Coordinator {
+        let coordinator = Arc::new(Coordinator {
             ledger,
             network,
             notary,
@@ -81,7 +81,10 @@ impl Coordinator {
             rounds,
             outlook,
             rehearsal,
-        }))
+        });
+        // Whoever joins from now on comes after the first census, and counts as a witness.
+        coordinator.make_round().await.ok();
+        Ok(coordinator)
     }
 
     pub async fn run(

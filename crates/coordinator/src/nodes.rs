@@ -71,6 +71,7 @@ impl Coordinator {
             return Ok(None); // Its number may be another node's now.
         }
         self.witness(call.tick).await?;
+        self.witness(call.witnessed).await?;
         let orders = self.mirrored(|mirror| self.orders(mirror, &call))?;
         if orders.is_some() {
             self.rounds.lock().hear(call);

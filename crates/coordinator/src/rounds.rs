@@ -18,9 +18,6 @@ use crate::{Coordinator, operators, retention};
 /// Also the longest that a coordinator takes to learn of what another has decided.
 const ROUND: Duration = Duration::from_millis(200);
 
-/// A coordinator that has just started waits this long for gateways to attest to the ledger too.
-const GATEWAYS_CALL_WITHIN: Duration = Duration::from_millis(500);
-
 /// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
 /// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
 const SESSION_PATIENCE: u32 = 6;
@@ -43,20 +40,20 @@ pub struct Rounds {
     readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
     pub census: Census,
     census_taken: Instant,
-    /// The ledger's time when this coordinator started.
-    started: Duration,
+    /// The ledger's time at this coordinator's first census, which may count older joins as new.
+    started: Option<Duration>,
     /// Since then, enough nodes have found the ledger no older than what they remember.
     witnessed: bool,
 }
 
 impl Rounds {
-    pub fn new(started: Duration) -> Rounds {
+    pub fn new() -> Rounds {
         Rounds {
             heard: BTreeMap::new(),
             readiness: BTreeMap::new(),
             census: Census::default(),
             census_taken: Instant::now(),
-            started,
+            started: None,
             witnessed: false,
         }
     }
@@ -92,7 +89,7 @@ impl Coordinator {
         }
     }
 
-    async fn make_round(&self) -> ledger::Result<()> {
+    pub(crate) async fn make_round(&self) -> ledger::Result<()> {
         let slice_bytes = operators::slice_bytes(&self.ledger.mirror());
         let census_every = self.ledger.mirror().view().fleet.settings.heartbeat();
         let round = {
@@ -111,11 +108,9 @@ impl Coordinator {
             let (fleet, now) =
                 self.mirrored(|mirror| (mirror.view().fleet.clone(), mirror.now()))?;
             let mut rounds = self.rounds.lock();
-            let started = rounds.started;
+            let started = *rounds.started.get_or_insert(now);
             let recent = |node: NodeId| census.get(node.index()).is_some_and(|s| s.at > started);
-            // Up to f shards may be on old or empty disks, which remember nothing.
-            rounds.witnessed |= now > started + GATEWAYS_CALL_WITHIN
-                && fleet.most_shards_with(|node, _| recent(node)) > fleet.code.tolerance();
+            rounds.witnessed = rounds.witnessed || fleet.is_witnessed(recent);
             (rounds.census, rounds.census_taken) = (census, Instant::now());
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::{Mirror, Txn};
 use protocol::{
-    Blob, Certificate, CertifiedStripe, ContentId, Lease, Refusal, StripeId, UploadId,
+    Blob, Certificate, CertifiedStripe, ContentId, Lease, Refusal, StripeId, Tick, UploadId,
     fleet::NoQuorum,
     to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, Setback, View, Watch},
 };
@@ -61,8 +61,9 @@ impl Coordinator {
     pub(crate) async fn certificate(
         self: Arc<Self>,
         GetCertificate(id): GetCertificate,
-    ) -> Result<Option<Certificate>, Refusal> {
-        self.prove(id).await?.map(|blob| self.sign(blob)).transpose()
+    ) -> Result<Option<(Certificate, Tick)>, Refusal> {
+        let Some(blob) = self.prove(id).await? else { return Ok(None) };
+        Ok(Some((self.sign(blob)?, self.ledger.mirror().tick())))
     }
 
     /// Finds a blob for certain, or finds for certain that there is none (rule 5).

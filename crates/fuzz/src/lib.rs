@@ -13,10 +13,10 @@ pub use rig::Rig;
 /// Applies a macro to every call, with the [`Rig`]'s field for whoever serves it.
 macro_rules! each_call {
     ($apply:ident) => {{
-        use protocol::{Many, catalog::*, to_coordinator::*, to_node::*};
+        use protocol::{Many, Witness, catalog::*, to_coordinator::*, to_node::*};
         $apply! {
             node: Put, Fetch, Handoff, Salvage, Many<Survey>, Many<Symbols>, Scrub, Audit,
-                TakeInventory, Identify;
+                Witness, TakeInventory, Identify;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, BlobsOf;
             coordinator: Once<Retire>, Once<Maintain>, Once<SetRepairRate>, Once<GrantToken>,

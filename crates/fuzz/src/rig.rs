@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{
-    Call, Code, Refusal, Secrets,
+    Call, Code, Refusal, Secrets, Witness,
     catalog::{self, Edit},
     fleet::Settings,
     to_coordinator::{Advance, Attest, GetStatus, Heartbeat, Join, Renew},
@@ -107,7 +107,10 @@ fn body() -> Vec<Bytes> {
 fn claims_a_later_tick(kind: u8, head: &[u8]) -> bool {
     let tick = match kind {
         Join::KIND => postcard::from_bytes(head).ok().and_then(|j: Join| Some(j.witness?.tick)),
-        Heartbeat::KIND => postcard::from_bytes(head).ok().map(|beat: Heartbeat| beat.tick),
+        Heartbeat::KIND => {
+            postcard::from_bytes(head).ok().map(|beat: Heartbeat| beat.tick.max(beat.witnessed))
+        }
+        Witness::KIND => postcard::from_bytes(head).ok().map(|seen: Witness| seen.tick),
         Attest::KIND => postcard::from_bytes(head).ok().map(|Attest(tick)| tick),
         _ => None,
     };

@@ -87,13 +87,14 @@ fn to_node() -> Vec<Vec<u8>> {
 
 fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let (epoch, incarnation, tick) = (Epoch(1), Incarnation(0), Tick(0));
-    let witness = Some(Witness { cluster, code: Code::new(4, 1).unwrap(), epoch, tick });
+    let witness = Witness { cluster, code: Code::new(4, 1).unwrap(), epoch, tick };
     let name = || "x".to_owned();
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
     let heartbeat = Heartbeat {
         cluster,
         node: NodeId(4),
         incarnation,
+        witnessed: tick,
         tick,
         following: vec![VOLUME],
         readiness: Readiness { epoch, unready: vec![stripe().id.slice(Shard(0))], stuck: false },
@@ -105,7 +106,8 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let last = Some(certify.clone());
     let source = Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: None, last };
     vec![
-        spell(b'c', Join { profile, incarnation, witness }),
+        spell(b'c', Join { profile, incarnation, witness: Some(witness) }),
+        spell(b'n', witness),
         spell(b'c', heartbeat),
         spell(b'c', GetRoster(VOLUME)),
         spell(b'c', Watch { known: tick, at_once: true }),

@@ -10,7 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::StreamExt;
-use protocol::{Certificate, ContentId, report::Saved, to_coordinator::GetCertificate};
+use protocol::{Certificate, ContentId, report::Saved};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -177,8 +177,5 @@ pub async fn certificate(
     _: Reader,
     Path(id): Path<ContentId>,
 ) -> Answer<Certificate> {
-    match gateway.client.call(&GetCertificate(id)).await? {
-        Some(certificate) => Ok(Json(certificate)),
-        None => Err(gateway.client.why_absent(id).await.into()),
-    }
+    Ok(Json(gateway.client.certificate(id).await?))
 }

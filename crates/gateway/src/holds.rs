@@ -72,7 +72,7 @@ pub async fn hold(
     writer: Writer,
     Path(id): Path<ContentId>,
 ) -> Answer<Standing> {
-    gateway.client.edit(Keep { id, source: None, keeper: Keeper::Hold(writer.0.name) }).await?;
+    gateway.client.keep(Keep { id, source: None, keeper: Keeper::Hold(writer.0.name) }).await?;
     Ok(Json(gateway.client.ask(&GetStanding(id)).await?))
 }
 

@@ -1,6 +1,6 @@
 //! Joining the cluster, and following the ledger from then on.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::bail;
 use protocol::{
@@ -9,14 +9,17 @@ use protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Node, background};
+use crate::{Node, background, serve::unblock};
 
 /// How long a node waits before it calls again, at most, when no coordinator answers.
 const RETRY: Duration = Duration::from_millis(500);
 
-/// Between them, the holders of a volume note the ledger's tick on their disks once in this
-/// time. A backup that is much older can't pass for the ledger even if all of them restart.
+/// Between them, the holders of a volume note the ledger's tick unasked once in this time. That
+/// gives away a backup that lacks no blob, but a deletion, say, or the revoking of a token.
 const WITNESS_EVERY: Duration = Duration::from_millis(100);
+
+/// A gateway has other nodes to ask, and its call takes up room that reads need.
+const WITNESS_WITHIN: Duration = Duration::from_secs(1);
 
 /// So that a fleet that starts together doesn't call together.
 fn jittered(period: Duration) -> Duration {
@@ -110,11 +113,21 @@ impl Node {
             cluster: joined.cluster,
             node: joined.node,
             incarnation: joined.incarnation,
+            witnessed: self.store.witness().map_or(Tick(0), |seen| seen.tick),
             tick: standing.tick,
             following: standing.stock.keys().copied().collect(),
             vitals: self.vitals(&readiness, owed),
             readiness,
         }
+    }
+
+    /// An editor is waiting, so this doesn't go behind healing.
+    pub(crate) async fn bear_witness(self: Arc<Self>, seen: Witness) -> Result<(), Refusal> {
+        self.joined()?;
+        let turn = timeout(WITNESS_WITHIN, self.witnessing.lock()).await;
+        let _turn = turn.map_err(|_| Refusal::unavailable("the disk is slow"))?;
+        let store = self.store.clone();
+        unblock(move || store.record_witness(seen)).await?.map_err(Refusal::unavailable)
     }
 
     /// Notes on the disk that the ledger has come this far (rule 6).

@@ -55,6 +55,7 @@ pub struct Node {
     couriers: heal::Couriers,
     watchdog: watchdog::Watchdog,
     scrubbing: tokio::sync::Mutex<()>,
+    witnessing: tokio::sync::Mutex<()>,
     /// Wakes the healing loop.
     work_found: Notify,
     /// Hurries the next heartbeat.
@@ -92,6 +93,7 @@ impl Node {
             couriers: heal::Couriers::default(),
             watchdog: watchdog::Watchdog::default(),
             scrubbing: tokio::sync::Mutex::default(),
+            witnessing: tokio::sync::Mutex::default(),
             work_found: Notify::new(),
             news: Notify::new(),
             counts: metrics::Counts::default(),
@@ -110,6 +112,7 @@ impl Node {
             .exchange(Self::salvage)
             .exchange(Self::symbols)
             .exchange(Self::surveys)
+            .call(Self::bear_witness)
             .call(Self::audit)
             .call(Self::scrub_now)
             .call(Self::inventory)

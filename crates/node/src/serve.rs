@@ -215,7 +215,7 @@ fn fetched(slivers: Vec<Option<Bytes>>) -> (Fetched, Vec<Bytes>) {
     (Fetched(lens.collect()), slivers.into_iter().flatten().collect())
 }
 
-async fn unblock<T: Send + 'static>(
+pub async fn unblock<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, Refusal> {
     tokio::task::spawn_blocking(work).await.map_err(Refusal::unavailable)

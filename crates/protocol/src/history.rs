@@ -10,7 +10,7 @@ use crate::{ClusterId, Code, Epoch, NodeId, Tick};
 const GAPS_REMEMBERED: usize = 1024;
 
 /// What a node's folder remembers of the ledger: enough to notice an older one (rule 6), and to
-/// begin a new one.
+/// begin a new one. As a call, it asks a node to remember that, and is answered after the sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
     pub cluster: ClusterId,

@@ -27,7 +27,7 @@ calls! {
     21: Renew => Renewed, Control;
     22: Certify => Result<(), Setback>, Control;
     24: Lookup => Option<Blob>, Control;
-    25: GetCertificate => Option<Certificate>, Control;
+    25: GetCertificate => Option<(Certificate, Tick)>, Control;
     26: Attest => (), Control;
     // From gateways, for operators.
     40: GetStatus => Status, Control;
@@ -64,7 +64,9 @@ pub struct Heartbeat {
     pub cluster: ClusterId,
     pub node: NodeId,
     pub incarnation: Incarnation,
-    /// The newest tick that the node has seen.
+    /// The newest tick on its disk, which a gateway may have brought.
+    pub witnessed: Tick,
+    /// The tick of its last orders.
     pub tick: Tick,
     /// The volumes whose stock it has, as of that tick.
     pub following: Vec<Volume>,
@@ -120,8 +122,7 @@ pub struct Watch {
     pub at_once: bool,
 }
 
-/// "The ledger has told me of a blob as of this tick." For the newest blobs a gateway is the only
-/// witness, until the nodes' next heartbeats (rule 6).
+/// Is refused if the ledger no longer has this tick (rule 6).
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Attest(pub Tick);
 

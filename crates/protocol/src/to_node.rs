@@ -17,6 +17,7 @@ calls! {
     6: Symbols => Gave, Rebuild;
     7: Scrub => (), Scrub;
     8: Audit => Vec<Holding>, Scrub;
+    9: Witness => (), Control;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
 }

@@ -89,7 +89,7 @@ impl Archive {
         checksum::fill(fields!(result &mut), object.checksum.as_ref());
         let id = object.blob;
         let keeper = Keeper::Name(Naming { name, object, attributes, expect }.into());
-        self.client.edit(Keep { id, source: None, keeper }).await?;
+        self.client.keep(Keep { id, source: None, keeper }).await?;
         Ok(about(id, CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
     }
 

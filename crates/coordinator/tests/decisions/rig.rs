@@ -96,8 +96,17 @@ impl Desk {
         let Joined { cluster, node, incarnation, tick, .. } = joined;
         let readiness = Readiness { epoch: Default::default(), unready: vec![], stuck: false };
         let (following, vitals) = (vec![], Vitals::default());
-        self.call(&Heartbeat { cluster, node, incarnation, tick, following, readiness, vitals })
-            .await
+        self.call(&Heartbeat {
+            cluster,
+            node,
+            incarnation,
+            witnessed: tick,
+            tick,
+            following,
+            readiness,
+            vitals,
+        })
+        .await
     }
 
     /// Begins a gateway's session, with one lease.

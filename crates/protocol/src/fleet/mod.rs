@@ -7,6 +7,7 @@
 mod change;
 mod health;
 mod rest;
+mod witnesses;
 
 use std::{collections::BTreeSet, time::Duration};
 

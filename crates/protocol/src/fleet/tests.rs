@@ -209,3 +209,12 @@ fn a_resting_node_is_not_replaced_until_its_time_is_up_but_counts_against_f() {
     assert_eq!(replaced_at(NOW + time / 2), (false, 0));
     assert_eq!(replaced_at(NOW + time), (true, 2));
 }
+
+#[test]
+fn a_new_coordinator_waits_until_it_must_have_heard_a_witness() {
+    let mut fleet = formed();
+    assert!(!fleet.is_witnessed(|node| node.0 < 7), "the other three may be the only ones");
+    assert!(fleet.is_witnessed(|node| node.0 < 8));
+    fleet.observe(|node| node.0 >= 6, NOW);
+    assert!(fleet.is_witnessed(|node| node.0 < 6), "the dead are not waited for");
+}

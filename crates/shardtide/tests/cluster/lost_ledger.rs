@@ -16,6 +16,7 @@ on_both_ledgers!(
     a_restored_ledger_is_noticed_and_rebuilt,
     a_ledger_restored_while_everything_is_down_is_noticed,
     a_ledger_that_lacks_only_the_last_blob_is_noticed,
+    it_is_noticed_without_the_gateway_and_f_shards,
     a_ledger_lost_mid_change_is_rebuilt,
 );
 
@@ -115,7 +116,7 @@ fn a_ledger_restored_while_everything_is_down_is_noticed(ledger: Ledger) {
     start.wait().unwrap();
 }
 
-/// No node has had a heartbeat since, so only the gateway knows.
+/// No node has had a heartbeat since.
 fn a_ledger_that_lacks_only_the_last_blob_is_noticed(ledger: Ledger) {
     let (db, cluster) = up(ledger);
     cluster.add(2);
@@ -134,6 +135,24 @@ fn a_ledger_that_lacks_only_the_last_blob_is_noticed(ledger: Ledger) {
 
     cluster.run("ledger rebuild --dir cluster").ok();
     carries_on(&cluster, &before, vec![blob]);
+}
+
+/// Nothing is left running that knew of the blob, and f shards never come back.
+fn it_is_noticed_without_the_gateway_and_f_shards(ledger: Ledger) {
+    let (db, cluster) = up(ledger);
+    cluster.add(2);
+    let blob = Blob::random(500_000);
+    db.back_up();
+    cluster.put(&blob);
+    cluster.kill(&cluster.names());
+    db.restore();
+    cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
+    let mut start =
+        cluster.command(&format!("local start --dir cluster {}", nodes(2..20).join(" ")));
+    let mut start = start.spawn().unwrap();
+    refuses_and_deletes_nothing(&cluster, &blob, 0);
+    start.kill().unwrap();
+    start.wait().unwrap();
 }
 
 fn a_ledger_lost_mid_change_is_rebuilt(ledger: Ledger) {

@@ -1,0 +1,79 @@
+//! Having nodes witness what the ledger has recorded, before an editor is told (rule 6).
+//!
+//! Until then only the ledger knows, and a backup from just before could pass for it.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use protocol::{Tick, Witness, fleet::Fleet, to_coordinator::Attest};
+use rand::seq::SliceRandom;
+use tokio::{sync::Mutex, time::timeout};
+
+use crate::{Client, Error, Result};
+
+/// More nodes are asked each time that those already asked have been silent for this long.
+const HEDGE_AFTER: Duration = Duration::from_millis(15);
+
+/// With nobody left to ask.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+
+/// One round of calls is under way at a time, and the next serves all who came meanwhile.
+#[derive(Default)]
+pub struct Witnesses {
+    wanted: AtomicU64,
+    reached: Mutex<Tick>,
+}
+
+impl Client {
+    /// Returns once no ledger that lacks this tick can go unnoticed.
+    pub(crate) async fn have_witnessed(&self, tick: Tick) -> Result<()> {
+        let Witnesses { wanted, reached } = &self.witnesses;
+        wanted.fetch_max(tick.0, Relaxed);
+        let mut reached = reached.lock().await;
+        if *reached < tick {
+            let newest = Tick(wanted.load(Relaxed));
+            self.tell_nodes(&self.view()?.fleet, newest).await?;
+            *reached = newest;
+        }
+        drop(reached);
+        // They came too late if the ledger has been restored already.
+        self.call_patiently(&Attest(tick)).await
+    }
+
+    async fn tell_nodes(&self, fleet: &Fleet, tick: Tick) -> Result<()> {
+        let seen = Witness { cluster: fleet.cluster, code: fleet.code, epoch: fleet.epoch, tick };
+        let mut nodes = Vec::from_iter(fleet.witnesses());
+        nodes.shuffle(&mut rand::rng());
+        // A node that is still busy with slivers would be slow to sync anything else.
+        nodes.sort_by_cached_key(|&(node, _)| {
+            let member = fleet.member(node);
+            let peer = self.writing.peer(&member.profile.address);
+            (member.is_dead() || peer.is_down(), peer.quiet_for())
+        });
+
+        let needed = fleet.code.tolerance() + 1;
+        let spare = needed.div_ceil(8);
+        let (mut unasked, mut calls) = (nodes.into_iter(), FuturesUnordered::new());
+        let (mut wanted, mut asked, mut noted) = (needed + spare, 0, 0);
+        while noted < needed {
+            while asked < wanted
+                && let Some((node, shards)) = unasked.next()
+            {
+                let peer = self.reading.peer(&fleet.member(node).profile.address);
+                calls.push(async move { (shards, peer.call(&seen).await) });
+                asked += shards;
+            }
+            let patience = if unasked.len() > 0 { HEDGE_AFTER } else { GIVE_UP_AFTER };
+            match timeout(patience, calls.next()).await {
+                Ok(Some((shards, Ok(())))) => noted += shards,
+                Ok(Some((shards, Err(_)))) => asked -= shards,
+                Err(_) if unasked.len() > 0 => wanted = asked + spare,
+                _ => return Err(Error::unavailable("too few nodes can witness the ledger")),
+            }
+        }
+        Ok(())
+    }
+}
