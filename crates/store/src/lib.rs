@@ -49,6 +49,7 @@ use crate::{
     queue::{Pending, Queue},
     read::Reader,
     stats::Counters,
+    writer::Writer,
 };
 
 /// Far above any real sliver, and low enough that offsets in a record fit in 32 bits.
@@ -127,19 +128,10 @@ impl Store {
         Store::open_with(disk, node_name, Limits::REAL)
     }
 
-    fn open_with(mut disk: impl Disk, node_name: &str, limits: Limits) -> Result<Store, Error> {
-        disk.lock().map_err(|error| match error.kind() {
-            io::ErrorKind::WouldBlock => Error::InUse,
-            _ => error.into(),
-        })?;
-        // The last run may have been killed between making a file and syncing its name.
-        disk.sync_names()?;
-        let folder = Arc::new(Folder::new(disk));
-        let identity = Identity::open(&folder, node_name)?;
-        let writer = recover::recover(folder, identity.salt, limits)?;
-        let shared = writer.shared.clone();
-        let writer = thread::Builder::new().name("store".into()).spawn(|| writer.run())?;
-        Ok(Store(Arc::new(Open { shared, identity, writer: Some(writer) })))
+    fn open_with(disk: impl Disk, node_name: &str, limits: Limits) -> Result<Store, Error> {
+        let (mut open, writer) = Open::recover(disk, node_name, limits)?;
+        open.writer = Some(thread::Builder::new().name("store".into()).spawn(|| writer.run())?);
+        Ok(Store(Arc::new(open)))
     }
 
     /// The cluster that this folder belongs to, and the newest ledger tick recorded.
@@ -230,6 +222,26 @@ impl Store {
 
     fn with_held<T>(&self, slice: Slice, axis: Axis, look: impl FnOnce(&StripeSet) -> T) -> T {
         self.0.shared.index.with(slice, |holdings| look(&holdings.held[axis as usize]))
+    }
+}
+
+impl Open {
+    /// With a writer that has yet to run.
+    fn recover(
+        mut disk: impl Disk,
+        node_name: &str,
+        limits: Limits,
+    ) -> Result<(Open, Writer), Error> {
+        disk.lock().map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => Error::InUse,
+            _ => error.into(),
+        })?;
+        // The last run may have been killed between making a file and syncing its name.
+        disk.sync_names()?;
+        let folder = Arc::new(Folder::new(disk));
+        let identity = Identity::open(&folder, node_name)?;
+        let writer = recover::recover(folder, identity.salt, limits)?;
+        Ok((Open { shared: writer.shared.clone(), identity, writer: None }, writer))
     }
 }
 

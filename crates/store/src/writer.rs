@@ -35,13 +35,18 @@ type Unwanted = BTreeMap<Slice, [StripeSet; 2]>;
 
 impl Writer {
     pub fn run(mut self) {
-        while let Some(turn) = self.shared.queue.next_turn(self.chores()) {
-            turn.doubts.into_iter().for_each(|doubt| self.settle(doubt));
-            self.put(turn.uploads);
-            self.put(turn.repairs);
-            self.remove(turn.removals);
-            self.do_chores();
-        }
+        while self.take_turn() {}
+    }
+
+    /// Waits until there is something to do. False once the store is closed.
+    pub fn take_turn(&mut self) -> bool {
+        let Some(turn) = self.shared.queue.next_turn(self.chores()) else { return false };
+        turn.doubts.into_iter().for_each(|doubt| self.settle(doubt));
+        self.put(turn.uploads);
+        self.put(turn.repairs);
+        self.remove(turn.removals);
+        self.do_chores();
+        true
     }
 
     /// Takes in a record that is durable. Of its slivers, only the `sound` ones count.
@@ -62,7 +67,7 @@ impl Writer {
         }
     }
 
-    fn chores(&self) -> Chores {
+    pub fn chores(&self) -> Chores {
         if !self.reclaimer.is_done() {
             Chores::Pressing
         } else if self.checkpoints.has_work(&self.shared.index) {

@@ -1,28 +1,69 @@
 //! Rot in every file, and garbage for everything that parses one.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    cell::RefCell,
+    pin::pin,
+    sync::{Arc, LazyLock},
+};
 
+use futures::FutureExt;
 use proptest::{collection::vec, prelude::*, sample::Index};
 
 use super::*;
 use crate::{
-    BLOCK, Cache, Disk,
+    BLOCK, Cache, Disk, Open,
     folder::{Folder, Name},
     frame,
     identity::Identity,
     log::Log,
+    queue::Chores,
     record::Position,
     register::Register,
+    writer::Writer,
 };
+
+/// A store without a thread. Its writer takes turns only while a call waits, so the same calls
+/// always leave the same folder.
+struct Stepped(Store, RefCell<Writer>);
+
+impl Stepped {
+    fn open(disk: &MemoryDisk, limits: Limits) -> Stepped {
+        let (open, writer) = Open::recover(disk.clone(), "node", limits).unwrap();
+        Stepped(Store(Arc::new(open)), writer.into())
+    }
+
+    fn close_after_chores(self) {
+        let mut writer = self.1.into_inner();
+        while writer.chores() != Chores::None {
+            writer.take_turn();
+        }
+    }
+}
+
+impl Driven for Stepped {
+    fn store(&self) -> &Store {
+        &self.0
+    }
+
+    fn wait<T>(&self, calls: impl Future<Output = T>) -> T {
+        let mut calls = pin!(calls);
+        loop {
+            match calls.as_mut().now_or_never() {
+                Some(outcome) => return outcome,
+                None => assert!(self.1.borrow_mut().take_turn()),
+            }
+        }
+    }
+}
 
 /// A folder with something of everything: checkpoints, and puts and removals before and after.
 static USED: LazyLock<(MemoryDisk, Model)> = LazyLock::new(|| {
     let (disk, mut model) = (MemoryDisk::new(1), Model::new(1));
-    let store = open(&disk).unwrap();
+    let store = Stepped::open(&disk, TINY);
     (0..40).for_each(|_| model.act(&store).unwrap());
     model.put(&store, &[keys(&NUMBERS[..5])]).unwrap();
-    drop(store);
-    let store = Store::open(disk.clone(), "node").unwrap();
+    store.close_after_chores();
+    let store = Stepped::open(&disk, Limits::REAL);
     model.put(&store, &[keys(&NUMBERS[5..6])]).unwrap();
     model.remove(&store, &[1], &[1, 1024]).unwrap();
     model.put(&store, &[keys(&NUMBERS[6..])]).unwrap();

@@ -74,6 +74,22 @@ fn reads(store: &Store, key: Key, purpose: Purpose) -> bool {
     got.inspect(|got| assert!(*got == bytes, "wrong bytes for {key:?}")).is_some()
 }
 
+/// A store, and the way to wait for its writer.
+trait Driven {
+    fn store(&self) -> &Store;
+    fn wait<T>(&self, calls: impl Future<Output = T>) -> T;
+}
+
+impl Driven for Store {
+    fn store(&self) -> &Store {
+        self
+    }
+
+    fn wait<T>(&self, calls: impl Future<Output = T>) -> T {
+        block_on(calls)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Promise {
     Held,
@@ -109,20 +125,26 @@ impl Model {
     }
 
     /// Puts all the groups at once.
-    fn put(&mut self, store: &Store, groups: &[Vec<Key>]) -> Result<(), Error> {
+    fn put(&mut self, driven: &impl Driven, groups: &[Vec<Key>]) -> Result<(), Error> {
+        let store = driven.store();
         let mut purpose = || *[Purpose::Upload, Purpose::Copy].choose(&mut self.rng).unwrap();
         let puts: Vec<_> = groups.iter().map(|keys| store.put(slivers(keys), purpose())).collect();
-        let results = block_on(join_all(puts));
+        let results = driven.wait(join_all(puts));
         for (keys, result) in groups.iter().zip(&results) {
             keys.iter().for_each(|&key| self.expect(key, Promise::Held, result.is_ok()));
         }
         results.into_iter().try_for_each(|result| result.map(drop))
     }
 
-    fn remove(&mut self, store: &Store, shards: &[u16], numbers: &[u32]) -> Result<(), Error> {
+    fn remove(
+        &mut self,
+        driven: &impl Driven,
+        shards: &[u16],
+        numbers: &[u32],
+    ) -> Result<(), Error> {
         let set: StripeSet = numbers.iter().collect();
-        let results =
-            block_on(join_all(shards.iter().map(|&s| store.remove(slice(s), set.clone()))));
+        let results = driven
+            .wait(join_all(shards.iter().map(|&s| driven.store().remove(slice(s), set.clone()))));
         for (&shard, result) in shards.iter().zip(&results) {
             for key in keys(numbers).into_iter().filter(|key| key.slice == slice(shard)) {
                 self.expect(key, Promise::Gone, result.is_ok());
@@ -132,12 +154,12 @@ impl Model {
     }
 
     /// Does one thing at random.
-    fn act(&mut self, store: &Store) -> Result<(), Error> {
+    fn act(&mut self, driven: &impl Driven) -> Result<(), Error> {
         let rng = &mut self.rng;
         match rng.random_range(0..10) {
             0 => {
                 self.ticks.1 += 1;
-                store.record_witness(witness(self.ticks.1))?;
+                driven.store().record_witness(witness(self.ticks.1))?;
                 self.ticks.0 = self.ticks.1;
                 Ok(())
             }
@@ -145,7 +167,7 @@ impl Model {
                 let (shards, numbers) = (rng.random_range(1..=3), rng.random_range(2..=8));
                 let shards: Vec<_> = SHARDS.sample(rng, shards).copied().collect();
                 let numbers: Vec<_> = NUMBERS.sample(rng, numbers).copied().collect();
-                self.remove(store, &shards, &numbers)
+                self.remove(driven, &shards, &numbers)
             }
             _ => {
                 let count = rng.random_range(1..=3);
@@ -155,7 +177,7 @@ impl Model {
                     keys
                 };
                 let groups: Vec<_> = (0..count).map(group).collect();
-                self.put(store, &groups)
+                self.put(driven, &groups)
             }
         }
     }
