@@ -3,7 +3,6 @@
 //! All ports lie below the kernel's ephemeral range, which a large cluster's connections can fill.
 
 use std::{
-    env,
     fs::{self, File},
     net::{Ipv4Addr, SocketAddr, TcpListener},
     os::unix::fs::symlink,
@@ -16,6 +15,9 @@ use serde::{Deserialize, Serialize};
 const FIRST_GATEWAY_PORT: u16 = 7400;
 const FIRST_BLOCK_PORT: u16 = 10_000;
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
+
+/// Not `$TMPDIR`: clusters that are given different ones still share the machine's ports.
+const CLAIMS: &str = "/tmp";
 
 /// The addresses 127.A.x.y, one for each process, all with the same pair of ports. Two clusters
 /// draw the same of these once in three million times.
@@ -51,7 +53,7 @@ impl Block {
 /// A free port may be that of another cluster's gateway, about to start or to start again. So a
 /// claim is a link to a file of its owner's, and lasts until it is released or that file is gone.
 pub fn claim(owner: &Path, had: Option<u16>, siblings: &[u16]) -> Result<u16> {
-    let claims = File::open(env::temp_dir())?;
+    let claims = File::open(CLAIMS)?;
     claims.lock()?;
     let take = |&port: &u16| {
         let link = link(port);
@@ -74,7 +76,7 @@ pub fn release(owner: &Path, port: u16) {
 }
 
 fn link(port: u16) -> PathBuf {
-    env::temp_dir().join(format!(".shardtide-port-{port}"))
+    Path::new(CLAIMS).join(format!(".shardtide-port-{port}"))
 }
 
 fn is_free(address: SocketAddr) -> bool {

@@ -107,11 +107,12 @@ fn clusters_start_side_by_side() {
             scope.spawn(|| cluster.local(&format!("up --detach --gateways 2 {SMALL}")).ok());
         }
     });
-    // Not even the port of a gateway that is down is taken from it.
+    // Not even the port of a gateway that is down is taken from it, whatever `$TMPDIR` is.
     let gateways = clusters[0].listing().gateways;
     clusters[0].kill(&["gateway-0".into()]);
     let late = Cluster::unstarted();
-    late.local(&format!("up --detach {SMALL}")).ok();
+    let mut up = late.command(&format!("local up --dir cluster --detach {SMALL}"));
+    Ran::of(up.env("TMPDIR", late.path(""))).ok();
     clusters[0].start(&["gateway-0".into()]);
     assert_eq!(clusters[0].listing().gateways, gateways);
 
