@@ -54,6 +54,8 @@ Run 11 had the same seeds as run 9, at a load average near 100, and none failed.
 **J. Unexplained.** Seven seconds in, a `local start` ended without success and without a word, though its node
 had started and joined. The drill stops when a command fails. No promise had been broken until then, and the
 kernel logged no crash, so a signal is the likeliest cause. The drill now prints how such a command ended.
+It has not come back: not in 26,717 rounds of killing a node and starting it, four at once on one cluster, nor in 6,000
+`local start`s under libfaketime, which was the suspect. (Seed 210 skews no clock in its first 10 s.)
 
 ## In the drill
 

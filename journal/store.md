@@ -107,6 +107,6 @@ With random sleeps before the writer's turns, that seed failed in the same way i
 56,020 after the fix. That is too rare to prove much, so `turning_to_an_earlier_segment_leaks_no_record` takes those
 steps without a thread, and fails on the old code.
 
-**Open:** the folder that the damage tests start from also depends on the writer's timing. With those sleeps it lacked
-one of its kinds of file in 4 of 300 runs, which fails its own assertion (none of 300 without them). And the kept case
-of `wrecked_files_never_give_wrong_bytes` caught the old truncation in only some runs: 3 of 8, with the sleeps.
+The folder that the damage tests start from also depended on the writer's timing: with those sleeps it lacked one of its
+kinds of file in 4 of 300 runs, which failed its own assertion. It is now made without a thread. The writer takes a turn
+only while a call waits, and finishes its checkpoint before the first close, so every run damages the same folder.
