@@ -1,11 +1,12 @@
 //! Reading bytes of one stripe.
 //!
 //! The first n − 2f primary slivers are the payload's rows as they are, so a read fetches the
-//! rows that it touches and decodes nothing. If a row's holders are gone or slow, it fetches any
-//! n − 2f primaries as well, and takes whichever is complete first.
+//! rows that it touches and decodes nothing. If a row's holders are gone or slow, a small read
+//! asks the secondaries for it. A large one, or one that they fail, fetches any n − 2f primaries
+//! as well. It takes whichever is complete first.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, btree_map::Entry},
     ops::Range,
     sync::{
         Arc,
@@ -15,23 +16,29 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     Axis, CertifiedStripe, Code, Damaged, NodeId, Shard, Stripe, Tree, fleet::Fleet, to_node::Fetch,
 };
 use redstuff::{Layout, SliverIndex};
 use tokio::{
-    sync::mpsc,
+    task::JoinHandle,
     time::{Instant, sleep, timeout, timeout_at},
 };
 use wire::Peer;
 
-use crate::{Client, Error, PAUSE, Result, compute, memory::Room};
+use crate::{
+    Client, Error, PAUSE, Result,
+    across::{self, Helpers},
+    compute,
+    memory::Room,
+};
 
 /// Verified bytes are handed on in buffers of this size, each of which can be freed alone.
 const FRAME: usize = 256 << 10;
 
 /// How long a node that is alive may take over a fetch.
-const FETCH_WITHIN: Duration = Duration::from_secs(15);
+pub const FETCH_WITHIN: Duration = Duration::from_secs(15);
 
 /// With too few slivers to be had, a read is tried again for this long, in case the view is old.
 const READ_PATIENCE: Duration = Duration::from_millis(1500);
@@ -152,6 +159,7 @@ struct Gather<'a> {
     /// Each node that has come up, and whether it looks well.
     peers: HashMap<NodeId, (Peer, bool)>,
     unsent: BTreeMap<NodeId, Vec<Shard>>,
+    answers: FuturesUnordered<JoinHandle<Answer>>,
     /// To decode the stripe in.
     room: Option<Room>,
 }
@@ -162,7 +170,14 @@ struct Row {
     asked: Vec<NodeId>,
     /// Until then, the last node asked is expected to answer.
     due: Option<Instant>,
+    asked_across: bool,
     useless: bool,
+}
+
+impl Row {
+    fn is_expected(&self, now: Instant) -> bool {
+        self.sliver.is_some() || self.due.is_some_and(|due| due > now)
+    }
 }
 
 impl<'a> Gather<'a> {
@@ -185,6 +200,7 @@ impl<'a> Gather<'a> {
             rows: (0..fleet.code.shards()).map(row).collect(),
             peers: HashMap::new(),
             unsent: BTreeMap::new(),
+            answers: FuturesUnordered::new(),
             room: None,
         }
     }
@@ -192,8 +208,7 @@ impl<'a> Gather<'a> {
     async fn run(mut self, wanted: Vec<usize>) -> Result<Rows> {
         let (code, stripe) = (self.fleet.code, self.certified.stripe);
         let needed = stripe.layout(code).primaries_needed();
-        let (answer_to, mut answers) = mpsc::unbounded_channel();
-        let (mut have, mut waiting, mut reconsider) = (0, 0, Some(Instant::now()));
+        let (mut have, mut reconsider) = (0, Some(Instant::now()));
         loop {
             let direct = wanted.iter().all(|&row| self.rows[row].sliver.is_some());
             if direct || have >= needed {
@@ -201,25 +216,25 @@ impl<'a> Gather<'a> {
                 return Ok(Rows { slivers, decode: !direct, _room: self.room });
             }
             let now = Instant::now();
-            if waiting == 0 || reconsider.is_some_and(|when| when <= now) {
+            if self.answers.is_empty() || reconsider.is_some_and(|when| when <= now) {
                 if !self.expect_all(&wanted, now, true) && self.may_decode(&wanted, needed).await? {
                     self.expect_any(needed, Instant::now());
                 }
-                waiting += self.send(&answer_to);
+                self.send();
                 reconsider =
                     self.rows.iter().filter_map(|row| row.due).filter(|&due| due > now).min();
             }
-            if waiting == 0 {
+            if self.answers.is_empty() {
                 let id = stripe.id;
                 return Err(Error::Unavailable(format!(
                     "only {have} slivers of stripe {id} can be had, of the {needed} that it takes"
                 )));
             }
             let until = reconsider.unwrap_or(now + FETCH_WITHIN);
-            let Ok(Some((asked, given))) = timeout_at(until, answers.recv()).await else {
+            let Ok(Some(answer)) = timeout_at(until, self.answers.next()).await else {
                 continue;
             };
-            waiting -= 1;
+            let (asked, given) = answer?;
             if given.len() < asked.len() {
                 reconsider = Some(now);
             }
@@ -237,19 +252,26 @@ impl<'a> Gather<'a> {
         wanted.iter().filter(|&&row| !self.expect(row, now, only_well)).count() == 0
     }
 
-    /// Finds room to decode the whole stripe, unless it is better to go on waiting for the wanted
-    /// rows. For a small read a hedge is a hundred times the work, and would feed an overload.
+    /// Finds room to decode the whole stripe, unless there is a cheaper way to the wanted rows.
+    /// For a small read decoding is a hundred times the work, and would feed an overload.
     async fn may_decode(&mut self, wanted: &[usize], needed: usize) -> Result<bool> {
         if self.room.is_some() || 2 * wanted.len() >= needed {
             return Ok(true);
         }
         let (memory, now) = (&self.client.memory, Instant::now());
+        let is_busy = memory.reading.is_tight();
+        if is_busy {
+            self.wait_longer(wanted, now, |this, row| {
+                row.asked.last().is_some_and(|&node| this.source(node).1)
+            });
+        }
+        if self.expect_all(wanted, now, true) || self.ask_across(wanted, now) {
+            return Ok(false);
+        }
         let bytes = 2 * self.certified.stripe.data_len as usize;
-        self.room = memory.decoding.try_take(bytes).filter(|_| !memory.reading.is_tight());
+        self.room = memory.decoding.try_take(bytes).filter(|_| !is_busy);
         if self.room.is_none() {
-            for &row in wanted {
-                self.rows[row].due = self.rows[row].due.map(|_| now + self.hedge_after);
-            }
+            self.wait_longer(wanted, now, |_, _| true);
             if self.expect_all(wanted, now, false) {
                 return Ok(false);
             }
@@ -258,15 +280,67 @@ impl<'a> Gather<'a> {
         Ok(true)
     }
 
+    /// Gives more time to rows that have been asked for, if they are worth it.
+    fn wait_longer(&mut self, rows: &[usize], now: Instant, worth: impl Fn(&Self, &Row) -> bool) {
+        for &row in rows {
+            if self.rows[row].due.is_some() && worth(self, &self.rows[row]) {
+                self.rows[row].due = Some(now + self.hedge_after);
+            }
+        }
+    }
+
+    /// Asks the secondaries for the wanted rows that are not expected, unless that has been tried
+    /// or too few of their holders look well.
+    fn ask_across(&mut self, wanted: &[usize], now: Instant) -> bool {
+        let (code, stripe) = (self.fleet.code, self.certified.stripe);
+        let late = wanted.iter().filter(|&&row| !self.rows[row].is_expected(now));
+        let late: BTreeSet<usize> = late.copied().collect();
+        if late.iter().any(|&row| self.rows[row].asked_across || self.rows[row].useless) {
+            return false;
+        }
+        let (mut helpers, mut offered) = (Helpers::new(), 0);
+        for (shard, seat) in (0..).map(Shard).zip(self.fleet.seats(stripe.id.volume)) {
+            for node in seat.sources(self.certified.epoch) {
+                let helper = match helpers.entry(node) {
+                    Entry::Occupied(helper) => helper.into_mut(),
+                    Entry::Vacant(place) => match self.source(node) {
+                        (peer, true) => place.insert((peer, vec![])),
+                        (_, false) => continue,
+                    },
+                };
+                helper.1.push(shard);
+                offered += 1;
+                break;
+            }
+        }
+        if offered < code.columns() {
+            return false;
+        }
+        for &row in &late {
+            // It takes an answer from nearly every node, so it gets longer than one fetch.
+            self.rows[row].due = Some(now + 2 * self.hedge_after);
+            self.rows[row].asked_across = true;
+        }
+        let rows: Vec<u16> = late.into_iter().map(|row| row as u16).collect();
+        self.start(async move {
+            let asked: Vec<_> =
+                rows.iter().map(|&row| stripe.shard_of(code, SliverIndex(row))).collect();
+            let given = across::rows(code, stripe, &rows, helpers).await.unwrap_or_default();
+            let given = asked.iter().zip(given).map(|(&shard, row)| (stripe, shard, row)).collect();
+            (asked, given)
+        });
+        true
+    }
+
     /// Chooses whom to ask for what, so that enough rows to decode are expected. Nodes that look
     /// unwell are asked only if the others can't do it.
     fn expect_any(&mut self, needed: usize, now: Instant) {
         for only_well in [true, false] {
-            let expected =
-                |row: &&Row| row.sliver.is_some() || row.due.is_some_and(|due| due > now);
-            let mut short = needed.saturating_sub(self.rows.iter().filter(expected).count());
+            let expected = self.rows.iter().filter(|row| row.is_expected(now)).count();
+            let mut short = needed.saturating_sub(expected);
             for row in 0..self.rows.len() {
-                if short > 0 && !expected(&&self.rows[row]) && self.expect(row, now, only_well) {
+                if short > 0 && !self.rows[row].is_expected(now) && self.expect(row, now, only_well)
+                {
                     short -= 1;
                 }
             }
@@ -275,8 +349,8 @@ impl<'a> Gather<'a> {
 
     /// Whether a row is here or on its way, after asking one more node for it if it wasn't.
     fn expect(&mut self, index: usize, now: Instant, only_well: bool) -> bool {
-        let row = &mut self.rows[index];
-        if row.useless || row.sliver.is_some() || row.due.is_some_and(|due| due > now) {
+        let row = &self.rows[index];
+        if row.useless || row.is_expected(now) {
             return !row.useless;
         }
         let stripe = &self.certified.stripe;
@@ -285,15 +359,12 @@ impl<'a> Gather<'a> {
             return false;
         };
         for node in seat.sources(self.certified.epoch).filter(|node| !row.asked.contains(node)) {
-            let (_, well) = self.peers.entry(node).or_insert_with(|| {
-                let member = self.fleet.member(node);
-                let peer = self.client.reading.peer(&member.profile.address);
-                let well =
-                    !member.is_dead() && !peer.is_down() && peer.quiet_for() < self.hedge_after;
-                (peer, well)
-            });
-            if *well || !only_well {
+            if !self.peers.contains_key(&node) {
+                self.peers.insert(node, self.source(node));
+            }
+            if self.peers[&node].1 || !only_well {
                 self.unsent.entry(node).or_default().push(shard);
+                let row = &mut self.rows[index];
                 row.asked.push(node);
                 row.due = Some(now + self.hedge_after);
                 return true;
@@ -302,15 +373,20 @@ impl<'a> Gather<'a> {
         false
     }
 
-    /// Makes the calls that have been chosen, and says how many. They outlive the read, so that
-    /// a silent node is seen to stay silent and the next read doesn't wait for it too.
-    fn send(&mut self, answer_to: &mpsc::UnboundedSender<Answer>) -> usize {
-        let calls = std::mem::take(&mut self.unsent);
-        let (count, code, stripe) = (calls.len(), self.fleet.code, self.certified.stripe);
-        for (node, shards) in calls {
-            let (client, peer, answer_to) =
-                (self.client.clone(), self.peers[&node].0.clone(), answer_to.clone());
-            tokio::spawn(async move {
+    /// A node's link, and whether it looks well at this moment.
+    fn source(&self, node: NodeId) -> (Peer, bool) {
+        let member = self.fleet.member(node);
+        let peer = self.client.reading.peer(&member.profile.address);
+        let well = !member.is_dead() && !peer.is_down() && peer.quiet_for() < self.hedge_after;
+        (peer, well)
+    }
+
+    /// Makes the calls that have been chosen.
+    fn send(&mut self) {
+        let (code, stripe) = (self.fleet.code, self.certified.stripe);
+        for (node, shards) in std::mem::take(&mut self.unsent) {
+            let (client, peer) = (self.client.clone(), self.peers[&node].0.clone());
+            self.start(async move {
                 let began = Instant::now();
                 let call = Fetch { axis: Axis::Primary, wanted: vec![(stripe, shards.clone())] };
                 let mut given = vec![];
@@ -320,9 +396,14 @@ impl<'a> Gather<'a> {
                     client.pace.note(began.elapsed());
                     given = call.unpack(code, &fetched, body).unwrap_or_default();
                 }
-                answer_to.send((shards, given)).ok();
+                (shards, given)
             });
         }
-        count
+    }
+
+    /// Calls outlive the read, so that a silent node is seen to stay silent and the next read
+    /// doesn't wait for it too.
+    fn start(&mut self, call: impl Future<Output = Answer> + Send + 'static) {
+        self.answers.push(tokio::spawn(call));
     }
 }

@@ -135,6 +135,11 @@ impl Client {
 }
 
 impl PartUpload {
+    /// As [`Upload::wait_for`].
+    pub async fn wait_for<T>(&mut self, next: impl Future<Output = T>) -> Result<T> {
+        self.upload.wait_for(next).await
+    }
+
     pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
         if bytes.len() as u64 > self.hasher.left() {
             return Err(Error::Invalid("the part is longer than it was said to be".into()));

@@ -4,7 +4,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use protocol::{ContentId, Manifest, Root, Sealed, Stripe, StripeId};
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -110,14 +113,34 @@ impl Upload {
         self.write_unhashed(bytes).await
     }
 
+    /// Waits for the editor's next bytes. If they are long in coming, it gives up memory that
+    /// others need.
+    pub async fn wait_for<T>(&mut self, next: impl Future<Output = T>) -> Result<T> {
+        let mut next = std::pin::pin!(next);
+        loop {
+            if let Ok(next) = timeout(SLOW_AFTER, &mut next).await {
+                return Ok(next);
+            }
+            // The hash may have fallen behind, and holds on to what it hasn't reached.
+            self.hash.update(Bytes::new()).await?;
+            if self.is_crowding() {
+                self.cut().await?;
+            }
+        }
+    }
+
+    fn is_crowding(&self) -> bool {
+        let pool = &self.client.memory.filling;
+        let slow = self.filling.began.is_some_and(|began| began.elapsed() > SLOW_AFTER);
+        slow && self.filling.len >= pool.share().max(LEAST_BYTES) && pool.is_tight()
+    }
+
     pub(crate) async fn write_unhashed(&mut self, mut bytes: Bytes) -> Result<()> {
         let client = self.client.clone();
         let pool = &client.memory.filling;
         while !bytes.is_empty() {
             // A full stripe waits for the next byte, since the last one carries the manifest.
-            let slow = self.filling.began.is_some_and(|began| began.elapsed() > SLOW_AFTER);
-            let greedy = self.filling.len >= pool.share().max(LEAST_BYTES);
-            if self.filling.len == self.capacity || slow && greedy && pool.is_tight() {
+            if self.filling.len == self.capacity || self.is_crowding() {
                 self.cut().await?;
             }
             let len = bytes.len().min(self.capacity - self.filling.len);

@@ -15,7 +15,7 @@ macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{Many, Witness, catalog::*, to_coordinator::*, to_node::*};
         $apply! {
-            node: Put, Fetch, Handoff, Salvage, Many<Survey>, Many<Symbols>, Scrub, Audit,
+            node: Put, Fetch, Across, Handoff, Salvage, Many<Survey>, Many<Symbols>, Scrub, Audit,
                 Witness, TakeInventory, Identify;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, BlobsOf;

@@ -74,6 +74,7 @@ fn to_node() -> Vec<Vec<u8>> {
     vec![
         spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before }),
         spell(b'n', fetch()),
+        spell(b'n', Across { stripe: stripe(), shards: shards(), rows: vec![0, 1] }),
         spell(b'n', Handoff(fetch())),
         spell(b'n', Salvage(fetch())),
         spell(b'n', Many(vec![survey()])),

@@ -97,7 +97,7 @@ async fn upload(
     mut incoming: Incoming,
 ) -> Result<Response, Problem> {
     let mut upload = gateway.client.upload().await?;
-    while let Some(bytes) = incoming.next().await? {
+    while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
         upload.write(bytes).await?;
     }
     let (certificate, created) = upload.stage(id).await?.hold(writer.0.name).await?;

@@ -59,7 +59,7 @@ pub async fn save_part(
     let upload = Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
     gateway.client.edit(BeginMultipart(upload)).await?;
     let mut part = gateway.client.upload_part(id, number, size).await?;
-    while let Some(bytes) = incoming.next().await? {
+    while let Some(bytes) = part.wait_for(incoming.next()).await?? {
         part.write(bytes).await?;
     }
     part.finish(None, None).await?;

@@ -108,6 +108,7 @@ impl Node {
         let router = Router::new(self.clone())
             .exchange(Self::put)
             .exchange(Self::fetch)
+            .exchange(Self::across)
             .exchange(Self::handoff)
             .exchange(Self::salvage)
             .exchange(Self::symbols)

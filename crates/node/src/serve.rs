@@ -6,8 +6,9 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use protocol::{
     Ack, Axis, Call, Many, Purpose, Refusal, Shard, ShardSet, Slice, Volume,
-    to_node::{Audit, Fetch, Fetched, Handoff, Holding, Put, Salvage, Survey},
+    to_node::{Across, Audit, Fetch, Fetched, Handoff, Holding, Put, Salvage, Survey},
 };
+use redstuff::{SliverIndex, Source};
 use store::{Durable, Sliver, Store};
 use tokio::time::Instant;
 
@@ -99,6 +100,23 @@ impl Node {
             return Ok(fetched(slivers));
         }
         unblock(move || read(&self.store, &call, Purpose::Download)).await?
+    }
+
+    pub(crate) async fn across(self: Arc<Self>, call: Across, _: Bytes) -> Answer<Vec<Shard>> {
+        let Across { stripe, shards, rows } = call;
+        let layout = stripe.layout(self.joined()?.code);
+        let is_a_row = |&row: &u16| usize::from(row) < layout.primaries_needed();
+        if !rows.is_sorted_by(|a, b| a < b) || !rows.iter().all(is_a_row) {
+            return Err(Refusal::invalid("those are not rows of the stripe, in order"));
+        }
+        // Whole slivers, since those are what the checksums cover.
+        let whole = Fetch { axis: Axis::Secondary, wanted: vec![(stripe, shards.clone())] };
+        let (Fetched(lens), slivers) = self.fetch(whole, Bytes::new()).await?;
+        let wanted: Vec<_> = rows.into_iter().map(SliverIndex).collect();
+        let sources: Vec<_> =
+            slivers.iter().map(|sliver| Source { layout, sliver, wanted: &wanted }).collect();
+        let given = shards.into_iter().zip(lens).filter_map(|(shard, len)| len.and(Some(shard)));
+        Ok((given.collect(), vec![redstuff::symbols(Axis::Secondary, &sources).concat().into()]))
     }
 
     pub(crate) async fn handoff(self: Arc<Self>, call: Handoff, _: Bytes) -> Answer<Fetched> {

@@ -18,6 +18,7 @@ calls! {
     7: Scrub => (), Scrub;
     8: Audit => Vec<Holding>, Scrub;
     9: Witness => (), Control;
+    10: Across => Vec<Shard>, Download;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
 }
@@ -65,6 +66,17 @@ impl Fetch {
         }
         Ok(slivers)
     }
+}
+
+/// Reads, for an editor, the symbols where secondary slivers cross some rows of the payload.
+///
+/// The reply names the shards that the node has, and the body has their symbols in that order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Across {
+    pub stripe: Stripe,
+    pub shards: Vec<Shard>,
+    /// In rising order.
+    pub rows: Vec<u16>,
 }
 
 /// Reads slivers for their new holder, at the repair rate.

@@ -118,7 +118,7 @@ impl Archive {
         if let Some(algorithm) = part.multipart.algorithm {
             incoming.require(algorithm)?;
         }
-        while let Some(bytes) = incoming.next().await? {
+        while let Some(bytes) = part.wait_for(incoming.next()).await?? {
             part.write(bytes).await?;
         }
         let verified = incoming.verify().await?;

@@ -25,7 +25,7 @@ impl Archive {
         self.foresee(&name, &expect).await?;
 
         let mut upload = self.client.upload().await?;
-        while let Some(bytes) = incoming.next().await? {
+        while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
             upload.write(bytes).await?;
         }
         let Verified { md5, checksum } = incoming.verify().await?;

@@ -15,26 +15,36 @@ use reqwest::Method;
 
 use crate::{
     failures::assert_try_later,
-    harness::{Blob, Cluster, FOREVER, eventually, nodes},
+    harness::{Blob, Cluster, FOREVER, Listing, eventually, nodes},
 };
 
 /// Takes the place of the cluster's own.
-struct SmallGateway(Child);
+struct SmallGateway {
+    process: Child,
+    metrics: String,
+}
 
 impl SmallGateway {
     fn start(cluster: &Cluster, megabytes: u64) -> SmallGateway {
         cluster.kill(&["gateway-0".into()]);
         let flags = format!("--config cluster/config/gateway-0.toml --memory {megabytes}MB");
         let mut command = cluster.command(&format!("gateway --threads 4 {flags}"));
-        let gateway =
-            SmallGateway(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        let process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        let gateway = SmallGateway { process, metrics: cluster.process("gateway-0").metrics };
         let ready = || cluster.anonymous(Method::GET, "/readyz").send()?.error_for_status();
         eventually("the gateway is ready", || ready().is_ok());
         gateway
     }
 
+    fn measure(&self, series: &str) -> u64 {
+        let page = reqwest::blocking::get(&self.metrics).unwrap().text().unwrap();
+        let value =
+            page.lines().find_map(|line| line.strip_prefix(&format!("shardtide_{series} ")));
+        value.unwrap().parse::<f64>().unwrap() as u64
+    }
+
     fn peak_megabytes(&self) -> u64 {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.0.id())).unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
         let kilobytes = status.split_once("VmHWM:").unwrap().1.split_whitespace().next();
         kilobytes.unwrap().parse::<u64>().unwrap() / 1000
     }
@@ -42,8 +52,8 @@ impl SmallGateway {
 
 impl Drop for SmallGateway {
     fn drop(&mut self) {
-        self.0.kill().ok();
-        self.0.wait().ok();
+        self.process.kill().ok();
+        self.process.wait().ok();
     }
 }
 
@@ -116,24 +126,13 @@ fn three_thousand_slow_connections_keep_nobody_out() {
     let (long, unsent) = (Blob::random(2 * Blob::stripe()), Blob::random(1_000_000));
     cluster.put(&long);
     let (listing, bytes) = (cluster.listing(), unsent.bytes());
-    let connect = || TcpStream::connect(listing.gateways[0].trim_start_matches("http://")).unwrap();
-    let ask = |method, blob: &Blob, len| {
-        let (mut socket, path, token) = (connect(), blob.path(), &listing.token);
-        let head = format!(
-            "{method} {path} HTTP/1.1\r\nHost: reel\r\nAuthorization: Bearer {token}\r\n\
-             Content-Length: {len}\r\n\r\n"
-        );
-        socket.set_read_timeout(Some(FOREVER)).unwrap();
-        socket.write_all(head.as_bytes()).unwrap();
-        BufReader::new(socket)
-    };
     let (mut idle, mut uploaders, mut readers) = (vec![], vec![], vec![]);
     for _ in 0..1000 {
-        idle.push(connect());
-        let mut uploader = ask("PUT", &unsent, unsent.len);
+        idle.push(connect(&listing));
+        let mut uploader = ask(&listing, "PUT", &unsent, unsent.len);
         uploader.get_mut().write_all(&bytes[..50_000]).unwrap();
         uploaders.push(uploader);
-        let mut reader = ask("GET", &long, 0);
+        let mut reader = ask(&listing, "GET", &long, 0);
         assert_eq!(status(&mut reader), "200");
         readers.push(reader);
     }
@@ -154,6 +153,57 @@ fn three_thousand_slow_connections_keep_nobody_out() {
         assert!(body == long.bytes());
     }
     cluster.read_back(&[unsent]);
+}
+
+#[test]
+fn a_silent_upload_gives_up_its_memory_and_loses_nothing() {
+    let cluster = Cluster::up("");
+    // Uploads may fill 14 MB, so this one takes most of that with less than a stripe.
+    let _gateway = SmallGateway::start(&cluster, 64);
+    let blob = Blob::random(10_000_001);
+    let mut uploader = ask(&cluster.listing(), "PUT", &blob, blob.len);
+    uploader.get_mut().write_all(&blob.bytes()[..10_000_000]).unwrap();
+    let saved = || cluster.count("node", "sliver_written_bytes", "upload");
+    eventually("what it has sent is on the nodes", || saved() > 10_000_000);
+
+    uploader.get_mut().write_all(&blob.bytes()[10_000_000..]).unwrap();
+    assert_eq!(status(&mut uploader), "201");
+    cluster.read_back(&[blob]);
+}
+
+#[test]
+fn a_small_read_goes_round_a_frozen_node_however_tight_memory_is() {
+    let cluster = Cluster::up("");
+    let blob = Blob::random(Blob::stripe());
+    cluster.put(&blob);
+    cluster.await_healed(std::slice::from_ref(&blob));
+    // The smallest piece of a download takes all the memory that there is for reading.
+    let gateway = SmallGateway::start(&cluster, 2);
+    let links = || gateway.measure("connections");
+    eventually("it has two links to each node, and one to the coordinator", || links() == 41);
+    cluster.freeze(&nodes(0..1));
+
+    let request = cluster.request(Method::GET, &blob.path()).header("range", "bytes=0-1499999");
+    assert!(request.send().unwrap().bytes().unwrap() == blob.bytes()[..1_500_000]);
+    assert_eq!(links(), 41, "the read waited until the link had failed");
+    let fetched = gateway.measure("network_received_bytes_total{purpose=\"download\"}");
+    assert!(fetched < 5_000_000, "{fetched} bytes were fetched");
+}
+
+fn connect(listing: &Listing) -> TcpStream {
+    TcpStream::connect(listing.gateways[0].trim_start_matches("http://")).unwrap()
+}
+
+/// Sends a request's head.
+fn ask(listing: &Listing, method: &str, blob: &Blob, len: usize) -> BufReader<TcpStream> {
+    let (mut socket, path, token) = (connect(listing), blob.path(), &listing.token);
+    let head = format!(
+        "{method} {path} HTTP/1.1\r\nHost: reel\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: {len}\r\n\r\n"
+    );
+    socket.set_read_timeout(Some(FOREVER)).unwrap();
+    socket.write_all(head.as_bytes()).unwrap();
+    BufReader::new(socket)
 }
 
 /// Reads an answer's head.
