@@ -69,7 +69,8 @@ impl Filling {
             Some(held) => held.merge(room),
             None => self.room = Some(room),
         }
-        let small = piece.len() < LEAST_BYTES / 4;
+        // A piece keeps alive the whole buffer that it was read into, which may be far larger.
+        let small = piece.len() < LEAST_BYTES;
         if small {
             self.crumbs.extend_from_slice(&piece);
         }

@@ -24,42 +24,24 @@ use crate::{
 /// An upload that sends nothing for this long is abandoned.
 const SILENCE: Duration = Duration::from_secs(120);
 
-/// A refused upload is read on for this long, since many clients look for an answer only once
-/// they have sent everything, and would otherwise see a broken connection instead.
-const LINGER: Duration = Duration::from_secs(2);
-
 /// Any bytes.
 #[derive(ToSchema)]
 #[schema(value_type = String, format = Binary)]
 pub struct Bytes(());
 
 /// An upload's body.
-pub struct Incoming(Option<BodyDataStream>);
+pub struct Incoming(BodyDataStream);
 
 impl Incoming {
     pub fn new(body: Body) -> Incoming {
-        Incoming(Some(body.into_data_stream()))
+        Incoming(body.into_data_stream())
     }
 
     pub async fn next(&mut self) -> Result<Option<bytes::Bytes>, Problem> {
         let silent = |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload stopped sending");
         let cut =
             |why| Problem::new(StatusCode::BAD_REQUEST, format!("the upload was cut short: {why}"));
-        let Some(body) = &mut self.0 else { return Ok(None) };
-        let next = timeout(SILENCE, body.next()).await.map_err(silent)?;
-        if next.is_none() {
-            self.0 = None;
-        }
-        next.transpose().map_err(cut)
-    }
-}
-
-impl Drop for Incoming {
-    fn drop(&mut self) {
-        if let Some(mut body) = self.0.take() {
-            let read_on = async move { while let Some(Ok(_)) = body.next().await {} };
-            tokio::spawn(timeout(LINGER, read_on));
-        }
+        timeout(SILENCE, self.0.next()).await.map_err(silent)?.transpose().map_err(cut)
     }
 }
 

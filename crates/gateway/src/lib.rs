@@ -5,6 +5,7 @@ mod auth;
 mod blobs;
 mod console;
 mod holds;
+mod linger;
 mod metrics;
 mod openapi;
 mod problem;

@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use axum::Router;
+use axum::{Router, middleware};
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -25,6 +25,8 @@ use tokio_rustls::{
     },
 };
 use tokio_util::sync::CancellationToken;
+
+use crate::linger;
 
 /// Each has buffers of its own, outside the client's memory. More wait in the kernel's queue.
 const CONNECTIONS: u32 = 10_000;
@@ -61,8 +63,9 @@ impl Server {
     }
 
     async fn accept(&self, listener: TcpListener, routes: Router, stop: &CancellationToken) {
+        let routes = routes.layer(middleware::from_fn(linger::close_after_refusal));
         while let Ok(slot) = self.slots.clone().acquire_owned().await {
-            let Ok((socket, _)) = listener.accept().await else {
+            let Ok((mut socket, _)) = listener.accept().await else {
                 sleep(Duration::from_millis(50)).await; // Out of files, most likely.
                 continue;
             };
@@ -70,10 +73,14 @@ impl Server {
             let (tls, routes, stop) = (self.tls.clone(), routes.clone(), stop.clone());
             tokio::spawn(async move {
                 let _slot = slot;
-                let Some(tls) = tls else { return converse(socket, routes, stop).await };
-                if let Ok(Ok(stream)) = timeout(IDLE, tls.accept(socket)).await {
-                    converse(stream, routes, stop).await;
+                match tls {
+                    None => converse(&mut socket, routes, &stop).await,
+                    Some(tls) => match timeout(IDLE, tls.accept(&mut socket)).await {
+                        Ok(Ok(stream)) => converse(stream, routes, &stop).await,
+                        _ => return,
+                    },
                 }
+                stop.run_until_cancelled(linger::close(socket)).await;
             });
         }
     }
@@ -90,7 +97,7 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     routes: Router,
-    stop: CancellationToken,
+    stop: &CancellationToken,
 ) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER);

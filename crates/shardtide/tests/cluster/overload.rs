@@ -190,6 +190,20 @@ fn a_small_read_goes_round_a_frozen_node_however_tight_memory_is() {
     assert!(fetched < 5_000_000, "{fetched} bytes were fetched");
 }
 
+#[test]
+fn a_refusal_reaches_a_client_that_sends_everything_before_it_looks() {
+    let cluster = Cluster::up("");
+    let listing = Listing { token: "wrong".into(), ..cluster.listing() };
+    // Far more than the sockets' buffers hold.
+    let blob = Blob::random(20_000_000);
+    let bytes = blob.bytes();
+    let mut uploader = ask(&listing, "PUT", &blob, blob.len);
+    uploader.get_mut().write_all(&bytes).unwrap();
+    let mut answer = String::new();
+    uploader.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 401") && answer.contains("connection: close"), "{answer}");
+}
+
 fn connect(listing: &Listing) -> TcpStream {
     TcpStream::connect(listing.gateways[0].trim_start_matches("http://")).unwrap()
 }
