@@ -15,6 +15,7 @@ mod frame;
 mod link;
 mod meter;
 mod network;
+mod pace;
 mod peer;
 mod router;
 mod server;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use protocol::Purpose;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    sync::{Notify, oneshot},
+    sync::{MutexGuard, Notify, oneshot},
     time::{Instant, timeout_at},
 };
 use tokio_rustls::client::TlsStream;
@@ -20,7 +20,8 @@ use tokio_rustls::client::TlsStream;
 use crate::{
     frame::{Header, Incoming, Label, Outgoing, garbage},
     network::Pool,
-    socket::{Pulse, Socket, next_beat},
+    pace::Pace,
+    socket::{BEAT, PATIENCE, Pulse, Socket, next_beat},
     tcp,
 };
 
@@ -33,6 +34,9 @@ const INTEREST: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const LAST_BACKOFF: Duration = Duration::from_secs(1);
 
+/// In the background, each silence in a row makes the next dial more patient, up to this many.
+const SILENCES: u32 = 3;
+
 pub struct Link {
     pool: Arc<Pool>,
     address: Box<str>,
@@ -41,6 +45,8 @@ pub struct Link {
     queued: Notify,
     /// Wakes whichever of `next_dial` and `watch` is waiting for something to do.
     asked: Notify,
+    /// Held while waiting for a turn, so that the calls behind it share that turn.
+    in_line: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -57,6 +63,8 @@ struct State {
     /// Since when `queue` or `sent` has held something.
     waiting_since: Option<Instant>,
     used_at: Instant,
+    /// When the link had its turn, if nothing has come of that yet.
+    turn_at: Option<Instant>,
 }
 
 struct Waiting {
@@ -90,6 +98,13 @@ impl State {
     fn heard_at(&self) -> Option<Instant> {
         self.connection.as_ref().and_then(|pulse| pulse.progress().heard_at)
     }
+
+    /// Whether a call would break a silence, rather than join a conversation or fail at once.
+    fn is_quiet(&self) -> bool {
+        self.waiting_since.is_none()
+            && self.heard_at().is_none_or(|heard| heard.elapsed() > BEAT)
+            && self.failure.as_ref().is_none_or(|failure| failure.prompt)
+    }
 }
 
 /// What callers do.
@@ -104,8 +119,10 @@ impl Link {
             sent: BTreeMap::new(),
             waiting_since: None,
             used_at: Instant::now(),
+            turn_at: None,
         });
-        Link { pool, address: address.into(), state, queued: Notify::new(), asked: Notify::new() }
+        let (queued, asked, in_line) = Default::default();
+        Link { pool, address: address.into(), state, queued, asked, in_line }
     }
 
     pub async fn send(
@@ -114,6 +131,7 @@ impl Link {
         purpose: Purpose,
         frame: Outgoing,
     ) -> Result<Incoming, String> {
+        let in_line = self.wait_in_line().await;
         let frame = Arc::new(frame);
         let (answer, answered) = oneshot::channel();
         {
@@ -125,6 +143,7 @@ impl Link {
             state.queue.push_back(Waiting { kind, purpose, frame: Arc::downgrade(&frame), answer });
             state.waiting_since.get_or_insert_with(Instant::now);
         }
+        drop(in_line);
         self.asked.notify_one();
         self.queued.notify_one();
         answered.await.unwrap_or_else(|_| Err("this process is stopping".into()))
@@ -148,6 +167,23 @@ impl Link {
         state.heard_at().map_or(since, |heard| heard.max(since)).elapsed()
     }
 
+    /// In the background, waits until a call may be queued. The next waits for the guard.
+    async fn wait_in_line(&self) -> Option<MutexGuard<'_, ()>> {
+        self.pool.pace.as_ref()?;
+        let in_line = self.in_line.lock().await;
+        if self.state.lock().is_quiet() {
+            self.take_turn().await;
+        }
+        Some(in_line)
+    }
+
+    async fn take_turn(&self) {
+        if let Some(pace) = &self.pool.pace {
+            pace.turn().await;
+            self.state.lock().turn_at = Some(Instant::now());
+        }
+    }
+
     fn ask(self: &Arc<Self>, state: &mut State) {
         state.used_at = Instant::now();
         if state.connection.is_none() && !mem::replace(&mut state.wanted, true) {
@@ -163,15 +199,23 @@ impl Link {
 impl Link {
     async fn run(self: Arc<Self>) {
         let (mut backoff, mut not_before) = (FIRST_BACKOFF, Instant::now());
+        let mut silences = 0;
         while self.next_dial(not_before).await {
+            // A call has had its turn already.
+            if self.state.lock().queue.is_empty() {
+                self.take_turn().await;
+            }
             let pulse = Arc::new(Pulse::default());
             // Boxed, so that the task of an open connection doesn't keep room for a handshake.
-            match Box::pin(self.dial(&pulse)).await {
+            match Box::pin(self.dial(&pulse, silences)).await {
                 Ok(stream) => {
-                    backoff = FIRST_BACKOFF;
+                    (backoff, silences) = (FIRST_BACKOFF, 0);
                     self.converse(stream, pulse).await;
                 }
-                Err(error) => self.fail(&mut self.state.lock(), &error),
+                Err(error) => {
+                    silences = if is_prompt(&error) { 0 } else { SILENCES.min(silences + 1) };
+                    self.fail(&mut self.state.lock(), &error);
+                }
             }
             not_before = Instant::now() + backoff;
             backoff = LAST_BACKOFF.min(2 * backoff);
@@ -200,17 +244,36 @@ impl Link {
         }
     }
 
-    async fn dial(&self, pulse: &Arc<Pulse>) -> io::Result<Box<TlsStream<Socket>>> {
+    async fn dial(&self, pulse: &Arc<Pulse>, silences: u32) -> io::Result<Box<TlsStream<Socket>>> {
         let endpoint = &self.pool.endpoint;
         let slot = endpoint.dials.clone().acquire_owned().await.expect("it is never closed");
         let steps = async {
             let mut stream = tcp::dial(&self.address, self.pool.from).await?;
-            if self.pool.is_background {
+            if self.pool.pace.is_some() {
                 stream.write_u8(tcp::BACKGROUND).await?;
             }
             endpoint.tls.connect(Socket::new(stream, pulse.clone())).await.map(Box::new)
         };
-        endpoint.handshake(Some(slot), pulse, steps).await
+        let watched = async {
+            tokio::select! {
+                outcome = steps => outcome,
+                silence = self.silence(pulse, silences) => Err(silence),
+            }
+        };
+        endpoint.handshake(Some(slot), pulse, watched).await
+    }
+
+    /// Calls fail at once after a silence, so being more patient the next time holds nobody up.
+    async fn silence(&self, pulse: &Pulse, earlier: u32) -> io::Error {
+        let extra = |pace: &Arc<Pace>| pace.patience().max(BEAT * PATIENCE * earlier);
+        pulse.silence(|| self.pool.pace.as_ref().map_or(Duration::ZERO, extra)).await
+    }
+
+    /// Tells the pace how long the peer took, the first time after a turn.
+    fn note_life(&self, state: &mut State) {
+        if let Some((pace, turn_at)) = self.pool.pace.as_ref().zip(state.turn_at.take()) {
+            pace.heard(turn_at.elapsed());
+        }
     }
 
     async fn converse(&self, mut stream: Box<TlsStream<Socket>>, pulse: Arc<Pulse>) {
@@ -219,6 +282,7 @@ impl Link {
         {
             let mut state = self.state.lock();
             (state.connection, state.failure, state.wanted) = (Some(pulse.clone()), None, false);
+            self.note_life(&mut state);
         }
         let (reader, writer) = tokio::io::split(stream);
         let outcome = tokio::select! {
@@ -254,7 +318,7 @@ impl Link {
             let _ = call.answer.send(Err(why.clone()));
         }
         state.failure = Some(Failure { why, prompt: is_prompt(error) });
-        (state.waiting_since, state.wanted) = (None, false);
+        (state.waiting_since, state.turn_at, state.wanted) = (None, None, false);
     }
 
     async fn write(&self, mut to: impl AsyncWrite + Unpin) -> io::Result<()> {
@@ -294,6 +358,7 @@ impl Link {
     async fn read(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
         loop {
             let header = Header::read(&mut from).await?;
+            self.note_life(&mut self.state.lock());
             let reply = header.read_payload(&mut from, &self.pool.endpoint.meter).await?;
             if header.label != Label::BEAT {
                 let mut state = self.state.lock();
@@ -321,10 +386,12 @@ impl Link {
                 tokio::select! {
                     biased;
                     () = wait_ends => {}
-                    silence = pulse.silence() => return Err(silence),
+                    silence = self.silence(pulse, 0) => return Err(silence),
                 }
             } else if used_at.elapsed() < UNUSED {
                 let _ = timeout_at(used_at + UNUSED, self.asked.notified()).await;
+            } else if self.in_line.try_lock().is_err() {
+                self.state.lock().used_at = Instant::now();
             } else {
                 return Ok(());
             }

@@ -16,13 +16,13 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Peer, Router, link::Link, meter::Meter, server, socket::Pulse, tls::Tls};
+use crate::{Peer, Router, link::Link, meter::Meter, pace::Pace, server, socket::Pulse, tls::Tls};
 
 /// Handshakes begun at once in each direction: enough to keep a core busy across a slow link.
 pub const HANDSHAKES: usize = 128;
 
 /// A handshake that takes longer gives up its slot and carries on, so that frozen peers can't hold
-/// up the living. Silence ends it in the end, which bounds how many there are.
+/// up the living. A time limit ends it in the end, which bounds how many there are.
 const SLOT_TIME: Duration = Duration::from_millis(250);
 
 /// One process's way to call and be called. Its clones share everything.
@@ -32,8 +32,8 @@ pub struct Network(Arc<Pool>);
 pub struct Pool {
     pub endpoint: Arc<Endpoint>,
     pub from: Option<IpAddr>,
-    /// Its calls can wait for other callers'.
-    pub is_background: bool,
+    /// Only a background pool has one: its calls can wait.
+    pub pace: Option<Arc<Pace>>,
     /// A link stays for as long as it is in use, or somebody holds its `Peer`.
     pub links: RwLock<HashMap<Box<str>, Weak<Link>>>,
 }
@@ -49,28 +49,34 @@ impl Network {
     pub fn new(secrets: &Secrets) -> Network {
         let dials = Arc::new(Semaphore::new(HANDSHAKES));
         let endpoint = Endpoint { tls: Tls::new(secrets), meter: Meter::default(), dials };
-        Network::with(Arc::new(endpoint), None, false)
+        Network::with(Arc::new(endpoint), None, None)
     }
 
-    fn with(endpoint: Arc<Endpoint>, from: Option<IpAddr>, is_background: bool) -> Network {
-        Network(Arc::new(Pool { endpoint, from, is_background, links: RwLock::default() }))
+    fn with(endpoint: Arc<Endpoint>, from: Option<IpAddr>, pace: Option<Arc<Pace>>) -> Network {
+        Network(Arc::new(Pool { endpoint, from, pace, links: RwLock::default() }))
     }
 
     /// Dials from `ip` if that is a loopback address other than 127.0.0.1, so that a firewall can
     /// tell the processes of one machine apart. With any other address the kernel chooses.
     pub fn from_address(self, ip: IpAddr) -> Network {
-        Network::with(self.0.endpoint.clone(), Some(ip), self.0.is_background)
+        Network::with(self.0.endpoint.clone(), Some(ip), self.0.pace.clone())
     }
 
     /// The same keys and counters with connections of its own, so that small calls needn't queue
     /// behind large ones.
     pub fn separate(&self) -> Network {
-        Network::with(self.0.endpoint.clone(), self.0.from, self.0.is_background)
+        Network::with(self.0.endpoint.clone(), self.0.from, self.0.pace.clone())
     }
 
     /// A separate one whose calls servers may put behind all others; see [`Router::background`].
+    /// On a congested network it holds its calls back, and is more patient with silence.
     pub fn background(&self) -> Network {
-        Network::with(self.0.endpoint.clone(), self.0.from, true)
+        Network::with(self.0.endpoint.clone(), self.0.from, Some(Arc::new(Pace::new())))
+    }
+
+    /// How much longer than usual a living peer may now take over a call, because of congestion.
+    pub fn slack(&self) -> Duration {
+        self.0.pace.as_ref().map_or(Duration::ZERO, |pace| pace.backlog() + pace.patience())
     }
 
     /// The process at `host:port`. Nothing is dialled until it is used.
@@ -116,10 +122,7 @@ impl Endpoint {
         pulse: &Pulse,
         steps: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
-        let outcome = tokio::select! {
-            outcome = yielding(&mut slot, steps) => outcome,
-            silence = pulse.silence() => Err(silence),
-        };
+        let outcome = yielding(&mut slot, steps).await;
         let progress = pulse.progress();
         self.meter.received.add(Purpose::Control, progress.received);
         self.meter.sent.add(Purpose::Control, progress.sent);

@@ -22,7 +22,7 @@ use crate::{
     Router,
     frame::{Header, Label, MAX_BODY, MAX_HEAD, Outgoing},
     network::{Endpoint, HANDSHAKES, yielding},
-    socket::{BEAT, PATIENCE, Pulse, Socket, next_beat},
+    socket::{PATIENCE, Pulse, Socket, next_beat},
     tcp,
 };
 
@@ -37,7 +37,8 @@ const CALLS: usize = 1024;
 /// uploads. Their number bounds them.
 const SMALL: usize = 1024;
 
-/// A stranger who trickles bytes is never silent, so a handshake has a limit of its own.
+/// For a caller's first byte, and again for its handshake. It frees what strangers hold, and leaves
+/// time for a member behind a congested link, who would only have to begin again.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 
 /// A caller that stops for this many beats in the middle of a frame is dropped, which frees its
@@ -107,7 +108,7 @@ impl Server {
         slot: OwnedSemaphorePermit,
     ) -> io::Result<()> {
         let mut slot = Some(slot);
-        let first_byte = timeout(BEAT * PATIENCE, tcp::is_background(&mut stream));
+        let first_byte = timeout(HANDSHAKE_TIME, tcp::is_background(&mut stream));
         let is_background = yielding(&mut slot, first_byte).await??;
         let Some(background) = self.router.background.filter(|_| is_background) else {
             return self.converse(stream, slot).await;

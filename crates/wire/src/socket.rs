@@ -63,18 +63,18 @@ impl Pulse {
         self.heard.notified().await;
     }
 
-    /// Returns once nothing has arrived for too long.
+    /// Returns once nothing has arrived for the usual time, and `extra` on top.
     ///
     /// It counts its own wakings, not the clock's seconds. If this process is frozen or starved,
     /// the whole gap is one waking, and the peer is not blamed for it.
-    pub async fn silence(&self) -> io::Error {
+    pub async fn silence(&self, extra: impl Fn() -> Duration) -> io::Error {
         let mut missed = 0;
-        while missed < PATIENCE {
+        while BEAT * missed < BEAT * PATIENCE + extra() {
             let before = self.progress().received;
             sleep(BEAT).await;
             missed = if self.progress().received == before { missed + 1 } else { 0 };
         }
-        let why = format!("no sign of life for {:?}", BEAT * PATIENCE);
+        let why = format!("no sign of life for {:?}", BEAT * missed);
         io::Error::new(io::ErrorKind::TimedOut, why)
     }
 }

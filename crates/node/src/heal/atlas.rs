@@ -7,12 +7,13 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use protocol::{
     Axis, Losses, NodeId, Shard, ShardSet, StripeSet, Volume,
     to_coordinator::Roster,
     to_node::{Holding, Survey},
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use wire::Peer;
 
 use super::{rota::Rota, wants::Wants};
@@ -21,10 +22,13 @@ use crate::Node;
 /// A survey is answered from memory, so when none has come in for this long the rest won't.
 const SURVEY_LULL: Duration = Duration::from_secs(4);
 
+/// How often a wait looks whether it has reason to go on.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
 pub struct Atlas {
     survey: Survey,
     roster: Roster,
-    asked: BTreeSet<NodeId>,
+    answered: BTreeSet<NodeId>,
     /// In the order in which they are asked for help, which is the same for every rebuilder.
     sources: Vec<Source>,
 }
@@ -36,8 +40,17 @@ pub struct Source {
     pub node: NodeId,
     /// The node's repair rate is being spent on handing these shards over.
     handing_over: bool,
-    failed: AtomicBool,
+    repute: Mutex<Repute>,
     told: AtomicBool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Repute {
+    Sound,
+    /// It is left out until it is [recalled](Atlas::recall).
+    Silent,
+    /// It is left out for the rest of the pass.
+    Failed,
 }
 
 impl Source {
@@ -46,9 +59,9 @@ impl Source {
         if self.told.swap(true, Relaxed) { ShardSet::default() } else { lost.clone() }
     }
 
-    /// Leaves it out for the rest of the pass.
-    pub fn give_up(&self) {
-        self.failed.store(true, Relaxed);
+    pub fn leave_out(&self, why: Repute) {
+        *self.repute.lock() = why;
+        self.told.store(false, Relaxed);
     }
 }
 
@@ -57,7 +70,7 @@ impl Atlas {
         Atlas {
             survey: Survey { volume, stripes },
             roster,
-            asked: BTreeSet::new(),
+            answered: BTreeSet::new(),
             sources: vec![],
         }
     }
@@ -71,11 +84,11 @@ impl Atlas {
         self.roster.addresses.keys().copied().collect()
     }
 
-    /// Asks those of these nodes that haven't been asked. One that gives no answer has nothing.
-    pub async fn survey(&mut self, me: &Node, nodes: BTreeSet<NodeId>, rota: Rota) {
+    /// Asks those of these nodes that haven't answered yet. One that gives no answer has nothing.
+    pub async fn survey(&mut self, me: &Node, nodes: &BTreeSet<NodeId>, rota: Rota) {
         let survey = &self.survey;
         let mut answers = FuturesUnordered::new();
-        for node in nodes.into_iter().filter(|&node| self.asked.insert(node)) {
+        for node in nodes - &self.answered {
             let Some(address) = self.roster.addresses.get(&node) else { continue };
             let peer = me.network.peer(address);
             answers.push(async move {
@@ -83,8 +96,15 @@ impl Atlas {
                 (node, answer.map(|(holdings, _)| holdings), peer)
             });
         }
-        while let Ok(Some((node, answer, peer))) = timeout(SURVEY_LULL, answers.next()).await {
-            for holding in answer.unwrap_or_default() {
+        let mut last = Instant::now();
+        while !answers.is_empty() && last.elapsed() < SURVEY_LULL + me.network.slack() {
+            let Ok(Some((node, Ok(holdings), peer))) = timeout(LOOK_EVERY, answers.next()).await
+            else {
+                continue;
+            };
+            last = Instant::now();
+            self.answered.insert(node);
+            for holding in holdings {
                 let seats = holding.shards.iter().map(|shard| self.roster.seats.get(shard.index()));
                 let Some(seats) = seats.collect::<Option<Vec<_>>>() else { continue };
                 let handing_over = seats.iter().all(|seat| {
@@ -92,11 +112,33 @@ impl Atlas {
                         && !seat.ready
                         && self.roster.addresses.contains_key(&seat.holder)
                 });
-                let (peer, failed, told) = (peer.clone(), false.into(), false.into());
-                self.sources.push(Source { peer, holding, node, handing_over, failed, told });
+                let (peer, repute, told) = (peer.clone(), Repute::Sound.into(), false.into());
+                self.sources.push(Source { peer, holding, node, handing_over, repute, told });
             }
         }
         self.sources.sort_by_key(|source| (source.handing_over, source.node));
+    }
+
+    /// Takes back the silent sources that can be reached again within `patience`, and gives up
+    /// the rest.
+    pub async fn recall(&self, patience: Duration) {
+        let until = Instant::now() + patience;
+        loop {
+            let mut waiting = false;
+            for source in &self.sources {
+                let mut repute = source.repute.lock();
+                match *repute {
+                    Repute::Silent if !source.peer.is_down() => *repute = Repute::Sound,
+                    Repute::Silent if Instant::now() < until => waiting = true,
+                    Repute::Silent => *repute = Repute::Failed,
+                    Repute::Sound | Repute::Failed => {}
+                }
+            }
+            if !waiting {
+                return;
+            }
+            sleep(LOOK_EVERY).await;
+        }
     }
 
     /// Takes out of `wants` all that some peer has, and says which peer.
@@ -123,7 +165,7 @@ impl Atlas {
     ) -> impl Iterator<Item = (usize, &Source)> {
         self.sources.iter().enumerate().filter(move |(_, source)| {
             (even_if_busy || !source.handing_over)
-                && !source.failed.load(Relaxed)
+                && *source.repute.lock() == Repute::Sound
                 && !source.holding.lacks(axis).contains(number)
         })
     }

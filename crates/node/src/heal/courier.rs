@@ -4,13 +4,13 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use protocol::{Call, Many, NodeId, Refusal};
+use protocol::{Call, Many, NodeId};
 use tokio::sync::oneshot;
-use wire::Peer;
+use wire::{Error, Peer};
 
 use super::rota::Rota;
 
-type Answer<C> = Result<(<C as Call>::Reply, Bytes), Refusal>;
+type Answer<C> = Result<(<C as Call>::Reply, Bytes), Error>;
 type Bag<C> = Vec<(C, oneshot::Sender<Answer<C>>)>;
 
 /// The calls of one kind that are waiting for their helpers' turns.
@@ -35,7 +35,7 @@ impl<C: Call> Courier<C> {
             vec![]
         };
         self.0.lock().entry(helper).or_insert_with(start_bag).push((call, answer_to));
-        answer.await.unwrap_or_else(|_| Err(Refusal::unavailable("a helper gave no answer")))
+        answer.await.unwrap_or_else(|_| Err(Error::Unreachable("a helper gave no answer".into())))
     }
 }
 
@@ -46,6 +46,6 @@ async fn deliver<C: Call>(peer: &Peer, bag: Bag<C>) {
     let Ok((answers, mut body)) = peer.exchange(&Many(calls), vec![]).await else { return };
     for (answer, caller) in answers.into_iter().zip(callers) {
         let mut share = |len: u32| body.split_to(body.len().min(len as usize));
-        caller.send(answer.map(|(reply, len)| (reply, share(len)))).ok();
+        caller.send(answer.map(|(reply, len)| (reply, share(len))).map_err(Error::Refused)).ok();
     }
 }

@@ -15,6 +15,7 @@ mod wants;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -23,6 +24,7 @@ use std::{
 };
 
 use futures::{Stream, StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
 use protocol::{
     Axis, Code, Epoch, NodeId, Refusal, Stripe, StripeSet, Volume,
     to_coordinator::{Describe, GetRoster, Joined},
@@ -33,6 +35,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, MissedTickBehavior, interval, sleep},
 };
+use wire::Peer;
 
 use self::{atlas::Atlas, courier::Courier, rota::Rota, wants::Wants};
 use crate::{Node, background};
@@ -43,6 +46,9 @@ const STRAGGLER_GRACE: Duration = Duration::from_millis(1500);
 
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
+
+/// But it lasts several times as long as its survey did, or a slow network would carry only those.
+const SURVEYS_A_PASS: u32 = 8;
 
 /// Between passes that get nowhere, growing from the first to the second.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
@@ -69,9 +75,9 @@ struct Pass<'a> {
     code: Code,
     epoch: Epoch,
     volume: Volume,
-    /// How long earlier passes have got nowhere with this volume.
+    /// How long earlier passes have got nowhere with this volume, beyond what congestion explains.
     stalled: Duration,
-    ends: Instant,
+    ends: Mutex<Instant>,
     in_flight: &'a Semaphore,
     /// Something has failed, so the plan may be wrong.
     upset: AtomicBool,
@@ -100,9 +106,11 @@ impl Node {
             }
             let volumes = self.standing.lock().duties.volumes();
             for volume in volumes {
-                if !busy.contains(&volume) && self.work(volume).is_some() {
+                if !busy.contains(&volume)
+                    && let Some(work) = self.work(volume)
+                {
                     busy.insert(volume);
-                    let heal = self.clone().heal_volume(joined, volume, in_flight.clone());
+                    let heal = self.clone().heal_volume(joined, volume, work, in_flight.clone());
                     healing.spawn_on(heal, background::runtime());
                 }
             }
@@ -114,18 +122,19 @@ impl Node {
         self: Arc<Self>,
         joined: Joined,
         volume: Volume,
+        first: (Epoch, Wants),
         in_flight: Arc<Semaphore>,
     ) -> Volume {
         let mut progressed = Instant::now();
-        while let Some((epoch, wants)) = self.work(volume) {
+        for (epoch, wants) in iter::once(first).chain(iter::from_fn(|| self.work(volume))) {
             let pass = Pass {
                 node: &self,
                 me: joined.node,
                 code: joined.code,
                 epoch,
                 volume,
-                stalled: progressed.elapsed(),
-                ends: Instant::now() + PASS_FOR,
+                stalled: progressed.elapsed().saturating_sub(self.network.slack()),
+                ends: Mutex::new(Instant::now() + PASS_FOR),
                 in_flight: &in_flight,
                 upset: AtomicBool::new(false),
                 progressed: AtomicBool::new(false),
@@ -155,8 +164,9 @@ impl Pass<'_> {
         let mut atlas = Atlas::new(self.volume, wants.stripes(), roster);
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
-        let keepers = atlas.keepers_of(wants.shards()).filter(|&node| node != self.me).collect();
-        atlas.survey(self.node, keepers, Rota::AT_ONCE).await;
+        let mut keepers: BTreeSet<_> = atlas.keepers_of(wants.shards()).collect();
+        keepers.remove(&self.me);
+        atlas.survey(self.node, &keepers, Rota::AT_ONCE).await;
         let mut copies = atlas.take_copies(&mut wants);
         if self.stalled > COPY_PATIENCE {
             // Copying still gets its try, in case it is rebuilding that can't be done.
@@ -168,15 +178,29 @@ impl Pass<'_> {
                 }
             }
         }
-        let copy = join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has)));
-        let rebuild = async {
-            if !wants.is_empty() {
-                atlas.survey(self.node, atlas.everyone(), self.rota(&atlas)).await;
-                join_all(Axis::BOTH.map(|axis| self.rebuild(&atlas, &wants, axis))).await;
-            }
-        };
-        tokio::join!(copy, rebuild);
+        tokio::join!(self.copy_all(copies), self.ask_everyone(atlas, keepers, wants));
         Ok(())
+    }
+
+    /// Gets what the keepers didn't offer.
+    async fn ask_everyone(&self, mut atlas: Atlas, keepers: BTreeSet<NodeId>, mut wants: Wants) {
+        if wants.is_empty() {
+            return;
+        }
+        let began = Instant::now();
+        atlas.survey(self.node, &(&atlas.everyone() - &keepers), self.rota(&atlas)).await;
+        *self.ends.lock() = Instant::now() + PASS_FOR.max(SURVEYS_A_PASS * began.elapsed());
+
+        // A keeper that was only slow to reach has had time to show it.
+        atlas.survey(self.node, &keepers, Rota::AT_ONCE).await;
+        let copies =
+            if self.stalled > COPY_PATIENCE { vec![] } else { atlas.take_copies(&mut wants) };
+        let rebuild = join_all(Axis::BOTH.map(|axis| self.rebuild(&atlas, &wants, axis)));
+        tokio::join!(self.copy_all(copies), rebuild);
+    }
+
+    async fn copy_all(&self, copies: Vec<(Peer, Wants)>) {
+        join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has))).await;
     }
 
     fn rota(&self, atlas: &Atlas) -> Rota {
@@ -193,7 +217,7 @@ impl Pass<'_> {
 
     fn is_over(&self) -> bool {
         self.upset.load(Relaxed)
-            || Instant::now() >= self.ends
+            || Instant::now() >= *self.ends.lock()
             || self.node.standing.lock().duties.epoch != self.epoch
     }
 
@@ -203,11 +227,22 @@ impl Pass<'_> {
         let pages = stream::iter(tiers).flat_map(|tier| stream::iter(tier).chunks(PAGE));
         pages.take_while(|_| std::future::ready(!self.is_over())).then(async |numbers| {
             let describe = Describe(self.volume, numbers.into_iter().collect());
-            self.node.coordinators.call(&describe).await.unwrap_or_else(|why| {
+            self.describe(&describe).await.unwrap_or_else(|why| {
                 self.note(Err(why));
                 vec![]
             })
         })
+    }
+
+    /// Congestion can silence the coordinators too, and starting over would only add to it.
+    async fn describe(&self, call: &Describe) -> Result<Vec<Stripe>, Refusal> {
+        let began = Instant::now();
+        loop {
+            match self.node.coordinators.call(call).await {
+                Err(_) if began.elapsed() < self.node.network.slack() => sleep(PAUSES.0).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Does one batch of work, unless the pass is over by the time that the batch has its turn.

@@ -19,7 +19,7 @@ use store::Sliver;
 
 use super::{
     Pass,
-    atlas::{Atlas, Source},
+    atlas::{Atlas, Repute, Source},
     batches,
     wants::Wants,
 };
@@ -38,14 +38,18 @@ const SCAN_BYTES: usize = 64 << 20;
 /// symbols from a repair rate that is otherwise idle. But not for longer than this.
 const SPARE_BUSY_FOR: Duration = Duration::from_secs(2);
 
+/// How often a batch that is short of helpers waits for silent ones, rather than waste the symbols
+/// that it has. A primary needs nearly every helper, and congestion silences a few each time.
+const RECALLS: usize = 3;
+
 /// The lost slivers of one axis of one stripe.
 struct Job {
     stripe: Stripe,
     /// Those that are not empty, in order.
     targets: Vec<Shard>,
     rebuild: Rebuild,
-    /// Sources that have been asked, by their place in the atlas.
-    asked: Vec<usize>,
+    /// Sources that have answered, by their place in the atlas.
+    answered: Vec<usize>,
 }
 
 impl Pass<'_> {
@@ -99,7 +103,7 @@ impl Pass<'_> {
             slivers.extend(empty.map(|&shard| Sliver { stripe, shard, axis, bytes: Bytes::new() }));
             if !targets.is_empty() {
                 let rebuild = Rebuild::new(stripe.layout(code), axis, targets.len());
-                jobs.push(Job { stripe, targets, rebuild, asked: vec![] });
+                jobs.push(Job { stripe, targets, rebuild, answered: vec![] });
             }
         }
         let call = |stripes, source: &Source| Symbols {
@@ -110,7 +114,13 @@ impl Pass<'_> {
             targets: shards.clone(),
             lost: source.news_of(lost),
         };
-        while self.gather(atlas, axis, &mut jobs, call).await {}
+        for recalls in 0.. {
+            while self.gather(atlas, axis, &mut jobs, call).await {}
+            if recalls == RECALLS || jobs.iter().all(|job| job.rebuild.missing() == 0) {
+                break;
+            }
+            atlas.recall(self.node.network.slack()).await;
+        }
 
         let (done, short): (Vec<_>, Vec<_>) =
             jobs.into_iter().partition(|j| j.rebuild.missing() == 0);
@@ -134,10 +144,9 @@ impl Pass<'_> {
         call: impl Fn(StripeSet, &Source) -> Symbols,
     ) -> bool {
         let (mut asks, mut bytes) = (BTreeMap::<usize, StripeSet>::new(), 0);
-        for job in jobs.iter_mut() {
+        for job in jobs.iter() {
             for (place, symbols) in self.helpers_for(atlas, axis, job) {
                 asks.entry(place).or_default().insert(job.stripe.id.number);
-                job.asked.push(place);
                 bytes += symbols * job.targets.len() * job.stripe.layout(self.code).symbol_len();
             }
         }
@@ -150,18 +159,18 @@ impl Pass<'_> {
             let call = call(stripes, source);
             answers.push(async move {
                 let courier = &self.node.couriers.symbols;
-                (
-                    source,
-                    courier.ask(source.node, &source.peer, self.rota(atlas), call.clone()).await,
-                    call,
-                )
+                let answer = courier.ask(source.node, &source.peer, self.rota(atlas), call.clone());
+                (place, answer.await, call)
             });
         }
-        while let Some((source, answer, call)) = answers.next().await {
-            let taken =
-                answer.ok().and_then(|(gave, body)| take(self.code, jobs, &call, &gave, &body));
-            if taken.is_none() {
-                source.give_up();
+        while let Some((place, answer, call)) = answers.next().await {
+            match answer {
+                Ok((gave, body)) if take(self.code, jobs, &call, &gave, &body).is_some() => {
+                    let asked = |job: &&mut Job| call.stripes.contains(job.stripe.id.number);
+                    jobs.iter_mut().filter(asked).for_each(|job| job.answered.push(place));
+                }
+                Err(wire::Error::Unreachable(_)) => atlas.source(place).leave_out(Repute::Silent),
+                _ => atlas.source(place).leave_out(Repute::Failed),
             }
         }
         asked
@@ -174,7 +183,7 @@ impl Pass<'_> {
         let (mut helpers, mut covered, mut missing) =
             (vec![], ShardSet::default(), job.rebuild.missing());
         let sources = atlas.having(axis.other(), stripe.id.number, self.stalled >= SPARE_BUSY_FOR);
-        for (place, source) in sources.filter(|(place, _)| !job.asked.contains(place)) {
+        for (place, source) in sources.filter(|(place, _)| !job.answered.contains(place)) {
             if missing == 0 {
                 break;
             }
