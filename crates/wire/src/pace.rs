@@ -123,3 +123,65 @@ impl State {
         lag.mul_f64(MEMORY.saturating_sub(at.elapsed()).div_duration_f64(MEMORY))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Calls 2,000 peers, each of which is heard from after the lag it is given, or never.
+    /// Returns how long it took to get round them.
+    async fn call_fleet(pace: &Pace, lag: impl Fn(u32) -> Option<Duration>) -> Duration {
+        let began = Instant::now();
+        let call = async |peer| {
+            pace.turn().await;
+            let turn = began.elapsed();
+            if let Some(lag) = lag(peer) {
+                sleep(lag).await;
+                pace.heard(lag);
+            }
+            turn
+        };
+        join_all((0..2000).map(call)).await.into_iter().max().unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_behind_one_bottleneck_keep_it_busy_and_its_queue_short() {
+        const EACH: Duration = Duration::from_millis(2);
+        let (began, free_at, lags) =
+            (Instant::now(), Mutex::new(Instant::now()), Mutex::new(vec![]));
+        let queue = |_| {
+            let mut free_at = free_at.lock();
+            *free_at = (*free_at).max(Instant::now()) + EACH;
+            lags.lock().push(*free_at - Instant::now());
+            Some(*free_at - Instant::now())
+        };
+        let paces: Vec<_> = (0..10).map(|_| Pace::new()).collect();
+        join_all(paces.iter().map(|pace| call_fleet(pace, queue))).await;
+
+        assert!(began.elapsed() < EACH * 20_000 * 3 / 2, "{:?}", began.elapsed());
+        // With no pace the last would wait for 40 s.
+        let longest = *lags.lock()[10_000..].iter().max().unwrap();
+        assert!(longest < 3 * LATE, "{longest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn frozen_peers_cost_no_patience_and_little_time() {
+        let (pace, prompt) = (Pace::new(), Duration::from_millis(2));
+        let took = call_fleet(&pace, |peer| (peer >= 200).then_some(prompt)).await;
+        assert!(took < Duration::from_secs(2), "{took:?}");
+        assert_eq!(pace.patience(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_path_that_is_only_slow_gets_patience_for_a_while_and_keeps_much_of_its_rate() {
+        let (pace, lag) = (Pace::new(), Duration::from_secs(4));
+        let took = call_fleet(&pace, |_| Some(lag)).await;
+        assert!(took < Duration::from_secs(12), "{took:?}");
+        assert!(pace.patience() > lag);
+        sleep(MEMORY).await;
+        assert_eq!(pace.patience(), Duration::ZERO);
+    }
+}

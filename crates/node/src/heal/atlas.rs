@@ -29,6 +29,7 @@ pub struct Atlas {
     survey: Survey,
     roster: Roster,
     answered: BTreeSet<NodeId>,
+    surveyed_in: Duration,
     /// In the order in which they are asked for help, which is the same for every rebuilder.
     sources: Vec<Source>,
 }
@@ -71,6 +72,7 @@ impl Atlas {
             survey: Survey { volume, stripes },
             roster,
             answered: BTreeSet::new(),
+            surveyed_in: Duration::ZERO,
             sources: vec![],
         }
     }
@@ -85,10 +87,10 @@ impl Atlas {
     }
 
     /// Asks those of these nodes that haven't answered yet. One that gives no answer has nothing.
-    pub async fn survey(&mut self, me: &Node, nodes: &BTreeSet<NodeId>, rota: Rota) {
-        let survey = &self.survey;
+    pub async fn survey(&mut self, me: &Node, nodes: BTreeSet<NodeId>, rota: Rota) {
+        let (survey, began) = (&self.survey, Instant::now());
         let mut answers = FuturesUnordered::new();
-        for node in nodes - &self.answered {
+        for node in &nodes - &self.answered {
             let Some(address) = self.roster.addresses.get(&node) else { continue };
             let peer = me.network.peer(address);
             answers.push(async move {
@@ -96,7 +98,7 @@ impl Atlas {
                 (node, answer.map(|(holdings, _)| holdings), peer)
             });
         }
-        let mut last = Instant::now();
+        let mut last = began;
         while !answers.is_empty() && last.elapsed() < SURVEY_LULL + me.network.slack() {
             let Ok(Some((node, Ok(holdings), peer))) = timeout(LOOK_EVERY, answers.next()).await
             else {
@@ -117,6 +119,17 @@ impl Atlas {
             }
         }
         self.sources.sort_by_key(|source| (source.handing_over, source.node));
+        self.surveyed_in += began.elapsed();
+    }
+
+    /// The nodes that can be reached now, whatever became of earlier calls.
+    pub fn reachable(&self, me: &Node) -> BTreeSet<NodeId> {
+        let addresses = self.roster.addresses.iter();
+        addresses.filter(|(_, at)| !me.network.peer(at).is_down()).map(|(&node, _)| node).collect()
+    }
+
+    pub fn surveyed_in(&self) -> Duration {
+        self.surveyed_in
     }
 
     /// Takes back the silent sources that can be reached again within `patience`, and gives up

@@ -47,7 +47,8 @@ const STRAGGLER_GRACE: Duration = Duration::from_millis(1500);
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
 
-/// But it lasts several times as long as its survey did, or a slow network would carry only those.
+/// Where a survey is slow, everything is. A pass then lasts as long as this many of them, or the
+/// network would carry nothing else.
 const SURVEYS_A_PASS: u32 = 8;
 
 /// Between passes that get nowhere, growing from the first to the second.
@@ -164,9 +165,8 @@ impl Pass<'_> {
         let mut atlas = Atlas::new(self.volume, wants.stripes(), roster);
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
-        let mut keepers: BTreeSet<_> = atlas.keepers_of(wants.shards()).collect();
-        keepers.remove(&self.me);
-        atlas.survey(self.node, &keepers, Rota::AT_ONCE).await;
+        let keepers = atlas.keepers_of(wants.shards()).filter(|&node| node != self.me).collect();
+        atlas.survey(self.node, keepers, Rota::AT_ONCE).await;
         let mut copies = atlas.take_copies(&mut wants);
         if self.stalled > COPY_PATIENCE {
             // Copying still gets its try, in case it is rebuilding that can't be done.
@@ -178,21 +178,20 @@ impl Pass<'_> {
                 }
             }
         }
-        tokio::join!(self.copy_all(copies), self.ask_everyone(atlas, keepers, wants));
+        tokio::join!(self.copy_all(copies), self.ask_everyone(atlas, wants));
         Ok(())
     }
 
     /// Gets what the keepers didn't offer.
-    async fn ask_everyone(&self, mut atlas: Atlas, keepers: BTreeSet<NodeId>, mut wants: Wants) {
+    async fn ask_everyone(&self, mut atlas: Atlas, mut wants: Wants) {
         if wants.is_empty() {
             return;
         }
-        let began = Instant::now();
-        atlas.survey(self.node, &(&atlas.everyone() - &keepers), self.rota(&atlas)).await;
-        *self.ends.lock() = Instant::now() + PASS_FOR.max(SURVEYS_A_PASS * began.elapsed());
+        atlas.survey(self.node, atlas.everyone(), self.rota(&atlas)).await;
+        // Those that were only slow to reach are back by now, and a keeper may be among them.
+        atlas.survey(self.node, atlas.reachable(self.node), Rota::AT_ONCE).await;
+        *self.ends.lock() = Instant::now() + PASS_FOR.max(SURVEYS_A_PASS * atlas.surveyed_in());
 
-        // A keeper that was only slow to reach has had time to show it.
-        atlas.survey(self.node, &keepers, Rota::AT_ONCE).await;
         let copies =
             if self.stalled > COPY_PATIENCE { vec![] } else { atlas.take_copies(&mut wants) };
         let rebuild = join_all(Axis::BOTH.map(|axis| self.rebuild(&atlas, &wants, axis)));

@@ -9,7 +9,7 @@ use protocol::{
 };
 use store::Sliver;
 
-use super::{Pass, atlas::Atlas};
+use super::{Pass, SURVEYS_A_PASS, atlas::Atlas};
 use crate::background;
 
 /// How long to wait for n − f secondaries if too few shards have a living holder to rebuild them.
@@ -26,8 +26,13 @@ impl Pass<'_> {
         targets: &[Shard],
     ) -> Result<(), Refusal> {
         let (code, axis) = (self.code, Axis::Primary);
-        let hopeful = atlas.healable_shards() >= code.columns();
-        if self.stalled < if hopeful { LONG_PATIENCE } else { PATIENCE } || self.is_over() {
+        let patience = if atlas.healable_shards() >= code.columns() {
+            // Congestion hides helpers, and whole stripes are the last thing that it needs.
+            LONG_PATIENCE.max(SURVEYS_A_PASS * atlas.surveyed_in())
+        } else {
+            PATIENCE
+        };
+        if self.stalled < patience || self.is_over() {
             return Ok(());
         }
         let layout = stripe.layout(code);

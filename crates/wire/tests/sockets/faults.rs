@@ -5,7 +5,8 @@ use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use futures::FutureExt;
 use protocol::Purpose;
 use tokio::{
-    net::TcpListener,
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
     time::{sleep, timeout},
 };
 use wire::Error;
@@ -123,4 +124,24 @@ async fn a_caller_that_stops_in_the_middle_of_a_frame_is_dropped() {
     });
     assert!(reply.is_err() && server.network.received(Purpose::Copy) == 0);
     until(|| server.network.connections() == 0).await;
+}
+
+#[tokio::test]
+async fn in_the_background_a_peer_whose_every_handshake_outlasts_patience_is_reached() {
+    let server = Server::start().await;
+    let slow = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = member().background().peer(&slow.local_addr().unwrap().to_string());
+    let address = server.address.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = slow.accept().await {
+            let mut far = TcpStream::connect(&address).await.unwrap();
+            tokio::spawn(async move {
+                sleep(Duration::from_secs(5)).await;
+                copy_bidirectional(&mut near, &mut far).await
+            });
+        }
+    });
+    assert!(matches!(peer.call(&Echo(0)).await, Err(Error::Unreachable(_))));
+    until(|| !peer.is_down()).await;
+    assert_eq!(peer.call(&Echo(1)).await, Ok(1));
 }
