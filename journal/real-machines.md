@@ -34,7 +34,7 @@ Nothing was lost and every bar of the change was kept, at the first try. What we
 Nothing broke. After the cut, the bytes left stood still for about 20 s, half of it `dead-after`; we didn't find
 out where the rest went.
 
-## 2,000 nodes on 13 machines: a collapse, not fixed
+## 2,000 nodes on 13 machines: a collapse
 
 While no more than 16 VMs could be had, we put 167 nodes on each, and replaced one machine. Its successor's 167 nodes all had
 to rebuild, each from some 1,800 helpers. Its CPU went to 98% and stayed there, with 299,000 connections open and 126,000
@@ -45,8 +45,8 @@ within f, and finished.
 
 Our reading is that it feeds itself. The repair rate bounds a node's bytes, but nothing bounds a *machine's* packets. A link that is
 silent for 3 s is dropped and dialled again within a second, a handshake costs more packets than the call that it replaces, and a
-slow handshake gives up its slot after 250 ms. So congestion raises the rate of dialling, where it should lower it. The thing to try
-is a rate of background dials that halves when many time out together, without letting f frozen peers hold up the living.
+slow handshake gives up its slot after 250 ms. So congestion raises the rate of dialling, where it should lower it. It has since
+been [reproduced and mended](congestion.md) on one machine; this run has not been repeated.
 
 With the same 2,000 nodes, 30 cut, and 14 new nodes on each machine, every bar was kept. So on these VMs the edge lies between 14 and
 167 new nodes a machine. The target has two, though on one core and not eight.
