@@ -64,11 +64,16 @@ hears before the editor does, or every upload in doubt is taken for certified.
 | tell the nodes while the ledger commits | a commit that then fails would look like a restore, and stop the cluster |
 | a small panel of witnesses | a majority of it can fail within f, and would stop all uploads |
 | all n − f that acknowledged | a second call and sync on 900 nodes |
-| **more than f shards witness, and a new coordinator hears all but f** | about 115 small syncs on 2,000 nodes, and 3 on 20 |
+| more than f shards witness, and a new coordinator hears all but f (f26baec) | it can't wait for the dead, or a fleet that had lost more than f would stop reading. So nodes that were started slowly counted as dead, and the blob was denied |
+| **more than 2f shards witness, and a new coordinator hears all but 2f** | about 230 small syncs on 2,000 nodes, and 5 on 20 |
 
 The gateway asks nodes that are idle, since the quorum has just shown which are quick, and uploads that end together share
 a round. Afterwards it asks the ledger whether it still has the tick: a gateway that was frozen through a restore would
-otherwise tell nodes that have moved on. Fetching a certificate does the same, as the uploader's gateway may have died halfway.
+otherwise tell nodes that have moved on. Fetching a certificate does the same, as the uploader's gateway may have died halfway,
+and so does repeating an S3 completion.
 
 The count is exact for witnesses that are silent. One that comes back with an empty disk is heard and knows nothing, and
 then the rest must be among those heard, or among the next second's heartbeats, which is well before anything is garbage.
+
+It is also exact only for one committee. If a switch replaces most of the fleet, and everything stops before the old holders'
+next heartbeats, a backup from before it is believed until one of the new holders is back.

@@ -54,7 +54,7 @@ impl Client {
             (member.is_dead() || peer.is_down(), peer.quiet_for())
         });
 
-        let needed = fleet.code.tolerance() + 1;
+        let needed = fleet.witnesses_needed();
         let spare = needed.div_ceil(8);
         let (mut unasked, mut calls) = (nodes.into_iter(), FuturesUnordered::new());
         let (mut wanted, mut asked, mut noted) = (needed + spare, 0, 0);

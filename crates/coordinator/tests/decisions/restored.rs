@@ -1,7 +1,9 @@
 //! A ledger that has gone back in time must not be believed (rule 6).
 
+use std::time::Duration;
+
 use ledger::{on_both_databases, testing::Scratch};
-use protocol::{ContentId, Epoch, Refusal, Witness, to_coordinator::*};
+use protocol::{ContentId, Epoch, Refusal, Witness, fleet::Member, to_coordinator::*};
 
 use crate::rig::{Desk, NEVER, NODES, cluster, eventually};
 
@@ -11,6 +13,7 @@ on_both_databases!(
     a_running_coordinator_notices,
     a_node_that_joins_shows_it_however_busy_it_has_been_since,
     a_running_node_shows_it_however_busy_it_has_been_since,
+    nothing_is_denied_while_every_witness_may_be_among_the_dead,
 );
 
 /// Takes a backup, records a blob, and gives what a node has seen by then.
@@ -28,7 +31,7 @@ async fn restore_and_restart(db: &Scratch) -> (Desk, Joined) {
     let seen = move_on(db, &desk).await;
     drop(desk);
     // Calls that were under way may outlive their coordinator, and would notice.
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
     db.restore();
     let desk = Desk::open(db, NEVER).await;
     assert!(desk.call(&Lookup(BLOB)).await.is_err(), "it has heard from no node");
@@ -69,4 +72,28 @@ async fn a_running_node_shows_it_however_busy_it_has_been_since(db: &Scratch) {
     let (desk, seen) = restore_and_restart(db).await;
     assert!(says_restored(desk.heartbeat(seen).await));
     assert!(says_restored(desk.call(&Lookup(BLOB)).await));
+}
+
+/// The nodes are started one by one, and so slowly that the rest count as dead meanwhile.
+async fn nothing_is_denied_while_every_witness_may_be_among_the_dead(db: &Scratch) {
+    let [desk, _] = cluster(db, Duration::from_secs(2)).await;
+    let seen = move_on(db, &desk).await;
+    drop(desk);
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    db.restore();
+    let desk = Desk::open(db, NEVER).await;
+    eventually(async || desk.fleet().await.members.iter().all(Member::is_dead)).await;
+
+    let witnesses = desk.fleet().await.witnesses_needed();
+    for node in witnesses..NODES {
+        desk.join(node, None).await.unwrap();
+    }
+    for _ in 0..20 {
+        let answer = desk.call(&Lookup(BLOB)).await;
+        assert!(answer.is_err(), "{answer:?}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let Joined { cluster, code, tick, .. } = seen;
+    let witness = Witness { cluster, code, epoch: Epoch(1), tick };
+    assert!(says_restored(desk.join(0, Some(witness)).await));
 }

@@ -217,4 +217,6 @@ fn a_new_coordinator_waits_until_it_must_have_heard_a_witness() {
     assert!(fleet.is_witnessed(|node| node.0 < 8));
     fleet.observe(|node| node.0 >= 6, NOW);
     assert!(fleet.is_witnessed(|node| node.0 < 6), "the dead are not waited for");
+    fleet.observe(|node| node.0 >= 5, NOW);
+    assert!(!fleet.is_witnessed(|node| node.0 < 5), "unless they may be all the witnesses");
 }

@@ -1,7 +1,7 @@
 //! Who notices a restored ledger (rule 6).
 //!
-//! The holders of more than f shards note a blob's tick before it has a certificate, and a new
-//! coordinator hears from all but f. So it hears from one of them.
+//! The holders of more than 2f shards note a blob's tick before it has a certificate, and a new
+//! coordinator hears from all but 2f. So it hears from one of them, however slowly they return.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,14 @@ impl Fleet {
         shards
     }
 
-    /// The dead aren't waited for, or a fleet that had lost more than f could never be healed.
+    /// The shards whose holders must note a tick.
+    pub fn witnesses_needed(&self) -> usize {
+        2 * self.code.tolerance() + 1
+    }
+
+    /// Whether a new coordinator has heard enough. With fewer than n − 2f shards nothing could be
+    /// read or healed in any case. Of the living it waits for all but f, which leaves room for
+    /// witnesses that took their seats after the backup.
     pub fn is_witnessed(&self, heard: impl Fn(NodeId) -> bool) -> bool {
         let (mut present, mut awaited) = (0, 0);
         for (node, shards) in self.witnesses() {
@@ -28,6 +35,6 @@ impl Fleet {
                 awaited += shards;
             }
         }
-        present > self.code.tolerance() && awaited <= self.code.tolerance()
+        present + self.witnesses_needed() > self.code.shards() && awaited <= self.code.tolerance()
     }
 }
