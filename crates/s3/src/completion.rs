@@ -66,7 +66,11 @@ impl Archive {
             outcome => return outcome,
         };
         match self.client.ask(&GetObject(target.name)).await {
-            Ok((object, _)) if object.multipart == Some(target.id) => Ok(object),
+            Ok((object, _)) if object.multipart == Some(target.id) => {
+                // The first try may have ended before the nodes had witnessed it (rule 6).
+                self.client.certificate(object.blob).await?;
+                Ok(object)
+            }
             Ok(_) | Err(client::Error::Denied(_)) => Err(refusal.into()),
             Err(unknown) => Err(unknown.into()),
         }

@@ -155,6 +155,24 @@ fn it_is_noticed_without_the_gateway_and_f_shards(ledger: Ledger) {
     start.wait().unwrap();
 }
 
+/// The second gateway finds the upload completed, and can't know how far the first one got.
+#[test]
+fn a_repeated_completion_waits_for_witnesses_too() {
+    let cluster = Cluster::up("--gateways 2");
+    let complete = "AWS_MAX_ATTEMPTS=1 aws s3api complete-multipart-upload --bucket reels --key a \
+        --upload-id $(<id) --multipart-upload file://parts";
+    let upload = "aws s3 mb s3://reels; echo take > take
+        aws s3api create-multipart-upload --bucket reels --key a --query UploadId --output text > id
+        aws s3api upload-part --bucket reels --key a --upload-id $(<id) --part-number 1 \
+            --body take --query '{Parts: [{ETag: ETag, PartNumber: `1`}]}' > parts";
+    shell(&cluster, &format!("{upload}; {complete}"));
+    let again = format!("{complete} --endpoint-url $RCLONE_S3_ENDPOINT");
+    cluster.kill(&nodes(0..20));
+    assert!(shell(&cluster, &format!("{again} 2>&1 || true")).contains("can witness"));
+    cluster.start(&nodes(0..20));
+    shell(&cluster, &again);
+}
+
 fn a_ledger_lost_mid_change_is_rebuilt(ledger: Ledger) {
     let (db, cluster) = up(ledger);
     let mut blobs = cluster.fill();
