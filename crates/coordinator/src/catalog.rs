@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
-use ledger::Txn;
+use ledger::{Fact, Txn};
 use protocol::{Refusal, Tick, catalog::*};
 use wire::Routes;
 
@@ -26,12 +26,20 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(Coordinator::edit::<BeginMultipart>)
         .call(Coordinator::edit::<AddPart>)
         .call(Coordinator::edit::<AbortMultipart>)
-        .call(|me, GetStanding(id)| me.consult(move |txn| txn.standing(id).boxed()))
-        .call(|me, GetRetention| me.consult(|txn| txn.retention().boxed()))
-        .call(|me, ListBuckets| me.consult(|txn| txn.buckets().boxed()))
-        .call(|me, GetBucket(name)| me.consult(|txn| bucket(txn, name).boxed()))
-        .call(|me, GetObject(name)| me.consult(|txn| object(txn, name).boxed()))
-        .call(|me, get: GetMultipart| me.consult(|txn| multipart(txn, get).boxed()))
+        .call(|me, GetStanding(id)| {
+            me.consult(vec![Fact::blob(id), Fact::retention()], move |txn| txn.standing(id).boxed())
+        })
+        .call(|me, GetRetention| me.consult(vec![], |txn| txn.retention().boxed()))
+        .call(|me, ListBuckets| me.consult(vec![], |txn| txn.buckets().boxed()))
+        .call(|me, GetBucket(name)| me.bucket(name))
+        .call(|me, GetObject(name)| {
+            me.consult(vec![Fact::object(&name), Fact::bucket(&name.bucket)], |txn| {
+                object(txn, name).boxed()
+            })
+        })
+        .call(|me, get: GetMultipart| {
+            me.consult(vec![Fact::multipart(get.id)], |txn| multipart(txn, get).boxed())
+        })
         .call(Coordinator::list_blobs)
         .call(Coordinator::list_objects)
         .call(Coordinator::list_multiparts)
@@ -40,14 +48,17 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
 impl Coordinator {
     async fn consult<T: Send + 'static>(
         self: Arc<Self>,
+        facts: Vec<Fact>,
         decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, ledger::Result<T>> + Send + 'static,
     ) -> Reply<T> {
         self.require_witnesses()?;
-        Ok(answer(self.ledger.transact(decide).await)?)
+        Ok(answer(self.ledger.transact(facts, decide).await)?)
     }
 
     async fn edit<E: Decide>(self: Arc<Self>, Once(receipt, edit): Once<E>) -> Reply<E::Outcome> {
-        self.consult(move |txn| once(txn, receipt, |txn| edit.decide(txn).boxed()).boxed()).await
+        let facts = [edit.facts(), vec![Fact::answer_to(receipt)]].concat();
+        self.consult(facts, move |txn| once(txn, receipt, |txn| edit.decide(txn).boxed()).boxed())
+            .await
     }
 
     /// An edit like the others, but for the certificate, which is too big to keep with a receipt.
@@ -56,7 +67,8 @@ impl Coordinator {
         last.into_iter().for_each(|last| self.discard_forgeries(last));
         let (id, signed) =
             (keep.id, keep.source.is_some() && matches!(keep.keeper, Keeper::Hold(_)));
-        let decided = self.clone().consult(move |txn| {
+        let facts = [keep.facts(), vec![Fact::answer_to(receipt)]].concat();
+        let decided = self.clone().consult(facts, move |txn| {
             Box::pin(async move {
                 let kept = once(txn, receipt, |txn| keep.decide(txn).boxed()).await?;
                 Ok((kept, if signed { txn.blob(id).await? } else { None }))
@@ -66,6 +78,11 @@ impl Coordinator {
             Ok((kept, Some(blob))) => Ok(Kept { certificate: Some(self.sign(blob)?), ..kept }),
             other => other.map(|(kept, _)| kept),
         })
+    }
+
+    async fn bucket(self: Arc<Self>, name: String) -> Reply<()> {
+        let facts = vec![Fact::bucket(&name)];
+        self.consult(facts, |txn| async move { txn.require_bucket(&name).await }.boxed()).await
     }
 
     async fn list_blobs(self: Arc<Self>, list: ListBlobs) -> Reply<Vec<Listed>> {
@@ -89,14 +106,9 @@ impl Coordinator {
     }
 
     async fn tick_with_bucket(self: &Arc<Self>, walk: &Walk) -> Reply<Tick> {
-        let name = walk.bucket.clone();
-        let found = self.clone().consult(|txn| bucket(txn, name).boxed()).await?;
+        let found = self.clone().bucket(walk.bucket.clone()).await?;
         Ok(found.map(|()| self.ledger.mirror().tick()))
     }
-}
-
-async fn bucket(txn: &mut Txn, name: String) -> ledger::Result<()> {
-    txn.require_bucket(&name).await
 }
 
 async fn object(txn: &mut Txn, name: Name) -> ledger::Result<(Object, Attributes)> {

@@ -3,16 +3,36 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{Owner, Result, Txn};
+use ledger::{Fact, Owner, Result, Txn};
 use protocol::{MultipartId, Refusal, catalog::*};
 
-use crate::uploads::{certify, choose_stripes, enter_blob, expired};
+use crate::uploads::{certify, choose_stripes, enter_blob, expired, facts_of_blob};
 
 pub trait Decide: Edit {
+    /// What it will read, if it is common enough for that to matter.
+    fn facts(&self) -> Vec<Fact> {
+        vec![]
+    }
+
     fn decide(self, txn: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send;
 }
 
 impl Decide for Keep {
+    fn facts(&self) -> Vec<Fact> {
+        let mut facts = vec![Fact::blob(self.id)];
+        if let Some(source) = &self.source {
+            facts = facts_of_blob(self.id);
+            facts.push(Fact::stripes_of(source.upload.into()));
+            if let Some(id) = source.multipart {
+                facts.extend([Fact::multipart(id), Fact::stripes_of(Owner::Multipart(id))]);
+            }
+        }
+        if let Keeper::Name(naming) = &self.keeper {
+            facts.extend([Fact::bucket(&naming.name.bucket), Fact::object(&naming.name)]);
+        }
+        facts
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<Kept> {
         let Keep { id, source, keeper } = self;
         if let Keeper::Name(naming) = &keeper {
@@ -33,7 +53,7 @@ impl Decide for Keep {
             }
         };
         match keeper {
-            Keeper::Hold(holder) => txn.add_hold(id, &holder).await?,
+            Keeper::Hold(holder) => txn.add_hold(id, &holder),
             Keeper::Name(naming) => {
                 let object = Object { blob: id, ..naming.object };
                 txn.put_object(&naming.name, &object, &naming.attributes).await?
@@ -65,11 +85,15 @@ async fn absorb(txn: &mut Txn, multipart: MultipartId, source: &Source) -> Resul
     if !of_parts.iter().all(|stripe| owned.remove(stripe)) {
         return Err(Denial::NoSuchPart.into());
     }
-    txn.transfer_stripes(Owner::Multipart(multipart), source.upload.into()).await?;
+    txn.transfer_stripes(Owner::Multipart(multipart), source.upload.into());
     txn.end_multipart(multipart).await.map(drop)
 }
 
 impl Decide for DropHolds {
+    fn facts(&self) -> Vec<Fact> {
+        vec![Fact::blob(self.0), Fact::retention()]
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<Standing> {
         let DropHolds(id, holder) = self;
         txn.size_of(id).await?;
@@ -103,6 +127,12 @@ impl Decide for DeleteBucket {
 }
 
 impl Decide for DeleteObjects {
+    fn facts(&self) -> Vec<Fact> {
+        let keys = self.keys.iter().take(DeleteObjects::MOST_KEYS);
+        let names = keys.map(|(key, _)| Name { bucket: self.bucket.clone(), key: key.clone() });
+        names.map(|name| Fact::object(&name)).chain([Fact::bucket(&self.bucket)]).collect()
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<Vec<Answer<()>>> {
         if self.keys.len() > DeleteObjects::MOST_KEYS {
             return Err(Refusal::invalid("those are too many keys for one transaction").into());
@@ -126,11 +156,17 @@ impl Decide for BeginMultipart {
         if let Some(name) = &self.0.name {
             txn.require_bucket(&name.bucket).await?;
         }
-        txn.begin_multipart(&self.0).await
+        txn.begin_multipart(&self.0);
+        Ok(())
     }
 }
 
 impl Decide for AddPart {
+    fn facts(&self) -> Vec<Fact> {
+        let part = Fact::part(self.multipart, self.part.number);
+        vec![Fact::multipart(self.multipart), part, Fact::stripes_of(self.upload.into())]
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         txn.multipart(self.multipart).await?;
         let stripes = choose_stripes(txn, self.upload, &self.stripes).await?;

@@ -149,7 +149,7 @@ impl Coordinator {
 
     /// Answers from the mirror, once it has all that was committed before this call.
     async fn current<T>(&self, answer: impl FnOnce(&Mirror) -> T) -> Result<T, Refusal> {
-        self.ledger.transact(|_| async { Ok(()) }.boxed()).await?;
+        self.ledger.transact(vec![], |_| async { Ok(()) }.boxed()).await?;
         self.mirrored(answer)
     }
 }

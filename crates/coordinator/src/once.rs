@@ -27,6 +27,6 @@ pub async fn once<T: Serialize + DeserializeOwned>(
         Err(Error::Refused(invalid @ Refusal::Invalid(_))) => Err(invalid),
         other => Ok(other?),
     };
-    txn.note_answer(receipt, &first).await?;
+    txn.note_answer(receipt, &first);
     Ok(first??)
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::{Mirror, Owner, Txn};
+use ledger::{Fact, Mirror, Owner, Txn};
 use protocol::{
     ContentId, Epoch, Receipt, Refusal, StripeSet,
     catalog::Once,
@@ -69,7 +69,7 @@ impl Coordinator {
         receipt: Receipt,
         order: impl FnOnce(&mut Txn) -> Result<(), Refusal> + Send + 'static,
     ) -> Reply<()> {
-        let obeyed = self.ledger.transact(move |txn| {
+        let obeyed = self.ledger.transact(vec![Fact::answer_to(receipt)], move |txn| {
             once(txn, receipt, |txn| async { Ok(order(txn)?) }.boxed()).boxed()
         });
         Ok(answer(obeyed.await)?)

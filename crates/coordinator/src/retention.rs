@@ -1,6 +1,6 @@
 //! Letting go of what nobody wants: blobs past their grace, and abandoned uploads.
 
-use ledger::Txn;
+use ledger::{Fact, Txn};
 
 /// A round stops deleting once it has dropped this many stripes, since uploads wait for its lock.
 const STRIPES_A_ROUND: usize = 512;
@@ -8,6 +8,11 @@ const STRIPES_A_ROUND: usize = 512;
 /// A blob's or an upload's own statements cost about as much as this many stripes. So five rounds
 /// a second delete 150 small blobs, where the archive takes in 7.
 const OVERHEAD: usize = 16;
+
+/// What [`collect`] reads when nothing is due.
+pub fn facts() -> Vec<Fact> {
+    vec![Fact::retention(), Fact::longest_in_grace(), Fact::longest_silent_multipart()]
+}
 
 pub async fn collect(txn: &mut Txn) -> ledger::Result<()> {
     let retention = txn.retention().await?;
@@ -20,5 +25,6 @@ pub async fn collect(txn: &mut Txn) -> ledger::Result<()> {
         }
         work += blob.into_iter().chain(upload).map(|stripes| OVERHEAD + stripes).sum::<usize>();
     }
-    txn.forget_old_answers().await
+    txn.forget_old_answers();
+    Ok(())
 }

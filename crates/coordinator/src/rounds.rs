@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::Txn;
+use ledger::{Fact, Txn};
 use protocol::{
     Epoch, Incarnation, NodeId, PublicKey, Refusal,
     fleet::Readiness,
@@ -103,7 +103,9 @@ impl Coordinator {
                 slice_bytes,
             }
         };
-        if let Some(census) = self.ledger.transact(|txn| round.decide(txn).boxed()).await? {
+        if let Some(census) =
+            self.ledger.transact(round.facts(), |txn| round.decide(txn).boxed()).await?
+        {
             self.progress(&self.ledger.mirror(), &census);
             let (fleet, now) =
                 self.mirrored(|mirror| (mirror.view().fleet.clone(), mirror.now()))?;
@@ -130,6 +132,14 @@ impl Coordinator {
 }
 
 impl Round {
+    fn facts(&self) -> Vec<Fact> {
+        let mut facts = retention::facts();
+        if self.heard.is_some() {
+            facts.extend([Fact::document("census"), Fact::longest_silent_session()]);
+        }
+        facts
+    }
+
     async fn decide(self, txn: &mut Txn) -> ledger::Result<Option<Census>> {
         let now = txn.now();
         let census = match &self.heard {

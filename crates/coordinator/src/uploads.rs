@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::{Mirror, Txn};
+use ledger::{Fact, Mirror, Owner, Txn};
 use protocol::{
     Blob, Certificate, CertifiedStripe, ContentId, Lease, Refusal, StripeId, Tick, UploadId,
     fleet::NoQuorum,
@@ -29,7 +29,10 @@ impl Coordinator {
 
     pub(crate) async fn renew(self: Arc<Self>, call: Renew) -> Result<Renewed, Refusal> {
         self.require_witnesses()?;
-        let leases = self.ledger.transact(|txn| renew(txn, call).boxed()).await?;
+        let wanted =
+            self.ledger.mirror().view().fleet.volumes().filter(|v| call.wanted.contains(v));
+        let facts = wanted.map(Fact::last_lease).chain([Fact::uploads_of(call.session)]).collect();
+        let leases = self.ledger.transact(facts, |txn| renew(txn, call).boxed()).await?;
         self.mirrored(|mirror| Renewed { leases, volume_bytes: mirror.volume_bytes() })
     }
 
@@ -38,7 +41,7 @@ impl Coordinator {
         mut call: Certify,
     ) -> Result<Result<(), Setback>, Refusal> {
         self.discard_forgeries(&mut call);
-        Ok(self.ledger.transact(|txn| certify(txn, call).boxed()).await?)
+        Ok(self.ledger.transact(vec![], |txn| certify(txn, call).boxed()).await?)
     }
 
     pub(crate) fn discard_forgeries(&self, Certify { acks, epoch, stripe, .. }: &mut Certify) {
@@ -69,7 +72,7 @@ impl Coordinator {
     /// Finds a blob for certain, or finds for certain that there is none (rule 5).
     async fn prove(&self, id: ContentId) -> Result<Option<Blob>, Refusal> {
         self.require_witnesses()?;
-        Ok(self.ledger.transact(move |txn| txn.blob(id).boxed()).await?)
+        Ok(self.ledger.transact(facts_of_blob(id), move |txn| txn.blob(id).boxed()).await?)
     }
 
     pub(crate) fn sign(&self, blob: Blob) -> Result<Certificate, Refusal> {
@@ -81,16 +84,20 @@ impl Coordinator {
     }
 }
 
+pub fn facts_of_blob(id: ContentId) -> Vec<Fact> {
+    vec![Fact::blob(id), Fact::stripes_of(Owner::Blob(id))]
+}
+
 async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32>> {
     let Renew { session, leases: in_use, wanted, uploads, next_upload } = call;
-    txn.renew_session(session).await?;
+    txn.renew_session(session);
     for upload @ UploadId { serial, .. } in txn.uploads_of(session).await? {
         if serial < next_upload && !uploads.contains(&serial) {
             txn.drop_stripes_of(upload.into()).await?;
         }
     }
     let mut open = BTreeMap::new();
-    for lease in txn.leases_of(session).await? {
+    for lease in txn.leases_of(session) {
         if in_use.contains(&lease) {
             open.insert(lease, txn.live_stripes(lease).await?);
         } else {
@@ -140,7 +147,7 @@ pub async fn enter_blob(
     let stripes = choose_stripes(txn, upload, stripes).await?;
     let size = stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
     let blob = Blob { id, size, stripes };
-    txn.add_blob(&blob, upload.into()).await?;
+    txn.add_blob(&blob, upload.into());
     Ok((blob, true))
 }
 

@@ -2,59 +2,104 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Blob, ContentId, StripeId};
-use sqlx::{AnyConnection, query, query_as};
+use protocol::{Blob, CertifiedStripe, ContentId, StripeId};
+use sqlx::{AnyConnection, query_as};
 
-use crate::{Error, Owner, Result, Txn, decode, encode, stripes};
+use crate::{Error, Fact, Owner, Result, Txn, decode, dialogue::Rows, encode, key, sql::sql};
 
-/// Outside a transaction, `None` proves nothing.
-pub async fn find(db: &mut AnyConnection, id: ContentId) -> Result<Option<Blob>> {
-    let row: Option<(i64, Vec<u8>)> = query_as("SELECT size, stripes FROM blobs WHERE id = $1")
-        .bind(id.0.to_vec())
-        .fetch_optional(&mut *db)
-        .await?;
-    let Some((size, order)) = row else { return Ok(None) };
-    let owned = stripes::owned_by(db, Owner::Blob(id)).await?;
-    let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
-    let mut stripes = vec![];
-    for stripe in decode::<Vec<StripeId>>(&order)? {
-        // After a rebuild a blob may share a stripe, and so not own it.
-        let found = match owned.remove(&stripe) {
-            None => stripes::find(db, stripe).await?,
-            owned => owned,
-        };
-        // Not "there is no such blob", since there is. Outside a transaction it was just deleted.
-        stripes.push(found.ok_or_else(|| Error::Unusable(format!("blob {id} lacks a stripe")))?);
+/// A blob's row, and those of its stripes that have been found.
+struct Pieces {
+    size: i64,
+    order: Vec<StripeId>,
+    found: BTreeMap<StripeId, CertifiedStripe>,
+}
+
+impl Pieces {
+    fn new((order, size): &(Vec<u8>, i64)) -> Result<Pieces> {
+        Ok(Pieces { size: *size, order: decode(order)?, found: BTreeMap::new() })
     }
-    Ok(Some(Blob { id, size: size as u64, stripes }))
+
+    fn add(&mut self, rows: &Rows) -> Result<()> {
+        for (row, _) in rows {
+            let certified: CertifiedStripe = decode(row)?;
+            self.found.insert(certified.stripe.id, certified);
+        }
+        Ok(())
+    }
+
+    /// After a rebuild a blob may share a stripe, and so not own it. These are their keys.
+    fn lacking(&self) -> Vec<i64> {
+        let lacking = self.order.iter().filter(|id| !self.found.contains_key(id));
+        lacking.map(|id| key(id.volume, id.number)).collect()
+    }
+
+    fn into_blob(self, id: ContentId) -> Result<Blob> {
+        let stripes: Option<_> = self.order.iter().map(|id| self.found.get(id).cloned()).collect();
+        // Not "there is no such blob", since there is.
+        let stripes =
+            stripes.ok_or_else(|| Error::Unusable(format!("blob {id} lacks a stripe")))?;
+        Ok(Blob { id, size: self.size as u64, stripes })
+    }
+}
+
+const A_STRIPE: &str = "SELECT certified, id FROM stripes WHERE id = $1";
+
+/// Outside a transaction, where `None` proves nothing.
+pub async fn find(db: &mut AnyConnection, id: ContentId) -> Result<Option<Blob>> {
+    let rows: Rows = query_as(
+        "SELECT stripes, size FROM blobs WHERE id = $1
+         UNION ALL SELECT certified, -1 FROM stripes WHERE owner = $2",
+    )
+    .bind(id.0.to_vec())
+    .bind(encode(&Owner::Blob(id)))
+    .fetch_all(&mut *db)
+    .await?;
+    let (blob, owned): (Rows, Rows) = rows.into_iter().partition(|(_, size)| *size >= 0);
+    let Some(row) = blob.first() else { return Ok(None) };
+    let mut pieces = Pieces::new(row)?;
+    pieces.add(&owned)?;
+    for key in pieces.lacking() {
+        pieces.add(&query_as(A_STRIPE).bind(key).fetch_all(&mut *db).await?)?;
+    }
+    pieces.into_blob(id).map(Some)
+}
+
+impl Fact {
+    /// Only whether it exists, and its size. All of it takes [`Fact::stripes_of`] too.
+    pub fn blob(id: ContentId) -> Fact {
+        Fact::keyed("blobs", sql!("SELECT stripes, size FROM blobs WHERE id = $1", id.0))
+    }
 }
 
 impl Txn {
     pub async fn blob(&mut self, id: ContentId) -> Result<Option<Blob>> {
-        find(&mut self.db, id).await
+        let Some(row) = self.db.fact(Fact::blob(id)).await?.first() else { return Ok(None) };
+        let mut pieces = Pieces::new(row)?;
+        pieces.add(self.db.fact(Fact::stripes_of(Owner::Blob(id))).await?)?;
+        for key in pieces.lacking() {
+            pieces.add(&self.db.query(sql!(A_STRIPE, key)).await?)?;
+        }
+        pieces.into_blob(id).map(Some)
     }
 
     /// Records a new blob, whose stripes must be exactly those that `from` owns.
-    pub async fn add_blob(&mut self, blob: &Blob, from: Owner) -> Result<()> {
-        let order: Vec<StripeId> = blob.stripes.iter().map(|s| s.stripe.id).collect();
-        query("INSERT INTO blobs VALUES ($1, $2, $3)")
-            .bind(blob.id.0.to_vec())
-            .bind(blob.size as i64)
-            .bind(encode(&order))
-            .execute(&mut self.db)
-            .await?;
+    pub fn add_blob(&mut self, blob: &Blob, from: Owner) {
+        let order = encode(&blob.stripes.iter().map(|s| s.stripe.id).collect::<Vec<_>>());
+        let size = blob.size as i64;
+        self.db
+            .write_keys(sql!("INSERT INTO blobs VALUES ($1, $2, $3)", blob.id.0, size, &order[..]))
+            .amend(&Fact::blob(blob.id), |rows| rows.push((order, size)));
         self.head.blobs += 1;
         self.head.bytes += blob.size;
-        self.transfer_stripes(from, Owner::Blob(blob.id)).await
+        self.transfer_stripes(from, Owner::Blob(blob.id))
     }
 
-    pub async fn add_hold(&mut self, id: ContentId, holder: &str) -> Result<()> {
-        self.reprieve(id).await?;
-        query("INSERT INTO holds VALUES ($1, $2) ON CONFLICT DO NOTHING")
-            .bind(id.0.to_vec())
-            .bind(holder)
-            .execute(&mut self.db)
-            .await?;
-        Ok(())
+    pub fn add_hold(&mut self, id: ContentId, holder: &str) {
+        self.reprieve(id);
+        self.db.write(sql!(
+            "INSERT INTO holds VALUES ($1, $2) ON CONFLICT DO NOTHING",
+            id.0,
+            holder
+        ))
     }
 }

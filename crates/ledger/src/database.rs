@@ -4,17 +4,24 @@ use std::time::Duration;
 
 use futures::{FutureExt, future::select_ok};
 use rustix::time::{ClockId, clock_gettime};
-use sqlx::{AnyConnection, AssertSqlSafe, Connection, query, query_as, query_scalar, raw_sql};
+use sqlx::{
+    AnyConnection, AssertSqlSafe, ConnectOptions, any::AnyConnectOptions, query, query_scalar,
+    raw_sql,
+};
 use tokio::time::timeout;
 
-use crate::{Error, Result};
+use crate::{
+    Error, Result,
+    dialogue::Dialogue,
+    sql::{Sql, sql},
+};
 
 const MIGRATIONS: &[&str] =
     &[include_str!("../migrations/1_archive.sql"), include_str!("../migrations/2_catalog.sql")];
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 
-struct Dialect {
+pub struct Dialect {
     /// Run on each new connection.
     setup: &'static str,
     /// Lets a transaction hold the lock for as long as it takes.
@@ -28,6 +35,11 @@ struct Dialect {
     /// of each coordinator in turn, and two that disagreed would gain a second at every turn.
     goes_by_uptime: bool,
     begin_migration: &'static str,
+    /// What makes a value of hexadecimal digits.
+    pub around_bytes: (&'static str, &'static str),
+    pub around_text: (&'static str, &'static str),
+    /// Its own word for bytes, or for finding some among others.
+    own_word: (&'static str, &'static str),
 }
 
 const SQLITE: Dialect = Dialect {
@@ -40,6 +52,9 @@ const SQLITE: Dialect = Dialect {
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
     goes_by_uptime: true,
     begin_migration: "BEGIN IMMEDIATE",
+    around_bytes: ("x'", "'"),
+    around_text: ("CAST(x'", "' AS TEXT)"),
+    own_word: ("BYTEA", "BLOB"),
 };
 
 const POSTGRES: Dialect = Dialect {
@@ -55,13 +70,18 @@ const POSTGRES: Dialect = Dialect {
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
     goes_by_uptime: false,
     begin_migration: "BEGIN; SELECT pg_advisory_xact_lock(0)",
+    around_bytes: (r"E'\\x", "'::bytea"),
+    around_text: (r"convert_from(E'\\x", "', 'UTF8')"),
+    own_word: ("instr(", "pg_catalog.position("),
 };
 
-/// Puts a statement in the database's own words for bytes, and for finding some among others.
-pub fn translate(db: &AnyConnection, sql: &str) -> String {
-    match db.backend_name() {
-        "PostgreSQL" => sql.replace("instr(", "pg_catalog.position("),
-        _ => sql.replace("BYTEA", "BLOB"),
+impl Dialect {
+    pub fn of(db: &AnyConnection) -> &'static Dialect {
+        if db.backend_name() == "PostgreSQL" { &POSTGRES } else { &SQLITE }
+    }
+
+    pub fn translate(&self, sql: &str) -> String {
+        sql.replace(self.own_word.0, self.own_word.1)
     }
 }
 
@@ -98,7 +118,9 @@ impl Database {
     }
 
     async fn connect_to(&self, url: &str) -> Result<AnyConnection> {
-        let mut db = AnyConnection::connect(url).await?;
+        // Statements carry their values, and a slow one would put them in the log.
+        let mut db =
+            url.parse::<AnyConnectOptions>()?.disable_statement_logging().connect().await?;
         if db.backend_name() == "PostgreSQL"
             && query_scalar("SELECT pg_is_in_recovery()").fetch_one(&mut db).await?
         {
@@ -113,15 +135,16 @@ impl Database {
         Ok(())
     }
 
-    /// Begins a transaction, takes the lock, and gives the head's row.
-    pub async fn begin(&self, db: &mut AnyConnection) -> Result<(i64, i64, i64, i64, i64, i64)> {
-        raw_sql(self.dialect.begin).execute(&mut *db).await?;
-        let mut lock = query_as(self.dialect.lock);
-        if self.dialect.goes_by_uptime {
-            let uptime = clock_gettime(ClockId::Monotonic);
-            lock = lock.bind(uptime.tv_sec * 1000 + uptime.tv_nsec / 1_000_000);
+    /// Begins a transaction, and gives the statement that takes its lock and reads the head.
+    pub async fn begin(&self, db: &mut Dialogue) -> Result<Sql> {
+        if !self.dialect.goes_by_uptime {
+            db.write(sql!(self.dialect.begin));
+            return Ok(sql!(self.dialect.lock));
         }
-        Ok(lock.fetch_one(db).await?)
+        // The time is taken after any wait.
+        db.exchange(vec![sql!(self.dialect.begin)]).await?;
+        let uptime = clock_gettime(ClockId::Monotonic);
+        Ok(sql!(self.dialect.lock, uptime.tv_sec * 1000 + uptime.tv_nsec / 1_000_000))
     }
 
     pub async fn migrate(&self, db: &mut AnyConnection) -> Result<()> {
@@ -137,7 +160,7 @@ impl Database {
             )));
         };
         for (version, sql) in (done + 1..).zip(missing) {
-            raw_sql(AssertSqlSafe(translate(db, sql))).execute(&mut *db).await?;
+            raw_sql(AssertSqlSafe(self.dialect.translate(sql))).execute(&mut *db).await?;
             query("INSERT INTO migrations VALUES ($1)").bind(version).execute(&mut *db).await?;
         }
         raw_sql("COMMIT").execute(db).await?;

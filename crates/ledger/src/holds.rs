@@ -9,9 +9,9 @@ use protocol::{
     ContentId,
     catalog::{Denial, Listed, PAGE, Retention, Standing},
 };
-use sqlx::{AnyConnection, query, query_as, query_scalar};
+use sqlx::{AnyConnection, query_as};
 
-use crate::{Owner, Result, Txn, decode};
+use crate::{Fact, Owner, Result, Txn, decode, dialogue::parse, sql::sql};
 
 /// Of a blob's holds, and of its names.
 const SHOWN: i64 = 100;
@@ -34,6 +34,20 @@ pub async fn list(
     rows.iter().map(|(id, size)| Ok(Listed { id: decode(id)?, size: *size as u64 })).collect()
 }
 
+impl Fact {
+    pub fn retention() -> Fact {
+        Fact::document("retention")
+    }
+
+    pub fn longest_in_grace() -> Fact {
+        let select = "SELECT blob, since_ms FROM deletions WHERE since_ms IS NOT NULL
+                      ORDER BY since_ms LIMIT 1";
+        Fact::broad("deletions", sql!(select))
+    }
+}
+
+const DELETION: &str = "SELECT since_ms FROM deletions WHERE blob = $1";
+
 impl Txn {
     pub async fn retention(&mut self) -> Result<Retention> {
         Ok(self.document("retention").await?.unwrap_or_default())
@@ -46,32 +60,26 @@ impl Txn {
 
     /// The size of a blob that exists.
     pub async fn size_of(&mut self, id: ContentId) -> Result<u64> {
-        let size: Option<i64> = query_scalar("SELECT size FROM blobs WHERE id = $1")
-            .bind(id.0.to_vec())
-            .fetch_optional(&mut self.db)
-            .await?;
-        match size {
-            Some(size) => Ok(size as u64),
-            None if self.deletion(id).await?.is_some() => Err(Denial::Deleted.into()),
-            None => Err(Denial::NoSuchBlob.into()),
+        if let Some(&(_, size)) = self.db.fact(Fact::blob(id)).await?.first() {
+            return Ok(size as u64);
         }
+        let deleted = self.db.first::<()>(sql!(DELETION, id.0)).await?.is_some();
+        Err(if deleted { Denial::Deleted } else { Denial::NoSuchBlob }.into())
     }
 
     pub async fn standing(&mut self, id: ContentId) -> Result<Standing> {
-        let size = self.size_of(id).await?;
-        let holds = query_scalar("SELECT holder FROM holds WHERE blob = $1 ORDER BY 1 LIMIT $2")
-            .bind(id.0.to_vec())
-            .bind(SHOWN)
-            .fetch_all(&mut self.db)
-            .await?;
-        let paths: Vec<Vec<u8>> = query_scalar("SELECT path FROM objects WHERE blob = $1 LIMIT $2")
-            .bind(id.0.to_vec())
-            .bind(SHOWN)
-            .fetch_all(&mut self.db)
-            .await?;
-        let names = paths.iter().map(|path| String::from_utf8_lossy(path).into()).collect();
-        let grace = self.retention().await?.grace();
-        let grace_left_seconds = self.deletion(id).await?.flatten().map(|since_ms| {
+        let (size, grace) = (self.size_of(id).await?, self.retention().await?.grace());
+        let found = self.db.exchange(vec![
+            sql!("SELECT holder FROM holds WHERE blob = $1 ORDER BY 1 LIMIT $2", id.0, SHOWN),
+            sql!("SELECT path FROM objects WHERE blob = $1 LIMIT $2", id.0, SHOWN),
+            sql!(DELETION, id.0),
+        ]);
+        let found = found.await?;
+        let holds = parse(&found[0])?.into_iter().map(|(holder,)| holder).collect();
+        let paths: Vec<(Vec<u8>,)> = parse(&found[1])?;
+        let names = paths.iter().map(|(path,)| String::from_utf8_lossy(path).into()).collect();
+        let since_ms: Option<i64> = parse(&found[2])?.pop().and_then(|(since_ms,)| since_ms);
+        let grace_left_seconds = since_ms.map(|since_ms| {
             let spent = self.now().saturating_sub(Duration::from_millis(since_ms as u64));
             grace.saturating_sub(spent).as_secs()
         });
@@ -80,71 +88,51 @@ impl Txn {
 
     /// Drops one token's hold on a blob that exists, or with `None` everybody's.
     pub async fn drop_holds(&mut self, id: ContentId, holder: Option<String>) -> Result<()> {
-        let dropped = query("DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder)")
-            .bind(id.0.to_vec())
-            .bind(holder.clone())
-            .execute(&mut self.db)
-            .await?;
+        let dropped = self.db.first::<()>(sql!(
+            "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder) RETURNING 1",
+            id.0,
+            holder.as_deref(),
+        ));
         // A token that had no hold has no say, even over a blob that nothing is known to keep.
-        if dropped.rows_affected() > 0 || holder.is_none() {
-            self.reconsider(id).await?;
+        if dropped.await?.is_some() || holder.is_none() {
+            self.reconsider(id);
         }
         Ok(())
     }
 
     /// Ends a blob's grace, or forgets that it had gone.
-    pub(crate) async fn reprieve(&mut self, id: ContentId) -> Result<()> {
+    pub(crate) fn reprieve(&mut self, id: ContentId) {
         self.changes();
-        query("DELETE FROM deletions WHERE blob = $1")
-            .bind(id.0.to_vec())
-            .execute(&mut self.db)
-            .await?;
-        Ok(())
+        self.db.write(sql!("DELETE FROM deletions WHERE blob = $1", id.0));
     }
 
     /// Begins a blob's grace, if nothing keeps it any more.
-    pub(crate) async fn reconsider(&mut self, id: ContentId) -> Result<()> {
+    pub(crate) fn reconsider(&mut self, id: ContentId) {
         self.changes();
-        query(
+        self.db.write(sql!(
             "INSERT INTO deletions SELECT $1, $2
              WHERE NOT EXISTS (SELECT 1 FROM holds WHERE blob = $1)
                AND NOT EXISTS (SELECT 1 FROM objects WHERE blob = $1)
              ON CONFLICT (blob) DO UPDATE SET since_ms = coalesce(deletions.since_ms, $2)",
-        )
-        .bind(id.0.to_vec())
-        .bind(self.ms_ago(Duration::ZERO))
-        .execute(&mut self.db)
-        .await?;
-        Ok(())
+            id.0,
+            self.ms_ago(Duration::ZERO),
+        ));
     }
 
     /// Deletes the blob whose grace began first, if it is over. Says how many stripes that was.
     pub async fn delete_a_blob(&mut self, grace: Duration) -> Result<Option<usize>> {
-        let due: Option<Vec<u8>> = query_scalar(
-            "SELECT blob FROM deletions WHERE since_ms IS NOT NULL AND since_ms < $1
-             ORDER BY since_ms LIMIT 1",
-        )
-        .bind(self.ms_ago(grace))
-        .fetch_optional(&mut self.db)
-        .await?;
+        let due: Option<ContentId> = self.due(Fact::longest_in_grace(), grace).await?;
         let Some(id) = due else { return Ok(None) };
         self.changes();
-        query("UPDATE deletions SET since_ms = NULL WHERE blob = $1")
-            .bind(id.clone())
-            .execute(&mut self.db)
-            .await?;
+        self.db.write(sql!("UPDATE deletions SET since_ms = NULL WHERE blob = $1", id.0));
+        // All that is needed from here on comes with the next trip.
+        self.db.foresee([Fact::stripes_of(Owner::Blob(id)), Fact::longest_in_grace()]);
         // It is there. But were it not, an error here would stop every round, and so every change.
-        let size: Option<i64> = query_scalar("DELETE FROM blobs WHERE id = $1 RETURNING size")
-            .bind(id.clone())
-            .fetch_optional(&mut self.db)
-            .await?;
-        self.head.blobs -= u64::from(size.is_some());
-        self.head.bytes -= size.unwrap_or(0) as u64;
-        Ok(Some(self.drop_stripes_of(Owner::Blob(decode(&id)?)).await?))
-    }
-
-    async fn deletion(&mut self, id: ContentId) -> Result<Option<Option<i64>>> {
-        let since = query_scalar("SELECT since_ms FROM deletions WHERE blob = $1");
-        Ok(since.bind(id.0.to_vec()).fetch_optional(&mut self.db).await?)
+        let delete = sql!("DELETE FROM blobs WHERE id = $1 RETURNING size", id.0);
+        if let Some((size,)) = self.db.first::<(i64,)>(delete).await? {
+            self.head.blobs -= 1;
+            self.head.bytes -= size as u64;
+        }
+        Ok(Some(self.drop_stripes_of(Owner::Blob(id)).await?))
     }
 }

@@ -1,14 +1,16 @@
 //! Gateways' sessions, and the blocks of stripe numbers that they lease.
 
-use std::{collections::btree_map::Entry, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use protocol::{Lease, Session, StripeSet, Tick, Volume};
-use sqlx::{AnyConnection, AssertSqlSafe, query, query_as, query_scalar};
+use sqlx::{AnyConnection, any::AnyRow, query};
 
-use crate::{Result, Txn, decode, encode, key};
-
-/// Leases written in one statement. Each count is a statement of its own to prepare and keep.
-const ROWS_AT_ONCE: usize = 32;
+use crate::{
+    Fact, Result, Txn, decode,
+    dialogue::parse,
+    encode, key,
+    sql::{Sql, sql},
+};
 
 #[derive(Clone, Debug)]
 pub struct LeaseRow {
@@ -23,14 +25,18 @@ pub struct LeaseRow {
 type Columns = (i64, Option<i64>, Vec<u8>, i64, i64);
 
 impl LeaseRow {
-    fn parse((id, session, live, bytes, tick): Columns) -> Result<LeaseRow> {
-        Ok(LeaseRow {
-            lease: lease_of(id),
-            session: session.map(|id| Session(id as u64)),
-            live: decode(&live)?,
-            bytes: bytes as u64,
-            tick: Tick(tick as u64),
-        })
+    pub fn parse(rows: &[AnyRow]) -> Result<Vec<LeaseRow>> {
+        let rows: Vec<Columns> = parse(rows)?;
+        let rows = rows.into_iter().map(|(id, session, live, bytes, tick)| {
+            Ok(LeaseRow {
+                lease: lease_of(id),
+                session: session.map(|id| Session(id as u64)),
+                live: decode(&live)?,
+                bytes: bytes as u64,
+                tick: Tick(tick as u64),
+            })
+        });
+        rows.collect()
     }
 }
 
@@ -38,78 +44,77 @@ fn lease_of(id: i64) -> Lease {
     Lease { volume: Volume((id >> 32) as u16), block: id as u32 }
 }
 
-pub async fn changed_after(db: &mut AnyConnection, tick: Tick) -> Result<Vec<LeaseRow>> {
-    let rows = query_as("SELECT id, session, live, bytes, tick FROM leases WHERE tick > $1")
-        .bind(tick.0 as i64)
-        .fetch_all(db)
-        .await?;
-    rows.into_iter().map(LeaseRow::parse).collect()
+pub async fn all(db: &mut AnyConnection) -> Result<Vec<LeaseRow>> {
+    LeaseRow::parse(&query("SELECT * FROM leases").fetch_all(db).await?)
+}
+
+pub fn changed_after(tick: Tick) -> Sql {
+    sql!("SELECT * FROM leases WHERE tick > $1", tick.0 as i64)
+}
+
+pub fn open() -> Sql {
+    sql!("SELECT * FROM leases WHERE session IS NOT NULL")
+}
+
+impl Fact {
+    pub fn last_lease(volume: Volume) -> Fact {
+        let select =
+            "SELECT live, id FROM leases WHERE id BETWEEN $1 AND $2 ORDER BY id DESC LIMIT 1";
+        Fact::keyed("leases", sql!(select, key(volume, 0), key(volume, u32::MAX)))
+    }
+
+    pub fn longest_silent_session() -> Fact {
+        let select = "SELECT $1, renewed_ms FROM sessions ORDER BY renewed_ms LIMIT 1";
+        Fact::broad("sessions", sql!(select, vec![]))
+    }
 }
 
 impl Txn {
-    pub async fn renew_session(&mut self, session: Session) -> Result<()> {
-        query(
+    pub fn renew_session(&mut self, session: Session) {
+        self.db.write(sql!(
             "INSERT INTO sessions VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET renewed_ms = $2",
-        )
-        .bind(session.0 as i64)
-        .bind(self.now().as_millis() as i64)
-        .execute(&mut self.db)
-        .await?;
-        Ok(())
+            session.0 as i64,
+            self.ms_ago(Duration::ZERO),
+        ));
     }
 
     pub async fn sessions_silent_for(&mut self, silence: Duration) -> Result<Vec<Session>> {
-        let ids: Vec<i64> = query_scalar("SELECT id FROM sessions WHERE renewed_ms < $1")
-            .bind(self.now().saturating_sub(silence).as_millis() as i64)
-            .fetch_all(&mut self.db)
-            .await?;
-        Ok(ids.into_iter().map(|id| Session(id as u64)).collect())
+        if self.due::<()>(Fact::longest_silent_session(), silence).await?.is_none() {
+            return Ok(vec![]);
+        }
+        let silent = sql!("SELECT id FROM sessions WHERE renewed_ms < $1", self.ms_ago(silence));
+        let ids: Vec<(i64,)> = self.db.query(silent).await?;
+        Ok(ids.into_iter().map(|(id,)| Session(id as u64)).collect())
     }
 
     /// Closes a session's leases and drops the stripes of its uploads.
     pub async fn end_session(&mut self, session: Session) -> Result<()> {
-        for lease in self.leases_of(session).await? {
+        for lease in self.leases_of(session) {
             self.close_lease(lease).await?;
         }
         for upload in self.uploads_of(session).await? {
             self.drop_stripes_of(upload.into()).await?;
         }
-        query("DELETE FROM sessions WHERE id = $1")
-            .bind(session.0 as i64)
-            .execute(&mut self.db)
-            .await?;
+        self.db.write(sql!("DELETE FROM sessions WHERE id = $1", session.0 as i64));
         Ok(())
     }
 
     /// The session's open leases.
-    pub async fn leases_of(&mut self, session: Session) -> Result<Vec<Lease>> {
-        let ids: Vec<i64> = query_scalar("SELECT id FROM leases WHERE session = $1 ORDER BY id")
-            .bind(session.0 as i64)
-            .fetch_all(&mut self.db)
-            .await?;
-        let closed = |lease: &Lease| self.leases.get(lease).is_some_and(|l| l.0.session.is_none());
-        Ok(ids.into_iter().map(lease_of).filter(|lease| !closed(lease)).collect())
+    pub fn leases_of(&self, session: Session) -> Vec<Lease> {
+        let rows = self.leases.values().filter(|(row, _)| row.session == Some(session));
+        rows.map(|(row, _)| row.lease).collect()
     }
 
     /// Leases the volume's next block.
     pub async fn grant_lease(&mut self, session: Session, volume: Volume) -> Result<Lease> {
-        let last: Option<i64> = query_scalar(
-            "SELECT id FROM leases WHERE id BETWEEN $1 AND $2 ORDER BY id DESC LIMIT 1",
-        )
-        .bind(key(volume, 0))
-        .bind(key(volume, u32::MAX))
-        .fetch_optional(&mut self.db)
-        .await?;
-        let lease = Lease { volume, block: last.map_or(0, |id| lease_of(id).block + 1) };
-        let tick = self.changes();
-        query("INSERT INTO leases VALUES ($1, $2, $3, 0, $4)")
-            .bind(key(volume, lease.block))
-            .bind(session.0 as i64)
-            .bind(encode(&StripeSet::new()))
-            .bind(tick.0 as i64)
-            .execute(&mut self.db)
-            .await?;
-        self.change_lease(lease, |_| {}).await?;
+        let written =
+            self.db.fact(Fact::last_lease(volume)).await?.first().map(|row| lease_of(row.1));
+        // One that this transaction has granted is not in the table yet.
+        let blocks = Lease { volume, block: 0 }..=Lease { volume, block: u32::MAX };
+        let last = written.max(self.leases.range(blocks).next_back().map(|(lease, _)| *lease));
+        let lease = Lease { volume, block: last.map_or(0, |last| last.block + 1) };
+        let (session, live, tick) = (Some(session), StripeSet::new(), self.changes());
+        self.leases.insert(lease, (LeaseRow { lease, session, live, bytes: 0, tick }, true));
         Ok(lease)
     }
 
@@ -127,16 +132,23 @@ impl Txn {
     }
 
     pub(crate) async fn lease(&mut self, lease: Lease) -> Result<Option<&mut (LeaseRow, bool)>> {
-        if let Entry::Vacant(entry) = self.leases.entry(lease)
-            && let Some(columns) =
-                query_as("SELECT id, session, live, bytes, tick FROM leases WHERE id = $1")
-                    .bind(key(lease.volume, lease.block))
-                    .fetch_optional(&mut self.db)
-                    .await?
-        {
-            entry.insert((LeaseRow::parse(columns)?, false));
-        }
+        self.fetch_leases([lease].into()).await?;
         Ok(self.leases.get_mut(&lease))
+    }
+
+    /// Reads those that aren't at hand, in one trip.
+    pub(crate) async fn fetch_leases(&mut self, mut leases: BTreeSet<Lease>) -> Result<()> {
+        leases.retain(|lease| !self.leases.contains_key(lease));
+        if leases.is_empty() {
+            return Ok(());
+        }
+        let select =
+            |at: &Lease| sql!("SELECT * FROM leases WHERE id = $1", key(at.volume, at.block));
+        for rows in self.db.exchange(leases.iter().map(select).collect()).await? {
+            self.leases
+                .extend(LeaseRow::parse(&rows)?.into_iter().map(|row| (row.lease, (row, false))));
+        }
+        Ok(())
     }
 
     pub(crate) async fn change_lease(
@@ -153,33 +165,24 @@ impl Txn {
     }
 
     /// Writes the leases that have changed, and gives them.
-    pub(crate) async fn write_leases(&mut self) -> Result<Vec<LeaseRow>> {
+    pub(crate) fn write_leases(&mut self) -> Vec<LeaseRow> {
         let mut rows = vec![];
         for (row, changed) in self.leases.values_mut().filter(|(_, changed)| *changed) {
             row.live.optimize();
+            // The transaction reads nothing after this.
+            _ = self.db.write_row(sql!(
+                "INSERT INTO leases VALUES ($1, $2, $3, $4, $5) ON CONFLICT (id) DO UPDATE SET
+                 session = excluded.session, live = excluded.live, bytes = excluded.bytes,
+                 tick = excluded.tick",
+                key(row.lease.volume, row.lease.block),
+                row.session.map(|session| session.0 as i64),
+                encode(&row.live),
+                row.bytes as i64,
+                row.tick.0 as i64,
+            ));
             rows.push(row.clone());
             *changed = false;
         }
-        for rows in rows.chunks(ROWS_AT_ONCE) {
-            let values = (0..rows.len()).map(|row| {
-                let [a, b, c, d, e] = [1, 2, 3, 4, 5].map(|column| 5 * row + column);
-                format!("(${a}, ${b}, ${c}, ${d}, ${e})")
-            });
-            let mut upsert = query(AssertSqlSafe(format!(
-                "INSERT INTO leases VALUES {} ON CONFLICT (id) DO UPDATE SET session =
-                 excluded.session, live = excluded.live, bytes = excluded.bytes, tick = excluded.tick",
-                values.collect::<Vec<_>>().join(", ")
-            )));
-            for row in rows {
-                upsert = upsert
-                    .bind(key(row.lease.volume, row.lease.block))
-                    .bind(row.session.map(|session| session.0 as i64))
-                    .bind(encode(&row.live))
-                    .bind(row.bytes as i64)
-                    .bind(row.tick.0 as i64);
-            }
-            upsert.execute(&mut self.db).await?;
-        }
-        Ok(rows)
+        rows
     }
 }

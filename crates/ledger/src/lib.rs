@@ -3,10 +3,12 @@
 //! Everything that matters is decided in a [`Txn`]. Transactions take one lock, so they run one
 //! at a time across all coordinators, and each of them writes, so its commit proves that the
 //! database is still the primary and that all it read has been replicated (rule 5). Throughput
-//! comes from [`Ledger::transact`] putting many decisions in one transaction.
+//! comes from [`Ledger::transact`] putting many decisions in one transaction, which takes the same
+//! two round trips to the database as one would.
 
 mod blobs;
 mod database;
+mod dialogue;
 mod holds;
 mod leases;
 mod mirror;
@@ -16,12 +18,14 @@ mod reader;
 mod rebuild;
 mod receipts;
 mod sequencer;
+mod sql;
 mod stripes;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod txn;
 mod walk;
 
+pub use dialogue::Fact;
 pub use mirror::Mirror;
 use protocol::{Refusal, catalog::Denial};
 pub use reader::Reader;

@@ -9,12 +9,13 @@ use std::{
 use protocol::{
     Blob, CertifiedStripe, Lease, Refusal, StripeSet, Tick, fleet::Fleet, to_coordinator::View,
 };
-use sqlx::{query, query_as, query_scalar, raw_sql};
+use sqlx::{query_as, query_scalar};
 
 use crate::{
     Owner, Result, Txn,
     database::Database,
-    encode, key,
+    leases::LeaseRow,
+    sql::sql,
     txn::{self, Connection},
 };
 
@@ -69,7 +70,8 @@ impl Remains {
         let mut db = self.database.connect().await?;
         self.database.allow_pauses(&mut db).await?;
         let view = View { tick: Tick(0), fleet: Arc::new(fleet.clone()), access: Arc::default() };
-        let mut txn = Txn::begin(&self.database, Connection::new(db), view, self.tick).await?;
+        let mut txn =
+            Txn::begin(&self.database, Connection::new(db), view, self.tick, vec![]).await?;
         if txn.tick() != self.tick {
             return Err(Refusal::invalid("the ledger is in use; stop its coordinators").into());
         }
@@ -77,21 +79,29 @@ impl Remains {
         (txn.head.blobs, txn.head.bytes, txn.head.restored) = (0, 0, false);
         *txn.fleet_mut() = fleet;
         // A blob that the nodes no longer have was deleted. The others are reprieved by their hold.
-        raw_sql(
-            "INSERT INTO deletions SELECT id, NULL FROM blobs WHERE true ON CONFLICT DO NOTHING;
-             UPDATE deletions SET since_ms = NULL;
-             DELETE FROM stripes; DELETE FROM blobs; DELETE FROM leases; DELETE FROM sessions;
-             DELETE FROM multiparts; DELETE FROM parts; DELETE FROM receipts;
-             DELETE FROM documents WHERE name = 'census'",
-        )
-        .execute(&mut txn.db)
-        .await?;
+        let clear = vec![
+            sql!(
+                "INSERT INTO deletions SELECT id, NULL FROM blobs WHERE true ON CONFLICT DO NOTHING"
+            ),
+            sql!("UPDATE deletions SET since_ms = NULL"),
+            sql!("DELETE FROM stripes"),
+            sql!("DELETE FROM blobs"),
+            sql!("DELETE FROM leases"),
+            sql!("DELETE FROM sessions"),
+            sql!("DELETE FROM multiparts"),
+            sql!("DELETE FROM parts"),
+            sql!("DELETE FROM receipts"),
+            sql!("DELETE FROM documents WHERE name = 'census'"),
+        ];
+        txn.db.exchange(clear).await?;
+        txn.leases.clear();
 
         let mut stripes = BTreeMap::new();
         for blob in &blobs {
             let owner = Owner::Blob(blob.id);
-            txn.add_blob(blob, owner).await?;
-            txn.add_hold(blob.id, HOLDER).await?;
+            txn.add_blob(blob, owner);
+            txn.add_hold(blob.id, HOLDER);
+            txn.db.send_if_long().await?;
             stripes.extend(blob.stripes.iter().map(|s| (s.stripe.id, (owner, s))));
         }
         stripes.extend(ownerless.iter().map(|s| (s.stripe.id, (Owner::Nobody, s))));
@@ -100,22 +110,20 @@ impl Remains {
         closed.extend(stripes.keys().map(|&id| Lease::of(id)));
         closed.extend(txn.fleet().volumes().map(|volume| Lease { volume, block: last_block }));
         for lease in closed {
-            query("INSERT INTO leases VALUES ($1, NULL, $2, 0, $3)")
-                .bind(key(lease.volume, lease.block))
-                .bind(encode(&StripeSet::new()))
-                .bind(tick.0 as i64)
-                .execute(&mut txn.db)
-                .await?;
+            let row = LeaseRow { lease, session: None, live: StripeSet::new(), bytes: 0, tick };
+            txn.leases.insert(lease, (row, true));
         }
         for (owner, stripe) in stripes.into_values() {
             txn.add_stripe(owner, stripe).await?;
+            txn.db.send_if_long().await?;
         }
-        raw_sql(
-            "DELETE FROM holds WHERE NOT EXISTS (SELECT 1 FROM blobs WHERE id = blob);
-             DELETE FROM objects WHERE NOT EXISTS (SELECT 1 FROM blobs WHERE id = blob)",
-        )
-        .execute(&mut txn.db)
-        .await?;
+        txn.db.write(sql!(
+            "DELETE FROM holds WHERE NOT EXISTS (SELECT 1 FROM blobs WHERE id = blob)"
+        ));
+        txn.db.write(sql!(
+            "DELETE FROM objects WHERE NOT EXISTS (SELECT 1 FROM blobs WHERE id = blob)"
+        ));
+        txn.changes();
         txn.commit().await.map(drop)
     }
 }

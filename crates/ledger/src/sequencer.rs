@@ -1,6 +1,6 @@
 //! Group commit: the decisions that arrive during one transaction share the next.
 
-use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{collections::VecDeque, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::{RwLock, RwLockReadGuard};
@@ -11,10 +11,15 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Error, Mirror, Reader, Result, Txn, database::Database, leases, txn::Connection};
+use crate::{
+    Error, Fact, Mirror, Reader, Result, Txn, database::Database, leases, txn::Connection,
+};
 
 /// Decisions that may wait. Beyond this the ledger is seconds behind, and refusing is kinder.
 const QUEUE: usize = 8192;
+
+/// Decisions in one transaction. With the database 30 ms away that is still 4,000 a second.
+const GROUP: usize = 256;
 
 /// A transaction takes no more decisions after this long, since other coordinators are waiting.
 const LOCK_FOR: Duration = Duration::from_millis(50);
@@ -28,6 +33,7 @@ type Decide = Box<dyn FnOnce(&mut Txn) -> BoxFuture<'_, Result<()>> + Send>;
 type Reply = Box<dyn FnOnce(Result<()>) + Send>;
 
 struct Decision {
+    facts: Vec<Fact>,
     decide: Decide,
     reply: Reply,
 }
@@ -55,11 +61,11 @@ impl Ledger {
         // The bulk is read without the lock. The first transaction adds what has changed
         // meanwhile, and its commit makes all of it true.
         let known: i64 = query_scalar("SELECT tick FROM head").fetch_one(&mut db).await?;
-        let bulk = leases::changed_after(&mut db, Tick(0)).await?;
+        let bulk = leases::all(&mut db).await?;
         let view = View { tick: Tick(0), fleet: Arc::new(founding), access: Arc::default() };
         let first = async {
             let (db, known) = (Connection::new(db), Tick(known as u64));
-            let mut txn = Txn::begin(&database, db, view.clone(), known).await?;
+            let mut txn = Txn::begin(&database, db, view.clone(), known, vec![]).await?;
             txn.skip_ticks();
             txn.commit().await
         };
@@ -78,13 +84,17 @@ impl Ledger {
 
     /// Makes a decision, and answers once it is committed and in the mirror. A decision that
     /// refuses keeps what it has changed so far, since its transaction goes on.
+    ///
+    /// Whatever it reads besides these facts takes a round trip under the lock.
     pub async fn transact<T: Send + 'static>(
         &self,
+        facts: Vec<Fact>,
         decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, Result<T>> + Send + 'static,
     ) -> Result<T> {
         let (decided, outcome) = oneshot::channel();
         let (ended, end) = oneshot::channel();
         let decision = Decision {
+            facts,
             decide: Box::new(|txn| {
                 let keep = |outcome| match outcome {
                     Ok(_) | Err(Error::Refused(_) | Error::Denied(_)) => {
@@ -108,7 +118,8 @@ impl Ledger {
         &self,
         decide: impl FnOnce(&mut Txn) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T> {
-        self.transact(|txn| std::future::ready(decide(txn).map_err(Error::from)).boxed()).await
+        self.transact(vec![], |txn| std::future::ready(decide(txn).map_err(Error::from)).boxed())
+            .await
     }
 
     pub fn mirror(&self) -> RwLockReadGuard<'_, Mirror> {
@@ -127,20 +138,26 @@ impl Ledger {
 impl Shared {
     async fn sequence(self: Arc<Self>, db: Connection, mut queue: mpsc::Receiver<Decision>) {
         let mut db = Some(db);
-        while let Some(Decision { decide, reply }) = queue.recv().await {
-            let mut replies = vec![reply];
+        let mut waiting = VecDeque::new();
+        loop {
+            if waiting.is_empty() {
+                let Some(first) = queue.recv().await else { return };
+                waiting.push_back(first);
+            }
+            let mut replies = vec![];
             let transaction = async {
-                let mut txn = self.begin(db.take()).await?;
+                admit(&mut queue, &mut waiting);
+                let mut txn = self.begin(db.take(), facts_of(&waiting)).await?;
+                // Those that came during the wait for the lock needn't wait for it again.
+                admit(&mut queue, &mut waiting);
+                txn.db.foresee(facts_of(&waiting));
                 let locked = Instant::now();
-                let mut next = Some(decide);
-                while let Some(decide) = next.take().filter(|_| !txn.head.restored) {
+                while !txn.head.restored
+                    && (replies.is_empty() || locked.elapsed() < LOCK_FOR)
+                    && let Some(Decision { decide, reply, .. }) = waiting.pop_front()
+                {
+                    replies.push(reply);
                     decide(&mut txn).await?;
-                    if locked.elapsed() < LOCK_FOR
-                        && let Ok(Decision { decide, reply }) = queue.try_recv()
-                    {
-                        replies.push(reply);
-                        next = Some(decide);
-                    }
                 }
                 db = Some(self.commit(txn).await?);
                 if self.mirror.read().is_restored() { Err(Error::Restored) } else { Ok(()) }
@@ -154,13 +171,14 @@ impl Shared {
             if end.is_err() {
                 self.reader.disconnect();
                 // Those that waited meanwhile are told too, so that they can try elsewhere.
-                replies.extend(std::iter::from_fn(|| queue.try_recv().ok()).map(|d| d.reply));
+                let queued = std::iter::from_fn(|| queue.try_recv().ok());
+                replies.extend(waiting.drain(..).chain(queued).map(|decision| decision.reply));
             }
             replies.into_iter().for_each(|reply| reply(end.clone()));
         }
     }
 
-    async fn begin(&self, db: Option<Connection>) -> Result<Txn> {
+    async fn begin(&self, db: Option<Connection>, foreseen: Vec<Fact>) -> Result<Txn> {
         let db = match db {
             Some(db) => db,
             None => Connection::new(self.database.connect().await?),
@@ -169,7 +187,7 @@ impl Shared {
             let mirror = self.mirror.read();
             (mirror.view.clone(), mirror.tick())
         };
-        let mut txn = Txn::begin(&self.database, db, view, known).await?;
+        let mut txn = Txn::begin(&self.database, db, view, known, foreseen).await?;
         if txn.fleet().history.was_rebuilt_after(known) {
             return Err(Error::Unusable("it has been rebuilt; restart this coordinator".into()));
         }
@@ -188,6 +206,18 @@ impl Shared {
         self.views.send_if_modified(|old| std::mem::replace(old, view).tick != old.tick);
         Ok(db)
     }
+}
+
+/// Makes the group up from the queue.
+fn admit(queue: &mut mpsc::Receiver<Decision>, group: &mut VecDeque<Decision>) {
+    let room = GROUP - group.len();
+    for decision in std::iter::from_fn(|| queue.try_recv().ok()).take(room) {
+        group.push_back(decision);
+    }
+}
+
+fn facts_of(group: &VecDeque<Decision>) -> Vec<Fact> {
+    group.iter().flat_map(|decision| decision.facts.clone()).collect()
 }
 
 #[cfg(test)]

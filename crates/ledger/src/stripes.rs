@@ -4,9 +4,8 @@ use protocol::{
     CertifiedStripe, ContentId, Lease, MultipartId, Session, Stripe, StripeId, UploadId,
 };
 use serde::{Deserialize, Serialize};
-use sqlx::{AnyConnection, query, query_scalar};
 
-use crate::{Result, Txn, decode, encode, key};
+use crate::{Fact, Result, Txn, decode, encode, key, sql::sql};
 
 /// What keeps a stripe live. The encoding sorts a session's uploads together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,20 +23,18 @@ impl From<UploadId> for Owner {
     }
 }
 
-pub async fn owned_by(db: &mut AnyConnection, owner: Owner) -> Result<Vec<CertifiedStripe>> {
-    let rows: Vec<Vec<u8>> = query_scalar("SELECT certified FROM stripes WHERE owner = $1")
-        .bind(encode(&owner))
-        .fetch_all(db)
-        .await?;
-    rows.iter().map(|row| decode(row)).collect()
-}
+impl Fact {
+    pub fn stripes_of(owner: Owner) -> Fact {
+        let select = "SELECT certified, id FROM stripes WHERE owner = $1";
+        Fact::keyed("stripes", sql!(select, encode(&owner)))
+    }
 
-pub async fn find(db: &mut AnyConnection, id: StripeId) -> Result<Option<CertifiedStripe>> {
-    let row: Option<Vec<u8>> = query_scalar("SELECT certified FROM stripes WHERE id = $1")
-        .bind(key(id.volume, id.number))
-        .fetch_optional(db)
-        .await?;
-    row.as_deref().map(decode).transpose()
+    pub fn uploads_of(session: Session) -> Fact {
+        let first = encode(&Owner::Upload(UploadId { session, serial: 0 }));
+        let beyond = [&first[..first.len() - 1], &[0xff; 10]].concat();
+        let select = "SELECT DISTINCT owner, 0 FROM stripes WHERE owner >= $1 AND owner < $2";
+        Fact::broad("stripes", sql!(select, first, beyond))
+    }
 }
 
 impl Txn {
@@ -47,12 +44,15 @@ impl Txn {
 
     pub async fn add_stripe(&mut self, owner: Owner, certified: &CertifiedStripe) -> Result<()> {
         let (id, bytes) = (certified.stripe.id, self.stored_len(&certified.stripe));
-        query("INSERT INTO stripes VALUES ($1, $2, $3)")
-            .bind(key(id.volume, id.number))
-            .bind(encode(&owner))
-            .bind(encode(certified))
-            .execute(&mut self.db)
-            .await?;
+        let (key, row) = (key(id.volume, id.number), encode(certified));
+        self.db
+            .write_row(sql!(
+                "INSERT INTO stripes VALUES ($1, $2, $3)",
+                key,
+                encode(&owner),
+                &row[..]
+            ))
+            .amend(&Fact::stripes_of(owner), |rows| rows.push((row, key)));
         self.change_lease(Lease::of(id), |row| {
             row.live.insert(id.number);
             row.bytes += bytes;
@@ -62,10 +62,8 @@ impl Txn {
 
     /// Makes a live stripe garbage, as soon as its lease has closed.
     pub async fn drop_stripe(&mut self, stripe: &Stripe) -> Result<()> {
-        query("DELETE FROM stripes WHERE id = $1")
-            .bind(key(stripe.id.volume, stripe.id.number))
-            .execute(&mut self.db)
-            .await?;
+        let key = key(stripe.id.volume, stripe.id.number);
+        self.db.write(sql!("DELETE FROM stripes WHERE id = $1", key));
         self.strike_from_lease(stripe).await
     }
 
@@ -79,45 +77,40 @@ impl Txn {
     }
 
     pub async fn stripes_of(&mut self, owner: Owner) -> Result<Vec<CertifiedStripe>> {
-        owned_by(&mut self.db, owner).await
+        self.db.fact(Fact::stripes_of(owner)).await?.iter().map(|(row, _)| decode(row)).collect()
     }
 
     /// Says how many they were.
     pub async fn drop_stripes_of(&mut self, owner: Owner) -> Result<usize> {
-        let rows: Vec<Vec<u8>> =
-            query_scalar("DELETE FROM stripes WHERE owner = $1 RETURNING certified")
-                .bind(encode(&owner))
-                .fetch_all(&mut self.db)
-                .await?;
-        for row in &rows {
-            self.strike_from_lease(&decode::<CertifiedStripe>(row)?.stripe).await?;
+        let owned = self.stripes_of(owner).await?;
+        self.fetch_leases(owned.iter().map(|s| Lease::of(s.stripe.id)).collect()).await?;
+        self.db
+            .write_keys(sql!("DELETE FROM stripes WHERE owner = $1", encode(&owner)))
+            .amend(&Fact::stripes_of(owner), Vec::clear);
+        for certified in &owned {
+            self.strike_from_lease(&certified.stripe).await?;
         }
-        Ok(rows.len())
+        Ok(owned.len())
     }
 
-    pub async fn transfer_stripes(&mut self, from: Owner, to: Owner) -> Result<()> {
+    pub fn transfer_stripes(&mut self, from: Owner, to: Owner) {
         self.changes();
-        query("UPDATE stripes SET owner = $2 WHERE owner = $1")
-            .bind(encode(&from))
-            .bind(encode(&to))
-            .execute(&mut self.db)
-            .await?;
-        Ok(())
+        let update =
+            sql!("UPDATE stripes SET owner = $2 WHERE owner = $1", encode(&from), encode(&to));
+        let (mut known, to) = (self.db.write_keys(update), Fact::stripes_of(to));
+        let mut moved = None;
+        known.amend(&Fact::stripes_of(from), |rows| moved = Some(std::mem::take(rows)));
+        match moved {
+            Some(moved) => known.amend(&to, |rows| rows.extend(moved)),
+            None => known.forget(&to),
+        }
     }
 
     /// The session's uploads that own any stripe.
     pub async fn uploads_of(&mut self, session: Session) -> Result<Vec<UploadId>> {
-        let first = encode(&Owner::Upload(UploadId { session, serial: 0 }));
-        let beyond = [&first[..first.len() - 1], &[0xff; 10]].concat();
-        let owners: Vec<Vec<u8>> =
-            query_scalar("SELECT DISTINCT owner FROM stripes WHERE owner >= $1 AND owner < $2")
-                .bind(first)
-                .bind(beyond)
-                .fetch_all(&mut self.db)
-                .await?;
         let mut uploads = vec![];
-        for owner in owners {
-            if let Owner::Upload(upload) = decode(&owner)? {
+        for (owner, _) in self.db.fact(Fact::uploads_of(session)).await? {
+            if let Owner::Upload(upload) = decode(owner)? {
                 uploads.push(upload);
             }
         }

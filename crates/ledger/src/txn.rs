@@ -4,14 +4,17 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use protocol::{Access, Lease, Tick, fleet::Fleet, to_coordinator::View};
 use serde::{Serialize, de::DeserializeOwned};
-use sqlx::{AnyConnection, query, query_scalar, raw_sql};
+use sqlx::{AnyConnection, query, query_scalar};
 
 use crate::{
-    Result,
+    Fact, Result,
     database::Database,
-    decode, encode,
+    decode,
+    dialogue::{Dialogue, parse},
+    encode,
     leases::{self, LeaseRow},
     mirror::Update,
+    sql::sql,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -23,7 +26,7 @@ pub struct Head {
     pub restored: bool,
 }
 
-/// A connection between transactions, with the open leases as its last one left them.
+/// A connection between transactions, with all the open leases as its last one left them.
 pub struct Connection {
     db: AnyConnection,
     leases: BTreeMap<Lease, (LeaseRow, bool)>,
@@ -37,10 +40,10 @@ impl Connection {
 
 /// The ledger, locked. Nothing that is read or decided here holds until it has committed.
 pub struct Txn {
-    pub(crate) db: AnyConnection,
+    pub(crate) db: Dialogue,
     pub(crate) head: Head,
-    /// Leases that have been read, and whether each has changed. They are written at the end,
-    /// since the stripes of one transaction mostly share a few.
+    /// The leases that are open or have been read, and whether each has changed. They are written
+    /// at the end, since the stripes of one transaction may share one.
     pub(crate) leases: BTreeMap<Lease, (LeaseRow, bool)>,
     /// Those that other coordinators have changed since this one's last transaction.
     news: Vec<LeaseRow>,
@@ -51,15 +54,29 @@ pub struct Txn {
     view_began: View,
 }
 
+impl Fact {
+    pub fn document(name: &str) -> Fact {
+        Fact::keyed("documents", sql!("SELECT body, 0 FROM documents WHERE name = $1", name))
+    }
+}
+
 impl Txn {
     /// `view` and `known` are as of an earlier transaction, or of a ledger that is new.
     pub(crate) async fn begin(
         database: &Database,
-        Connection { mut db, mut leases }: Connection,
+        Connection { db, mut leases }: Connection,
         view: View,
         known: Tick,
+        foreseen: Vec<Fact>,
     ) -> Result<Txn> {
-        let (tick, view_tick, clock_ms, blobs, bytes, restored) = database.begin(&mut db).await?;
+        let mut db = Dialogue::new(db);
+        let mut statements = vec![database.begin(&mut db).await?, leases::changed_after(known)];
+        statements.extend(leases.is_empty().then(leases::open));
+        db.foresee(foreseen);
+        let found = db.exchange(statements).await?;
+        let head: Option<(i64, i64, i64, i64, i64, i64)> = parse(&found[0])?.pop();
+        let (tick, view_tick, clock_ms, blobs, bytes, restored) =
+            head.ok_or(sqlx::Error::RowNotFound)?;
         let head = Head {
             tick: Tick(tick as u64),
             now: Duration::from_millis(clock_ms as u64),
@@ -67,17 +84,15 @@ impl Txn {
             bytes: bytes as u64,
             restored: restored != 0,
         };
-        let news = match head.tick > known {
-            true => leases::changed_after(&mut db, known).await?,
-            false => vec![],
-        };
-        for row in &news {
-            leases.insert(row.lease, (row.clone(), false));
+        for rows in &found[1..] {
+            leases.extend(LeaseRow::parse(rows)?.into_iter().map(|row| (row.lease, (row, false))));
         }
+        let news = LeaseRow::parse(&found[1])?;
         let (view_began, next_tick) = (view.clone(), head.tick.next());
         let mut txn = Txn { db, head, leases, news, next_tick, began: head, view, view_began };
         let view_tick = Tick(view_tick as u64);
         if view_tick != txn.view.tick {
+            txn.db.foresee(["fleet", "access"].map(Fact::document));
             let fleet = txn.document("fleet").await?.unwrap_or(txn.view.fleet.clone());
             let access = txn.document("access").await?.unwrap_or_default();
             txn.view = View { tick: view_tick, fleet, access };
@@ -134,15 +149,34 @@ impl Txn {
     }
 
     pub async fn document<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
-        document(&mut self.db, name).await
+        self.value(Fact::document(name)).await
+    }
+
+    /// What a fact's one row holds.
+    pub(crate) async fn value<T: DeserializeOwned>(&mut self, fact: Fact) -> Result<Option<T>> {
+        self.db.fact(fact).await?.first().map(|(bytes, _)| decode(bytes)).transpose()
+    }
+
+    /// The same, if the row's number is a time longer ago than this.
+    pub(crate) async fn due<T: DeserializeOwned>(
+        &mut self,
+        fact: Fact,
+        after: Duration,
+    ) -> Result<Option<T>> {
+        let before = self.ms_ago(after);
+        let row = self.db.fact(fact).await?.first().filter(|(_, ms)| *ms < before);
+        row.map(|(bytes, _)| decode(bytes)).transpose()
     }
 
     /// Saves a document. That alone is no change to the archive, and takes no tick.
+    ///
+    /// It takes a trip of its own, so that it goes as a parameter: the fleet is large, and the
+    /// tokens' hashes must not be in a statement, which the database may log.
     pub async fn set_document(&mut self, name: &str, value: &impl Serialize) -> Result<()> {
         query("INSERT INTO documents VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET body = $2")
             .bind(name)
             .bind(encode(value))
-            .execute(&mut self.db)
+            .execute(self.db.bypass(&Fact::document(name)))
             .await?;
         Ok(())
     }
@@ -150,30 +184,35 @@ impl Txn {
     /// Commits, and gives back the connection with all that has changed since its last transaction.
     pub(crate) async fn commit(mut self) -> Result<(Connection, Update)> {
         let (new, old) = (self.view.clone(), self.view_began.clone());
-        if new.tick == Tick(0) || new.fleet != old.fleet || new.access != old.access {
+        let founding = new.tick == Tick(0);
+        let (fleet, access) =
+            (founding || new.fleet != old.fleet, founding || new.access != old.access);
+        if fleet {
             self.set_document("fleet", &new.fleet).await?;
+        }
+        if access {
             self.set_document("access", &new.access).await?;
+        }
+        if fleet || access {
             self.view.tick = self.changes();
         } else {
             self.view = old;
         }
         let mut leases = std::mem::take(&mut self.news);
-        leases.extend(self.write_leases().await?);
+        leases.extend(self.write_leases());
         if self.head != self.began {
-            query(
+            self.db.write(sql!(
                 "UPDATE head SET tick = $1, view_tick = $2, blobs = $3, bytes = $4, restored = $5",
-            )
-            .bind(self.head.tick.0 as i64)
-            .bind(self.view.tick.0 as i64)
-            .bind(self.head.blobs as i64)
-            .bind(self.head.bytes as i64)
-            .bind(i64::from(self.head.restored))
-            .execute(&mut self.db)
-            .await?;
+                self.head.tick.0 as i64,
+                self.view.tick.0 as i64,
+                self.head.blobs as i64,
+                self.head.bytes as i64,
+                i64::from(self.head.restored),
+            ));
         }
-        raw_sql("COMMIT").execute(&mut self.db).await?;
+        let db = self.db.commit().await?;
         self.leases.retain(|_, (row, _)| row.session.is_some());
-        let connection = Connection { db: self.db, leases: self.leases };
+        let connection = Connection { db, leases: self.leases };
         Ok((connection, Update { head: self.head, view: self.view, leases }))
     }
 }

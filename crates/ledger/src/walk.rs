@@ -8,7 +8,7 @@ use protocol::{
 use serde::de::DeserializeOwned;
 use sqlx::{AnyConnection, AssertSqlSafe, query_as};
 
-use crate::{Result, database::translate, decode};
+use crate::{Result, database::Dialect, decode};
 
 pub fn path(bucket: &str, key: &str) -> Vec<u8> {
     format!("{bucket}/{key}").into()
@@ -76,10 +76,11 @@ async fn page<T: DeserializeOwned>(
     let (prefix, limit) = (path(&walk.bucket, &walk.prefix), walk.limit.min(PAGE));
     let sql = if walk.delimiter.is_empty() { EVERY_ROW } else { SKIPPING_FOLDERS };
     // The first row may be in a folder that has been shown, and one beyond the limit shows more.
-    let mut rows = query_as(AssertSqlSafe(translate(db, sql).replace("{table}", table)))
-        .bind([after, vec![0]].concat().max(prefix.clone()))
-        .bind(beyond(&prefix))
-        .bind(limit as i64 + 2);
+    let mut rows =
+        query_as(AssertSqlSafe(Dialect::of(db).translate(sql).replace("{table}", table)))
+            .bind([after, vec![0]].concat().max(prefix.clone()))
+            .bind(beyond(&prefix))
+            .bind(limit as i64 + 2);
     if !walk.delimiter.is_empty() {
         let (delimiter, prefix) = (walk.delimiter.as_bytes(), prefix.len() as i32);
         rows = rows.bind(delimiter).bind(prefix).bind(suffix as i32).bind(vec![0]).bind(vec![0xff]);

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
-use ledger::{Archive, Error, Ledger, Remains, on_both_databases, testing::Scratch};
+use ledger::{Archive, Error, Ledger, Owner, Remains, on_both_databases, testing::Scratch};
 use protocol::{
-    Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, History, Refusal, Sealed, StripeId,
-    Tick, Volume,
+    Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, History, Receipt, Refusal, Sealed,
+    StripeId, Tick, Volume,
     catalog::Denial,
     fleet::{Fleet, Settings},
 };
@@ -17,6 +17,8 @@ on_both_databases!(
     a_newer_format_is_refused,
     transactions_run_one_at_a_time,
     a_failed_transaction_leaves_nothing,
+    a_write_that_fails_at_the_commit_leaves_nothing,
+    no_text_is_taken_for_sql,
     the_clock_stands_still_while_the_ledger_is_down,
     a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either,
 );
@@ -41,7 +43,7 @@ async fn open(db: &Scratch) -> Ledger {
 
 /// Adds one to a count, and gives what it was.
 async fn count(ledger: &Ledger, then: Result<(), Error>) -> Result<u32, Error> {
-    let add = ledger.transact(|txn| {
+    let add = ledger.transact(vec![], |txn| {
         async move {
             let count = txn.document("count").await?.unwrap_or(0);
             txn.set_document("count", &(count + 1)).await?;
@@ -105,6 +107,29 @@ async fn a_failed_transaction_leaves_nothing(db: &Scratch) {
     assert_eq!(count(&ledger, Ok(())).await.unwrap(), u32::from(beside.is_ok()));
 }
 
+async fn a_write_that_fails_at_the_commit_leaves_nothing(db: &Scratch) {
+    let ledger = open(db).await;
+    let [first, twice] = [Receipt([1; 16]), Receipt([2; 16])];
+    let note = ledger.transact(vec![], move |txn| {
+        [first, twice, twice].into_iter().for_each(|receipt| txn.note_answer(receipt, &7u8));
+        async { Ok(()) }.boxed()
+    });
+    assert!(note.await.is_err());
+    let noted = ledger.transact(vec![], move |txn| txn.answer_to::<u8>(first).boxed());
+    assert_eq!(noted.await.unwrap(), None);
+}
+
+async fn no_text_is_taken_for_sql(db: &Scratch) {
+    const HOLDER: &str = r"'); DELETE FROM head; -- $1 \' BYTEA instr( é";
+    let (ledger, id) = (open(db).await, ContentId([1; 32]));
+    let standing = ledger.transact(vec![], move |txn| {
+        txn.add_blob(&Blob { id, size: 0, stripes: vec![] }, Owner::Nobody);
+        txn.add_hold(id, HOLDER);
+        txn.standing(id).boxed()
+    });
+    assert_eq!(standing.await.unwrap().holds, [HOLDER]);
+}
+
 async fn the_clock_stands_still_while_the_ledger_is_down(db: &Scratch) {
     let ledger = open(db).await;
     let before = ledger.mirror().now();
@@ -129,11 +154,15 @@ async fn a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &S
     };
     let drop_holds = async |ledger: &Ledger, id| {
         let id = ContentId([id; 32]);
-        ledger.transact(move |txn| txn.drop_holds(id, None).boxed()).await.unwrap();
+        ledger.transact(vec![], move |txn| txn.drop_holds(id, None).boxed()).await.unwrap();
         tokio::time::sleep(Duration::from_millis(5)).await;
     };
     let delete = async |ledger: &Ledger| {
-        ledger.transact(|txn| txn.delete_a_blob(Duration::ZERO).boxed()).await.unwrap().is_some()
+        ledger
+            .transact(vec![], |txn| txn.delete_a_blob(Duration::ZERO).boxed())
+            .await
+            .unwrap()
+            .is_some()
     };
     drop(open(db).await);
     let old = rebuild(&[1, 2, 3]).await;
@@ -143,7 +172,7 @@ async fn a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &S
     let new = rebuild(&[1, 2]).await;
     assert!(matches!(count(&old, Ok(())).await, Err(Error::Unusable(_))), "its mirror is stale");
     assert!(!delete(&new).await, "somebody may have wanted the first since the backup");
-    let third = new.transact(|txn| txn.size_of(ContentId([3; 32])).boxed()).await;
+    let third = new.transact(vec![], |txn| txn.size_of(ContentId([3; 32])).boxed()).await;
     assert_eq!(third.unwrap_err().to_string(), Error::from(Denial::Deleted).to_string());
 
     drop_holds(&new, 2).await;

@@ -1,0 +1,95 @@
+//! Statements that carry their values, so that many can go to the database in one message. With
+//! bound parameters each would take a round trip of its own.
+//!
+//! A value is written only as a number or in hexadecimal, so none can be taken for SQL.
+
+use crate::database::Dialect;
+
+/// A statement with `$1`, `$2`, … up to `$9`, and the values for them.
+macro_rules! sql {
+    ($text:expr $(, $value:expr)* $(,)?) => {
+        $crate::sql::Sql { text: $text, values: vec![$($value.into()),*] }
+    };
+}
+pub(crate) use sql;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sql {
+    pub text: &'static str,
+    pub values: Vec<Value>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Value {
+    Null,
+    Number(i64),
+    Bytes(Vec<u8>),
+    Text(String),
+}
+
+impl Sql {
+    /// The table that it changes, which is the first word that isn't a keyword.
+    pub fn target(&self) -> Option<&'static str> {
+        let table = self.text.split_whitespace().find(|word| word.starts_with(char::is_lowercase));
+        table.filter(|_| !self.text.starts_with("SELECT"))
+    }
+
+    pub fn spell(&self, dialect: &Dialect) -> String {
+        let text = dialect.translate(self.text);
+        let mut pieces = text.split('$');
+        let mut out = String::from_iter(pieces.next());
+        for piece in pieces {
+            self.values[usize::from(piece.as_bytes()[0] - b'1')].spell(dialect, &mut out);
+            out.push_str(&piece[1..]);
+        }
+        out
+    }
+}
+
+impl Value {
+    fn spell(&self, dialect: &Dialect, out: &mut String) {
+        let ((before, after), middle) = match self {
+            Value::Null => (("", ""), "NULL".into()),
+            Value::Number(number) => ((" ", ""), number.to_string()),
+            Value::Bytes(bytes) => (dialect.around_bytes, hex::encode(bytes)),
+            Value::Text(text) => (dialect.around_text, hex::encode(text)),
+        };
+        out.extend([before, &middle, after]);
+    }
+}
+
+impl From<i64> for Value {
+    fn from(number: i64) -> Value {
+        Value::Number(number)
+    }
+}
+
+impl From<Vec<u8>> for Value {
+    fn from(bytes: Vec<u8>) -> Value {
+        Value::Bytes(bytes)
+    }
+}
+
+impl From<&[u8]> for Value {
+    fn from(bytes: &[u8]) -> Value {
+        Value::Bytes(bytes.into())
+    }
+}
+
+impl<const N: usize> From<[u8; N]> for Value {
+    fn from(bytes: [u8; N]) -> Value {
+        Value::Bytes(bytes.into())
+    }
+}
+
+impl From<&str> for Value {
+    fn from(text: &str) -> Value {
+        Value::Text(text.into())
+    }
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Value {
+        value.map_or(Value::Null, T::into)
+    }
+}

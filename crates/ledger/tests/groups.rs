@@ -1,0 +1,167 @@
+//! What a transaction remembers of the database, and holds back from it, changes no answer.
+
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use ledger::{Error, Fact, Ledger, Owner, Result, Txn, on_both_databases, testing::Scratch};
+use protocol::{
+    Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, MultipartId, Receipt, Sealed,
+    Session, StripeId, SubtreeHasher, UploadId, Volume,
+    catalog::{Attributes, Bucket, Multipart, Name, Object, Part},
+    fleet::{Fleet, Settings},
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+on_both_databases!(steps_give_the_same_answers_together_as_apart);
+
+const SESSION: Session = Session(1);
+const EPOCH: SystemTime = SystemTime::UNIX_EPOCH;
+
+/// Few things of each kind, so that steps keep meeting.
+const FEW: u8 = 3;
+
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    kind: u8,
+    a: u8,
+    b: u8,
+    serial: u32,
+}
+
+fn upload(n: u8) -> Owner {
+    UploadId { session: SESSION, serial: n.into() }.into()
+}
+
+fn name(n: u8) -> Name {
+    Name { bucket: "b".into(), key: n.to_string() }
+}
+
+fn every_fact() -> Vec<Fact> {
+    let about = |n| {
+        let (id, multipart) = (ContentId([n; 32]), MultipartId([n; 16]));
+        let owners = [upload(n), Owner::Blob(id), Owner::Multipart(multipart)];
+        let others = [
+            Fact::blob(id),
+            Fact::object(&name(n)),
+            Fact::answer_to(Receipt([n; 16])),
+            Fact::multipart(multipart),
+            Fact::part(multipart, 1),
+            Fact::last_lease(Volume(n.into())),
+        ];
+        owners.map(Fact::stripes_of).into_iter().chain(others)
+    };
+    let others = [Fact::bucket("b"), Fact::uploads_of(SESSION), Fact::longest_in_grace()];
+    (0..FEW).flat_map(about).chain(others).collect()
+}
+
+async fn stripes_of(txn: &mut Txn, owner: Owner) -> Result<Vec<CertifiedStripe>> {
+    let mut stripes = txn.stripes_of(owner).await?;
+    stripes.sort_by_key(|certified| certified.stripe.id);
+    Ok(stripes)
+}
+
+async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String> {
+    let (id, multipart, receipt) = (ContentId([a; 32]), MultipartId([a; 16]), Receipt([a; 16]));
+    match kind {
+        0..=2 => {
+            let lease = txn.grant_lease(SESSION, Volume(b.into())).await?;
+            let id = StripeId { volume: lease.volume, number: *lease.numbers().start() };
+            let stripe = Sealed::new(vec![1], None).named(id);
+            let certified = CertifiedStripe { stripe, epoch: Epoch(1), shards: Default::default() };
+            txn.add_stripe(upload(a), &certified).await?;
+            txn.close_lease(lease).await?;
+        }
+        3 if txn.blob(id).await?.is_none() => {
+            let stripes = stripes_of(txn, upload(b)).await?;
+            txn.add_blob(&Blob { id, size: serial.into(), stripes }, upload(b));
+            txn.add_hold(id, "editor");
+        }
+        4 => drop(txn.drop_stripes_of(upload(a)).await?),
+        5 => match stripes_of(txn, upload(a)).await?.first() {
+            Some(first) => txn.drop_stripe(&first.stripe).await?,
+            None => txn.drop_holds(id, None).await?,
+        },
+        6 => txn.create_bucket(&Bucket { name: "b".into(), created: EPOCH }).await?,
+        7 => txn.delete_bucket("b").await?,
+        8 => {
+            let (size, etag) = (txn.size_of(id).await?, serial.to_string());
+            let object =
+                Object { blob: id, size, etag, checksum: None, modified: EPOCH, multipart: None };
+            txn.put_object(&name(b), &object, &Attributes::default()).await?
+        }
+        9 => txn.delete_object(&name(b)).await?,
+        10 if txn.answer_to::<u32>(receipt).await?.is_none() => txn.note_answer(receipt, &serial),
+        11 => txn.begin_multipart(&Multipart {
+            id: multipart,
+            name: Some(name(a)),
+            began: EPOCH,
+            attributes: Attributes::default(),
+            algorithm: None,
+            composite: false,
+        }),
+        12 | 13 => {
+            txn.multipart(multipart).await?;
+            let (stripes, subtrees) =
+                (stripes_of(txn, upload(b)).await?, SubtreeHasher::new(0, 0).finish());
+            let part = Part {
+                number: 1,
+                size: 0,
+                modified: EPOCH,
+                md5: None,
+                checksum: None,
+                subtrees,
+                stripes,
+            };
+            txn.add_part(multipart, &part, upload(b)).await?
+        }
+        14 => drop(txn.end_multipart(multipart).await?),
+        _ => {}
+    }
+    let mut uploads: Vec<_> = txn.uploads_of(SESSION).await?.iter().map(|u| u.serial).collect();
+    uploads.sort_unstable();
+    let seen = (
+        (txn.blob(id).await?, txn.object(&name(b)).await?, txn.answer_to::<u32>(receipt).await?),
+        (stripes_of(txn, upload(b)).await?, stripes_of(txn, Owner::Multipart(multipart)).await?),
+        (txn.multipart(multipart).await.is_ok(), txn.require_bucket("b").await.is_ok(), uploads),
+    );
+    Ok(format!("{seen:?}"))
+}
+
+/// Takes the steps in transactions of so many, on an empty ledger.
+async fn answers(db: &Scratch, steps: &[Step], at_once: usize, facts: Vec<Fact>) -> Vec<String> {
+    let settings = Settings { repair_rate: 1, dead_after: Duration::MAX, auto_epoch: None };
+    let fleet = Fleet::new(ClusterId([0; 16]), Code::new(4, 1).unwrap(), settings);
+    let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
+    let mut all = vec![];
+    for group in steps.chunks(at_once).map(<[_]>::to_vec) {
+        let answers = ledger.transact(facts.clone(), |txn| {
+            async move {
+                let mut answers = vec![];
+                for step in group {
+                    answers.push(match take(txn, step).await {
+                        Err(Error::Denied(denial)) => denial.to_string(),
+                        other => other?,
+                    });
+                }
+                Ok(answers)
+            }
+            .boxed()
+        });
+        all.extend(answers.await.unwrap());
+    }
+    all
+}
+
+async fn steps_give_the_same_answers_together_as_apart(db: &Scratch) {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut draw = |below| random.random_range(..below);
+    let step = |serial| Step { kind: draw(16), a: draw(FEW), b: draw(FEW), serial };
+    let steps: Vec<_> = (0..600).map(step).collect();
+    let other = if let Scratch::Sqlite(_) = db { Scratch::postgres() } else { Scratch::sqlite() };
+
+    let together = answers(db, &steps, 30, every_fact()).await;
+    let apart = answers(&other, &steps, 1, vec![]).await;
+    for ((step, together), apart) in steps.iter().zip(together).zip(apart) {
+        assert_eq!(together, apart, "{step:?}");
+    }
+}
