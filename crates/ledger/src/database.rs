@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, future::select_ok};
+use futures::{
+    FutureExt,
+    future::{select_all, select_ok},
+};
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use sqlx::{
     AnyConnection, AssertSqlSafe, ConnectOptions, any::AnyConnectOptions, query, query_scalar,
     raw_sql,
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Error, Result,
@@ -20,6 +24,21 @@ const MIGRATIONS: &[&str] =
     &[include_str!("../migrations/1_archive.sql"), include_str!("../migrations/2_catalog.sql")];
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+
+/// How often the servers are asked whether one has been promoted, while that is in question.
+const ASK_EVERY: Duration = Duration::from_millis(200);
+
+/// PostgreSQL's count of the promotions that led to a server. It is 0 if there is none to be had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timeline(u32);
+
+impl Timeline {
+    pub async fn of(db: &mut AnyConnection) -> Timeline {
+        let name = query_scalar("SELECT substr(pg_walfile_name(pg_current_wal_lsn()), 1, 8)");
+        let name: String = name.fetch_one(db).await.unwrap_or_default();
+        Timeline(u32::from_str_radix(&name, 16).unwrap_or(0))
+    }
+}
 
 pub struct Dialect {
     /// Run on each new connection.
@@ -34,6 +53,7 @@ pub struct Dialect {
     /// Whether `lock` takes the machine's uptime as `$1`. An embedded database's own clock is that
     /// of each coordinator in turn, and two that disagreed would gain a second at every turn.
     goes_by_uptime: bool,
+    fails_over: bool,
     begin_migration: &'static str,
     /// What makes a value of hexadecimal digits.
     pub around_bytes: (&'static str, &'static str),
@@ -51,6 +71,7 @@ const SQLITE: Dialect = Dialect {
            FROM (SELECT $1 AS ms) AS now
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
     goes_by_uptime: true,
+    fails_over: false,
     begin_migration: "BEGIN IMMEDIATE",
     around_bytes: ("x'", "'"),
     around_text: ("CAST(x'", "' AS TEXT)"),
@@ -69,6 +90,7 @@ const POSTGRES: Dialect = Dialect {
            FROM (SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint AS ms) AS now
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
     goes_by_uptime: false,
+    fails_over: true,
     begin_migration: "BEGIN; SELECT pg_advisory_xact_lock(0)",
     around_bytes: (r"E'\\x", "'::bytea"),
     around_text: (r"convert_from(E'\\x", "', 'UTF8')"),
@@ -115,6 +137,34 @@ impl Database {
     pub async fn connect(&self) -> Result<AnyConnection> {
         let attempts = self.urls.iter().map(|url| self.connect_to(url).boxed());
         Ok(timeout(CONNECT_WITHIN, select_ok(attempts)).await??.0)
+    }
+
+    /// Waits for a primary that was promoted later than that of this timeline. One that merely
+    /// says that it is the primary may be a deposed one, which hasn't heard.
+    pub async fn successor(&self, timeline: &Mutex<Timeline>) -> (AnyConnection, Timeline) {
+        if !self.dialect.fails_over {
+            return std::future::pending().await;
+        }
+        let watches = self.urls.iter().map(|url| self.promotion_of(url, timeline).boxed());
+        select_all(watches.collect::<Vec<_>>()).await.0
+    }
+
+    async fn promotion_of(
+        &self,
+        url: &str,
+        timeline: &Mutex<Timeline>,
+    ) -> (AnyConnection, Timeline) {
+        loop {
+            let ask = async {
+                let mut db = self.connect_to(url).await.ok()?;
+                let its = Timeline::of(&mut db).await;
+                (its > *timeline.lock()).then_some((db, its))
+            };
+            match timeout(CONNECT_WITHIN, ask).await {
+                Ok(Some(found)) => return found,
+                _ => sleep(ASK_EVERY).await,
+            }
+        }
     }
 
     async fn connect_to(&self, url: &str) -> Result<AnyConnection> {

@@ -57,6 +57,12 @@ pub enum Error {
     Restored,
 }
 
+impl Error {
+    fn replaced() -> Error {
+        Error::Unreachable("another server has become the primary".into())
+    }
+}
+
 impl From<sqlx::Error> for Error {
     fn from(error: sqlx::Error) -> Error {
         Error::Unreachable(error.to_string())

@@ -10,7 +10,10 @@ use protocol::{
     catalog::{ListBlobs, ListMultiparts, ListObjects, Listed, Multipart, Object, Page},
 };
 use sqlx::{AnyConnection, query_as, query_scalar};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::timeout,
+};
 
 use crate::{Error, Owner, Result, blobs, database::Database, decode, holds, key, walk};
 
@@ -26,11 +29,17 @@ pub struct Reader {
     database: Database,
     idle: Mutex<Vec<AnyConnection>>,
     slots: Semaphore,
+    replaced: Notify,
 }
 
 impl Reader {
     pub(crate) fn new(database: Database) -> Reader {
-        Reader { database, idle: Mutex::default(), slots: Semaphore::new(CONNECTIONS) }
+        Reader {
+            database,
+            idle: Mutex::default(),
+            slots: Semaphore::new(CONNECTIONS),
+            replaced: Notify::new(),
+        }
     }
 
     pub async fn blob(&self, id: ContentId) -> Result<Option<Blob>> {
@@ -82,6 +91,12 @@ impl Reader {
         self.idle.lock().clear();
     }
 
+    /// Fails the reads that are under way too, since their server has been replaced.
+    pub(crate) fn start_over(&self) {
+        self.disconnect();
+        self.replaced.notify_waiters();
+    }
+
     async fn read<T>(
         &self,
         read: impl FnOnce(&mut AnyConnection) -> BoxFuture<'_, Result<T>>,
@@ -97,7 +112,10 @@ impl Reader {
             self.idle.lock().push(db);
             Ok(found)
         };
-        timeout(READ_WITHIN, attempt).await?
+        tokio::select! {
+            found = timeout(READ_WITHIN, attempt) => found?,
+            () = self.replaced.notified() => Err(Error::replaced()),
+        }
     }
 }
 

@@ -3,16 +3,19 @@
 use std::{collections::VecDeque, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use protocol::{Refusal, Tick, fleet::Fleet, to_coordinator::View};
 use sqlx::query_scalar;
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
-    Error, Fact, Mirror, Reader, Result, Txn, database::Database, leases, txn::Connection,
+    Error, Fact, Mirror, Reader, Result, Txn,
+    database::{Database, Timeline},
+    leases,
+    txn::Connection,
 };
 
 /// Decisions that may wait. Beyond this the ledger is seconds behind, and refusing is kinder.
@@ -26,6 +29,9 @@ const LOCK_FOR: Duration = Duration::from_millis(50);
 
 /// Longer than the wait for a frozen coordinator's lock, and then the server is given up on.
 const COMMIT_WITHIN: Duration = Duration::from_secs(5);
+
+/// A transaction that takes this long may be with a primary that has fallen silent.
+const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 
 type Decide = Box<dyn FnOnce(&mut Txn) -> BoxFuture<'_, Result<()>> + Send>;
 
@@ -46,6 +52,8 @@ pub struct Ledger {
 
 struct Shared {
     database: Database,
+    /// That of the server that transactions go to.
+    timeline: Mutex<Timeline>,
     reader: Reader,
     mirror: RwLock<Mirror>,
     views: watch::Sender<View>,
@@ -57,6 +65,8 @@ impl Ledger {
         let database = Database::new(url)?;
         let mut db = database.connect().await?;
         timeout(COMMIT_WITHIN, database.migrate(&mut db)).await??;
+
+        let timeline = Mutex::new(timeout(COMMIT_WITHIN, Timeline::of(&mut db)).await?);
 
         // The bulk is read without the lock. The first transaction adds what has changed
         // meanwhile, and its commit makes all of it true.
@@ -76,7 +86,8 @@ impl Ledger {
         mirror.apply(update);
 
         let reader = Reader::new(database.clone());
-        let shared = Arc::new(Shared { database, reader, mirror: RwLock::new(mirror), views });
+        let shared =
+            Arc::new(Shared { database, timeline, reader, mirror: RwLock::new(mirror), views });
         let (queue, decisions) = mpsc::channel(QUEUE);
         tokio::spawn(shared.clone().sequence(db, decisions));
         Ok(Ledger { queue, shared })
@@ -167,7 +178,13 @@ impl Shared {
             let transaction = AssertUnwindSafe(transaction).catch_unwind();
             let transaction = transaction.map(|ended| ended.unwrap_or_else(panicked));
             // A transaction that fails takes its connection with it, which rolls it back.
-            let end = timeout(COMMIT_WITHIN, transaction).await.map_err(Error::from).flatten();
+            let end = tokio::select! {
+                end = timeout(COMMIT_WITHIN, transaction) => end.map_err(Error::from).flatten(),
+                successor = self.successor() => {
+                    db = Some(successor);
+                    Err(Error::replaced())
+                }
+            };
             if end.is_err() {
                 self.reader.disconnect();
                 // Those that waited meanwhile are told too, so that they can try elsewhere.
@@ -178,10 +195,25 @@ impl Shared {
         }
     }
 
+    /// Gives a connection to a new primary, should there be one while a transaction is overdue.
+    /// Giving that transaction up is as safe as its timing out, and only a commit proves either.
+    async fn successor(&self) -> Connection {
+        sleep(SUSPECT_AFTER).await;
+        let (db, timeline) = self.database.successor(&self.timeline).await;
+        *self.timeline.lock() = timeline;
+        self.reader.start_over();
+        Connection::new(db)
+    }
+
     async fn begin(&self, db: Option<Connection>, foreseen: Vec<Fact>) -> Result<Txn> {
         let db = match db {
             Some(db) => db,
-            None => Connection::new(self.database.connect().await?),
+            None => {
+                let mut db = self.database.connect().await?;
+                let timeline = Timeline::of(&mut db).await;
+                *self.timeline.lock() = timeline;
+                Connection::new(db)
+            }
         };
         let (view, known) = {
             let mirror = self.mirror.read();

@@ -109,15 +109,48 @@ impl Postgres {
 
     /// Takes the server's own options, such as `-c shared_buffers=1GB`.
     pub fn start_with(options: &str) -> Postgres {
+        Postgres::made_by("initdb", &["--username=shardtide", "--auth=trust", "--no-sync"], options)
+    }
+
+    /// A server that follows this one.
+    pub fn standby(&self) -> Postgres {
+        let args = [
+            "-Ddata",
+            "--write-recovery-conf",
+            "--checkpoint=fast",
+            "--no-sync",
+            "-d",
+            &self.url(),
+        ];
+        Postgres::made_by("pg_basebackup", &args, "")
+    }
+
+    fn made_by(program: &str, args: &[&str], options: &str) -> Postgres {
         let server = Postgres { dir: TempDir::with_prefix("postgres-").expect("a folder") };
         let dir = server.dir.path();
         if is_root() {
             std::os::unix::fs::chown(dir, Some(NOBODY), Some(NOBODY)).expect("chown");
         }
-        server.run("initdb", &["--username=shardtide", "--auth=trust", "--no-sync"]);
+        server.run(program, args);
         let options = format!("-c listen_addresses= -k {} {options}", dir.display());
         server.run("pg_ctl", &["start", "--wait", "--log=log", "-o", &options]);
         server
+    }
+
+    pub fn promote(&self) {
+        self.run("pg_ctl", &["promote", "--wait"]);
+    }
+
+    /// Has its socket.
+    pub fn folder(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// One URL for the servers whose sockets are in these folders.
+    pub fn url_of(folders: &[&Path]) -> String {
+        let host = |folder: &&Path| folder.display().to_string().replace('/', "%2F");
+        let hosts: Vec<_> = folders.iter().map(host).collect();
+        format!("postgres://shardtide@{}/postgres", hosts.join(","))
     }
 
     pub fn url(&self) -> String {

@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
-use ledger::{Archive, Error, Ledger, Owner, Remains, on_both_databases, testing::Scratch};
+use ledger::{
+    Archive, Error, Ledger, Owner, Remains, on_both_databases,
+    testing::{Postgres, Scratch},
+};
 use protocol::{
     Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, History, Receipt, Refusal, Sealed,
     StripeId, Tick, Volume,
     catalog::Denial,
     fleet::{Fleet, Settings},
 };
+use sqlx::{Connection, PgConnection, query_scalar};
 
 on_both_databases!(
     coordinators_that_start_together_found_one_cluster,
@@ -23,22 +27,22 @@ on_both_databases!(
     a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either,
 );
 
-async fn try_open(db: &Scratch) -> Result<Ledger, Error> {
+async fn try_open(url: &str) -> Result<Ledger, Error> {
     let dead_after = Duration::from_secs(10);
     let settings = Settings { repair_rate: 1, dead_after, auto_epoch: None };
     let fleet = Fleet::new(ClusterId(rand::random()), Code::new(10, 2).unwrap(), settings);
-    Ledger::open(&db.url(), fleet).await
+    Ledger::open(url, fleet).await
 }
 
 /// Waits out a busy database, as a coordinator does.
 async fn open(db: &Scratch) -> Ledger {
     for _ in 0..10 {
-        match try_open(db).await {
+        match try_open(&db.url()).await {
             Err(Error::Unreachable(_)) => tokio::time::sleep(Duration::from_millis(100)).await,
             opened => return opened.unwrap(),
         }
     }
-    try_open(db).await.unwrap()
+    try_open(&db.url()).await.unwrap()
 }
 
 /// Adds one to a count, and gives what it was.
@@ -77,7 +81,7 @@ async fn the_first_format_is_migrated(db: &Scratch) {
 async fn a_newer_format_is_refused(db: &Scratch) {
     drop(open(db).await);
     db.execute("INSERT INTO migrations SELECT max(version) + 1 FROM migrations");
-    let refusal = try_open(db).await.err().unwrap();
+    let refusal = try_open(&db.url()).await.err().unwrap();
     assert!(matches!(&refusal, Error::Unusable(why) if why.contains("upgrade")), "{refusal}");
 }
 
@@ -178,4 +182,28 @@ async fn a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &S
     drop_holds(&new, 2).await;
     assert!(delete(&new).await);
     assert_eq!(new.reader().blob(blob(1).id).await.unwrap(), Some(blob(1)));
+}
+
+#[tokio::test]
+async fn a_promoted_standby_is_followed_and_a_deposed_primary_is_not() {
+    let old = Postgres::start();
+    drop(try_open(&old.url()).await.unwrap());
+    let new = old.standby();
+    let ledger = try_open(&Postgres::url_of(&[old.folder(), new.folder()])).await.unwrap();
+    let tick_of = async |server: &Postgres| -> Option<i64> {
+        let mut db = PgConnection::connect(&server.url()).await.unwrap();
+        query_scalar("SELECT tick FROM head").fetch_one(&mut db).await.ok()
+    };
+    while tick_of(&new).await != tick_of(&old).await {}
+    new.promote();
+
+    let stalled = ledger.transact(vec![], |_| std::future::pending::<Result<(), _>>().boxed());
+    assert!(stalled.await.unwrap_err().to_string().contains("has become the primary"));
+
+    // The old one still takes itself for the primary, and this is slow enough for it to be asked.
+    let slow = ledger.transact(vec![], |txn| {
+        tokio::time::sleep(Duration::from_secs(1)).map(|()| Ok(txn.changes())).boxed()
+    });
+    let tick = Some(slow.await.unwrap().0 as i64);
+    assert!(tick_of(&new).await == tick && tick_of(&old).await < tick);
 }

@@ -1,24 +1,17 @@
 //! What it costs when a coordinator is far from the database: its own editors, and those of one
 //! that is near, who wait for the same lock.
 
-use std::{
-    io::{self, Read, Write},
-    net::Shutdown,
-    os::unix::net::{UnixListener, UnixStream},
-    path::Path,
-    sync::mpsc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::try_join_all;
 use ledger::testing::Postgres;
 use protocol::to_coordinator::Certify;
 
-use crate::rig::{Bench, NODES, keep, load_average, spread};
-
-const SOCKET: &str = ".s.PGSQL.5432";
+use crate::{
+    line::Line,
+    rig::{Bench, NODES, keep, load_average, spread},
+};
 
 /// At each coordinator. Each saves a blob of one stripe, pauses, and saves the next.
 const EDITORS: usize = 4;
@@ -31,9 +24,8 @@ pub async fn compare(trips: &[String]) -> Result<()> {
     for trip in trips {
         let postgres = Postgres::start();
         let near = postgres.url();
-        let (prefix, folder) = near.split_once("host=").context("it has a socket")?;
         let trip = Duration::from_secs_f64(trip.parse::<f64>()? / 1000.0);
-        let far = format!("{prefix}host={}", lengthen(Path::new(folder), trip)?);
+        let far = Postgres::url_of(&[&Line::to(&postgres, trip)?.folder]);
         Bench::found(&near).await?;
         let (near, far) = (Bench::start(&near).await?, Bench::start(&far).await?);
         near.join(0..NODES).await?;
@@ -64,37 +56,4 @@ async fn edit(bench: &Bench, uploads: &[Vec<Certify>]) -> Result<String> {
         anyhow::Ok(times)
     });
     Ok(spread(try_join_all(editors).await?.concat()))
-}
-
-/// Gives a folder with a socket that leads to the one in `folder`, a round trip away.
-fn lengthen(folder: &Path, trip: Duration) -> Result<String> {
-    let (server, far) = (folder.join(SOCKET), folder.join("far"));
-    std::fs::create_dir(&far)?;
-    let listener = UnixListener::bind(far.join(SOCKET))?;
-    thread::spawn(move || -> io::Result<()> {
-        loop {
-            let (client, server) = (listener.accept()?.0, UnixStream::connect(&server)?);
-            delay(client.try_clone()?, server.try_clone()?, trip / 2);
-            delay(server, client, trip / 2);
-        }
-    });
-    Ok(far.display().to_string())
-}
-
-/// With threads, since tokio's timers count whole milliseconds.
-fn delay(mut from: UnixStream, mut to: UnixStream, by: Duration) {
-    let (line, arrivals) = mpsc::channel();
-    thread::spawn(move || {
-        let mut buffer = vec![0; 1 << 16];
-        while let Ok(len @ 1..) = from.read(&mut buffer) {
-            line.send((Instant::now() + by, buffer[..len].to_vec())).ok();
-        }
-    });
-    thread::spawn(move || {
-        for (due, bytes) in arrivals {
-            thread::sleep(due.saturating_duration_since(Instant::now()));
-            to.write_all(&bytes)?;
-        }
-        to.shutdown(Shutdown::Both)
-    });
 }

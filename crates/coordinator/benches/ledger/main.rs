@@ -3,12 +3,15 @@
 //! ```text
 //! TMPDIR=/dev/shm cargo bench -p coordinator --bench ledger -- sizes 100000x39 1000000x39 10000000x3
 //! TMPDIR=/dev/shm cargo bench -p coordinator --bench ledger -- distances 0 2 30
+//! TMPDIR=/dev/shm cargo bench -p coordinator --bench ledger -- failover 1 2.5 6
 //! ```
 //!
 //! Calls go over TLS to a real coordinator. The nodes are only names.
 
 mod distances;
+mod failover;
 mod fill;
+mod line;
 mod rig;
 mod sizes;
 
@@ -21,6 +24,9 @@ async fn main() -> Result<()> {
         None => sizes::compare(&["10000x39".into()]).await,
         Some((what, steps)) if what == "sizes" => sizes::compare(steps).await,
         Some((what, trips)) if what == "distances" => distances::compare(trips).await,
-        Some(_) => bail!("expected `sizes BLOBSxSTRIPES…` or `distances MILLISECONDS…`"),
+        Some((what, delays)) if what == "failover" => failover::compare(delays).await,
+        Some(_) => bail!(
+            "expected `sizes BLOBSxSTRIPES…`, `distances MILLISECONDS…` or `failover SECONDS…`"
+        ),
     }
 }
