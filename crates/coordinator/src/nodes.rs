@@ -114,7 +114,6 @@ impl Coordinator {
 
     pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, Refusal> {
         check_stripe_count(&call.1)?;
-        let found = self.ledger.reader().stripes(call.0, call.1).await?;
-        Ok(found.into_iter().map(|(stripe, _)| stripe).collect())
+        Ok(self.ledger.describe(call.0, call.1).await?)
     }
 }

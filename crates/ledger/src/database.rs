@@ -20,8 +20,11 @@ use crate::{
     sql::{Sql, sql},
 };
 
-const MIGRATIONS: &[&str] =
-    &[include_str!("../migrations/1_archive.sql"), include_str!("../migrations/2_catalog.sql")];
+const MIGRATIONS: &[&str] = &[
+    include_str!("../migrations/1_archive.sql"),
+    include_str!("../migrations/2_catalog.sql"),
+    include_str!("../migrations/3_digests.sql"),
+];
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 

@@ -183,6 +183,9 @@ impl Txn {
             rows.push(row.clone());
             *changed = false;
         }
+        for row in rows.iter().filter(|row| row.session.is_none() && row.live.is_empty()) {
+            self.drop_digest(row.lease);
+        }
         rows
     }
 }

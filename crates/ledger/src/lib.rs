@@ -9,6 +9,7 @@
 mod blobs;
 mod database;
 mod dialogue;
+mod digests;
 mod holds;
 mod leases;
 mod mirror;

@@ -97,7 +97,7 @@ impl Reader {
         self.replaced.notify_waiters();
     }
 
-    async fn read<T>(
+    pub(crate) async fn read<T>(
         &self,
         read: impl FnOnce(&mut AnyConnection) -> BoxFuture<'_, Result<T>>,
     ) -> Result<T> {
@@ -119,7 +119,7 @@ impl Reader {
     }
 }
 
-async fn stripes(
+pub async fn stripes(
     db: &mut AnyConnection,
     volume: Volume,
     numbers: StripeSet,

@@ -85,6 +85,7 @@ impl Remains {
             ),
             sql!("UPDATE deletions SET since_ms = NULL"),
             sql!("DELETE FROM stripes"),
+            sql!("DELETE FROM digests"),
             sql!("DELETE FROM blobs"),
             sql!("DELETE FROM leases"),
             sql!("DELETE FROM sessions"),

@@ -71,7 +71,8 @@ impl Filling {
     fn stripe(self, at: u64) -> Stripe {
         let (volume, number) = (Volume((at % self.volumes) as u16), (at / self.volumes) as u32);
         let data_len = Stripe::capacity(self.code) as u32;
-        Stripe { id: StripeId { volume, number }, root: Root([7; 32]), data_len, manifest_len: 0 }
+        let root = Root(blake3::hash(&at.to_be_bytes()).into());
+        Stripe { id: StripeId { volume, number }, root, data_len, manifest_len: 0 }
     }
 
     async fn copy(self, url: String, serials: Range<u64>, mut next_stripe: u64) -> Result<()> {

@@ -62,9 +62,9 @@ impl Size {
     }
 
     /// Asks for pages as many healers would, and gives the stripes described a second.
-    async fn describe_flat_out(&self) -> Result<f64> {
+    async fn describe_flat_out(&self, pages: &[Describe]) -> Result<f64> {
         let began = Instant::now();
-        let pages = stream::iter(0..200).map(async |_| self.bench.peer.call(&self.page()).await);
+        let pages = stream::iter(pages).map(|page| self.bench.peer.call(page));
         let pages: Vec<_> = pages.buffer_unordered(8).try_collect().await?;
         Ok(pages.iter().map(Vec::len).sum::<usize>() as f64 / began.elapsed().as_secs_f64())
     }
@@ -88,12 +88,17 @@ pub async fn compare(args: &[String]) -> Result<()> {
     ensure!(found.iter().all(Option::is_some));
     in_turns(&sizes, "look up one of 100", 3000, |_, _| few()).await?;
     in_turns(&sizes, "not found", 3000, |_, _| Lookup(ContentId(rand::random()))).await?;
-    in_turns(&sizes, "describe a page", 200, |at, _| sizes[at].page()).await?;
-    let mut rates = vec![];
-    for size in &sizes {
-        rates.push(format!("{:.0}", size.describe_flat_out().await?));
+    let pages = |size: &Size| Vec::from_iter((0..200).map(|_| size.page()));
+    let pages: Vec<_> = sizes.iter().map(pages).collect();
+    for what in ["described a second", "the same again"] {
+        let mut rates = vec![];
+        for (size, pages) in sizes.iter().zip(&pages) {
+            rates.push(format!("{:.0}", size.describe_flat_out(pages).await?));
+        }
+        show(what, rates);
     }
-    show("described a second", rates);
+    let page = |at: usize, nth: usize| Describe(pages[at][nth].0, pages[at][nth].1.clone());
+    in_turns(&sizes, "describe a page", 200, page).await?;
 
     for size in &sizes {
         let names = (0..REPLACED).map(|n| format!("node-{n}")).collect();

@@ -1,6 +1,6 @@
 //! Leases, stripes and blobs, with two coordinators and answers that get lost.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use futures::future::join_all;
 use ledger::{on_both_databases, testing::Scratch};
@@ -10,7 +10,7 @@ use protocol::{
     to_coordinator::*,
 };
 
-use crate::rig::{Desk, Gateway, NEVER, cluster, eventually};
+use crate::rig::{Desk, Gateway, NEVER, VOLUME, cluster, eventually};
 
 const BLOB: ContentId = ContentId([7; 32]);
 
@@ -24,6 +24,7 @@ on_both_databases!(
     an_abandoned_upload_becomes_garbage_once_its_lease_closes,
     a_silent_gateway_loses_its_uploads_and_not_its_blobs,
     coordinators_share_one_order,
+    healers_are_told_of_exactly_the_live_stripes,
 );
 
 async fn only_a_quorum_of_this_epoch_certifies(db: &Scratch) {
@@ -218,4 +219,36 @@ async fn coordinators_share_one_order(db: &Scratch) {
     for desk in [a, b, Desk::open(db, NEVER).await] {
         assert_eq!(desk.live().await, gateway.numbers(&Vec::from_iter(0..10)));
     }
+}
+
+/// From the rows of an open lease, and then from the digest of a closed one.
+async fn healers_are_told_of_exactly_the_live_stripes(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    let certify = async |serial, stripes: Range<u32>| {
+        join_all(stripes.map(async |nth| a.ask(&gateway.certify(serial, nth)).await.unwrap())).await
+    };
+    let expect = async |asked: Range<u32>, live: Range<u32>| {
+        let describe = Describe(VOLUME, gateway.numbers(&Vec::from_iter(asked)));
+        let live: Vec<_> = live.map(|nth| gateway.certify(0, nth).stripe).collect();
+        assert_eq!([a.ask(&describe).await, b.ask(&describe).await], [live.clone(), live]);
+    };
+    certify(0, 0..100).await;
+    expect(0..2000, 0..100).await;
+    certify(1, 100..200).await;
+    let close = |uploads| Renew { leases: vec![], uploads, next_upload: 2, ..gateway.renew() };
+    a.ask(&close(vec![0, 1])).await;
+    expect(20..120, 20..120).await;
+    expect(0..2000, 0..200).await;
+    a.ask(&close(vec![1])).await;
+    expect(0..2000, 100..200).await;
+
+    // With the rows out of sight, the digest answers.
+    db.execute("UPDATE stripes SET id = -1 - id");
+    expect(0..2000, 100..200).await;
+    // With the digest cut down to its first stripe's volume, 0, which reads as no stripes, they do.
+    db.execute(
+        "UPDATE stripes SET id = -1 - id; UPDATE digests SET stripes = substr(stripes, 3, 1)",
+    );
+    expect(0..2000, 100..200).await;
 }
