@@ -9,7 +9,8 @@ use protocol::{
     to_coordinator::{Certify, Setback},
     to_node::Put,
 };
-use redstuff::Encoded;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+use redstuff::{Job, SliverIndex};
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout},
@@ -123,11 +124,18 @@ impl Delivery {
         let (answer_to, mut answers) = mpsc::unbounded_channel();
         let (client, sealed, fleet) = (self.client.clone(), self.sealed.clone(), fleet.clone());
         compute(move || {
-            let encoded = stripe.layout(code).encode(sealed.payload());
-            for (node, put) in puts {
+            // Each node's slivers get a buffer of their own, so a slow node holds on to nobody else's.
+            let lists = Vec::from_iter(puts.values().map(|put| slivers_of(code, put)));
+            let parcels = stripe.layout(code).encode(sealed.payload(), &lists, side_by_side);
+            for ((node, put), parcel) in puts.into_iter().zip(parcels) {
                 let peer = client.writing.peer(&fleet.member(node).profile.address);
-                let parcel = parcel(code, &encoded, &put);
-                tokio::spawn(client.clone().send(node, peer, put, parcel, answer_to.clone()));
+                tokio::spawn(client.clone().send(
+                    node,
+                    peer,
+                    put,
+                    parcel.into(),
+                    answer_to.clone(),
+                ));
             }
         })
         .await?;
@@ -154,11 +162,14 @@ impl Delivery {
     }
 }
 
-/// One node's slivers, in a buffer of their own so that a slow node holds on to nobody else's.
-fn parcel(code: Code, encoded: &Encoded, Put { stripe, sent, .. }: &Put) -> Bytes {
-    let of =
-        |axis| sent.iter().map(move |&shard| encoded.sliver(axis, stripe.sliver_on(code, shard)));
-    Axis::BOTH.into_iter().flat_map(of).collect::<Vec<_>>().concat().into()
+fn slivers_of(code: Code, Put { stripe, sent, .. }: &Put) -> Vec<(Axis, SliverIndex)> {
+    let of = |axis| sent.iter().map(move |&shard| (axis, stripe.sliver_on(code, shard)));
+    Axis::BOTH.into_iter().flat_map(of).collect()
+}
+
+/// An editor waits for all of the last stripe's encoding, so it gets every core that is free.
+fn side_by_side(jobs: Vec<Job>) {
+    jobs.into_par_iter().for_each(|job| job());
 }
 
 impl Client {

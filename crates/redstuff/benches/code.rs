@@ -65,11 +65,12 @@ fn measure<T>(
 
 fn encode(c: &mut Criterion) {
     for Stripe { name, code, layout, payload } in stripes() {
-        measure(c, "encode", &name, payload.len(), || layout.encode(&payload));
+        let lists = Vec::from_iter(indices(code).map(|i| Axis::BOTH.map(|axis| (axis, i)).into()));
+        let encode = || layout.encode(&payload, &lists, redstuff::in_turn);
+        measure(c, "encode", &name, payload.len(), encode);
         measure(c, "encode+blake3+crc", &name, payload.len(), || {
-            let encoded = layout.encode(&payload);
-            for (axis, index) in indices(code).flat_map(|i| Axis::BOTH.map(|axis| (axis, i))) {
-                black_box(crc_fast::crc32_iscsi(encoded.sliver(axis, index)));
+            for pair in encode() {
+                black_box(crc_fast::crc32_iscsi(&pair));
             }
             blake3::hash(&payload)
         });
@@ -79,11 +80,12 @@ fn encode(c: &mut Criterion) {
 /// With f systematic primaries missing, or as many as the payload has.
 fn decode(c: &mut Criterion) {
     for Stripe { name, code, layout, payload } in stripes() {
-        let encoded = layout.encode(&payload);
+        let lists = Vec::from_iter(indices(code).map(|index| vec![(Axis::Primary, index)]));
+        let encoded = layout.encode(&payload, &lists, redstuff::in_turn);
         let step = code.rows() / code.tolerance();
         let primaries: Vec<_> = indices(code)
             .filter(|i| usize::from(i.0) >= code.rows() || usize::from(i.0) % step != 0)
-            .map(|index| (index, encoded.sliver(Axis::Primary, index)))
+            .map(|index| (index, &encoded[usize::from(index.0)][..]))
             .collect();
         measure(c, "decode", &name, payload.len(), || {
             layout.decode(primaries.iter().copied()).unwrap()

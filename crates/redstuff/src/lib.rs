@@ -19,18 +19,19 @@
 //! axis ([`symbols`]), and enough such symbols decode to the lost sliver ([`rebuild`]).
 
 mod bundle;
+mod decode;
+mod encode;
 mod kernel;
 mod layout;
 mod line;
 mod repair;
-mod stripe;
 mod tile;
 
 use serde::{Deserialize, Serialize};
 
+pub use encode::{Job, in_turn};
 pub use layout::Layout;
 pub use repair::{Rebuild, Source, rebuild, symbols};
-pub use stripe::Encoded;
 
 /// Why slivers or symbols could not be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

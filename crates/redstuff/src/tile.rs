@@ -45,11 +45,9 @@ impl Tile<'_> {
         whole[share].copy_from_slice(row);
     }
 
-    /// Copies every row to its place in a matrix whose rows are `row_len` long.
-    pub fn store_all(&self, matrix: &mut [u8], row_len: usize) {
-        for position in self.positions.clone() {
-            self.store(position, &mut matrix[position * row_len..][..row_len]);
-        }
+    /// Copies every row to the place for its position.
+    pub fn store_all(&self, places: &mut [&mut [u8]]) {
+        self.positions.clone().for_each(|position| self.store(position, places[position]));
     }
 
     fn share(&self, len: usize) -> Range<usize> {

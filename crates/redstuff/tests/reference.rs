@@ -91,18 +91,21 @@ fn shuffled(n: usize, rng: &mut TestRng) -> Vec<SliverIndex> {
 }
 
 fn check_encode(stripe: &Stripe) {
-    let encoded = stripe.layout.encode(&stripe.payload);
-    let mut stored = 0;
-    for axis in Axis::BOTH {
-        for index in indices(stripe.code.shards()) {
-            assert!(
-                encoded.sliver(axis, index) == stripe.sliver(axis, index),
-                "{axis:?} {index:?}"
-            );
-            stored += encoded.sliver(axis, index).len();
-        }
+    let all =
+        Axis::BOTH.map(|axis| indices(stripe.code.shards()).into_iter().map(move |i| (axis, i)));
+    let all: Vec<_> = all.into_iter().flatten().collect();
+    let alone: Vec<_> = all.iter().map(|&sliver| vec![sliver]).collect();
+    let slivers = stripe.layout.encode(&stripe.payload, &alone, redstuff::in_turn);
+    for (&(axis, index), sliver) in all.iter().zip(&slivers) {
+        assert!(*sliver == stripe.sliver(axis, index), "{axis:?} {index:?}");
     }
-    assert_eq!(stripe.layout.stored_len(), stored);
+    assert_eq!(stripe.layout.stored_len(), slivers.concat().len());
+
+    // Only some, in one parcel, with the jobs run backwards.
+    let some = all.into_iter().rev().step_by(3).collect();
+    let backwards = |jobs: Vec<redstuff::Job>| jobs.into_iter().rev().for_each(|job| job());
+    let expected: Vec<_> = slivers.into_iter().rev().step_by(3).flatten().collect();
+    assert!(stripe.layout.encode(&stripe.payload, &[some], backwards) == [expected]);
 }
 
 /// The first of `order` that are enough give the payload, as do all, and one fewer doesn't.

@@ -63,14 +63,17 @@ impl Pass<'_> {
                 .map(|(_, shard, bytes)| (stripe.sliver_on(code, *shard), &bytes[..]));
             let payload = layout.decode(numbered).map_err(Refusal::unavailable)?;
             Tree::check_payload(&stripe, &payload).map_err(Refusal::unavailable)?;
-            let encoded = layout.encode(&payload);
-            let sliver =
-                |shard| encoded.sliver(axis, stripe.sliver_on(code, shard)).to_vec().into();
-            let slivers = targets.into_iter().map(|shard| Sliver {
+            let alone = |&shard| vec![(axis, stripe.sliver_on(code, shard))];
+            let made = layout.encode(
+                &payload,
+                &Vec::from_iter(targets.iter().map(alone)),
+                redstuff::in_turn,
+            );
+            let slivers = targets.into_iter().zip(made).map(|(shard, bytes)| Sliver {
                 stripe,
                 shard,
                 axis,
-                bytes: sliver(shard),
+                bytes: bytes.into(),
             });
             Ok::<_, Refusal>(slivers.collect())
         });
