@@ -10,6 +10,7 @@
 
 use std::ops::Range;
 
+use rayon::prelude::*;
 use redstuff::{Axis, Code, Layout, SliverIndex};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -19,6 +20,9 @@ use crate::{ContentId, Root, Shard, StripeId};
 /// The unit of verification. A range fetches up to this much too much at each end, and the
 /// tree costs 32 bytes for each.
 const BLOCK: usize = 64 << 10;
+
+/// Fewer are hashed sooner than another thread could be woken for them.
+const BLOCKS_PER_THREAD: usize = 32;
 
 /// The most payload in a stripe; `journal/stripe-size.md` has the trade-off.
 const MOST_PAYLOAD: usize = 24_000_000;
@@ -136,8 +140,8 @@ impl Sealed {
             None => data,
         };
         let manifest_len = payload.len() as u32 - data_len;
-        let tree: Vec<u8> =
-            payload.chunks(BLOCK).flat_map(|block| *blake3::hash(block).as_bytes()).collect();
+        let blocks = payload.par_chunks(BLOCK).with_min_len(BLOCKS_PER_THREAD);
+        let tree = blocks.map(|block| *blake3::hash(block).as_bytes()).collect::<Vec<_>>().concat();
         payload.extend_from_slice(&tree);
         Sealed { payload, root: root_of(data_len, manifest_len, &tree), data_len, manifest_len }
     }
