@@ -9,8 +9,7 @@ use protocol::{
     to_coordinator::{Certify, Setback},
     to_node::Put,
 };
-use rayon::iter::{IntoParallelIterator, ParallelIterator};
-use redstuff::{Job, SliverIndex};
+use redstuff::{Crew, SliverIndex};
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout},
@@ -126,7 +125,9 @@ impl Delivery {
         compute(move || {
             // Each node's slivers get a buffer of their own, so a slow node holds on to nobody else's.
             let lists = Vec::from_iter(puts.values().map(|put| slivers_of(code, put)));
-            let parcels = stripe.layout(code).encode(sealed.payload(), &lists, side_by_side);
+            let payload = sealed.payload();
+            let parcels =
+                stripe.layout(code).encode(payload, &lists, Crew::hurrying(payload.len()));
             for ((node, put), parcel) in puts.into_iter().zip(parcels) {
                 let peer = client.writing.peer(&fleet.member(node).profile.address);
                 tokio::spawn(client.clone().send(
@@ -165,11 +166,6 @@ impl Delivery {
 fn slivers_of(code: Code, Put { stripe, sent, .. }: &Put) -> Vec<(Axis, SliverIndex)> {
     let of = |axis| sent.iter().map(move |&shard| (axis, stripe.sliver_on(code, shard)));
     Axis::BOTH.into_iter().flat_map(of).collect()
-}
-
-/// An editor waits for all of the last stripe's encoding, so it gets every core that is free.
-fn side_by_side(jobs: Vec<Job>) {
-    jobs.into_par_iter().for_each(|job| job());
 }
 
 impl Client {

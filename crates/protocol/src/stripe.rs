@@ -10,8 +10,7 @@
 
 use std::ops::Range;
 
-use rayon::prelude::*;
-use redstuff::{Axis, Code, Layout, SliverIndex};
+use redstuff::{Axis, Code, Crew, JOB_BYTES, Job, Layout, SliverIndex};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,9 +19,6 @@ use crate::{ContentId, Root, Shard, StripeId};
 /// The unit of verification. A range fetches up to this much too much at each end, and the
 /// tree costs 32 bytes for each.
 const BLOCK: usize = 64 << 10;
-
-/// Fewer are hashed sooner than another thread could be woken for them.
-const BLOCKS_PER_THREAD: usize = 32;
 
 /// The most payload in a stripe; `journal/stripe-size.md` has the trade-off.
 const MOST_PAYLOAD: usize = 24_000_000;
@@ -104,6 +100,19 @@ fn tree_len(body_len: usize) -> usize {
     body_len.div_ceil(BLOCK) * blake3::OUT_LEN
 }
 
+fn tree_of(body: &[u8]) -> Vec<u8> {
+    let mut tree = vec![0; tree_len(body.len())];
+    let runs = body.chunks(JOB_BYTES).zip(tree.chunks_mut(tree_len(JOB_BYTES)));
+    Crew::hurrying(body.len()).run(runs.map(|(blocks, hashes)| -> Job {
+        Box::new(|| {
+            for (block, hash) in blocks.chunks(BLOCK).zip(hashes.as_chunks_mut().0) {
+                *hash = blake3::hash(block).into();
+            }
+        })
+    }));
+    tree
+}
+
 fn root_of(data_len: u32, manifest_len: u32, tree: &[u8]) -> Root {
     let mut hasher = blake3::Hasher::new_derive_key("shardtide 1 stripe root");
     hasher.update(&data_len.to_le_bytes()).update(&manifest_len.to_le_bytes()).update(tree);
@@ -140,8 +149,7 @@ impl Sealed {
             None => data,
         };
         let manifest_len = payload.len() as u32 - data_len;
-        let blocks = payload.par_chunks(BLOCK).with_min_len(BLOCKS_PER_THREAD);
-        let tree = blocks.map(|block| *blake3::hash(block).as_bytes()).collect::<Vec<_>>().concat();
+        let tree = tree_of(&payload);
         payload.extend_from_slice(&tree);
         Sealed { payload, root: root_of(data_len, manifest_len, &tree), data_len, manifest_len }
     }

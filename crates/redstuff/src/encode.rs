@@ -3,27 +3,16 @@
 use std::ops::Range;
 
 use crate::bundle::{Bundle, Strand};
+use crate::crew::{Crew, JOB_BYTES, Job};
 use crate::line::Line;
 use crate::tile::{BLOCK, Tile};
 use crate::{Axis, Layout, SliverIndex};
-
-/// How much of the payload one job extends. That is about a millisecond's work, and still a few
-/// tiles wide.
-const JOB_BYTES: usize = 2 << 20;
-
-/// Work that touches nothing that the other jobs do.
-pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
-
-/// Runs jobs on this thread.
-pub fn in_turn(jobs: Vec<Job>) {
-    jobs.into_iter().for_each(|job| job());
-}
 
 /// Where each sliver of one axis goes, by position. One that isn't wanted has no room.
 type Places<'a> = Vec<&'a mut [u8]>;
 
 impl Layout {
-    /// Makes a parcel for each list: those slivers, end to end. `run` must run every job.
+    /// Makes a parcel for each list: those slivers, end to end.
     ///
     /// # Panics
     /// If the payload isn't of the length that was laid out, or a sliver is listed twice.
@@ -31,14 +20,14 @@ impl Layout {
         self,
         payload: &[u8],
         lists: &[Vec<(Axis, SliverIndex)>],
-        run: fn(Vec<Job>),
+        crew: Crew,
     ) -> Vec<Vec<u8>> {
         assert_eq!(payload.len(), self.len, "the layout is for a payload of another length");
-        let mut parcels = vec![vec![]; lists.len()];
-        let jobs = parcels.iter_mut().zip(lists).map(|(parcel, list)| -> Job {
-            Box::new(move || *parcel = self.begin_parcel(payload, list))
-        });
-        run(jobs.collect());
+        let len = |list: &Vec<_>| list.iter().map(|&(axis, i)| self.sliver_len(axis, i)).sum();
+        let mut parcels = Vec::from_iter(lists.iter().map(len).map(Vec::with_capacity));
+        crew.run(parcels.iter_mut().zip(lists).map(|(parcel, list)| -> Job {
+            Box::new(move || self.begin_parcel(payload, list, parcel))
+        }));
 
         let nowhere = || (0..self.code.shards()).map(|_| Default::default()).collect::<Places>();
         let (mut primaries, mut secondaries) = (nowhere(), nowhere());
@@ -54,17 +43,14 @@ impl Layout {
             }
         }
         let parity = primaries.split_off(self.code.rows());
-        run(self
-            .extend_rows(payload, secondaries)
-            .chain(self.extend_columns(payload, parity))
-            .collect());
+        crew.run(
+            self.extend_rows(payload, secondaries).chain(self.extend_columns(payload, parity)),
+        );
         parcels
     }
 
     /// The systematic primaries are the payload's own rows. The other slivers are left as zeros.
-    fn begin_parcel(self, payload: &[u8], list: &[(Axis, SliverIndex)]) -> Vec<u8> {
-        let len = list.iter().map(|&(axis, index)| self.sliver_len(axis, index)).sum();
-        let mut parcel = Vec::with_capacity(len);
+    fn begin_parcel(self, payload: &[u8], list: &[(Axis, SliverIndex)], parcel: &mut Vec<u8>) {
         for &(axis, index) in list {
             if axis == Axis::Primary && index.position() < self.code.rows() {
                 parcel.extend_from_slice(&payload[self.row(index.position())]);
@@ -72,7 +58,6 @@ impl Layout {
                 parcel.resize(parcel.len() + self.sliver_len(axis, index), 0);
             }
         }
-        parcel
     }
 
     /// Makes the parity primaries. A job takes many columns at once: they already lie side by side.

@@ -19,6 +19,7 @@
 //! axis ([`symbols`]), and enough such symbols decode to the lost sliver ([`rebuild`]).
 
 mod bundle;
+mod crew;
 mod decode;
 mod encode;
 mod kernel;
@@ -29,7 +30,7 @@ mod tile;
 
 use serde::{Deserialize, Serialize};
 
-pub use encode::{Job, in_turn};
+pub use crew::{Crew, JOB_BYTES, Job};
 pub use layout::Layout;
 pub use repair::{Rebuild, Source, rebuild, symbols};
 

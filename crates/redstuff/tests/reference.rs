@@ -95,17 +95,17 @@ fn check_encode(stripe: &Stripe) {
         Axis::BOTH.map(|axis| indices(stripe.code.shards()).into_iter().map(move |i| (axis, i)));
     let all: Vec<_> = all.into_iter().flatten().collect();
     let alone: Vec<_> = all.iter().map(|&sliver| vec![sliver]).collect();
-    let slivers = stripe.layout.encode(&stripe.payload, &alone, redstuff::in_turn);
+    let slivers = stripe.layout.encode(&stripe.payload, &alone, redstuff::Crew::ALONE);
     for (&(axis, index), sliver) in all.iter().zip(&slivers) {
         assert!(*sliver == stripe.sliver(axis, index), "{axis:?} {index:?}");
     }
     assert_eq!(stripe.layout.stored_len(), slivers.concat().len());
 
-    // Only some, in one parcel, with the jobs run backwards.
+    // Only some, in one parcel, by several threads.
     let some = all.into_iter().rev().step_by(3).collect();
-    let backwards = |jobs: Vec<redstuff::Job>| jobs.into_iter().rev().for_each(|job| job());
+    let crew = redstuff::Crew::hurrying(usize::MAX);
     let expected: Vec<_> = slivers.into_iter().rev().step_by(3).flatten().collect();
-    assert!(stripe.layout.encode(&stripe.payload, &[some], backwards) == [expected]);
+    assert!(stripe.layout.encode(&stripe.payload, &[some], crew) == [expected]);
 }
 
 /// The first of `order` that are enough give the payload, as do all, and one fewer doesn't.

@@ -67,7 +67,7 @@ impl Pass<'_> {
             let made = layout.encode(
                 &payload,
                 &Vec::from_iter(targets.iter().map(alone)),
-                redstuff::in_turn,
+                redstuff::Crew::ALONE,
             );
             let slivers = targets.into_iter().zip(made).map(|(shard, bytes)| Sliver {
                 stripe,
