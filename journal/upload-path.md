@@ -33,6 +33,27 @@ lately is very slow to touch, and every byte written goes through one.
 - **Dropping secondaries from the page cache once they are synced** would reuse half of those pages, and
   is the largest saving in sight. But a storm reads every secondary, and on a machine whose nodes share
   one disk that would come out of the uploads' time. The main job won. Not built.
-- **Each node's slivers are copied into a buffer of their own,** 2.36 bytes for each byte. Slices of one
-  buffer would save that, but then one frozen node would pin every stripe for the 3 s that it takes to
-  notice.
+- **Each node's slivers have a buffer of their own.** Slices of one buffer would spare the copy of the systematic
+  primaries, but then one frozen node would pin every stripe for the 3 s that it takes to notice.
+
+## Encoding on several threads
+
+Clocks around each step of one client's uploads (1 to 64 MB, tmpfs) showed that encoding was the longest: 20 of 41 ms, against
+9 to receive the bytes, 5 for the nodes and 4 for the ledger and its witnesses. It ran on one core of 32, made the slivers in two
+matrices, and then copied them to the nodes' buffers.
+
+Now the slivers are made in those buffers. Rows are extended apart from one another, and so are columns, so the work is cut into
+jobs of 2 MB that write to different bytes of every sliver. Three runs each, in turn, with a load average of 130 to 600:
+
+| | one thread | rayon's pool (65b90b6) | **four threads of its own** (90ce9a7) |
+| --- | --- | --- | --- |
+| one client: mean ms from its last byte to the quorum | 38, 31, 30 | 21, 18, 24 | 22, 18, 25 |
+| one client: p99, ms | 159, 115, 135 | 149, 87, 133 | 108, 86, 101 |
+| 16 clients: the gateway's CPU for 8 GB, s | 62, 60, 55 | 68, 63, 73 | 59, 60, 63 |
+| 16 clients: MB/s | 1,425, 1,427, 1,542 | 1,319, 1,369, 1,247 | 1,481, 1,473, 1,302 |
+
+The pool was as quick, but its idle threads yield and steal before they sleep: 3 of the gateway's 48 CPU seconds in a profile.
+A stripe is big enough to pay for starting threads.
+
+**Wrong guess:** that sparing the copy would show in the CPU time. The gateway waits for memory, and it still clears each
+buffer before it fills it. The busy machine had no free cores, so these runs can't show a gain in the peak.
