@@ -24,16 +24,36 @@ pub struct ContentHash {
 impl ContentHash {
     pub async fn update(&mut self, bytes: Bytes) -> Result<()> {
         self.waiting.push(bytes);
-        let behind: usize = self.waiting.iter().map(Bytes::len).sum();
-        if behind < MOST_BEHIND && self.running.as_ref().is_some_and(|job| !job.is_finished()) {
+        let is_busy = self.running.as_ref().is_some_and(|job| !job.is_finished());
+        if is_busy && self.behind() < MOST_BEHIND {
             return Ok(());
         }
-        let work = self.catch_up().await?;
+        self.start().await
+    }
+
+    /// Takes many pieces at once, which costs one waking of a thread. They begin at `offset` in
+    /// the stream, and whatever of them has been given before is passed over.
+    pub async fn update_at(&mut self, offset: u64, pieces: Vec<Bytes>) -> Result<()> {
+        self.hasher = self.catch_up().await?();
+        let mut seen = (self.hasher.count() - offset) as usize;
+        for mut piece in pieces {
+            seen -= piece.split_to(seen.min(piece.len())).len();
+            self.waiting.push(piece);
+        }
+        self.start().await
+    }
+
+    async fn start(&mut self) -> Result<()> {
+        let (behind, work) = (self.behind(), self.catch_up().await?);
         match behind < WORTH_A_THREAD {
             true => self.hasher = work(),
             false => self.running = Some(spawn_blocking(work)),
         }
         Ok(())
+    }
+
+    fn behind(&self) -> usize {
+        self.waiting.iter().map(Bytes::len).sum()
     }
 
     /// The ID and the size of all that has been given.
@@ -69,5 +89,17 @@ mod tests {
         }
         let expected = (ContentId(blake3::hash(&whole).into()), whole.len() as u64);
         assert_eq!(hash.finish().await.unwrap(), expected);
+    }
+
+    #[tokio::test]
+    async fn bytes_that_are_given_twice_count_once() {
+        let whole: Bytes = (0..900_000).map(|i: u32| (i % 251) as u8).collect();
+        let mut hash = ContentHash::default();
+        for (from, to) in [(0, 500_000), (100_000, 200_000), (200_000, 600_001), (600_001, 900_000)]
+        {
+            let pieces = whole[from..to].chunks(70_000).map(|piece| whole.slice_ref(piece));
+            hash.update_at(from as u64, pieces.collect()).await.unwrap();
+        }
+        assert_eq!(hash.finish().await.unwrap().0, ContentId(blake3::hash(&whole).into()));
     }
 }

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Pieces that may be on their way at once. For a fast reader a piece is a whole stripe.
-const WINDOW: usize = 4;
+const WINDOW: usize = 6;
 
 /// A piece is held as slivers and as verified bytes at the same time.
 const BLOWUP: usize = 2;
@@ -60,7 +60,7 @@ struct Feeder {
     /// It begins as a share of the memory, since nothing says yet whether the reader is slow.
     most_piece: u64,
     ahead: VecDeque<(AbortOnDropHandle<Result<Vec<Bytes>>>, Room)>,
-    /// Of all that has been sent, if that is to be the whole blob.
+    /// Of all that has been sent or is being sent, if that is to be the whole blob.
     hash: Option<ContentHash>,
     frames: mpsc::Sender<Result<Bytes>>,
     _sharing: Tally,
@@ -151,6 +151,9 @@ impl Feeder {
     /// Returns whether the reader kept up.
     async fn send(&mut self, piece: Vec<Bytes>) -> Result<bool> {
         let began = Instant::now();
+        if let Some(hash) = &mut self.hash {
+            hash.update_at(self.unsent.start, piece.clone()).await?;
+        }
         for frame in piece {
             let slot = loop {
                 if began.elapsed() > SLOW_AFTER && self.client.memory.reading.is_tight() {
@@ -161,12 +164,12 @@ impl Feeder {
                 }
             };
             self.unsent.start += frame.len() as u64;
-            if let Some(hash) = &mut self.hash {
-                hash.update(frame.clone()).await?;
-                // Without its last bytes, nobody takes a download for whole.
-                if self.unsent.is_empty() && hash.finish().await?.0 != self.blob.id {
-                    return Err(Error::unavailable("the blob's stripes don't hash to its ID"));
-                }
+            // Without its last bytes, nobody takes a download for whole.
+            if self.unsent.is_empty()
+                && let Some(hash) = &mut self.hash
+                && hash.finish().await?.0 != self.blob.id
+            {
+                return Err(Error::unavailable("the blob's stripes don't hash to its ID"));
             }
             slot.send(Ok(frame));
         }

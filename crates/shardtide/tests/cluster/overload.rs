@@ -188,6 +188,8 @@ fn a_small_read_goes_round_a_frozen_node_however_tight_memory_is() {
     assert_eq!(links(), 41, "the read waited until the link had failed");
     let fetched = gateway.measure("network_received_bytes_total{purpose=\"download\"}");
     assert!(fetched < 5_000_000, "{fetched} bytes were fetched");
+    let read = cluster.count("node", "disk_read_bytes", "download");
+    assert!(read > 2 * fetched, "the range had no rows on the frozen node");
 }
 
 #[test]
