@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use protocol::{
     Axis, ContentId, Losses, NodeId, Shard, StripeSet, Volume,
     fleet::Fleet,
@@ -18,18 +18,15 @@ const PAGE: usize = 4096;
 
 impl Client {
     pub async fn fsck(&self) -> Result<Fsck> {
-        let fleet = self.view()?.fleet;
-        let scrubs = fleet.members.iter().zip(fleet.shares()).filter(|(_, s)| s.held + s.kept > 0);
-        let scrubs = scrubs.map(|(member, _)| self.reading.peer(&member.profile.address));
-        // A node that doesn't answer here won't answer the audit either, and so has nothing.
-        futures::future::join_all(scrubs.map(async |peer| peer.call(&Scrub).await)).await;
-
+        let unchecked = self.scrub(&self.view()?.fleet).await;
         let status = self.call(&GetStatus).await?;
         let (mut degraded, mut unreadable) = (BTreeSet::new(), BTreeSet::new());
         for volume in self.view()?.fleet.volumes() {
             let live = self.call(&GetLive(volume)).await?;
             let fleet = self.view()?.fleet;
-            let holdings = self.audit(&fleet, volume, &live).await;
+            let mut holdings = self.audit(&fleet, volume, &live).await;
+            // The audit goes by a node's index, which only its scrub makes true.
+            holdings.extend(unchecked.iter().map(|&node| (node, vec![])));
             let (incomplete, lost) = judge(&fleet, volume, &live, &holdings);
             degraded.append(&mut self.blobs_of(volume, incomplete).await?);
             unreadable.append(&mut self.blobs_of(volume, lost).await?);
@@ -39,6 +36,15 @@ impl Client {
             degraded: degraded.len() as u64,
             unreadable: unreadable.len() as u64,
         })
+    }
+
+    /// Has every node that has slices read them all. Gives those that didn't get to the end.
+    async fn scrub(&self, fleet: &Fleet) -> Vec<NodeId> {
+        let in_use = fleet.nodes().zip(fleet.shares()).filter(|(_, s)| s.held + s.kept > 0);
+        let scrubs = in_use.map(async |((node, member), _)| {
+            self.reading.peer(&member.profile.address).call(&Scrub).await.err().map(|_| node)
+        });
+        join_all(scrubs).await.into_iter().flatten().collect()
     }
 
     pub(crate) async fn audit(

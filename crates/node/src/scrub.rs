@@ -8,7 +8,7 @@ use protocol::{
     Axis, Code, Purpose, Refusal, Shard, StripeId, StripeSet, Volume, to_coordinator::Joined,
     to_node::Scrub,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Node, background};
 
@@ -18,6 +18,10 @@ const SHARE: u32 = 20;
 
 /// Before each pass, so that a nearly empty node doesn't read itself without end.
 const REST: Duration = Duration::from_secs(60);
+
+/// With no stripe read for this long, `fsck` goes on without this node. It is far longer than the
+/// watchdog's limit, since `fsck` loads every disk at once, and a wrong guess is a false alarm.
+const HUNG_AFTER: Duration = Duration::from_secs(30);
 
 impl Node {
     pub(crate) async fn scrub(&self, joined: Joined) {
@@ -39,7 +43,9 @@ impl Node {
         let _alone = self.scrubbing.lock().await;
         let checks =
             stream::iter(self.everything()).map(|(id, shards)| self.check(code, id, shards));
-        checks.buffer_unordered(background::threads()).count().await;
+        let mut checks = checks.buffer_unordered(background::threads());
+        let hung = |_| Refusal::unavailable("the node's disk doesn't answer");
+        while timeout(HUNG_AFTER, checks.next()).await.map_err(hung)?.is_some() {}
         self.counts.scrubbed();
         Ok(())
     }

@@ -1,5 +1,5 @@
-//! A disk that stops answering, or fails every read, under a node that goes on beating. No signal can do that to a
-//! process, so this cluster runs in one.
+//! A disk that stops answering, or fails every read, under a node that goes on beating. No signal
+//! can do that to a process, so this cluster runs in one.
 
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use node::Node;
 use protocol::{
     Code, Secret,
     fleet::Settings,
-    report::NodeState,
+    report::{Fsck, NodeState},
     to_coordinator::{Advance, GetStatus, Retire},
 };
 use store::{Cache, Disk, File, OsDisk};
@@ -21,6 +21,8 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use wire::Network;
+
+const ADVANCE: Advance = Advance { from: None, supersede: true };
 
 /// Reads wait for as long as the gate is locked, and fail if it then says so.
 struct Gated<T> {
@@ -98,22 +100,32 @@ async fn listen() -> (String, TcpListener) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_successor_rebuilds_what_a_hung_disk_cannot_hand_over() {
-    hand_over(Some).await;
+    with_a_sick_leaver(Some, hand_over).await;
 }
 
 /// Such an error isn't rot, so the leaver goes on saying that it has the slivers.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_successor_rebuilds_what_a_disk_refuses_to_read() {
-    hand_over(|mut fails| {
+    let fail = |mut fails: Locked| {
         *fails = true;
         None
+    };
+    with_a_sick_leaver(fail, hand_over).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn fsck_ends_and_counts_a_hung_disk_as_empty() {
+    with_a_sick_leaver(Some, async |client| {
+        let found = timeout(Duration::from_secs(60), client.fsck()).await.expect("it ends");
+        assert_eq!(found.unwrap(), Fsck { blobs: 1, degraded: 1, unreadable: 0 });
     })
     .await;
 }
 
 type Locked = OwnedRwLockWriteGuard<bool>;
 
-async fn hand_over(sicken: fn(Locked) -> Option<Locked>) {
+/// Saves a blob, sickens the disk of the node called `leaver`, and starts one to succeed it.
+async fn with_a_sick_leaver(sicken: fn(Locked) -> Option<Locked>, then: impl AsyncFnOnce(&Client)) {
     let (dir, secrets) = (tempfile::tempdir().unwrap(), Secret([1; 32]).into());
     let (network, stop) = (Network::new(&secrets), CancellationToken::new());
     let dead_after = Duration::from_secs(10);
@@ -147,8 +159,7 @@ async fn hand_over(sicken: fn(Locked) -> Option<Locked>) {
         let client = client.clone();
         async move { client.run().await }
     });
-    let advance = Advance { from: None, supersede: true };
-    client.call(&advance).await.unwrap();
+    client.call(&ADVANCE).await.unwrap();
     client.refresh_view().await.unwrap();
     let mut upload = client.upload().await.unwrap();
     upload.write(vec![7; 100_000].into()).await.unwrap();
@@ -157,8 +168,12 @@ async fn hand_over(sicken: fn(Locked) -> Option<Locked>) {
 
     let _hung = sicken(leavers_gate.write_owned().await);
     start("successor").await;
+    then(&client).await;
+}
+
+async fn hand_over(client: &Client) {
     client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
-    client.call(&advance).await.unwrap();
+    client.call(&ADVANCE).await.unwrap();
     let retired = async {
         while client.call(&GetStatus).await.unwrap().nodes[0].state != NodeState::Retired {
             sleep(Duration::from_millis(100)).await;
