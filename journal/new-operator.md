@@ -37,9 +37,6 @@ The systemd units and the steps that write to `/etc` were not run, nor was `flee
 | a certificate from `openssl req -x509` was refused, as `CaUsedAsEndEntity` | a command that makes one that works |
 | "volume", "slice", the flags for n and f, and what ends `dead` were not explained | they are |
 | a drill can't find a program that is under `/dev/shm`, which it hides | documented only |
-
-## Still rough
-
-- An upload before the first committee is refused with "the ledger has leased this gateway no stripe numbers".
-- A full disk can bring the warning "Bring the dead back", when nobody is dead. The warning after it names the disk.
-- For a few seconds after a change, a node's `STORED` is what it was before.
+| an upload before the first committee was refused with "the ledger has leased this gateway no stripe numbers" | it gives the ledger's own reason, which says to advance the epoch |
+| a full disk brought the warning "Bring the dead back", when nobody was dead | it speaks of mending nodes that have failed |
+| for a few seconds after a change, a node's `STORED` is what it was before | only `nodes --help` says so: the figure comes with heartbeats |

@@ -42,6 +42,8 @@ struct State {
     volume_bytes: Vec<u64>,
     uploads: BTreeSet<u64>,
     next_upload: u64,
+    /// Why the last renewal failed, if it did.
+    refusal: Option<Error>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -124,7 +126,10 @@ impl Session {
                 }
             }
         };
-        let why = |_| Error::unavailable("the ledger has leased this gateway no stripe numbers");
+        let why = |_| match &self.state.lock().refusal {
+            Some(refusal) => Error::Unavailable(format!("no upload can be saved: {refusal}")),
+            None => Error::unavailable("no upload can be saved: the ledger doesn't answer"),
+        };
         timeout(LEDGER_PATIENCE, wait).await.map_err(why)
     }
 }
@@ -193,13 +198,15 @@ impl State {
 impl Client {
     pub(crate) async fn keep_session(&self) {
         let session = &self.session;
-        self.epoch_reaches(Epoch(1)).await;
+        self.epoch_reaches(Epoch(0)).await; // Any view will do.
         while let Ok(view) = self.view() {
             let (renew, before) = {
                 let mut state = session.state.lock();
                 (state.renewal(session.id, view.fleet.volumes()), state.leases.clone())
             };
-            let Ok(renewed) = self.call(&renew).await else {
+            let answer = self.call(&renew).await;
+            session.state.lock().refusal = answer.as_ref().err().cloned();
+            let Ok(renewed) = answer else {
                 sleep(PAUSE).await;
                 continue;
             };

@@ -51,7 +51,7 @@ pub fn about(fleet: &Fleet, margin: i64, nodes_can_fail: usize) -> Vec<String> {
         warnings.push("There is no committee yet. Start the nodes, then advance the epoch.".into());
     } else if margin < 0 {
         warnings.push(format!(
-            "More than {f} shards of a volume have failed. Bring the nodes back, or advance the epoch."
+            "More than {f} shards of a volume have failed. Mend their nodes, or advance the epoch."
         ));
     } else if nodes_can_fail == 0 && margin == f as i64 {
         warnings.push(format!(
@@ -60,7 +60,7 @@ pub fn about(fleet: &Fleet, margin: i64, nodes_can_fail: usize) -> Vec<String> {
             n.div_ceil(f)
         ));
     } else if nodes_can_fail == 0 {
-        warnings.push("No more nodes can fail. Bring the dead back, or advance the epoch.".into());
+        warnings.push("No more nodes can fail. Mend those that have, or advance the epoch.".into());
     }
     let stuck: Vec<_> =
         fleet.nodes().filter(|(_, m)| m.stuck && !m.is_dead()).map(|n| n.0).collect();

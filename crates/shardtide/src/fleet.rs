@@ -29,7 +29,7 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
-    /// List the nodes, or some of them
+    /// List the nodes, or some of them. What each stores is a few seconds old
     Nodes {
         #[command(flatten)]
         filter: Filter,

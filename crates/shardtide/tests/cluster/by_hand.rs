@@ -51,10 +51,12 @@ fn a_fleet_started_by_hand_serves_https() {
     wait_for("the nodes have joined", || {
         Some(operate("status").json::<Status>()).filter(|status| status.nodes.len() == 4)
     });
-    operate("epoch advance --wait").ok();
-
     let blob = Blob::random(3_000_000);
     fs::write(machine.path("in"), blob.bytes()).unwrap();
+    let early = format!("put in {untrusting} --ca-file chain.pem --retry-for 0s");
+    machine.run(&early).fails(75, "no committee yet");
+
+    operate("epoch advance --wait").ok();
     operate("put in").ok();
     operate(&format!("get {} -o out", blob.id)).ok();
     assert!(fs::read(machine.path("out")).unwrap() == blob.bytes());
