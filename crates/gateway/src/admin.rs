@@ -6,8 +6,8 @@ use axum::{
     http::HeaderMap,
 };
 use protocol::{
-    AccessKey, ContentId, Epoch, Grant, TokenHash,
-    report::{BlobHealth, Forecast, Fsck, Status},
+    AccessKey, ContentId, Grant, TokenHash, new_token,
+    report::{Advanced, BlobHealth, Created, Forecast, Fsck, Status},
     to_coordinator::{
         Advance, GetStatus, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken, SetRepairRate,
     },
@@ -19,16 +19,6 @@ use crate::{
     Answer, Via,
     auth::{Admin, Reader, token_in},
 };
-
-#[derive(Serialize, ToSchema)]
-pub struct Advanced {
-    epoch: Epoch,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct Created {
-    token: String,
-}
 
 #[derive(Serialize, ToSchema)]
 pub struct Revoked {
@@ -128,7 +118,7 @@ pub async fn create_token(
     _: Admin,
     Json(grant): Json<Grant>,
 ) -> Answer<Created> {
-    let token = hex::encode(rand::random::<[u8; 32]>());
+    let token = new_token();
     gateway.client.order(GrantToken(TokenHash::of(&token), grant)).await?;
     Ok(Json(Created { token }))
 }

@@ -16,6 +16,10 @@ pub enum Role {
     Admin,
 }
 
+pub fn new_token() -> String {
+    hex::encode(rand::random::<[u8; 32]>())
+}
+
 /// All that the cluster keeps of a token. Tokens are random, so a fast hash is enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TokenHash(pub(crate) [u8; 32]);

@@ -21,7 +21,7 @@ mod stock;
 mod stripe;
 mod subtrees;
 
-pub use access::{Access, Grant, Role, TokenHash};
+pub use access::{Access, Grant, Role, TokenHash, new_token};
 pub use access_key::AccessKey;
 pub use ack::{Ack, AckKey};
 pub use call::{Call, Many, Purpose, Refusal, check_stripe_count};

@@ -166,3 +166,15 @@ pub struct StripeHealth {
     /// Shards whose primary sliver is with their holder, or with an earlier one.
     pub readable: usize,
 }
+
+/// The epoch whose change has begun.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Advanced {
+    pub epoch: Epoch,
+}
+
+/// A new token. It can't be shown again.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Created {
+    pub token: String,
+}

@@ -117,8 +117,15 @@ impl Api {
         Err(refusal.expect("there is a gateway"))
     }
 
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        request: impl Fn(&Gateway) -> RequestBuilder,
+    ) -> Result<T> {
+        self.attempt(async |to| json(send(request(to)).await?).await).await
+    }
+
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.attempt(async |to| json(send(to.request(Method::GET, path)).await?).await).await
+        self.ask(|to| to.request(Method::GET, path)).await
     }
 
     /// Makes a request whose answer says nothing more than that it was done.
@@ -128,8 +135,7 @@ impl Api {
     }
 
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        let request = |to: &Gateway| to.request(Method::POST, path).json(body);
-        self.attempt(async |to| json(send(request(to)).await?).await).await
+        self.ask(|to| to.request(Method::POST, path).json(body)).await
     }
 
     pub async fn status(&self) -> Result<Status> {

@@ -1,11 +1,9 @@
 //! An editor's commands: `put`, `get` and `verify`.
 
 use std::{
-    fs::{self, File, TryLockError},
-    io::{self, Read, Seek},
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    fs::{self, File},
+    io::{self, Read},
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -16,7 +14,6 @@ use walkdir::WalkDir;
 
 use crate::{
     api::{Api, Connection},
-    failure::may_pass,
     output::{self, Output},
     process::interruptible,
     transfer,
@@ -99,7 +96,8 @@ impl Command {
             }
             Command::Get { id, file, transfer } => {
                 let (api, output) = transfer.open()?;
-                let size = interruptible(get(&api, id, &file)).await?;
+                let size =
+                    interruptible(transfer::download_into(&api, id, &file, &bar(&file))).await?;
                 let done = format!("{}: {}, verified", file.display(), output::size(size));
                 output.show(&json!({"id": id, "size": size}), done)
             }
@@ -142,63 +140,6 @@ fn source(path: &Path) -> Result<File> {
     let mut copy = tempfile::tempfile()?;
     io::copy(&mut pipe, &mut copy)?;
     Ok(copy)
-}
-
-async fn get(api: &Api, id: ContentId, path: &Path) -> Result<u64> {
-    let unwritable = || format!("can't write {}", path.display());
-    // A rename would replace a device or a pipe, instead of writing to it.
-    if path.metadata().is_ok_and(|found| !found.is_file()) {
-        let mut device = File::options().write(true).open(path).with_context(unwritable)?;
-        let mut whole = tempfile::tempfile()?;
-        transfer::download(api, id, &whole, &bar(path)).await?;
-        whole.rewind()?;
-        return io::copy(&mut whole, &mut device).with_context(unwritable);
-    }
-    let path = &path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    let partial = path.with_file_name(format!(".shardtide-{id}"));
-    let file = open_partial(&partial).await.with_context(unwritable)?;
-    let outcome = fill(api, id, &file, &bar(path)).await;
-    match &outcome {
-        Ok(_) => file.sync_all().and_then(|()| fs::rename(&partial, path)),
-        Err(error) if may_pass(error) && file.metadata()?.len() > 0 => Ok(()),
-        Err(_) => fs::remove_file(&partial),
-    }
-    .with_context(unwritable)?;
-    outcome
-}
-
-/// The file in which a blob gathers. It outlives an interruption, for the next `get` to go on.
-async fn open_partial(path: &Path) -> io::Result<File> {
-    loop {
-        let mut options = File::options();
-        options.read(true).append(true).create(true).custom_flags(nix::libc::O_NOFOLLOW);
-        let file = options.open(path)?;
-        match file.try_lock() {
-            // Another `get` of the same blob may have renamed it meanwhile.
-            Ok(())
-                if fs::metadata(path).ok().map(|now| now.ino()) == Some(file.metadata()?.ino()) =>
-            {
-                return Ok(file);
-            }
-            Err(TryLockError::Error(error)) => return Err(error),
-            _ => tokio::time::sleep(Duration::from_millis(100)).await,
-        }
-    }
-}
-
-async fn fill(api: &Api, id: ContentId, file: &File, bar: &ProgressBar) -> Result<u64> {
-    // Without its last byte it is never whole, so there is always a range to ask for.
-    file.set_len(file.metadata()?.len().saturating_sub(1))?;
-    let mut received = blake3::Hasher::new();
-    let resumed = received.update_reader(file)?.count() > 0;
-    match transfer::download_rest(api, id, received, file, bar).await {
-        // What was there may have been spoiled, as by a power cut.
-        Err(error) if resumed && !may_pass(&error) => {
-            file.set_len(0)?;
-            transfer::download(api, id, file, bar).await
-        }
-        outcome => outcome,
-    }
 }
 
 /// The files in a folder and below it, in order. Links to files count, but not those to folders.

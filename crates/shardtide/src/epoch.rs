@@ -8,10 +8,9 @@ use std::{
 use anyhow::Result;
 use protocol::{
     Epoch,
-    report::{Forecast, Progress, Status},
+    report::{Advanced, Forecast, Progress, Status},
     to_coordinator::Advance,
 };
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -53,11 +52,6 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
-}
-
-#[derive(Serialize, Deserialize)]
-struct Advanced {
-    epoch: Epoch,
 }
 
 impl Command {

@@ -8,7 +8,7 @@ use protocol::{
 use reqwest::Method;
 
 use crate::{
-    api::{Api, Connection, Gateway, json, send},
+    api::{Api, Connection},
     output::{self, Output},
 };
 
@@ -101,8 +101,7 @@ impl Blobs {
         let api = self.cluster.open()?;
         for id in self.ids {
             let path = format!("/v1/blobs/{id}{path}");
-            let request = |to: &Gateway| to.request(method.clone(), &path).query(&whose);
-            let answer = api.attempt(async |to| json(send(request(to)).await?).await).await;
+            let answer = api.ask(|to| to.request(method.clone(), &path).query(&whose)).await;
             let standing: Standing = answer.with_context(|| id.to_string())?;
             self.output.show(&standing, describe(&standing))?;
         }
@@ -113,13 +112,13 @@ impl Blobs {
 async fn list(api: &Api, whose: &Whose, output: Output) -> Result<()> {
     let mut after = None;
     loop {
-        let request = |to: &Gateway| {
-            to.request(Method::GET, "/v1/blobs").query(whose).query(&[("after", after)])
-        };
+        let query = [("after", after)];
         let page: Vec<Listed> =
-            api.attempt(async |to| json(send(request(to)).await?).await).await?;
+            api.ask(|to| to.request(Method::GET, "/v1/blobs").query(whose).query(&query)).await?;
         for blob in &page {
-            output.show(blob, format!("{}  {:>9}", blob.id, output::size(blob.size)))?;
+            if !output.offer(blob, format!("{}  {:>9}", blob.id, output::size(blob.size)))? {
+                return Ok(());
+            }
         }
         let Some(last) = page.get(PAGE - 1) else { return Ok(()) };
         after = Some(last.id);

@@ -14,7 +14,6 @@ mod local;
 mod memory;
 mod nodes;
 mod output;
-mod parts;
 mod patience;
 mod process;
 mod roles;

@@ -4,9 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use protocol::{AccessKey, Grant, Role, TokenHash, catalog::Once, to_coordinator::GrantToken};
+use protocol::{
+    AccessKey, Grant, Role, TokenHash, catalog::Once, new_token, report::Created,
+    to_coordinator::GrantToken,
+};
 use reqwest::{Method, Url};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
@@ -63,11 +65,6 @@ fn roles() -> impl TypedValueParser<Value = Role> {
         .try_map(|role| serde_json::from_value(role.into()))
 }
 
-#[derive(Serialize, Deserialize)]
-struct Created {
-    token: String,
-}
-
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
@@ -76,7 +73,7 @@ impl Command {
                 let created = match secret_file {
                     None => cluster.open()?.post("/v1/tokens", &grant).await?,
                     Some(path) => {
-                        let token = random();
+                        let token = new_token();
                         let call = Once::new(GrantToken(TokenHash::of(&token), grant));
                         // A cluster's first token is often asked for while it is starting.
                         Coordinators::new(&path, &coordinators)?
@@ -112,8 +109,4 @@ impl Command {
             }
         }
     }
-}
-
-pub fn random() -> String {
-    hex::encode(rand::random::<[u8; 24]>())
 }

@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use protocol::{AccessKey, TokenHash};
+use protocol::{AccessKey, TokenHash, new_token};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -28,7 +28,7 @@ use super::{
     pid::{self, Pid},
     ports::{self, Block},
 };
-use crate::{api::Api, process::cores, roles::secret, tokens};
+use crate::{api::Api, process::cores, roles::secret};
 
 const STATE: &str = "local.json";
 
@@ -101,7 +101,7 @@ impl Folder {
             );
         }
         let state = State { shape: shape.clone(), block: Block::draw()?, processes: vec![] };
-        let mut folder = Folder { dir, token: tokens::random(), state, _lock: lock };
+        let mut folder = Folder { dir, token: new_token(), state, _lock: lock };
         folder.enlist(Role::Coordinator, shape.coordinators.get())?;
         folder.enlist(Role::Gateway, shape.gateways.get())?;
         folder.enlist(Role::Node, shape.nodes.get())?;

@@ -20,6 +20,7 @@ use protocol::{
 use reqwest::{Body, Method, header::CONTENT_LENGTH};
 use serde_json::json;
 
+use super::CHUNK;
 use crate::{
     api::{Api, Gateway, send},
     failure::is_not_found,
@@ -30,8 +31,6 @@ pub const PART: u64 = 16 << 20;
 
 /// A part's answer waits for the nodes' disks, and the others keep the network busy meanwhile.
 const AT_ONCE: usize = 6;
-
-const CHUNK: u64 = 1 << 20;
 
 pub async fn upload(api: &Api, file: File, size: u64, bar: &ProgressBar) -> Result<Saved> {
     let file = Arc::new(file);

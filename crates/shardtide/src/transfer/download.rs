@@ -1,0 +1,68 @@
+//! Receiving a blob, and going on from where it broke off.
+
+use std::io::Write;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use protocol::ContentId;
+use reqwest::{Method, StatusCode, header::RANGE};
+
+use crate::{
+    api::{Api, Gateway, cut_off, send},
+    failure::may_pass,
+};
+
+/// Writes a blob out and returns its size. Only success says that what was written is the blob.
+pub async fn download(api: &Api, id: ContentId, to: impl Write, bar: &ProgressBar) -> Result<u64> {
+    download_rest(api, id, blake3::Hasher::new(), to, bar).await
+}
+
+/// The same, for a blob of which some has been `received` before.
+pub async fn download_rest(
+    api: &Api,
+    id: ContentId,
+    received: blake3::Hasher,
+    to: impl Write,
+    bar: &ProgressBar,
+) -> Result<u64> {
+    let mut download = Download { id, to, received, bar };
+    loop {
+        let before = download.received.count();
+        match api.attempt(async |gateway| download.resume(gateway).await).await {
+            // Patience runs out only while nothing arrives.
+            Err(error) if may_pass(&error) && download.received.count() > before => {}
+            outcome => break outcome?,
+        }
+    }
+    let got = ContentId(download.received.finalize().into());
+    ensure!(got == id, "the bytes that arrived hash to {got}");
+    Ok(download.received.count())
+}
+
+struct Download<'a, W> {
+    id: ContentId,
+    to: W,
+    received: blake3::Hasher,
+    bar: &'a ProgressBar,
+}
+
+impl<W: Write> Download<'_, W> {
+    async fn resume(&mut self, gateway: &Gateway) -> Result<()> {
+        let from = self.received.count();
+        let mut request = gateway.request(Method::GET, &format!("/v1/blobs/{}", self.id));
+        if from > 0 {
+            request = request.header(RANGE, format!("bytes={from}-"));
+        }
+        let mut response = send(request).await?;
+        ensure!(
+            from == 0 || response.status() == StatusCode::PARTIAL_CONTENT,
+            "the gateway ignored a request for a range"
+        );
+        self.bar.set_length(from + response.content_length().unwrap_or(0));
+        while let Some(chunk) = response.chunk().await.map_err(cut_off)? {
+            self.to.write_all(&chunk).context("can't write it")?;
+            self.bar.set_position(self.received.update(&chunk).count());
+        }
+        Ok(())
+    }
+}
