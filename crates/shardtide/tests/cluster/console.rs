@@ -52,7 +52,7 @@ fn an_admin_takes_a_change_through_a_crash() {
     browser.sees("#blob pre", "signature");
     browser.sees("#epochs tr:nth-child(2) td", "2");
     browser.sees("#charts", "To a certificate");
-    assert!(browser.text("#charts rect").is_some(), "the change is not marked");
+    assert!(browser.has("#charts rect"), "the change is not marked");
     browser.screenshot("console-settled");
     assert_eq!(browser.complaints(), [""; 0]);
 

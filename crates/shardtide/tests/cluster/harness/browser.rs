@@ -75,6 +75,11 @@ impl Browser {
         self.act(selector, "value", json!({"text": format!("{text}\u{e007}")}));
     }
 
+    /// In one look. [`Browser::text`] takes two, and the page may be redrawn between them.
+    pub fn has(&self, selector: &str) -> bool {
+        self.find(selector).is_some()
+    }
+
     /// As far as it can be seen.
     pub fn text(&self, selector: &str) -> Option<String> {
         Some(self.get(&format!("{}/text", self.find(selector)?)).ok()?.as_str()?.into())
