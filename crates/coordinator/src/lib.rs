@@ -98,7 +98,7 @@ impl Coordinator {
             .call(Self::roster)
             .call(Self::describe)
             .call(Self::watch)
-            .call(|this, Attest(seen)| async move { this.witness(seen).await })
+            .call(|this, Attest(seen)| async move { this.require_tick(seen).await })
             .call(Self::renew)
             .call(Self::certify)
             .call(Self::lookup)
@@ -135,7 +135,7 @@ impl Coordinator {
     }
 
     /// Refuses if somebody has seen a tick that the ledger doesn't have, as it will from then on.
-    async fn witness(&self, seen: Tick) -> Result<(), Refusal> {
+    async fn require_tick(&self, seen: Tick) -> Result<(), Refusal> {
         if self.mirrored(|mirror| mirror.view().fleet.history.lacks(seen, mirror.tick()))? {
             // Either the mirror is behind, or the ledger is.
             let witness = self.ledger.decide(move |txn| {

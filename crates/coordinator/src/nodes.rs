@@ -70,8 +70,8 @@ impl Coordinator {
         if fleet.history.was_rebuilt_after(call.tick) {
             return Ok(None); // Its number may be another node's now.
         }
-        self.witness(call.tick).await?;
-        self.witness(call.witnessed).await?;
+        self.require_tick(call.tick).await?;
+        self.require_tick(call.witnessed).await?;
         let orders = self.mirrored(|mirror| self.orders(mirror, &call))?;
         if orders.is_some() {
             self.rounds.lock().hear(call);
