@@ -43,8 +43,17 @@ impl Coordinator {
                          that it lacks; rebuild it again with this node, or empty the folder",
                     ));
                 }
+                let forgotten = fleet.has_forgotten(&call.profile.name, seen.tick);
                 txn.witness(seen.tick);
+                if forgotten {
+                    return Err(Refusal::invalid(
+                        "this folder is that of a node that was retired long ago, and has been \
+                         forgotten; empty it, to join as a new node",
+                    ));
+                }
             }
+            let (now, tick) = (txn.now(), txn.changes());
+            txn.fleet_mut().make_room(&call.profile, now, tick);
             let next = txn.fleet().next_incarnation(&call.profile.name);
             Ok((call.incarnation == next).then(|| txn.fleet_mut().join(call.profile)).ok_or(next))
         });

@@ -1,5 +1,6 @@
 //! The coordinators' decisions, called for as nodes and gateways do, on both kinds of database.
 
+mod forgetting;
 mod repeats;
 mod restored;
 mod rig;

@@ -5,6 +5,7 @@
 //! when a step is taken, never whether it is safe.
 
 mod change;
+mod forget;
 mod health;
 mod rest;
 mod witnesses;
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Ack, ClusterId, Code, Epoch, History, Incarnation, NodeId, PublicKey, Refusal, Shard, ShardSet,
-    Slice, Volume,
+    Slice, Tick, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,8 +30,10 @@ pub struct Fleet {
     /// Every key that has signed certificates.
     pub keys: Vec<PublicKey>,
     pub epoch: Epoch,
-    /// By [`NodeId`].
+    /// By [`NodeId`]. A new node may get the number of one that is long gone.
     pub members: Vec<Member>,
+    /// When a node was last forgotten.
+    pub forgot: Tick,
     /// By [`Volume`], then by [`Shard`].
     pub committee: Vec<Vec<Seat>>,
     /// The most recent changes, oldest first. Only the last can be running.
@@ -68,6 +71,8 @@ pub struct Profile {
 pub struct Member {
     pub profile: Profile,
     pub incarnation: Incarnation,
+    /// A folder that has not seen this tick is that of a forgotten node, whatever its name.
+    pub since: Tick,
     /// The operator's intent.
     pub leaving: bool,
     pub rests_until: Option<Duration>,
@@ -157,6 +162,7 @@ impl Fleet {
             keys: vec![],
             epoch: Epoch(0),
             members: vec![],
+            forgot: Tick(0),
             committee: vec![],
             changes: vec![],
         }
@@ -214,8 +220,16 @@ impl Fleet {
         let incarnation = self.next_incarnation(&profile.name);
         let leaving = earlier.is_some_and(|member| member.leaving);
         let rests_until = earlier.and_then(|member| member.rests_until);
-        let member =
-            Member { profile, incarnation, leaving, rests_until, dead_since: None, stuck: false };
+        let since = earlier.map_or(self.forgot, |member| member.since);
+        let member = Member {
+            profile,
+            incarnation,
+            since,
+            leaving,
+            rests_until,
+            dead_since: None,
+            stuck: false,
+        };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,
             None => self.members.push(member),

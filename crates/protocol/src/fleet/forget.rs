@@ -1,0 +1,37 @@
+//! Forgetting nodes that are long gone, so that the fleet's record doesn't grow for ever.
+//!
+//! A new node takes such a one's number, and goes on counting its incarnations. So the old node's
+//! heartbeats are refused, should it have been merely frozen, and it stops.
+
+use std::time::Duration;
+
+use super::{Fleet, Member, Profile};
+use crate::{Tick, report::NodeState};
+
+/// Until a retired node has been silent for this long, an operator can see it, and take it back.
+const REMEMBERED_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+
+impl Fleet {
+    /// Gives a node that is new the place of one that may be forgotten, if there is any. The node has
+    /// yet to join. Nobody may have seen `tick` before, and all who join from now on must.
+    pub fn make_room(&mut self, profile: &Profile, now: Duration, tick: Tick) {
+        let long_dead =
+            |m: &Member| m.dead_since.is_some_and(|since| now >= since + REMEMBERED_FOR);
+        if self.find(&profile.name).is_some() || !self.members.iter().any(long_dead) {
+            return;
+        }
+        let mut members = self.shares().into_iter().zip(&mut self.members);
+        let gone = members.find(|(share, m)| long_dead(m) && m.state(*share) == NodeState::Retired);
+        if let Some((_, member)) = gone {
+            let profile = profile.clone();
+            *member = Member { profile, since: tick, leaving: false, rests_until: None, ..*member };
+            self.forgot = tick;
+        }
+    }
+
+    /// Whether a folder that last saw this tick may be a forgotten node's. Let in, it would pass
+    /// for a new node, and be given slices although it was retired.
+    pub fn has_forgotten(&self, name: &str, seen: Tick) -> bool {
+        seen < self.find(name).map_or(self.forgot, |node| self.member(node).since)
+    }
+}
