@@ -24,6 +24,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 **The ledger**
 
 - [ledger](ledger.md): one lock, group commit, and failover.
+- [ledger-distance](ledger-distance.md): two round trips for a group of decisions, and noticing a new primary.
 - [ledger-rebuild](ledger-rebuild.md): noticing a restored ledger, and rebuilding a lost one.
 - [deletion](deletion.md): deleting blobs that several editors may share.
 

@@ -7,7 +7,7 @@ It must put certificates, the closing of leases and epoch switches in one order 
 
 Every transaction begins by updating the one row of `head`. So they run one at a time across all coordinators, the same on SQLite
 and PostgreSQL, and a decision is plain sequential code. A coordinator puts all the decisions that are waiting into its next
-transaction, for up to 50 ms, so one sync and one trip to the standby serve them all.
+transaction, up to 256 or for up to 50 ms, so one sync and one trip to the standby serve them all.
 
 Not built, so not measured: `SERIALIZABLE` with retries, and a shared lock for certifying with an exclusive one for the switch.
 Either would let coordinators certify in parallel. But ticks would no longer commit in order, and "what has changed after tick T",
@@ -69,4 +69,42 @@ one for 1,024 stripes, since the mirror reads them all. Extrapolated to 40 PB (1
 read its lease, insert, write its lease (fe5c79f). Now open leases stay with the connection between transactions, and are written 32 to
 a statement (a13403e). Alternating runs at 10,000 blobs, load average 103 to 184: 2,134, 1,902 and 2,537 stripes a second before;
 2,588, 2,739 and 2,586 after. We had expected nearly three times. Each stripe still costs one trip under the lock, so a database
-that is 0.5 ms away would fall below the bar; batching those inserts is the next step.
+that is 0.5 ms away would fall below the bar; [that has been cured since](ledger-distance.md).
+
+**It was noise.** Now each size has a server of its own, all run at once, and they take turns call by call. With the code unchanged,
+and a load average of 400 to 600, lookups took 0.74, 0.77 and 0.77 ms, and not-found 0.73, 0.74 and 0.77. Those lookups were spread over
+every blob of 39 stripes, where the first run's kept to 100,000. Looking up only 100 of them took 0.54 ms at every size, so cold
+buffers cost 0.2 ms, and no index shows. The figures after all the changes are in [the benchmarks](../docs/benchmarks-ledger.md).
+All of this is in memory: a lookup that has to go to a disk for each of its 39 stripes has not been measured.
+
+## Describing stripes to healers
+
+A node that takes over 16 slices asks for the root and length of 870 million stripes. With 200 such nodes that is 175 billion rows,
+each stripe a hundred times: a million a second over two days, and three million at 850 MB/s. A volume's stripes arrive among those of 31
+others, so each row is on a page of its own. Eight connections gave 690,000, 640,000 and 170,000 rows a second at the three sizes, from
+memory. So it would have been the limit, and more so from a disk.
+
+A cache in the coordinators would need 70 GB each, or healers that keep in step. Asking the node that hands over would make a second
+source of truth. Neither was built. But a closed lease gains no stripes, and a stripe never changes. So the first healer to ask for
+64 or more of a closed lease's stripes leaves a *digest* of it, in one row of about 42 bytes a stripe. The lease's own bitmap says
+which still live, and any that a digest lacks are read as before, so it can only be slow and never wrong.
+
+| stripes described a second, eight calls at a time | 0.1 M blobs | 1 M | 10 M |
+| --- | --- | --- | --- |
+| from rows (load average 510) | 690,000 | 640,000 | 170,000 |
+| from rows, leaving digests (200) | 290,000 | 200,000 | 260,000 |
+| from digests (200) | 9.5 million | 9.2 million | 8.0 million |
+
+Each is one burst of 200 pages, so the last row rests on 50 ms. One page of 2,048 at a time took 11 to 22 ms from rows, and 2.0 to 2.2
+from digests. We first meant to write the digest when the lease closes. But a gateway's death closes a lease in every volume at
+once, and reading all their rows would have held the lock.
+
+## Forgetting nodes
+
+At 8% a week the fleet's record gained 8,000 retired nodes a year, and it is sent to every gateway at each of its changes. Removing
+them would renumber the rest, in seats and in acknowledgements that are on their way. Instead a new node takes the number of one
+that is retired, has no slice, and has been silent for 30 days. So the record stops at the fleet and a month or so of its leavers.
+
+The newcomer goes on counting the old node's incarnations, so one that was only frozen has its heartbeat refused, and stops. One that
+restarts shows its folder's tick. That is older than the forgetting, so it is refused until it is emptied, even if a new node has
+its name. A dead node that nobody retired is never forgotten, since it is promised that it can come back.

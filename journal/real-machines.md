@@ -22,11 +22,12 @@ Nothing was lost and every bar of the change was kept, at the first try. What we
   eighth second on. It went by the receivers, and the one giver was the limit. `10758a9` goes by the busiest node.
 - **A silent primary costs 5 s, however soon its standby is promoted.** Ours was promoted after 2.5 s, and the
   coordinators went on waiting for their old connections until their own time limit. Uploads waited, and none failed.
+  [They now look for a successor meanwhile.](ledger-distance.md#noticing-a-new-primary)
 - **After a power cut a client can wait for ever** on a gateway that has forgotten it: it has sent everything, so
   nothing draws a reset. Four requests were freed only after 15 s, which is our load's TCP keepalive. Editors' clients need one too.
 - **30 ms between sites tripled the median upload**, to about 0.9 s, and one lookup took 3 s. The standby was
   on the far side. Our guess is the ledger's one lock, held across several round trips by the far
-  coordinator; we didn't measure that.
+  coordinator; [measured later](ledger-distance.md), on one machine, that cost even more, and was cured.
 - **Wrong guess:** that a gateway's encoding would give first. At 353 MB/s it used 1.2 of 8 cores.
 
 ## 100 machines

@@ -21,7 +21,7 @@ use crate::{
 /// Decisions that may wait. Beyond this the ledger is seconds behind, and refusing is kinder.
 const QUEUE: usize = 8192;
 
-/// Decisions in one transaction. With the database 30 ms away that is still 4,000 a second.
+/// Decisions in one transaction. The writes of more would hold the lock for too long.
 const GROUP: usize = 256;
 
 /// A transaction takes no more decisions after this long, since other coordinators are waiting.
