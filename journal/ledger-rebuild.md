@@ -75,5 +75,9 @@ and so does repeating an S3 completion.
 The count is exact for witnesses that are silent. One that comes back with an empty disk is heard and knows nothing, and
 then the rest must be among those heard, or among the next second's heartbeats, which is well before anything is garbage.
 
-It is also exact only for one committee. If a switch replaces most of the fleet, and everything stops before the old holders'
-next heartbeats, a backup from before it is believed until one of the new holders is back.
+It is also exact only for one committee, so the witnesses are drawn from the seats that the last switch left alone. If that moved
+seven tenths of the shards there are too few. Should everything then stop before the old holders' next heartbeats, a backup from
+before the switch is believed until one of the new holders is back. Asking both committees would close that, at twice the calls
+in just the change that can least afford them.
+
+An operator can also defeat it: `epoch advance` on a restored ledger, with more than 2f shards away, seats other witnesses.

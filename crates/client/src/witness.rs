@@ -17,7 +17,7 @@ use crate::{Client, Error, Result};
 /// More nodes are asked each time that those already asked have been silent for this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(15);
 
-/// With nobody left to ask.
+/// With nobody left to ask, or behind a round that has nobody.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 /// One round of calls is under way at a time, and the next serves all who came meanwhile.
@@ -32,7 +32,7 @@ impl Client {
     pub(crate) async fn have_witnessed(&self, tick: Tick) -> Result<()> {
         let Witnesses { wanted, reached } = &self.witnesses;
         wanted.fetch_max(tick.0, Relaxed);
-        let mut reached = reached.lock().await;
+        let mut reached = timeout(GIVE_UP_AFTER, reached.lock()).await.map_err(|_| too_few())?;
         if *reached < tick {
             let newest = Tick(wanted.load(Relaxed));
             self.tell_nodes(&self.view()?.fleet, newest).await?;
@@ -71,9 +71,13 @@ impl Client {
                 Ok(Some((shards, Ok(())))) => noted += shards,
                 Ok(Some((shards, Err(_)))) => asked -= shards,
                 Err(_) if unasked.len() > 0 => wanted = asked + spare,
-                _ => return Err(Error::unavailable("too few nodes can witness the ledger")),
+                _ => return Err(too_few()),
             }
         }
         Ok(())
     }
+}
+
+fn too_few() -> Error {
+    Error::unavailable("too few nodes can witness the ledger")
 }

@@ -220,3 +220,14 @@ fn a_new_coordinator_waits_until_it_must_have_heard_a_witness() {
     fleet.observe(|node| node.0 >= 5, NOW);
     assert!(!fleet.is_witnessed(|node| node.0 < 5), "unless they may be all the witnesses");
 }
+
+#[test]
+fn witnesses_are_those_that_a_backup_from_before_the_switch_would_wait_for() {
+    let (before, mut fleet) = (formed().witnesses(), changing());
+    assert!(fleet.witnesses().iter().all(|(node, shards)| before.get(node) == Some(shards)));
+    fleet.observe(|node| (1..4).contains(&node.0), NOW);
+    assert!(
+        fleet.witnesses().contains_key(&NodeId(10)),
+        "unless f more failures would leave too few"
+    );
+}
