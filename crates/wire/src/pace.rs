@@ -94,13 +94,14 @@ impl Pace {
         state.round = None;
         // A tenth of the peers may be slow for reasons of their own.
         if 4 * late > heard {
-            state.rate = state.rate.min(0.75 * answers_a_second).max(LEAST_RATE);
+            // One round may only have caught this process stalling, so it can't cut too deep.
+            let rate = (0.75 * answers_a_second).clamp(state.rate / 4.0, state.rate);
+            state.rate = rate.max(LEAST_RATE);
             if longest >= state.lag() {
                 state.worst = Some((longest, now));
             }
         } else {
-            let growth = if state.lag().is_zero() { 2.0 } else { 1.25 };
-            state.rate = state.rate.max(growth * answers_a_second);
+            state.rate = state.rate.max(2.0 * answers_a_second);
         }
     }
 
@@ -165,6 +166,16 @@ mod tests {
         // With no pace the last would wait for 40 s.
         let longest = *lags.lock()[10_000..].iter().max().unwrap();
         assert!(longest < 3 * LATE, "{longest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_stall_costs_little_time() {
+        let (pace, stall) = (Pace::new(), Duration::from_secs(2));
+        pace.heard(Duration::ZERO);
+        sleep(stall).await;
+        (1..ROUND_ANSWERS).for_each(|_| pace.heard(stall));
+        let took = call_fleet(&pace, |_| Some(Duration::from_millis(2))).await;
+        assert!(took < Duration::from_secs(3), "{took:?}");
     }
 
     #[tokio::test(start_paused = true)]
