@@ -58,6 +58,11 @@ The first version left 7 of the 56 rebuilders decoding whole stripes, 96 of them
 and 30 s without progress is what licenses that last resort. Now that patience is eight times the survey's length, if that is more,
 and a survey asks again of those who are back by its end.
 
+A round of eight late answers could cut the pace to its floor, and it then grew by a quarter each round. On a starved machine with 2,000
+nodes such a round was often just the rebuilder's own stall: 17 of 27 fell to the floor, and the last nine to finish were all among them. Now one
+round cuts to a quarter at most, and the rate doubles back. That costs the narrow link a little: the first two cases above, measured
+before it, now take 73 and 82 s.
+
 ## Left
 
 A pace starts at 256 turns a second, and learns nothing for a second or two. That first burst can still cost a crowded machine's nodes
