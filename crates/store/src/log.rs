@@ -3,7 +3,13 @@
 //! Only a segment's last commit can be torn. A restart begins a new segment, and a commit that
 //! fails is cut off before the next is written.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
+
+use protocol::Axis;
 
 use crate::{
     Sliver,
@@ -18,7 +24,20 @@ const MAX_HEADER_BYTES: usize = 2 << 20;
 
 static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
 
+/// A run this long is cheap to read back from the disk.
+const LONG_RUN_BYTES: usize = 256 << 10;
+
+/// Whether `STORE_WRITES` names this contender.
+pub fn trying(word: &str) -> bool {
+    static WORDS: LazyLock<String> =
+        LazyLock::new(|| std::env::var("STORE_WRITES").unwrap_or_default());
+    WORDS.split('-').any(|named| named == word)
+}
+
 pub struct Log {
+    /// What the last commit wrote that the cache can do without.
+    pub cold: Vec<(Arc<dyn File>, Range<u64>)>,
+    pub stored_bytes: u64,
     folder: Arc<Folder>,
     /// Replay looks for headers among slivers, which may hold anything, even another store's
     /// log. A header is valid only with this store's salt and at its own position.
@@ -36,7 +55,16 @@ impl Log {
     /// A log that will append to `segment`, which doesn't exist yet.
     pub fn new(folder: Arc<Folder>, salt: u64, segment: u32, segment_bytes: u64) -> Log {
         let end = Position { segment, block: 0 };
-        Log { folder, salt, segment_bytes, end, file: None, ragged: false }
+        Log {
+            cold: vec![],
+            stored_bytes: 0,
+            folder,
+            salt,
+            segment_bytes,
+            end,
+            file: None,
+            ragged: false,
+        }
     }
 
     pub fn end(&self) -> Position {
@@ -51,7 +79,7 @@ impl Log {
             return Ok(Vec::new());
         }
         let file = self.segment()?;
-        let committed = self.append(&*file, changes);
+        let committed = self.append(&file, changes);
         if committed.is_err() {
             self.ragged = true;
             // At once if possible, since a full disk needs the space.
@@ -92,13 +120,18 @@ impl Log {
             return Ok(file.clone());
         }
         let file = self.folder.create(Name::Segment(self.end.segment))?;
+        if trying("allocate") {
+            self.segment_bytes =
+                (self.stored_bytes / 16).clamp(2 << 20, 1 << 30).next_multiple_of(BLOCK);
+            file.allocate(self.segment_bytes).ok();
+        }
         self.folder.disk.sync_names()?;
         Ok(self.file.insert(file).clone())
     }
 
     fn append(
         &mut self,
-        file: &dyn File,
+        file: &Arc<dyn File>,
         changes: Vec<(Change, &[Sliver])>,
     ) -> io::Result<Vec<Record>> {
         let mut position = self.end;
@@ -113,12 +146,29 @@ impl Log {
         }
         let mut parts = Vec::new();
         for (record, frame, slivers) in &drafts {
-            parts.push(&frame[..]);
-            parts.extend(slivers.iter().map(|sliver| &sliver.bytes[..]));
+            parts.push((&frame[..], false));
+            for run in slivers.chunk_by(|a, b| a.axis == b.axis) {
+                let is_long =
+                    run.iter().map(|sliver| sliver.bytes.len()).sum::<usize>() >= LONG_RUN_BYTES;
+                let is_cold = trying("everything")
+                    || run[0].axis == Axis::Secondary
+                        && (trying("secondaries") || trying("long") && is_long);
+                parts.extend(run.iter().map(|sliver| (&sliver.bytes[..], is_cold)));
+            }
             let size = u64::from(record.size);
-            parts.push(&PADDING[..(size.next_multiple_of(BLOCK) - size) as usize]);
+            parts.push((&PADDING[..(size.next_multiple_of(BLOCK) - size) as usize], false));
         }
-        file.write(self.end.offset(), &parts)?;
+        self.cold.clear();
+        let mut offset = self.end.offset();
+        for run in parts.chunk_by(|a, b| a.1 == b.1) {
+            let bytes: Vec<_> = run.iter().map(|part| part.0).collect();
+            file.write(offset, &bytes)?;
+            let start = offset;
+            offset += bytes.iter().map(|part| part.len() as u64).sum::<u64>();
+            if run[0].1 {
+                self.cold.push((file.clone(), start..offset));
+            }
+        }
         file.sync()?;
         self.end = position;
         if self.end.offset() >= self.segment_bytes {

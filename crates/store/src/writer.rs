@@ -100,6 +100,9 @@ impl Writer {
         if !replies.is_empty() {
             accepted.retain(|(slivers, _)| !slivers.is_empty());
             answer(replies, &self.write(&accepted).map_err(Error::from));
+            if !crate::log::trying("backlog") || self.shared.queue.has_uploads() {
+                self.log.cold.drain(..).for_each(|(file, range)| file.evict(range));
+            }
         }
     }
 
@@ -140,6 +143,7 @@ impl Writer {
         if !puts.is_empty() {
             self.reserve.fill(&self.shared.folder, self.shared.index.stored_bytes())?;
         }
+        self.log.stored_bytes = self.shared.index.stored_bytes();
         let changes = puts.iter().map(|(slivers, _)| (Change::put(slivers), &slivers[..]));
         for (record, (_, purpose)) in self.log.commit(changes.collect())?.iter().zip(puts) {
             self.apply(record, |_| true);
