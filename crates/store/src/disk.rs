@@ -36,7 +36,7 @@ pub trait File: Send + Sync {
     /// Gives whole blocks back. They read as zeros.
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
     /// Advises that the cache has better uses than keeping these synced bytes.
-    fn evict(&self, _range: Range<u64>) {}
+    fn evict(&self, range: Range<u64>);
     /// The first offset, from `offset` on, that is not in a hole.
     fn next_data(&self, offset: u64) -> io::Result<Option<u64>>;
 }

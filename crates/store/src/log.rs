@@ -3,11 +3,7 @@
 //! Only a segment's last commit can be torn. A restart begins a new segment, and a commit that
 //! fails is cut off before the next is written.
 
-use std::{
-    io,
-    ops::Range,
-    sync::{Arc, LazyLock},
-};
+use std::{io, ops::Range, sync::Arc};
 
 use protocol::Axis;
 
@@ -22,22 +18,13 @@ use crate::{
 /// Several times what the queue's limits allow. A greater length is garbage, and isn't read.
 const MAX_HEADER_BYTES: usize = 2 << 20;
 
+/// Secondaries that lie together are *cold* from this length: no editor reads them, and a rebuild
+/// can have them from the disk in few operations.
+const COLD_BYTES: usize = 256 << 10;
+
 static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
 
-/// A run this long is cheap to read back from the disk.
-const LONG_RUN_BYTES: usize = 256 << 10;
-
-/// Whether `STORE_WRITES` names this contender.
-pub fn trying(word: &str) -> bool {
-    static WORDS: LazyLock<String> =
-        LazyLock::new(|| std::env::var("STORE_WRITES").unwrap_or_default());
-    WORDS.split('-').any(|named| named == word)
-}
-
 pub struct Log {
-    /// What the last commit wrote that the cache can do without.
-    pub cold: Vec<(Arc<dyn File>, Range<u64>)>,
-    pub stored_bytes: u64,
     folder: Arc<Folder>,
     /// Replay looks for headers among slivers, which may hold anything, even another store's
     /// log. A header is valid only with this store's salt and at its own position.
@@ -49,22 +36,15 @@ pub struct Log {
     file: Option<Arc<dyn File>>,
     /// A failed commit may have left something after `end`.
     ragged: bool,
+    /// The last commit's cold slivers: a segment, and offsets in it.
+    cold: Vec<(u32, Range<u64>)>,
 }
 
 impl Log {
     /// A log that will append to `segment`, which doesn't exist yet.
     pub fn new(folder: Arc<Folder>, salt: u64, segment: u32, segment_bytes: u64) -> Log {
         let end = Position { segment, block: 0 };
-        Log {
-            cold: vec![],
-            stored_bytes: 0,
-            folder,
-            salt,
-            segment_bytes,
-            end,
-            file: None,
-            ragged: false,
-        }
+        Log { folder, salt, segment_bytes, end, file: None, ragged: false, cold: Vec::new() }
     }
 
     pub fn end(&self) -> Position {
@@ -74,18 +54,28 @@ impl Log {
     /// Appends a record for each change and its slivers, and syncs them. Even with no changes,
     /// success means that no commit which failed earlier can come back in a replay.
     pub fn commit(&mut self, changes: Vec<(Change, &[Sliver])>) -> io::Result<Vec<Record>> {
+        self.cold.clear();
         self.trim()?;
         if changes.is_empty() {
             return Ok(Vec::new());
         }
         let file = self.segment()?;
-        let committed = self.append(&file, changes);
+        let committed = self.append(&*file, changes);
         if committed.is_err() {
             self.ragged = true;
             // At once if possible, since a full disk needs the space.
             self.trim().ok();
         }
         committed
+    }
+
+    /// Takes the last commit's cold slivers out of the page cache.
+    pub fn evict_cold(&mut self) {
+        for (segment, range) in self.cold.drain(..) {
+            if let Ok(Some(file)) = self.folder.open(Name::Segment(segment)) {
+                file.evict(range);
+            }
+        }
     }
 
     /// The record at `position`, if a sound header is there.
@@ -120,18 +110,13 @@ impl Log {
             return Ok(file.clone());
         }
         let file = self.folder.create(Name::Segment(self.end.segment))?;
-        if trying("allocate") {
-            self.segment_bytes =
-                (self.stored_bytes / 16).clamp(2 << 20, 1 << 30).next_multiple_of(BLOCK);
-            file.allocate(self.segment_bytes).ok();
-        }
         self.folder.disk.sync_names()?;
         Ok(self.file.insert(file).clone())
     }
 
     fn append(
         &mut self,
-        file: &Arc<dyn File>,
+        file: &dyn File,
         changes: Vec<(Change, &[Sliver])>,
     ) -> io::Result<Vec<Record>> {
         let mut position = self.end;
@@ -146,29 +131,17 @@ impl Log {
         }
         let mut parts = Vec::new();
         for (record, frame, slivers) in &drafts {
-            parts.push((&frame[..], false));
+            parts.push(Part { bytes: frame, is_cold: false });
             for run in slivers.chunk_by(|a, b| a.axis == b.axis) {
-                let is_long =
-                    run.iter().map(|sliver| sliver.bytes.len()).sum::<usize>() >= LONG_RUN_BYTES;
-                let is_cold = trying("everything")
-                    || run[0].axis == Axis::Secondary
-                        && (trying("secondaries") || trying("long") && is_long);
-                parts.extend(run.iter().map(|sliver| (&sliver.bytes[..], is_cold)));
+                let len: usize = run.iter().map(|sliver| sliver.bytes.len()).sum();
+                let is_cold = run[0].axis == Axis::Secondary && len >= COLD_BYTES;
+                parts.extend(run.iter().map(|sliver| Part { bytes: &sliver.bytes, is_cold }));
             }
             let size = u64::from(record.size);
-            parts.push((&PADDING[..(size.next_multiple_of(BLOCK) - size) as usize], false));
+            let padding = &PADDING[..(size.next_multiple_of(BLOCK) - size) as usize];
+            parts.push(Part { bytes: padding, is_cold: false });
         }
-        self.cold.clear();
-        let mut offset = self.end.offset();
-        for run in parts.chunk_by(|a, b| a.1 == b.1) {
-            let bytes: Vec<_> = run.iter().map(|part| part.0).collect();
-            file.write(offset, &bytes)?;
-            let start = offset;
-            offset += bytes.iter().map(|part| part.len() as u64).sum::<u64>();
-            if run[0].1 {
-                self.cold.push((file.clone(), start..offset));
-            }
-        }
+        self.write(file, &parts)?;
         file.sync()?;
         self.end = position;
         if self.end.offset() >= self.segment_bytes {
@@ -177,4 +150,25 @@ impl Log {
         }
         Ok(drafts.into_iter().map(|(record, ..)| record).collect())
     }
+
+    /// Linux caches a write in pieces of up to megabytes, and evicts only whole ones. So what is
+    /// cold has a write to itself.
+    fn write(&mut self, file: &dyn File, parts: &[Part]) -> io::Result<()> {
+        let mut start = self.end.offset();
+        for run in parts.chunk_by(|a, b| a.is_cold == b.is_cold) {
+            let bytes: Vec<_> = run.iter().map(|part| part.bytes).collect();
+            let end = start + bytes.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
+            file.write(start, &bytes)?;
+            if run[0].is_cold {
+                self.cold.push((self.end.segment, start..end));
+            }
+            start = end;
+        }
+        Ok(())
+    }
+}
+
+struct Part<'a> {
+    bytes: &'a [u8],
+    is_cold: bool,
 }

@@ -100,8 +100,10 @@ impl Writer {
         if !replies.is_empty() {
             accepted.retain(|(slivers, _)| !slivers.is_empty());
             answer(replies, &self.write(&accepted).map_err(Error::from));
-            if !crate::log::trying("backlog") || self.shared.queue.has_uploads() {
-                self.log.cold.drain(..).for_each(|(file, range)| file.evict(range));
+            // A flood would fill the cache at the speed of the disk, and new pages cost far more
+            // than reused ones. At any other time the cache spares a rebuild its reads.
+            if self.shared.queue.has_uploads() {
+                self.log.evict_cold();
             }
         }
     }
@@ -143,7 +145,6 @@ impl Writer {
         if !puts.is_empty() {
             self.reserve.fill(&self.shared.folder, self.shared.index.stored_bytes())?;
         }
-        self.log.stored_bytes = self.shared.index.stored_bytes();
         let changes = puts.iter().map(|(slivers, _)| (Change::put(slivers), &slivers[..]));
         for (record, (_, purpose)) in self.log.commit(changes.collect())?.iter().zip(puts) {
             self.apply(record, |_| true);

@@ -1,5 +1,6 @@
 //! The store on a disk in memory, compared with a model of what it has promised.
 
+mod cache;
 mod crashes;
 mod damage;
 mod memory;
