@@ -88,10 +88,6 @@ impl File for Gated<Arc<dyn File>> {
         self.inner.punch(range)
     }
 
-    fn evict(&self, range: Range<u64>) {
-        self.inner.evict(range)
-    }
-
     fn next_data(&self, offset: u64) -> io::Result<Option<u64>> {
         self.inner.next_data(offset)
     }

@@ -35,8 +35,6 @@ pub trait File: Send + Sync {
     fn allocate(&self, size: u64) -> io::Result<()>;
     /// Gives whole blocks back. They read as zeros.
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
-    /// Advises that the cache has better uses than keeping these synced bytes.
-    fn evict(&self, range: Range<u64>);
     /// The first offset, from `offset` on, that is not in a hole.
     fn next_data(&self, offset: u64) -> io::Result<Option<u64>>;
 }

@@ -8,7 +8,7 @@
 //! | `checkpoint-0`, `checkpoint-1` | what was held at some position in the log |
 //! | `reserve` | nothing: it is deleted when a removal meets a full disk |
 //!
-//! A commit is an append to the log and one sync. All else is written later, and can be replayed.
+//! A commit is one write to the log and one sync. All else is written later, and can be replayed.
 
 mod checkpoint;
 mod disk;

@@ -3,9 +3,7 @@
 //! Only a segment's last commit can be torn. A restart begins a new segment, and a commit that
 //! fails is cut off before the next is written.
 
-use std::{io, ops::Range, sync::Arc};
-
-use protocol::Axis;
+use std::{io, sync::Arc};
 
 use crate::{
     Sliver,
@@ -17,10 +15,6 @@ use crate::{
 
 /// Several times what the queue's limits allow. A greater length is garbage, and isn't read.
 const MAX_HEADER_BYTES: usize = 2 << 20;
-
-/// Secondaries that lie together are *cold* from this length: no editor reads them, and a rebuild
-/// can have them from the disk in few operations.
-const COLD_BYTES: usize = 256 << 10;
 
 static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
 
@@ -36,15 +30,13 @@ pub struct Log {
     file: Option<Arc<dyn File>>,
     /// A failed commit may have left something after `end`.
     ragged: bool,
-    /// The last commit's cold slivers: a segment, and offsets in it.
-    cold: Vec<(u32, Range<u64>)>,
 }
 
 impl Log {
     /// A log that will append to `segment`, which doesn't exist yet.
     pub fn new(folder: Arc<Folder>, salt: u64, segment: u32, segment_bytes: u64) -> Log {
         let end = Position { segment, block: 0 };
-        Log { folder, salt, segment_bytes, end, file: None, ragged: false, cold: Vec::new() }
+        Log { folder, salt, segment_bytes, end, file: None, ragged: false }
     }
 
     pub fn end(&self) -> Position {
@@ -54,7 +46,6 @@ impl Log {
     /// Appends a record for each change and its slivers, and syncs them. Even with no changes,
     /// success means that no commit which failed earlier can come back in a replay.
     pub fn commit(&mut self, changes: Vec<(Change, &[Sliver])>) -> io::Result<Vec<Record>> {
-        self.cold.clear();
         self.trim()?;
         if changes.is_empty() {
             return Ok(Vec::new());
@@ -67,15 +58,6 @@ impl Log {
             self.trim().ok();
         }
         committed
-    }
-
-    /// Takes the last commit's cold slivers out of the page cache.
-    pub fn evict_cold(&mut self) {
-        for (segment, range) in self.cold.drain(..) {
-            if let Ok(Some(file)) = self.folder.open(Name::Segment(segment)) {
-                file.evict(range);
-            }
-        }
     }
 
     /// The record at `position`, if a sound header is there.
@@ -131,17 +113,12 @@ impl Log {
         }
         let mut parts = Vec::new();
         for (record, frame, slivers) in &drafts {
-            parts.push(Part { bytes: frame, is_cold: false });
-            for run in slivers.chunk_by(|a, b| a.axis == b.axis) {
-                let len: usize = run.iter().map(|sliver| sliver.bytes.len()).sum();
-                let is_cold = run[0].axis == Axis::Secondary && len >= COLD_BYTES;
-                parts.extend(run.iter().map(|sliver| Part { bytes: &sliver.bytes, is_cold }));
-            }
+            parts.push(&frame[..]);
+            parts.extend(slivers.iter().map(|sliver| &sliver.bytes[..]));
             let size = u64::from(record.size);
-            let padding = &PADDING[..(size.next_multiple_of(BLOCK) - size) as usize];
-            parts.push(Part { bytes: padding, is_cold: false });
+            parts.push(&PADDING[..(size.next_multiple_of(BLOCK) - size) as usize]);
         }
-        self.write(file, &parts)?;
+        file.write(self.end.offset(), &parts)?;
         file.sync()?;
         self.end = position;
         if self.end.offset() >= self.segment_bytes {
@@ -150,25 +127,4 @@ impl Log {
         }
         Ok(drafts.into_iter().map(|(record, ..)| record).collect())
     }
-
-    /// Linux caches a write in pieces of up to megabytes, and evicts only whole ones. So what is
-    /// cold has a write to itself.
-    fn write(&mut self, file: &dyn File, parts: &[Part]) -> io::Result<()> {
-        let mut start = self.end.offset();
-        for run in parts.chunk_by(|a, b| a.is_cold == b.is_cold) {
-            let bytes: Vec<_> = run.iter().map(|part| part.bytes).collect();
-            let end = start + bytes.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
-            file.write(start, &bytes)?;
-            if run[0].is_cold {
-                self.cold.push((self.end.segment, start..end));
-            }
-            start = end;
-        }
-        Ok(())
-    }
-}
-
-struct Part<'a> {
-    bytes: &'a [u8],
-    is_cold: bool,
 }

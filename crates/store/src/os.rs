@@ -3,7 +3,6 @@
 use std::{
     fs,
     io::{self, IoSlice, IoSliceMut},
-    num::NonZero,
     ops::Range,
     os::unix::fs::OpenOptionsExt,
     path::PathBuf,
@@ -145,12 +144,6 @@ impl File for OsFile {
     fn punch(&self, range: Range<u64>) -> io::Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         Ok(rustix::fs::fallocate(&self.cached, flags, range.start, range.end - range.start)?)
-    }
-
-    fn evict(&self, range: Range<u64>) {
-        if let Some(len) = NonZero::new(range.end - range.start) {
-            rustix::fs::fadvise(&self.cached, range.start, Some(len), Advice::DontNeed).ok();
-        }
     }
 
     fn next_data(&self, offset: u64) -> io::Result<Option<u64>> {

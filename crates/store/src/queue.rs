@@ -146,10 +146,6 @@ impl Queue {
         Some(turn)
     }
 
-    pub fn has_uploads(&self) -> bool {
-        !self.lanes.lock().fast.is_empty()
-    }
-
     fn push(&self, add: impl FnOnce(&mut Lanes)) {
         let mut lanes = self.lanes.lock();
         if !lanes.closed {

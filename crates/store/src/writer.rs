@@ -100,11 +100,6 @@ impl Writer {
         if !replies.is_empty() {
             accepted.retain(|(slivers, _)| !slivers.is_empty());
             answer(replies, &self.write(&accepted).map_err(Error::from));
-            // A flood would fill the cache at the speed of the disk, and new pages cost far more
-            // than reused ones. At any other time the cache spares a rebuild its reads.
-            if self.shared.queue.has_uploads() {
-                self.log.evict_cold();
-            }
         }
     }
 

@@ -82,8 +82,6 @@ pub struct State {
     pub room: usize,
     /// Reading this block of this file is an I/O error.
     pub bad_block: Option<(String, u64)>,
-    /// What the cache has been advised to drop, in whichever file. It drops nothing.
-    pub evicted: Vec<Range<u64>>,
 }
 
 impl State {
@@ -163,7 +161,6 @@ impl MemoryDisk {
             halt_at: None,
             room: usize::MAX,
             bad_block: None,
-            evicted: Vec::new(),
         })))
     }
 
@@ -320,10 +317,6 @@ impl File for MemoryFile {
         state.step()?;
         state.inodes[self.inode].free(range.start / BLOCK..range.end / BLOCK);
         Ok(())
-    }
-
-    fn evict(&self, range: Range<u64>) {
-        self.disk.state().evicted.push(range);
     }
 
     fn next_data(&self, offset: u64) -> io::Result<Option<u64>> {

@@ -1,6 +1,5 @@
 //! The store on a disk in memory, compared with a model of what it has promised.
 
-mod cache;
 mod crashes;
 mod damage;
 mod memory;
