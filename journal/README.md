@@ -33,6 +33,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [s3](s3.md): objects as names for blobs, and parts as owners of stripes.
 - [stripe-size](stripe-size.md): 6, 12, 24 or 48 MB.
 - [hedging](hedging.md): when a read stops waiting for a holder.
+- [shared-disk](shared-disk.md): why uploads sometimes collapse on the test machine's disk, and four cures that weren't kept.
 - [upload-path](upload-path.md): where the time of an upload goes, and what shortened it.
 - [overload](overload.md): bounded memory and useful throughput under too much load.
 - [allocator](allocator.md): one allocator for a busy gateway and for thousands of small nodes.

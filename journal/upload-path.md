@@ -32,7 +32,8 @@ lately is very slow to touch, and every byte written goes through one.
 
 - **Dropping secondaries from the page cache once they are synced** would reuse half of those pages, and
   is the largest saving in sight. But a storm reads every secondary, and on a machine whose nodes share
-  one disk that would come out of the uploads' time. The main job won. Not built.
+  one disk that would come out of the uploads' time. The main job won, also after
+  [it was built and measured](shared-disk.md).
 - **Each node's slivers have a buffer of their own.** Slices of one buffer would spare the copy of the systematic
   primaries, but then one frozen node would pin every stripe for the 3 s that it takes to notice.
 
