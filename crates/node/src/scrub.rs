@@ -16,8 +16,10 @@ use crate::{Node, background};
 /// day or two, every byte is read about once a month.
 const SHARE: u32 = 20;
 
-/// Before each pass, so that a nearly empty node doesn't read itself without end.
-const REST: Duration = Duration::from_secs(60);
+/// Before a pass, so that a nearly empty node doesn't read itself without end. The rest is short
+/// while the disk is in doubt, after a start or any rot, and doubles with each clean pass.
+const LEAST_REST: Duration = Duration::from_secs(60);
+const MOST_REST: Duration = Duration::from_secs(24 * 3600);
 
 /// With no stripe read for this long, `fsck` goes on without this node. It is far longer than the
 /// watchdog's limit, since `fsck` loads every disk at once, and a wrong guess is a false alarm.
@@ -25,8 +27,10 @@ const HUNG_AFTER: Duration = Duration::from_secs(30);
 
 impl Node {
     pub(crate) async fn scrub(&self, joined: Joined) {
+        let mut rest = LEAST_REST;
         loop {
-            sleep(REST).await;
+            let rotten = self.store.stats().rotten;
+            sleep(rest).await;
             for (id, shards) in self.everything() {
                 let bytes = self.check(joined.code, id, shards).await;
                 self.reading.take(bytes).await;
@@ -34,6 +38,8 @@ impl Node {
                 sleep(took * (SHARE - 1)).await;
             }
             self.counts.scrubbed();
+            let clean = self.store.stats().rotten == rotten;
+            rest = if clean { MOST_REST.min(2 * rest) } else { LEAST_REST };
         }
     }
 
