@@ -114,9 +114,11 @@ impl Feeder {
                 // A slow reader waits here, where it holds nothing of the pool's.
                 self.frames.reserve().await.map_err(Error::unavailable)?;
             }
-            if began.elapsed() < SLOW_AFTER {
-                self.most_piece = self.most_piece.max(SMALL_PIECE).saturating_mul(2);
-            }
+            self.most_piece = match began.elapsed() < SLOW_AFTER {
+                true => self.most_piece.max(SMALL_PIECE).saturating_mul(2),
+                // It may have grown only while the sockets' buffers were filling.
+                false => self.most_piece.min((self.client.memory.reading.share() / BLOWUP) as u64),
+            };
         }
         Ok(())
     }
