@@ -35,6 +35,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [hedging](hedging.md): when a read stops waiting for a holder.
 - [shared-disk](shared-disk.md): why uploads sometimes collapse on the test machine's disk, and four cures that weren't kept.
 - [upload-path](upload-path.md): where the time of an upload goes, and what shortened it.
+- [read-path](read-path.md): lost rows, one fast stream, and what a read costs.
 - [overload](overload.md): bounded memory and useful throughput under too much load.
 - [allocator](allocator.md): one allocator for a busy gateway and for thousands of small nodes.
 - [console](console.md): the console, and looking after a fleet.

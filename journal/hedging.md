@@ -28,5 +28,7 @@ silent. The fixed delay loses a fifth of the peak, presumably because ordinary f
 10 ms and are hedged for nothing. Its earlier start bought nothing that we could see: only the first
 reads wait for a silent node at all, since later ones see that it has been quiet and go round it.
 
+A small read has since got [a cheaper hedge](read-path.md#a-lost-row).
+
 **Not tried.** Hedging at a percentile of each node's own latency, and a slow node as against a
 silent one.

@@ -56,11 +56,9 @@ On the whole of fleet-2000 the last version gave 37 / 136 calm and 54 / 313 in t
 - *Larger batches will cut the framing.* Doubling them left 1.21 bytes received for each rebuilt, on
   the short run. About half of a call was the set of lost shards, which a helper is now told once a pass.
 
-## Not built
+## Small reads
 
-A small read of a row that is lost fetches and decodes its whole stripe. The secondaries hold that row
-as it is, a symbol each, so it could be fetched at its own size. It would still call every node, which is
-most of the cost on one machine, and it needs n − f holders where the path that we have needs n − 2f.
+A small read of a lost row used to decode its whole stripe. Now it [asks the secondaries](read-path.md#a-lost-row).
 
 ## Switched off
 
