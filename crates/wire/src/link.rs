@@ -20,8 +20,7 @@ use tokio_rustls::client::TlsStream;
 use crate::{
     frame::{Header, Incoming, Label, Outgoing, garbage},
     network::Pool,
-    pace::Pace,
-    socket::{BEAT, PATIENCE, Pulse, Socket, next_beat},
+    socket::{BEAT, PATIENCE, Pulse, SLOW_BEAT, Socket},
     tcp,
 };
 
@@ -257,16 +256,16 @@ impl Link {
         let watched = async {
             tokio::select! {
                 outcome = steps => outcome,
-                silence = self.silence(pulse, silences) => Err(silence),
+                Err(silence) = pulse.watch(BEAT, || Some(self.patience(silences))) => Err(silence),
             }
         };
         endpoint.handshake(Some(slot), pulse, watched).await
     }
 
     /// Calls fail at once after a silence, so being more patient the next time holds nobody up.
-    async fn silence(&self, pulse: &Pulse, earlier: u32) -> io::Error {
-        let extra = |pace: &Arc<Pace>| pace.patience().max(BEAT * PATIENCE * earlier);
-        pulse.silence(|| self.pool.pace.as_ref().map_or(Duration::ZERO, extra)).await
+    fn patience(&self, silences: u32) -> Duration {
+        let usual = BEAT * PATIENCE;
+        self.pool.pace.as_ref().map_or(usual, |pace| usual + pace.patience().max(usual * silences))
     }
 
     /// Tells the pace how long the peer took, the first time after a turn.
@@ -378,16 +377,9 @@ impl Link {
                 (state.waiting_since, state.used_at)
             };
             if waiting_since.is_some() {
-                let wait_ends = async {
-                    while self.state.lock().waiting_since == waiting_since {
-                        next_beat().await;
-                    }
-                };
-                tokio::select! {
-                    biased;
-                    () = wait_ends => {}
-                    silence = self.silence(pulse, 0) => return Err(silence),
-                }
+                let period = if self.pool.pace.is_some() { SLOW_BEAT } else { BEAT };
+                let same_wait = || self.state.lock().waiting_since == waiting_since;
+                pulse.watch(period, || same_wait().then(|| self.patience(0))).await?;
             } else if used_at.elapsed() < UNUSED {
                 let _ = timeout_at(used_at + UNUSED, self.asked.notified()).await;
             } else if self.in_line.try_lock().is_err() {

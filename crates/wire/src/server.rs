@@ -10,10 +10,11 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc},
     time::{sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -22,7 +23,7 @@ use crate::{
     Router,
     frame::{Header, Label, MAX_BODY, MAX_HEAD, Outgoing},
     network::{Endpoint, HANDSHAKES, yielding},
-    socket::{PATIENCE, Pulse, Socket, next_beat},
+    socket::{BEAT, PATIENCE, Pulse, SLOW_BEAT, Socket, next_beat},
     tcp,
 };
 
@@ -110,11 +111,12 @@ impl Server {
         let mut slot = Some(slot);
         let first_byte = timeout(HANDSHAKE_TIME, tcp::is_background(&mut stream));
         let is_background = yielding(&mut slot, first_byte).await??;
+        let period = if is_background { SLOW_BEAT } else { BEAT };
         let Some(background) = self.router.background.filter(|_| is_background) else {
-            return self.converse(stream, slot).await;
+            return self.converse(stream, slot, period).await;
         };
         let stream = stream.into_std()?;
-        let moved = async move { self.converse(TcpStream::from_std(stream)?, slot).await };
+        let moved = async move { self.converse(TcpStream::from_std(stream)?, slot, period).await };
         AbortOnDropHandle::new(background().spawn(moved)).await?
     }
 
@@ -122,6 +124,7 @@ impl Server {
         &self,
         stream: TcpStream,
         slot: Option<OwnedSemaphorePermit>,
+        period: Duration,
     ) -> io::Result<()> {
         let pulse = Arc::new(Pulse::default());
         // Boxed, so that the task of an open connection doesn't keep room for a handshake.
@@ -139,13 +142,14 @@ impl Server {
             server: self,
             calls: Arc::new(Semaphore::new(CALLS)),
             replies,
+            roused: Notify::new(),
             reading: AtomicBool::new(false),
             writing: AtomicBool::new(false),
         };
         tokio::select! {
             outcome = connection.read(reader) => outcome,
             outcome = connection.write(writer, to_write) => outcome,
-            outcome = connection.beat(&pulse) => outcome,
+            outcome = connection.beat(&pulse, period) => outcome,
         }
     }
 }
@@ -155,6 +159,8 @@ struct Connection<'a> {
     calls: Arc<Semaphore>,
     /// Bounded by `calls`. Boxed, because even an idle channel keeps room for dozens.
     replies: mpsc::UnboundedSender<Box<Reply>>,
+    /// A call has come when there was no other.
+    roused: Notify,
     /// In the middle of a frame, so that only the caller can let it go on.
     reading: AtomicBool,
     writing: AtomicBool,
@@ -173,6 +179,9 @@ impl Connection<'_> {
         loop {
             let header = Header::read(&mut from).await?;
             let (label, len) = (header.label, header.payload_len());
+            if self.calls.available_permits() == CALLS {
+                self.roused.notify_one();
+            }
             let place = take(&self.calls, 1).await;
             let memory = if len > SMALL { Some(take(budget, len).await) } else { None };
             self.reading.store(true, Relaxed);
@@ -204,11 +213,16 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// Beats while the caller has reason to wait, and ends if the caller has stalled.
-    async fn beat(&self, pulse: &Pulse) -> io::Result<()> {
+    /// Beats while the caller has reason to wait, and ends if the caller has stalled. The first
+    /// beat of a wait comes soon, and the rest every `period`.
+    async fn beat(&self, pulse: &Pulse, period: Duration) -> io::Result<()> {
         let (mut before, mut stalled) = (pulse.progress(), 0);
         while stalled < STALL {
-            next_beat().await;
+            let first_beat = self.roused.notified().then(|()| next_beat(BEAT));
+            tokio::select! {
+                () = next_beat(period) => {}
+                () = first_beat, if period > BEAT => {}
+            }
             let now = pulse.progress();
             let (heard, spoke) = (now.received > before.received, now.sent > before.sent);
             before = now;

@@ -21,15 +21,19 @@ use tokio_util::io::poll_read_buf;
 /// How often a server that owes answers says that it lives, and how often either end looks.
 pub const BEAT: Duration = Duration::from_millis(500);
 
+/// In the background, the time from one beat to the next. A rebuilder's calls wait for the repair
+/// rate at a thousand helpers, whose beats would otherwise cost more than their answers.
+pub const SLOW_BEAT: Duration = Duration::from_secs(2);
+
 /// A peer that misses this many beats in a row is frozen or cut off.
 pub const PATIENCE: u32 = 6;
 
 /// Waits for the next beat. All of a process's connections share the same ones, so a node with
 /// many callers wakes for its beats no more often than a node with one.
-pub async fn next_beat() {
+pub async fn next_beat(period: Duration) {
     static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let past = FIRST.elapsed().as_millis() % BEAT.as_millis();
-    sleep(BEAT - Duration::from_millis(past as u64)).await;
+    let past = FIRST.elapsed().as_millis() % period.as_millis();
+    sleep(period - Duration::from_millis(past as u64)).await;
 }
 
 /// Small frames that are sent together share a system call, up to this much.
@@ -63,19 +67,28 @@ impl Pulse {
         self.heard.notified().await;
     }
 
-    /// Returns once nothing has arrived for the usual time, and `extra` on top.
+    /// Fails once nothing has arrived for as long as `patience` says, and ends if that says `None`.
+    /// The peer beats every `period` once it has been heard from.
     ///
     /// It counts its own wakings, not the clock's seconds. If this process is frozen or starved,
     /// the whole gap is one waking, and the peer is not blamed for it.
-    pub async fn silence(&self, extra: impl Fn() -> Duration) -> io::Error {
-        let mut missed = 0;
-        while BEAT * missed < BEAT * PATIENCE + extra() {
+    pub async fn watch(
+        &self,
+        period: Duration,
+        patience: impl Fn() -> Option<Duration>,
+    ) -> io::Result<()> {
+        let (mut missed, mut nap) = (0, BEAT);
+        while let Some(patience) = patience() {
+            if BEAT * missed >= patience {
+                let why = format!("no sign of life for {:?}", BEAT * missed);
+                return Err(io::Error::new(io::ErrorKind::TimedOut, why));
+            }
             let before = self.progress().received;
-            sleep(BEAT).await;
-            missed = if self.progress().received == before { missed + 1 } else { 0 };
+            sleep(nap).await;
+            (missed, nap) =
+                if self.progress().received == before { (missed + 1, BEAT) } else { (0, period) };
         }
-        let why = format!("no sign of life for {:?}", BEAT * missed);
-        io::Error::new(io::ErrorKind::TimedOut, why)
+        Ok(())
     }
 }
 

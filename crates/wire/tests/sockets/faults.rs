@@ -145,3 +145,16 @@ async fn in_the_background_a_peer_whose_every_handshake_outlasts_patience_is_rea
     until(|| !peer.is_down()).await;
     assert_eq!(peer.call(&Echo(1)).await, Ok(1));
 }
+
+#[tokio::test]
+async fn slow_beats_keep_a_background_call_alive_and_their_end_fails_it() {
+    let server = Server::start().await;
+    let relay = Relay::to(&server).await;
+    let peer = member().background().peer(&relay.address);
+    let (reply, ()) = tokio::join!(soon(peer.call(&Hold(()))), async {
+        sleep(Duration::from_secs(9)).await;
+        assert!(!peer.is_down());
+        relay.down.blocked.store(true, SeqCst);
+    });
+    assert!(matches!(reply, Err(Error::Unreachable(_))));
+}
