@@ -24,6 +24,7 @@ use tokio::time::Instant;
 use crate::{
     Node,
     serve::{Answer, AnswerMany, distinct, each, fits_a_reply},
+    throttle::LARGEST_BATCH,
 };
 
 /// With f shards lost this is the symbols of over 2 GB of slivers, which is how far one rebuilder
@@ -54,7 +55,11 @@ struct Scan {
 }
 
 #[derive(Default)]
-pub struct Scans(Mutex<Kept>);
+pub struct Scans {
+    kept: Mutex<Kept>,
+    /// Held from a read until it is paid for, if one read is enough to fill the repair rate.
+    unpaid: tokio::sync::Mutex<()>,
+}
 
 #[derive(Default)]
 struct Kept {
@@ -68,26 +73,26 @@ struct Kept {
 
 impl Scans {
     fn note(&self, call: &Symbols) {
-        let mut kept = self.0.lock();
+        let mut kept = self.kept.lock();
         kept.asked = Some(Instant::now());
         let lost = call.lost.iter().chain(call.targets.iter().copied());
         kept.lost.entry(call.volume).or_default().extend(lost);
     }
 
     fn lost(&self, call: &Symbols) -> ShardSet {
-        let mut lost = self.0.lock().lost.get(&call.volume).cloned().unwrap_or_default();
+        let mut lost = self.kept.lock().lost.get(&call.volume).cloned().unwrap_or_default();
         lost.extend(call.targets.iter().copied());
         lost
     }
 
     fn slot(&self, id: StripeId, axis: Axis) -> Slot {
-        let mut kept = self.0.lock();
+        let mut kept = self.kept.lock();
         kept.asked = Some(Instant::now());
         kept.slots.entry((id, axis)).or_default().clone()
     }
 
     fn charge(&self, id: StripeId, axis: Axis, bytes: usize) {
-        let mut kept = self.0.lock();
+        let mut kept = self.kept.lock();
         kept.oldest_first.push_back((id, axis, bytes));
         kept.bytes += bytes;
         while kept.bytes > KEEP_BYTES
@@ -99,7 +104,7 @@ impl Scans {
     }
 
     pub fn forget_if_idle(&self) {
-        let mut kept = self.0.lock();
+        let mut kept = self.kept.lock();
         if kept.asked.is_some_and(|when| when.elapsed() > IDLE_AFTER) {
             *kept = Kept::default();
         }
@@ -158,7 +163,11 @@ impl Node {
         while !unread.is_empty() {
             let ids: Vec<_> = unread.iter().map(|(id, _)| *id).collect();
             let (store, from, axis) = (self.store.clone(), call.from.clone(), call.axis);
-            let (lost, enough) = (Arc::new(self.scans.lost(call)), self.reading.batch_bytes());
+            // At a low rate it is waking for a read that costs, so they are few and take turns.
+            let enough = self.reading.step_bytes();
+            let _turn =
+                if enough < LARGEST_BATCH { Some(self.scans.unpaid.lock().await) } else { None };
+            let lost = Arc::new(self.scans.lost(call));
             let batch = self.watchdog.read(move || {
                 let (mut scans, mut bytes) = (vec![], 0);
                 while bytes < enough

@@ -10,8 +10,14 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// The most unused time that can be made up for, and the longest that a new rate goes unnoticed.
+/// The most unused time that can be made up for.
 const BURST: Duration = Duration::from_millis(100);
+
+/// The longest that a new rate goes unnoticed.
+const STEP: Duration = Duration::from_millis(400);
+
+/// Neither the disk nor an editor notices a batch of this size.
+pub const LARGEST_BATCH: usize = 4 << 20;
 
 pub struct Throttle {
     rate: AtomicU64,
@@ -36,7 +42,12 @@ impl Throttle {
     /// A fraction of a second's worth: enough to be efficient, and little enough that neither the
     /// disk nor an editor notices it.
     pub fn batch_bytes(&self) -> usize {
-        (self.rate() as usize / 16).clamp(1, 4 << 20)
+        (self.rate() as usize / 16).clamp(1, LARGEST_BATCH)
+    }
+
+    /// As much as can be paid for with one wait, up to the largest batch.
+    pub fn step_bytes(&self) -> usize {
+        ((self.rate() as f64 * STEP.as_secs_f64()) as usize).clamp(1, LARGEST_BATCH)
     }
 
     /// Waits until these bytes are paid for.
@@ -46,7 +57,7 @@ impl Throttle {
         let mut owed = bytes as f64;
         while owed >= 1.0 {
             let rate = self.rate() as f64;
-            let step = owed.min(rate * BURST.as_secs_f64());
+            let step = owed.min(rate * STEP.as_secs_f64());
             owed -= step;
             *spent_until += Duration::from_secs_f64(step / rate);
             if let Some(wait) = spent_until.checked_duration_since(Instant::now()) {
