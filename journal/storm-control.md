@@ -49,6 +49,32 @@ On the whole of fleet-2000 the last version gave 37 / 136 calm and 54 / 313 in t
 2.3 from one run of 157 uploads. What is left is 55,000 handshakes and the waking of 2,000 processes on
 32 cores, which a fleet of real machines doesn't share.
 
+### It was the waiting, not the handshakes
+
+Sorted by time, the slowest uploads fell neither at the switch nor among the handshakes, but 10 to 15 s in, while
+helpers scanned. A rebuilder's volumes all lie on one half of the fleet, so there are about 28,000 handshakes, not 55,000, and
+their arithmetic was 10 of repair's 121 CPU seconds. Three quarters of repair's time was the helpers', and much of that was waking.
+
+- **Slow beats.** Calls wait for the helpers' repair rate, and each waiting connection cost two beats a second and their
+  acknowledgements. In the background only the first beat of a wait now comes within 500 ms, and the rest every 2 s.
+  A helper that freezes in mid-call is found out up to 2 s later.
+- **Fewer scans.** At 500 KB/s a helper went to a thread and back for every 31 KB. It now reads 0.4 s' worth at a time, one read
+  after another so that it can't get further ahead of the rate. That alone saved a fifth of repair's context switches.
+
+| fleet-2000, with 20 s of calm | calm | change | segments, millions | nodes' CPU over calm, s | change, s | load |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 37 / 166 | 77 / 412 | 3.71 | 165 | 22.0 | 51 to 105 |
+| slow beats alone | 44 / 207 | 77 / 469 | 3.28 | 173 | 23.8 | 108 to 136 |
+| **both** | 45 / 178 | 46 / 172 | 3.27 | 138 | 22.2 | 62 to 118 |
+| both, and twice the rota's period for symbols; not kept | 33 / 139 | 39 / 143 | 3.00 | | 24.0 | 131 |
+| neither, and twice the period throughout; not kept | 36 / 327 | 62 / 196 | 3.62 | 173 | 25.9 | 150 |
+
+These are single runs of about 150 uploads a phase, and other work came and went. Only the segments are exact.
+
+**On a machine that others had saturated** (calm was 356 / 3,143) a run before these changes failed: it stalled for 9 s, took 73 s of
+a bound of 55, and still had 434 blobs degraded a minute later. Its handshakes suggest that hundreds of starved nodes missed writes,
+and that each then called a thousand helpers, which starved the rest. That is not mended. It needs the whole fleet to share its processors.
+
 ## Wrong guesses
 
 - *It is the allocator.* Page zeroing led the first profile, and jemalloc made it vanish, with no

@@ -37,7 +37,7 @@ that waits after six beats of silence. The details that took thought:
   at once, and the dialling goes on in the background.
 - A handshake holds one of 128 slots for 250 ms at most, then carries on without. A plain semaphore
   would let 128 frozen peers stop all dialling for 3 s.
-- Repair's connections go slower and wait longer when the network is [congested](congestion.md).
+- Repair's connections [beat less often](storm-control.md), and go slower and wait longer when the network is [congested](congestion.md).
 
 ## What it costs
 
