@@ -47,7 +47,7 @@ The same script with release builds, alternately, at a load average of 40 to 130
 | the gateway's peak, MB | 263 | 840 | 1,361 | 2,088 |
 
 The aim is met, and every request that wasn't served got 503. But over 100% is no gain: a read costs about a third of an upload, and
-in an overload three of four that are served are now reads. Uploads alone keep 50 to 73% of their rate. Counting an upload as 2.8
+in an overload three of four that are served are now reads. Uploads alone keep 50 to 73% of their rate, and before kept 54 to 84%. Counting an upload as 2.8
 reads, the last column is 74, 116 and 92%, and was 66, 65 and 84%. The machine's speed moves by a fifth from one minute to the next.
 
 An earlier series, at a load of 90 to 230 and without the last change below, had 58, 114 and 122% in the last column and 46, 88 and 78%

@@ -52,11 +52,14 @@ operator's to choose, and a rule for loopback would serve little but the benchma
 
 ## Processor time
 
-A GB read back costs the gateway 1.2 to 1.5 s and the nodes 0.9 to 1.2 s. Of the total, BLAKE3 is 13%, copies in the kernel 11%, copies
+A GB read back costs the gateway 1.1 to 1.5 s and the nodes 0.7 to 1.2 s. Of the total, BLAKE3 is 13%, copies in the kernel 11%, copies
 outside it 9%, and AES-GCM 7%.
 
 - **Both passes of BLAKE3 stay.** The tree's keeps wrong bytes from being sent, and the other is what verifies a blob against its
   content ID. One could serve for both only if stripes began at multiples of 64 KB and knew their offsets, which parts don't.
 - **The copy into frames stays.** A slice of a node's answer would keep all of that answer alive for a slow reader.
-- **A direct read no longer copies its bytes** out of its aligned buffer, though it now zeroes that first. The copy was 21% of the 1.3 s
-  that `fsck` took for each GB of blobs on disk.
+- **A direct read still copies its bytes** out of its aligned buffer, which is 21% of a profile of `fsck` on disk. Handing on a slice
+  instead (1551bda) means zeroing the buffer first, in safe code, and gained nothing: 0.84, 0.77 and 1.04 s for each GB of blobs,
+  against 0.77, 0.80 and 0.90, alternately at a load of 50 to 105.
+
+So none of this round's changes made a healthy read measurably cheaper.

@@ -3,7 +3,6 @@
 
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use client::Client;
 use coordinator::Coordinator;
 use node::Node;
@@ -57,7 +56,7 @@ impl Disk for Gated<OsDisk> {
 }
 
 impl File for Gated<Arc<dyn File>> {
-    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
         if *futures::executor::block_on(self.gate.read()) {
             return Err(io::ErrorKind::PermissionDenied.into());
         }

@@ -9,7 +9,6 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use bytes::Bytes;
 use rustix::{
     buffer::spare_capacity,
     fs::{Advice, FallocateFlags, FsWord, OFlags, SeekFrom},
@@ -107,7 +106,7 @@ impl File for OsFile {
         Ok(self.cached.metadata()?.len())
     }
 
-    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
         match self.direct(cache)? {
             Some(direct) => read_direct(direct, offset, len),
             None if cache == Cache::Only && !self.is_in_memory => {
@@ -154,7 +153,7 @@ impl File for OsFile {
     }
 }
 
-fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
+fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(len);
     while bytes.len() < len {
         let at = offset + bytes.len() as u64;
@@ -165,22 +164,23 @@ fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
         }
     }
     bytes.truncate(len);
-    Ok(bytes.into())
+    Ok(bytes)
 }
 
-fn read_at_once(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
+fn read_at_once(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; len];
     match preadv2(file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT) {
-        Ok(got) if got == len => Ok(bytes.into()),
+        Ok(got) if got == len => Ok(bytes),
         _ => Err(io::ErrorKind::WouldBlock.into()),
     }
 }
 
-fn read_direct(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
+fn read_direct(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
     let lead = (offset % BLOCK) as usize;
     let blocks = (lead + len).next_multiple_of(BLOCK as usize);
-    let mut room = vec![0; blocks + BLOCK as usize];
+    let mut room = Vec::<u8>::with_capacity(blocks + BLOCK as usize);
     let start = room.as_ptr().align_offset(BLOCK as usize);
-    let got = pread(file, &mut room[start..start + blocks], offset - lead as u64)?;
-    Ok(Bytes::from(room).slice(start + lead.min(got)..start + got.min(lead + len)))
+    let aligned = &mut room.spare_capacity_mut()[start..start + blocks];
+    let (got, _) = pread(file, aligned, offset - lead as u64)?;
+    Ok(got[lead.min(got.len())..got.len().min(lead + len)].to_vec())
 }
