@@ -4,37 +4,42 @@ import contextlib
 import json
 import os
 import random
-import sqlite3
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from . import ledgers
 from .clients import HOLDERS, MIB, STRIPE, Client, Crowd
-from .cluster import Cluster, Stuck, wait_for
+from .cluster import REPAIR_RATE, Cluster, Stuck, wait_for
 from .record import Record, bytes_of, digest, id_of, new_blob, now, size_of
+from .restores import Restores
+from .strains import Strains
 
 # Nodes, n and f. Each lets two nodes fail.
 SHAPES = [(10, 40, 8), (10, 1000, 200), (7, 7, 2), (12, 100, 18)]
-REPAIR_RATE = "20MB"
 
 # In these only nodes fail, and within f, so nothing may be refused or slow.
 GENTLE = ["leavers_crash", "successors_fail", "disks_go_back", "disks_rot"]
-GENTLE += ["a_long_handoff_loses_its_leavers", "nodes_go_deaf"]
+GENTLE += ["a_long_handoff_loses_its_leavers", "nodes_go_deaf", "ranges_meet_failures"]
 ROUGH = ["others_crash_next", "the_front_fails", "a_gateway_oversleeps", "everything_is_killed", "a_change_sticks"]
-ROUGH += ["transfers_resume"]
-LAST = ["more_than_f_die", "uploads_expire", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
-LAST += ["the_gateways_forget_it_too", "everything_rots"]
-NAMES = GENTLE + ROUGH + LAST
+ROUGH += ["transfers_resume", "calls_arrive_late", "the_ledger_is_away"]
+# These take long, and are played only once.
+ONCE = ["uploads_fall_silent", "healing_is_congested"]
+LAST = ["ranges_meet_2f", "more_than_f_die", "uploads_expire", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
+LAST += ["the_gateways_forget_it_too", "everyone_forgets_it", "the_ledger_loses_a_name", "the_ledger_loses_a_hold", "everything_rots"]
+NAMES = GENTLE + ROUGH + ONCE + LAST
 
 
-def play(program, seed, folder, names):
+def play(program, seed, folder, names, ledger):
     record = Record(folder / "record.jsonl")
     threading.Thread(target=take_pulse, args=(record,), daemon=True).start()
-    stage = Stage(Cluster(program, folder / "cluster", record), record, seed, folder / "scratch")
+    cluster = Cluster(program, folder / "cluster", record)
+    stage = Stage(cluster, ledgers.KINDS[ledger](cluster), record, seed, folder / "scratch")
     try:
         stage.set_up()
         stage.crowd.work()
-        for name in stage.rng.sample(2 * (GENTLE + ROUGH), 2 * len(GENTLE + ROUGH)):
+        script = 2 * (GENTLE + ROUGH) + ONCE
+        for name in stage.rng.sample(script, len(script)):
             if name in names:
                 stage.act(name)
                 stage.act("recover")
@@ -47,6 +52,7 @@ def play(program, seed, folder, names):
         record.add("broke-off", why=str(why), said=stage.cluster.run("status", "--json").stdout)
     finally:
         stage.cluster.down()
+        stage.ledger.close()
 
 
 def take_pulse(record):
@@ -58,21 +64,21 @@ def take_pulse(record):
             record.add("starved", t0=t0)
 
 
-class Stage:
-    def __init__(self, cluster, record, seed, scratch):
-        self.cluster, self.record, self.seed, self.scratch = cluster, record, seed, scratch
+class Stage(Restores, Strains):
+    def __init__(self, cluster, ledger, record, seed, scratch):
+        self.cluster, self.ledger, self.record, self.seed, self.scratch = cluster, ledger, record, seed, scratch
         self.rng = random.Random(seed)
         scratch.mkdir()
 
     def set_up(self):
         nodes, n, f = SHAPES[self.seed % len(SHAPES)]
         self.cluster.up("--nodes", nodes, "--shards", n, "--tolerate", f, "--gateways", 3, "--coordinators", 2,
-                        "--dead-after", "4s", "--repair-rate", REPAIR_RATE)
+                        "--dead-after", "4s", "--repair-rate", REPAIR_RATE, *self.ledger.flags)
         grace = self.rng.choice([0, 0, 1])
         self.cluster.ask("retention", "--grace", f"{grace}s")
         roles = {name: "write" for name in HOLDERS} | {"reader": "read"}
         tokens = {name: self.cluster.ask("token", "create", name, "--role", role)["token"] for name, role in roles.items()}
-        self.record.add("begin", seed=self.seed, nodes=nodes, n=n, f=f, grace=grace)
+        self.record.add("begin", seed=self.seed, nodes=nodes, n=n, f=f, grace=grace, ledger=type(self.ledger).__name__)
         self.crowd = Crowd(self.seed, self.cluster.file(), self.record, tokens)
         self.me = Client(self.crowd, "stage")
         wait_for("a bucket", lambda: self.me.web.s3("PUT").status in (200, 409))
@@ -141,12 +147,12 @@ class Stage:
     def come_clean(self):
         wait_for("a clean fsck", lambda: self.cluster.run("fsck").returncode == 0)
 
-    def read_back(self, must_work, blobs=None, **facts):
+    def read_back(self, must_work, blobs=None):
         blobs = sorted(set(self.crowd.archive if blobs is None else blobs))
 
         def read(blob):
             deadline = now() + 15
-            while not self.me.read(blob, **facts).ok and must_work and now() < deadline:
+            while not self.me.read(blob).ok and must_work and now() < deadline:
                 time.sleep(0.5)
 
         t0 = now()
@@ -316,6 +322,8 @@ class Stage:
         self.come_clean()
         for key in self.crowd.etags:
             self.me.read_name(key)
+        for blob in self.crowd.raced:
+            self.me.standing(blob)
         self.read_back(True)
         key, path = self.status()["public_keys"][0], self.scratch / "certificate.json"
         for certificate in [self.crowd.certificates[blob] for blob in self.some_blobs(20)]:
@@ -346,55 +354,6 @@ class Stage:
         self.cluster.kill(*nodes)
         self.cluster.start(*nodes)
         self.recover()
-
-    def the_ledger_goes_back(self):
-        """The backup lacks several seconds of blobs, and perhaps a change."""
-        with self.ledger_restored(gateways_stop=self.rng.choice([False, True])):
-            for _ in range(20):
-                self.me.upload()
-                time.sleep(0.3)
-            if self.rng.random() < 0.5:
-                self.replace(self.victims(1))
-                self.recover()
-        self.read_back(True)
-
-    def the_ledger_loses_a_moment(self, gateways_stop=False):
-        """The backup lacks one blob, saved just before the coordinators died. The nodes never stop."""
-        blob = new_blob(self.rng, 100_000)
-        self.pause(3)
-        with self.ledger_restored(gateways_stop, excused=gateways_stop):
-            self.me.put(blob)
-        if blob in self.crowd.archive:
-            self.crowd.archive.remove(blob)
-            self.read_back(True, [blob])
-
-    def the_gateways_forget_it_too(self):
-        """The documents excuse a 404 here, until the rebuild. The rebuild still has to find the blob."""
-        self.the_ledger_loses_a_moment(gateways_stop=True)
-
-    @contextlib.contextmanager
-    def ledger_restored(self, gateways_stop, **facts):
-        """The ledger forgets what the body does. Its blobs are asked for, and then the ledger is rebuilt."""
-        ledger, backup, before = self.cluster.folder / "ledger", self.scratch / "backup", len(self.crowd.archive)
-        with contextlib.closing(sqlite3.connect(ledger / "ledger.db")) as database:
-            database.execute("VACUUM INTO ?", [str(backup)])
-        yield
-        coordinators = self.cluster.names("coordinator")
-        self.cluster.kill(*coordinators)
-        for path in ledger.glob("ledger.db*"):
-            path.unlink()
-        backup.rename(ledger / "ledger.db")
-        # A gateway that has never looked these blobs up has only the ledger to go by.
-        restarted = self.cluster.names("gateway") if gateways_stop else []
-        self.cluster.kill(*restarted)
-        self.cluster.start(*coordinators, *restarted)
-        for _ in range(20):
-            self.read_back(False, self.crowd.archive[before:][-8:], **facts)
-            time.sleep(0.2)
-        rebuilt = self.cluster.run("ledger", "rebuild", "--dir", self.cluster.folder, "--abandon-fragments")
-        if rebuilt.returncode:
-            raise Stuck(f"ledger rebuild: {rebuilt.stderr}")
-        wait_for("the rebuild's change to finish", lambda: not self.status()["changing"])
 
     def everything_rots(self):
         for name in self.nodes("active"):

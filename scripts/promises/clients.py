@@ -18,9 +18,9 @@ TURN_SECONDS = 4
 
 
 class Client:
-    def __init__(self, crowd, name):
+    def __init__(self, crowd, name, cluster_file=None):
         self.crowd, self.rng = crowd, random.Random(f"{crowd.seed}/{name}")
-        self.web = Web(crowd.cluster_file, crowd.record, self.rng)
+        self.web = Web(cluster_file or crowd.cluster_file, crowd.record, self.rng)
 
     def fresh_blob(self):
         sizes = {self.rng.randrange(8, 3000): 30, self.rng.randrange(8, 400_000): 60, 3 * MIB: 3, 0: 2}
@@ -33,13 +33,13 @@ class Client:
             self.crowd.archive.append(blob)
         return answer
 
-    def put(self, blob, slow=0, token=None, **facts):
+    def put(self, blob, slow=0, silence=None, token=None, **facts):
         path = self.rng.choice(["/v1/blobs", f"/v1/blobs/{id_of(blob)}"])
-        answer = self.web.native("PUT", path, token, body=bytes_of(blob), chunked=self.rng.random() < 0.3, slow=slow)
-        return self.saved(answer, blob, slow=slow, **facts)
+        answer = self.web.native("PUT", path, token, body=bytes_of(blob), chunked=self.rng.random() < 0.3, slow=slow, silence=silence)
+        return self.saved(answer, blob, slow=slow + (silence[1] if silence else 0), **facts)
 
-    def read(self, blob, ranged=False, method="GET", slow=0, **facts):
-        size, headers, span = size_of(blob), {}, None
+    def read(self, blob, ranged=False, method="GET", slow=0, span=None, **facts):
+        size, headers = size_of(blob), {"range": f"bytes={span[0]}-{span[1] - 1}"} if span else {}
         if ranged and size:
             first = self.rng.choice([self.rng.randrange(size), min(size, STRIPE) - 1, 0])
             last = first + self.rng.choice([0, 1, 70_000])
@@ -51,6 +51,14 @@ class Client:
         answer = self.web.native(method, f"/v1/blobs/{id_of(blob)}", headers=headers, slow=slow)
         got = [len(answer.body), digest(answer.body)]
         return self.web.note("read", answer, blob=blob, method=method, span=span, got=got, slow=slow, **facts)
+
+    def drop(self, blob):
+        return self.web.note("drop", self.web.native("DELETE", f"/v1/blobs/{id_of(blob)}"), blob=blob, holder="local", race=True)
+
+    def standing(self, blob):
+        answer = self.web.native("GET", f"/v1/blobs/{id_of(blob)}/standing")
+        keepers = answer.ok and answer.json()["holds"] + [name.split("/", 1)[1] for name in answer.json()["names"]]
+        self.web.note("standing", answer, keepers=keepers, blob=blob, race=True)
 
     def upload(self):
         blob = self.fresh_blob()
@@ -120,7 +128,7 @@ class Client:
         blob, facts = new_blob(self.rng, 60_000), {"race": True, "holder": "local"}
         if self.put(blob, **facts).ok:
             self.read(blob, race=True)
-            if self.web.note("drop", self.web.native("DELETE", f"/v1/blobs/{id_of(blob)}"), blob=blob, **facts).ok:
+            if self.drop(blob).ok:
                 time.sleep(self.rng.uniform(0, 3))
                 if self.put(blob).ok:
                     self.read(blob)
@@ -142,17 +150,24 @@ class Client:
         if roll < 0.35:
             seen = self.crowd.etags.get(key)
             condition = self.rng.choice([{}, {"if-none-match": "*"}, {"if-match": seen} if seen else {}])
-            answer = self.web.s3("PUT", key, headers=condition, body=bytes_of(blob))
-            self.wrote(answer, key, blob, f'"{hashlib.md5(bytes_of(blob)).hexdigest()}"', condition)
+            self.write_name(key, blob, condition)
         elif roll < 0.42:
             self.multipart(key, blob if roll < 0.415 else new_blob(self.rng, 5 * MIB + 2000))
         elif roll < 0.52:
-            self.web.note("name-delete", self.web.s3("DELETE", key), key=key, s3=True)
+            self.delete_name(key)
         elif roll < 0.67:
             answer = self.web.s3("GET", query={"list-type": 2, "prefix": key})
             self.web.note("name-list", answer, key=key, etags=answer.tags("ETag"), s3=True)
         else:
             self.read_name(key)
+
+    def write_name(self, key, blob, condition=None):
+        answer = self.web.s3("PUT", key, headers=condition, body=bytes_of(blob))
+        self.wrote(answer, key, blob, f'"{hashlib.md5(bytes_of(blob)).hexdigest()}"', condition or {})
+        return answer
+
+    def delete_name(self, key):
+        self.web.note("name-delete", self.web.s3("DELETE", key), key=key, s3=True)
 
     def read_name(self, key):
         answer = self.web.s3("GET", key)
@@ -185,6 +200,7 @@ class Client:
         path, token, roll = f"/v1/blobs/{id_of(blob)}", self.crowd.tokens[holder], self.rng.random()
         name, copy = f"kept/{race}", f"kept/{race}/copy"
         facts = {"blob": blob, "race": True}
+        self.crowd.raced.add(blob)
         if roll < 0.12:
             self.put(blob, token=token, holder=holder, race=True)
         elif roll < 0.17:
@@ -200,9 +216,7 @@ class Client:
             for key in (name, copy):
                 self.web.note("drop", self.web.s3("DELETE", key), holder=key, s3=True, **facts)
         elif roll < 0.83:
-            answer = self.web.native("GET", f"{path}/standing")
-            keepers = answer.ok and answer.json()["holds"] + [n.split("/", 1)[1] for n in answer.json()["names"]]
-            self.web.note("standing", answer, keepers=keepers, **facts)
+            self.standing(blob)
         else:
             self.read(blob, race=True)
 
@@ -215,7 +229,7 @@ class Crowd:
 
     def __init__(self, seed, cluster_file, record, tokens):
         self.seed, self.cluster_file, self.record, self.tokens = seed, cluster_file, record, tokens
-        self.archive, self.certificates, self.etags = [], {}, {}
+        self.archive, self.certificates, self.etags, self.raced = [], {}, {}, set()
         self.threads, self.resting = [], threading.Event()
 
     def turn(self, seconds):

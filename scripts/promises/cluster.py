@@ -10,6 +10,9 @@ import time
 from pathlib import Path
 
 from .record import now
+from .web import exchange
+
+REPAIR_RATE = "20MB"
 
 
 class Stuck(Exception):
@@ -105,19 +108,60 @@ class Cluster:
         self.frozen.difference_update(names)
 
     @contextlib.contextmanager
+    def asleep(self, *names):
+        self.freeze(*names)
+        yield
+        self.thaw(*names)
+
     def deaf(self, *names):
         """Drops every packet to the addresses that these listen on. The connections that they open still work."""
+        return self.dropping(f"ip daddr . tcp dport {self.addresses(names)}")
+
+    def mute(self, *names):
+        """These hear calls on the connections that they have, and their answers are dropped."""
+        return self.dropping(f"ip saddr . tcp sport {self.addresses(names)}")
+
+    def addresses(self, names):
         listeners = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
         owners = [f"pid={self.process(name)['pid']}," for name in names]
         addresses = [line.split()[3] for line in listeners if any(owner in line for owner in owners)]
-        self.record.add("deaf", names=names, addresses=addresses)
-        pairs = ", ".join(addresses).replace(":", " . ")
-        rule = f"type filter hook input priority 0; ip daddr . tcp dport {{ {pairs} }} drop;"
-        subprocess.run(["nft", f"table inet promises {{ chain deaf {{ {rule} }}; }}"], check=True)
+        return "{ %s }" % ", ".join(addresses).replace(":", " . ")
+
+    @contextlib.contextmanager
+    def dropping(self, packets):
+        self.record.add("dropping", packets=packets)
+        rule = f"type filter hook input priority 0; {packets} drop;"
+        subprocess.run(["nft", f"table inet promises {{ chain faults {{ {rule} }}; }}"], check=True)
         try:
             yield
         finally:
             subprocess.run(["nft", "delete table inet promises"], check=True)
+
+    @contextlib.contextmanager
+    def congested(self, rate, loss_percent):
+        """Everything, the clients too, shares one queue."""
+        subprocess.run(f"tc qdisc add dev lo root tbf rate {rate} burst 256k latency 200ms".split(), check=True)
+        try:
+            with self.dropping(f"numgen random mod 100 < {loss_percent}"):
+                yield
+        finally:
+            subprocess.run("tc qdisc del dev lo root".split(), check=True)
+
+    @contextlib.contextmanager
+    def small_gateway(self, memory):
+        """One more gateway. Gives the cluster's file as if it were the only one."""
+        address = "127.0.0.2:7300"
+        flags = ["--config", self.folder / "config" / "gateway-0.toml", "--listen", address, "--metrics", "127.0.0.2:7302", "--memory", memory]
+        with open(self.folder / "logs" / "small-gateway.log", "a") as log:
+            child = subprocess.Popen([self.program, "gateway", *flags], stdout=log, stderr=log)
+        try:
+            wait_for("the small gateway", lambda: exchange(f"http://{address}", "GET", "/readyz", {}).ok)
+            yield self.file() | {"gateways": [f"http://{address}"]}
+            if child.poll() is not None:
+                raise Stuck("the small gateway died")
+        finally:
+            child.kill()
+            child.wait()
 
     def start(self, *names):
         self.record.add("start", names=names)
@@ -145,13 +189,14 @@ class Cluster:
         shutil.rmtree(self.disk(name))
         copy.rename(self.disk(name))
 
-    def rot(self, name, rng, bits):
+    def rot(self, name, rng, bits, at_least=0):
         """Flips bits under a running node. A file's chance grows with its size."""
         self.record.add("rot", name=name, bits=bits)
         sizes = {}
         for path in self.disk(name).rglob("*"):
             with contextlib.suppress(FileNotFoundError):
                 sizes[path] = path.stat().st_size if path.is_file() else 0
+        sizes = {path: size for path, size in sizes.items() if size >= at_least} or sizes
         for path in rng.choices(list(sizes), list(sizes.values()), k=bits):
             with contextlib.suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
                 at = rng.randrange(sizes[path])

@@ -9,6 +9,7 @@ def forgeries(events):
     gentle = {id(event) for event in judge.in_gentle_acts(events)}
     first_etags = {key: writes[0]["etag"] for key, writes in judge.grouped(judge.of(events, "name-write"), "key").items()}
     read_back = max(judge.of(events, "read-back"), key=lambda event: len(event["blobs"]))
+    last_setting = [event for event in judge.of(events, "setting") if event["key"] == "rate" and succeeded(event)][-1]
 
     def good(op, also=lambda event: True):
         return lambda event: event["op"] == op and succeeded(event) and also(event)
@@ -31,6 +32,9 @@ def forgeries(events):
         (judge.only_retryable_errors, good("put"), lambda e: {"status": 500}),
         (judge.names_are_linearizable, overwritten, lambda e: {"etags": [first_etags[e["key"]]]}),
         (judge.only_unkept_blobs_go, good("standing", lambda e: len(e["keepers"]) > 2), lambda e: {"status": 410}),
+        (judge.ranges_are_readable, any_of("ranges-back"), lambda e: {"wanted": [[e["wanted"][0][0], [0, 0]]]}),
+        (judge.orders_take_effect_once, lambda e: e is last_setting, lambda e: {"value": 1}),
+        (judge.silence_keeps_nobody_out, good("put", lambda e: e.get("beside_silence")), lambda e: {"status": 503}),
         (judge.transfers_resume, good("parts"), lambda e: {"listed": e["listed"][1:]}),
         (judge.transfers_resume, any_of("cli-get"), lambda e: {"got": "0" * 24}),
         (judge.changes_refuse_nothing, gentle_put, lambda e: {"status": 503}),

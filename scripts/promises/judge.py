@@ -62,8 +62,6 @@ def never_denied(events):
         if succeeded(put) and not put.get("race"):
             certified[put["blob"]] = min(put["t1"], certified.get(put["blob"], put["t1"]))
     for read in of(events, "read", "certificate"):
-        if read.get("excused") and read["status"] == 404:
-            continue
         if not read.get("race") and (read["status"] == 410 or read["status"] == 404 and read["t0"] > certified.get(read["blob"], read["t0"])):
             yield read
 
@@ -75,6 +73,15 @@ def still_readable(events):
         for blob in back["blobs"]:
             if not any(back["t0"] <= read["t0"] <= back["t1"] for read in whole[blob]):
                 yield {"op": "unreadable", "t0": back["t0"], "t1": back["t1"], "blob": blob}
+
+
+@check
+def ranges_are_readable(events):
+    got = {(e["blob"], *e["span"]) for e in of(events, "read") if e["span"] and succeeded(e) and e["method"] == "GET"}
+    for back in of(events, "ranges-back"):
+        for blob, span in back["wanted"]:
+            if (blob, *span) not in got:
+                yield {"op": "unreadable", "t0": back["t0"], "t1": back["t1"], "blob": blob, "span": span}
 
 
 @check
@@ -103,7 +110,7 @@ def nothing_invented(events):
 
 @check
 def only_retryable_errors(events):
-    deserved = {"bad-put": (400, 403), "name-write": (404, 412), "put": (), "keep": (), "part": (), "parts": (), "name-list": (), "name-delete": ()}
+    deserved = {"bad-put": (400, 403), "name-write": (404, 412), "put": (), "keep": (), "part": (), "parts": (), "name-list": (), "name-delete": (), "order": (), "setting": ()}
     for event in events:
         status = event.get("status", 0)
         if status < 300:
@@ -130,6 +137,18 @@ def only_unkept_blobs_go(events):
     asked = [e for e in events if e.get("race") and e["status"] != NOT_SENT]
     asked = [e for e in asked if not (e["op"] in ("read", "standing") and (order.unclear(e) or e["cut"]))]
     return filter(None, (order.first_unexplained(history, order.UNBORN, model) for history in grouped(asked, "blob").values()))
+
+
+@check
+def orders_take_effect_once(events):
+    asked = [e for e in of(events, "order") if e["status"] != NOT_SENT] + list(filter(succeeded, of(events, "setting")))
+    return filter(None, (order.first_unexplained(history, None, order.setting_model) for history in grouped(asked, "key").values()))
+
+
+@check
+def silence_keeps_nobody_out(events):
+    """The small gateway has fewer than 32 clients, so it may be slow but may not refuse."""
+    return [event for event in events if event.get("beside_silence") and not succeeded(event)]
 
 
 @check
@@ -197,7 +216,6 @@ def report(events):
     print(f"{len({e['blob'] for e in of(events, 'put') if succeeded(e)})} blobs, {len(of(events, 'change'))} changes, "
           f"{sum(len(e['names']) for e in of(events, 'signal') if e['signal'] != 'SIGCONT')} kills and freezes, "
           f"{len(of(events, 'wipe', 'rollback', 'rot'))} disks harmed, load up to {max((a['load'] for a in of(events, 'act')), default=0):.0f}")
-    print(f"{sum(e['status'] == 404 for e in requests if e.get('excused'))} denials that the documents excuse")
     kept = True
     for promise in CHECKS:
         broken = list(promise(events))

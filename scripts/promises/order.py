@@ -53,6 +53,13 @@ def name_model(etag, event):
     return [event["etag"]] if allowed else []
 
 
+def setting_model(value, event):
+    """The state of a setting is its value. Until the first order that is unknown."""
+    if event["op"] == "order":
+        return [event["value"]]
+    return [event["value"]] if value in (None, event["value"]) else []
+
+
 # A blob's state is its life, its keepers, and the earliest time that it can have lost the last one.
 UNBORN = ("unborn", frozenset(), 0)
 GONE = ("gone", frozenset(), 0)

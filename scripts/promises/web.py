@@ -36,8 +36,9 @@ class Answer:
         return [text.replace("&quot;", '"') for text in re.findall(f"<{name}>(.*?)</{name}>", self.body.decode())]
 
 
-def exchange(url, method, path, headers, body=b"", chunked=False, stop_at=None, slow=0):
-    """`stop_at` hangs up after that much of the body. `slow` spreads the transfer over that many seconds."""
+def exchange(url, method, path, headers, body=b"", chunked=False, stop_at=None, slow=0, silence=None):
+    """`stop_at` hangs up after that much of the body. `slow` spreads the transfer over that many seconds.
+    `silence` is after how many bytes to send nothing, and for how long."""
     answer = Answer(now())
     link = http.client.HTTPConnection(urlsplit(url).netloc, timeout=PATIENCE)
     framing = {"transfer-encoding": "chunked"} if chunked else {"content-length": len(body)}
@@ -48,7 +49,7 @@ def exchange(url, method, path, headers, body=b"", chunked=False, stop_at=None, 
         for name, value in (headers | framing).items():
             link.putheader(name, value)
         link.endheaders()
-        send(link, body[:stop_at], chunked, stop_at is None, slow)
+        send(link, body[:stop_at], chunked, stop_at is None, slow, silence or (0, 0))
         if stop_at is None:
             receive(link.getresponse(), answer, slow if method == "GET" else 0)
     except (OSError, http.client.HTTPException):
@@ -58,11 +59,12 @@ def exchange(url, method, path, headers, body=b"", chunked=False, stop_at=None, 
     return answer
 
 
-def send(link, body, chunked, whole, slow):
-    step = len(body) // 8 + 1
+def send(link, body, chunked, whole, slow, silence):
+    cuts = sorted({*range(0, len(body), len(body) // 8 + 1), silence[0], len(body)})
     try:
-        for at in range(0, len(body), step):
-            piece = body[at : at + step]
+        for at, end in zip(cuts, cuts[1:]):
+            piece = body[at:end]
+            time.sleep(silence[1] if at == silence[0] else 0)
             link.send(b"%x\r\n%b\r\n" % (len(piece), piece) if chunked else piece)
             time.sleep(slow / 8)
         if chunked and whole:

@@ -1,0 +1,114 @@
+"""The acts in which the ledger is put back to a backup, and then rebuilt."""
+
+import contextlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .cluster import Stuck, wait_for
+from .record import id_of, new_blob
+from .web import BUCKET
+
+# Who stops at the instant at which the ledger is lost.
+COORDINATORS, FRONT, EVERYONE = "coordinators", "front", "everyone"
+
+
+class Restores:
+    def the_ledger_goes_back(self):
+        """The backup lacks several seconds of blobs, and perhaps a change."""
+        before = len(self.crowd.archive)
+        with self.ledger_restored(self.rng.choice([COORDINATORS, FRONT]), lambda: self.read_back(False, self.crowd.archive[before:][-8:])):
+            for _ in range(20):
+                self.me.upload()
+                time.sleep(0.3)
+            if self.rng.random() < 0.5:
+                self.replace(self.victims(1))
+                self.recover()
+        self.read_back(True)
+
+    def the_ledger_loses_a_moment(self, stopping=COORDINATORS):
+        """The backup lacks one blob, saved just before the coordinators died."""
+        blob = new_blob(self.rng, 100_000)
+        self.pause(3)
+        with self.ledger_restored(stopping, lambda: self.me.read(blob)):
+            self.me.put(blob)
+        if blob in self.crowd.archive:
+            self.crowd.archive.remove(blob)
+            self.read_back(True, [blob])
+
+    def the_gateways_forget_it_too(self):
+        self.the_ledger_loses_a_moment(FRONT)
+
+    def everyone_forgets_it(self):
+        self.the_ledger_loses_a_moment(EVERYONE)
+
+    def the_ledger_loses_a_name(self):
+        """A copy makes a name and no certificate."""
+        blob, source = new_blob(self.rng, 9000), f"source-{self.rng.getrandbits(32)}"
+        etag = self.me.write_name(source, blob).headers.get("etag")
+        key = f"copy-of-{source}"
+        self.pause(3)
+        with self.ledger_restored(self.rng.choice([FRONT, EVERYONE]), lambda: self.me.read_name(key)):
+            answer = self.me.web.s3("PUT", key, headers={"x-amz-copy-source": f"{BUCKET}/{source}"})
+            self.me.wrote(answer, key, blob, etag, {})
+
+    def the_ledger_loses_a_hold(self):
+        """By the backup, a blob's grace is about to end."""
+        blob, grace = new_blob(self.rng, 100_000), 8
+        self.cluster.ask("retention", "--grace", f"{grace}s")
+        self.pause(3)
+        self.me.put(blob, holder="local", race=True)
+        self.me.drop(blob)
+
+        def ask():
+            self.me.standing(blob)
+            self.me.read(blob, race=True)
+
+        with self.ledger_restored(self.rng.choice([FRONT, EVERYONE]), ask, seconds=grace + 4):
+            answer = self.me.web.native("PUT", f"/v1/blobs/{id_of(blob)}/hold")
+            held = self.me.web.note("restore", answer, blob=blob, holder="local", race=True).ok
+            if not held:
+                self.me.upload()  # The backup has to lack something.
+        if held:
+            self.read_back(True, [blob])
+
+    @contextlib.contextmanager
+    def ledger_restored(self, stopping, ask, seconds=4):
+        """The ledger forgets what the body does. Clients `ask` for that, and upload, until it is rebuilt."""
+        backup, coordinators = self.scratch / "backup", self.cluster.names("coordinator")
+        # A gateway that has never looked a blob up has only the ledger to go by.
+        front = coordinators + (self.cluster.names("gateway") if stopping != COORDINATORS else [])
+        nodes = self.rng.sample(names := self.nodes("active"), len(names)) if stopping == EVERYONE else []
+        self.ledger.back_up(backup)
+        if nodes and self.rng.random() < 0.5:
+            self.cluster.freeze(*nodes[:2])  # The first to return will have seen nothing.
+        yield
+        self.cluster.kill(*front, *nodes)
+        self.ledger.restore(backup)
+        self.cluster.start(*front)
+        done = threading.Event()
+
+        def keep(asking):
+            while not done.wait(0.1):
+                asking()
+
+        def upload():
+            self.me.put(new_blob(self.me.rng, 1000), doomed=True)
+
+        with ThreadPoolExecutor(4) as pool:
+            askers = [pool.submit(keep, asking) for asking in (ask, ask, ask, upload)]
+            try:
+                # They return slowly, the first of them after more than dead-after, and f shards not at all.
+                for place, name in enumerate(nodes[:-2]):
+                    self.pause(8 if place in (0, 2) else 1.5)
+                    self.cluster.start(name)
+                time.sleep(seconds)
+            finally:
+                done.set()
+        for asker in askers:
+            asker.result()
+        rebuilt = self.cluster.run("ledger", "rebuild", "--dir", self.cluster.folder, "--abandon-fragments")
+        if rebuilt.returncode:
+            raise Stuck(f"ledger rebuild: {rebuilt.stderr}")
+        self.cluster.killed.difference_update(nodes)
+        wait_for("the rebuild's change to finish", lambda: not self.status()["changing"])
