@@ -26,7 +26,8 @@ ROUGH += ["transfers_resume", "calls_arrive_late", "the_ledger_is_away"]
 # These take long, and are played only once.
 ONCE = ["uploads_fall_silent", "healing_is_congested"]
 LAST = ["ranges_meet_2f", "more_than_f_die", "uploads_expire", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
-LAST += ["the_gateways_forget_it_too", "everyone_forgets_it", "the_ledger_loses_a_name", "the_ledger_loses_a_hold", "everything_rots"]
+LAST += ["the_gateways_forget_it_too", "everyone_forgets_it", "the_ledger_loses_a_name", "the_ledger_loses_a_hold"]
+LAST += ["few_nodes_hear_of_a_name", "the_ledger_is_lost_under_load", "everything_rots"]
 NAMES = GENTLE + ROUGH + ONCE + LAST
 
 

@@ -27,6 +27,8 @@ def forgeries(events):
         (judge.still_readable, lambda e: download(e) and read_back["t0"] < e["t0"] < read_back["t1"], lambda e: {"status": 503}),
         (judge.saved_only_with_a_quorum, any_of("begin"), lambda e: {"f": e["f"] - 1}),
         (judge.saved_only_with_a_quorum, good("put"), lambda e: {"id": "0" * 64}),
+        (judge.a_restored_ledger_refuses, any_of("edit"), lambda e: {"status": 200, "doomed": True}),
+        (judge.retirements_outlast_a_rebuild, any_of("rebuilt"), lambda e: {"retired": {"node-0": "active"}}),
         (judge.certificates_verify, any_of("verify"), lambda e: {"code": 1 - e["code"]}),
         (judge.nothing_invented, any_of("ghost"), lambda e: {"status": 200}),
         (judge.only_retryable_errors, good("put"), lambda e: {"status": 500}),

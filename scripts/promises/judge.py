@@ -99,6 +99,16 @@ def saved_only_with_a_quorum(events):
 
 
 @check
+def a_restored_ledger_refuses(events):
+    return [event for event in of(events, "edit") if event["doomed"] and succeeded(event)]
+
+
+@check
+def retirements_outlast_a_rebuild(events):
+    return [event for event in of(events, "rebuilt") if set(event["retired"].values()) - {"retired"}]
+
+
+@check
 def certificates_verify(events):
     return [event for event in of(events, "verify") if event["code"] != int(event["forged"])]
 

@@ -3,10 +3,16 @@
 import contextlib
 import os
 import shutil
+import signal
 import sqlite3
 import subprocess
 import tempfile
 from pathlib import Path
+
+from .cluster import wait_for
+from .web import exchange
+
+BIN = max(Path("/usr/lib/postgresql").glob("*/bin"), default=None)
 
 
 class Sqlite:
@@ -41,7 +47,6 @@ class Postgres:
 
     def __init__(self, cluster):
         self.record, self.folder = cluster.record, tempfile.mkdtemp(prefix="promises-postgres-")
-        self.bin = max(Path("/usr/lib/postgresql").glob("*/bin"))
         # PostgreSQL won't run as root.
         self.user = "nobody" if os.geteuid() == 0 else None
         if self.user:
@@ -50,7 +55,7 @@ class Postgres:
         self.start()
 
     def as_server(self, tool, *args):
-        command = [self.bin / tool, "-D", self.folder, *args]
+        command = [BIN / tool, "-D", self.folder, *args]
         subprocess.run(command, user=self.user, cwd=self.folder, stdout=subprocess.DEVNULL, check=True)
 
     def start(self):
@@ -60,10 +65,10 @@ class Postgres:
         self.as_server("pg_ctl", "stop", "--mode=immediate")
 
     def back_up(self, to):
-        subprocess.run([self.bin / "pg_dump", "--format=custom", f"--file={to}", self.URL], check=True)
+        subprocess.run([BIN / "pg_dump", "--format=custom", f"--file={to}", self.URL], check=True)
 
     def restore(self, backup):
-        subprocess.run([self.bin / "pg_restore", "--clean", "--if-exists", "--dbname", self.URL, backup], check=True)
+        subprocess.run([BIN / "pg_restore", "--clean", "--if-exists", "--dbname", self.URL, backup], check=True)
         backup.unlink()
 
     @contextlib.contextmanager
@@ -80,4 +85,53 @@ class Postgres:
         shutil.rmtree(self.folder)
 
 
-KINDS = {"sqlite": Sqlite, "postgres": Postgres}
+class Patroni(Postgres):
+    """The three servers of `ha-ledger`. To be away is for the primary to freeze until another has taken over."""
+
+    def __init__(self, cluster):
+        self.record, self.folder = cluster.record, Path(tempfile.mkdtemp(prefix="promises-patroni-"))
+        self.logs = cluster.folder / "logs"
+        self.script = subprocess.Popen([Path(__file__).parents[1] / "ha-ledger", self.folder], stdout=subprocess.PIPE, text=True)
+        url = self.script.stdout.readline().strip()
+        self.flags, self.URL = ("--ledger", url), f"{url}?target_session_attrs=read-write&connect_timeout=2"
+
+    def query(self, sql):
+        return subprocess.run([BIN / "psql", self.URL, "-Atc", sql], capture_output=True, text=True).stdout.strip()
+
+    def has_an_heir(self):
+        """Patroni promotes only a standby that it has itself written down as synchronous."""
+        net = (self.folder / "net").read_text().strip()
+        answer = exchange(f"http://{net}.1{self.primary() or 1}:8008", "GET", "/cluster", {})
+        return answer.ok and sorted(member["role"] for member in answer.json()["members"]) == ["leader", "replica", "sync_standby"]
+
+    def primary(self):
+        return self.query("SELECT host(inet_server_addr())")[-1:]
+
+    @contextlib.contextmanager
+    def away(self):
+        wait_for("a standby that can take over", self.has_an_heir)
+        old = self.primary()
+        patroni, postmaster = ((self.folder / name).read_text().split()[0] for name in (f"server-{old}.pid", f"server-{old}/postmaster.pid"))
+        pids = [patroni, postmaster, *subprocess.check_output(["pgrep", "-P", postmaster], text=True).split()]
+        self.signal(signal.SIGSTOP, pids)
+        try:
+            yield
+            wait_for("a failover", lambda: self.primary() not in ("", old))
+        finally:
+            self.signal(signal.SIGCONT, pids)
+
+    def signal(self, number, pids):
+        self.record.add("signal", signal=number.name, names=["primary"])
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(pid), number)
+
+    def close(self):
+        self.script.terminate()
+        self.script.wait()
+        for log in self.folder.glob("*.log"):
+            shutil.copy(log, self.logs)
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+
+KINDS = {"sqlite": Sqlite, "postgres": Postgres, "patroni": Patroni}

@@ -42,13 +42,35 @@ class Restores:
     def everyone_forgets_it(self):
         self.the_ledger_loses_a_moment(EVERYONE)
 
-    def the_ledger_loses_a_name(self):
+    def the_ledger_is_lost_under_load(self):
+        """The backup is made, and everything is killed, while eight clients upload flat out."""
+        before, lost = len(self.crowd.archive), threading.Event()
+
+        def upload():
+            while not lost.is_set():
+                self.me.put(new_blob(self.me.rng, 3000))
+
+        with ThreadPoolExecutor(8) as pool:
+            for _ in range(8):
+                pool.submit(upload)
+            self.pause(3)
+            with self.ledger_restored(self.rng.choice([FRONT, EVERYONE]), lambda: self.read_back(False, self.crowd.archive[-12:])):
+                self.me.put(new_blob(self.rng, 3000))
+                lost.set()
+        self.read_back(True, self.crowd.archive[before:])
+
+    def few_nodes_hear_of_a_name(self):
+        """Only the nodes that never return are awake. The name may be refused, but not given and then denied."""
+        self.the_ledger_loses_a_name(few_awake=True)
+
+    def the_ledger_loses_a_name(self, few_awake=False):
         """A copy makes a name and no certificate."""
         blob, source = new_blob(self.rng, 9000), f"source-{self.rng.getrandbits(32)}"
         etag = self.me.write_name(source, blob).headers.get("etag")
         key = f"copy-of-{source}"
         self.pause(3)
-        with self.ledger_restored(self.rng.choice([FRONT, EVERYONE]), lambda: self.me.read_name(key)):
+        stopping = EVERYONE if few_awake else self.rng.choice([FRONT, EVERYONE])
+        with self.ledger_restored(stopping, lambda: self.me.read_name(key), few_awake=few_awake):
             answer = self.me.web.s3("PUT", key, headers={"x-amz-copy-source": f"{BUCKET}/{source}"})
             self.me.wrote(answer, key, blob, etag, {})
 
@@ -73,14 +95,17 @@ class Restores:
             self.read_back(True, [blob])
 
     @contextlib.contextmanager
-    def ledger_restored(self, stopping, ask, seconds=4):
+    def ledger_restored(self, stopping, ask, seconds=4, few_awake=False):
         """The ledger forgets what the body does. Clients `ask` for that, and upload, until it is rebuilt."""
         backup, coordinators = self.scratch / "backup", self.cluster.names("coordinator")
         # A gateway that has never looked a blob up has only the ledger to go by.
         front = coordinators + (self.cluster.names("gateway") if stopping != COORDINATORS else [])
         nodes = self.rng.sample(names := self.nodes("active"), len(names)) if stopping == EVERYONE else []
+        retired = self.nodes("retired")
         self.ledger.back_up(backup)
-        if nodes and self.rng.random() < 0.5:
+        if few_awake:
+            self.cluster.freeze(*nodes[:-2])
+        elif nodes and self.rng.random() < 0.5:
             self.cluster.freeze(*nodes[:2])  # The first to return will have seen nothing.
         yield
         self.cluster.kill(*front, *nodes)
@@ -93,10 +118,16 @@ class Restores:
                 asking()
 
         def upload():
-            self.me.put(new_blob(self.me.rng, 1000), doomed=True)
+            self.me.put(new_blob(self.me.rng, 1000), doomed=not few_awake)
 
-        with ThreadPoolExecutor(4) as pool:
-            askers = [pool.submit(keep, asking) for asking in (ask, ask, ask, upload)]
+        def edit():
+            """These need no node, and might bring the backup level with what the nodes remember."""
+            path = f"/v1/blobs/{id_of(self.crowd.archive[1])}/hold"
+            self.me.web.note("edit", self.me.web.native("PUT", path, self.crowd.tokens["ann"]), doomed=not few_awake)
+            self.me.web.note("edit", self.me.web.s3("DELETE", "cut"), s3=True, doomed=not few_awake)
+
+        with ThreadPoolExecutor(5) as pool:
+            askers = [pool.submit(keep, asking) for asking in (ask, ask, ask, upload, edit)]
             try:
                 # They return slowly, the first of them after more than dead-after, and f shards not at all.
                 for place, name in enumerate(nodes[:-2]):
@@ -112,3 +143,5 @@ class Restores:
             raise Stuck(f"ledger rebuild: {rebuilt.stderr}")
         self.cluster.killed.difference_update(nodes)
         wait_for("the rebuild's change to finish", lambda: not self.status()["changing"])
+        time.sleep(3)  # A local rebuild starts the retired nodes too, and they need a moment to join.
+        self.record.add("rebuilt", retired={node["name"]: node["state"] for node in self.status()["nodes"] if node["name"] in retired})
