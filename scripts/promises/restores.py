@@ -66,7 +66,7 @@ class Restores:
     def the_ledger_loses_a_name(self, few_awake=False):
         """A copy makes a name and no certificate."""
         blob, source = new_blob(self.rng, 9000), f"source-{self.rng.getrandbits(32)}"
-        etag = self.me.write_name(source, blob).headers.get("etag")
+        etag = wait_for("a name to copy", lambda: (answer := self.me.write_name(source, blob)).ok and answer.headers["etag"])
         key = f"copy-of-{source}"
         self.pause(3)
         stopping = EVERYONE if few_awake else self.rng.choice([FRONT, EVERYONE])
