@@ -71,6 +71,13 @@ their arithmetic was 10 of repair's 121 CPU seconds. Three quarters of repair's 
 
 These are single runs of about 150 uploads a phase, and other work came and went. Only the segments are exact.
 
+The whole workload at 15cfe3e had no violation in two runs, but **kept to twice calm in only one**: 44 / 292 calm and 96 / 428 changing
+(1.5; load 69 to 517), and 39 / 118 and 71 / 405 (3.4; load 197 to 402). Both changes took 31 s, of dead-after + 1.5 T + 5 s = 32 and 35.
+So there is no time left to spread the calls over, which is why the longer period was not kept.
+
+Once, beside these changes, `as_nodes_freeze_uploads_stop_past_f_and_reads_past_2f` failed because its coordinator had gone, with no warning
+in its log or the kernel's. 32 more runs didn't show it again, and we don't know what ended it.
+
 **On a machine that others had saturated** (calm was 356 / 3,143) a run before these changes failed: it stalled for 9 s, took 73 s of
 a bound of 55, and still had 434 blobs degraded a minute later. Its handshakes suggest that hundreds of starved nodes missed writes,
 and that each then called a thousand helpers, which starved the rest. That is not mended. It needs the whole fleet to share its processors.
