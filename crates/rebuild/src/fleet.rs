@@ -37,18 +37,22 @@ pub fn recover(
     let mut fleet =
         Fleet::new(seen.cluster, seen.code, backup.map_or(settings, |old| old.settings));
     for (profile, _) in &stocktake.nodes {
-        let (node, _) = fleet.join(profile.clone());
-        let before = backup.and_then(|old| Some(old.member(old.find(&profile.name)?)));
-        fleet.members[node.index()].leaving = before.is_some_and(|member| member.leaving);
+        fleet.join(profile.clone());
     }
     fleet.keys = backup.map(|old| old.keys.clone()).unwrap_or_default();
     fleet.epoch =
         Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + EPOCHS_SKIPPED);
     let tick = Tick(seen.tick.max(remains.tick).0 + TICKS_SKIPPED);
-    fleet.history = History::rebuilt(tick, fleet.members.len());
+    fleet.history = History::rebuilt(tick, stocktake.nodes.len());
+    // Those that are unplugged or wiped too, or they could come back as new nodes.
+    for old in backup.iter().flat_map(|old| &old.members).filter(|old| old.leaving) {
+        let node =
+            fleet.find(&old.profile.name).unwrap_or_else(|| fleet.join(old.profile.clone()).0);
+        fleet.members[node.index()].leaving = true;
+    }
 
     let volumes = stocktake.volumes().max(backup.map_or(0, |old| old.committee.len()));
-    let mut anybody = (0..fleet.members.len() as u32).map(NodeId).cycle();
+    let mut anybody = (0..stocktake.nodes.len() as u32).map(NodeId).cycle();
     let mut seat = |slice| {
         let mut having = stocktake.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
         let holder = having.next().or_else(|| anybody.next()).expect("some node was a witness");

@@ -76,7 +76,7 @@ pub async fn rebuild(config: Config, secrets: &Secrets) -> Result<Report> {
     let blobs::Assembled { blobs, spare, shared } = blobs::assemble(stripes, manifests);
 
     let report = Report {
-        nodes: fleet.members.len(),
+        nodes: stocktake.nodes.len(),
         blobs: blobs.len(),
         bytes: blobs.iter().map(|blob| blob.size).sum(),
         spare_stripes: spare.len(),

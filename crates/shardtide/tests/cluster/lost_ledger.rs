@@ -255,6 +255,22 @@ fn nothing_is_deleted_because_a_node_was_away() {
     carries_on(&cluster, &before, blobs);
 }
 
+#[test]
+fn a_retired_node_that_was_wiped_stays_retired() {
+    let (db, cluster) = up(Ledger::Sqlite);
+    let gone = nodes(0..1);
+    cluster.replace(&gone);
+    cluster.change();
+    let state = || cluster.status().nodes.iter().find(|node| node.name == gone[0]).map(|n| n.state);
+    eventually("it is retired", || state() == Some(NodeState::Retired));
+    db.back_up();
+    cluster.wipe(&gone);
+    cluster.kill(&Vec::from_iter(cluster.names().into_iter().filter(|name| *name != gone[0])));
+    db.restore();
+    cluster.run("ledger rebuild --dir cluster").ok();
+    assert_eq!(state(), Some(NodeState::Retired));
+}
+
 /// The S3 upload is all zeros, so the stripes of its parts share a root.
 #[test]
 fn blobs_that_came_in_parts_are_rebuilt() {
