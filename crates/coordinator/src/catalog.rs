@@ -51,7 +51,7 @@ impl Coordinator {
         facts: Vec<Fact>,
         decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, ledger::Result<T>> + Send + 'static,
     ) -> Reply<T> {
-        self.require_witnesses()?;
+        self.require_witnesses().await?;
         Ok(answer(self.ledger.transact(facts, decide).await)?)
     }
 
@@ -86,7 +86,7 @@ impl Coordinator {
     }
 
     async fn list_blobs(self: Arc<Self>, list: ListBlobs) -> Reply<Vec<Listed>> {
-        self.require_witnesses()?;
+        self.require_witnesses().await?;
         let now = self.current(|mirror| mirror.tick()).await?;
         Ok(Ok(self.ledger.reader().blobs(now, list).await?))
     }

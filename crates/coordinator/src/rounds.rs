@@ -18,6 +18,10 @@ use crate::{Coordinator, operators, retention};
 /// Also the longest that a coordinator takes to learn of what another has decided.
 const ROUND: Duration = Duration::from_millis(200);
 
+/// A new coordinator holds calls for this long, so that restarting one after another fails none. It
+/// covers a heartbeat, and the census by which another coordinator passes that on.
+const WITNESSES_WITHIN: Duration = Duration::from_secs(4);
+
 /// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
 /// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
 const SESSION_PATIENCE: u32 = 6;
@@ -118,16 +122,24 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Refuses until the nodes have had their chance to show that the ledger was restored, since
-    /// a restored one would deny blobs and lease numbers a second time (rule 6).
-    pub(crate) fn require_witnesses(&self) -> Result<(), Refusal> {
-        if self.rounds.lock().witnessed {
-            return Ok(());
+    /// Waits until the nodes have had their chance to show that the ledger was restored, since a
+    /// restored one would deny blobs and lease numbers a second time (rule 6).
+    pub(crate) async fn require_witnesses(&self) -> Result<(), Refusal> {
+        let began = Instant::now();
+        while !self.rounds.lock().witnessed {
+            if self.mirrored(|mirror| mirror.view().fleet.epoch)? == Epoch(0) {
+                return Err(Refusal::unavailable(
+                    "the cluster has no committee yet; start its nodes and advance the epoch",
+                ));
+            }
+            if began.elapsed() > WITNESSES_WITHIN {
+                return Err(Refusal::unavailable(
+                    "this coordinator has not yet heard from enough nodes",
+                ));
+            }
+            sleep(ROUND / 10).await;
         }
-        Err(Refusal::unavailable(match self.mirrored(|mirror| mirror.view().fleet.epoch)? {
-            Epoch(0) => "the cluster has no committee yet; start its nodes and advance the epoch",
-            _ => "this coordinator has not yet heard from enough nodes",
-        }))
+        Ok(())
     }
 }
 

@@ -28,7 +28,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn renew(self: Arc<Self>, call: Renew) -> Result<Renewed, Refusal> {
-        self.require_witnesses()?;
+        self.require_witnesses().await?;
         let wanted =
             self.ledger.mirror().view().fleet.volumes().filter(|v| call.wanted.contains(v));
         let facts = wanted.map(Fact::last_lease).chain([Fact::uploads_of(call.session)]).collect();
@@ -71,7 +71,7 @@ impl Coordinator {
 
     /// Finds a blob for certain, or finds for certain that there is none (rule 5).
     async fn prove(&self, id: ContentId) -> Result<Option<Blob>, Refusal> {
-        self.require_witnesses()?;
+        self.require_witnesses().await?;
         Ok(self.ledger.transact(facts_of_blob(id), move |txn| txn.blob(id).boxed()).await?)
     }
 

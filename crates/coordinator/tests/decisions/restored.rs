@@ -10,6 +10,7 @@ use crate::rig::{Desk, NEVER, NODES, cluster, eventually};
 const BLOB: ContentId = ContentId([7; 32]);
 
 on_both_databases!(
+    a_new_coordinator_holds_calls_until_the_nodes_are_heard,
     a_running_coordinator_notices,
     a_node_that_joins_shows_it_however_busy_it_has_been_since,
     a_running_node_shows_it_however_busy_it_has_been_since,
@@ -43,6 +44,15 @@ async fn restore_and_restart(db: &Scratch) -> (Desk, Joined) {
 
 fn says_restored<T>(answer: Result<T, Refusal>) -> bool {
     matches!(answer, Err(Refusal::Unavailable(why)) if why.contains("ledger rebuild"))
+}
+
+/// Or restarting one coordinator after another would fail requests.
+async fn a_new_coordinator_holds_calls_until_the_nodes_are_heard(db: &Scratch) {
+    drop(cluster(db, NEVER).await);
+    let desk = Desk::open(db, NEVER).await;
+    let nodes_return = futures::future::join_all((0..NODES).map(|node| desk.join(node, None)));
+    let (answer, _) = tokio::join!(desk.call(&Lookup(BLOB)), nodes_return);
+    assert_eq!(answer, Ok(None));
 }
 
 async fn a_running_coordinator_notices(db: &Scratch) {
