@@ -17,9 +17,14 @@ on a 32-core machine that other work kept at a load average of 50 to 460, with o
 | 10 | the same, PostgreSQL | 101..112 | 49 | 330 | 107, 108 (I) |
 | 11 | 6414796, with G and H mended | 1..100 | 384 | 2,752 | **none** |
 | 12 | 5064d92 | 201..300 | 369 | 2,729 | 210 (J) |
+| 13 | 5b0ce09 | 301..312 | 44 | 331 | none |
+| 14 | 805642a | 401..500 | 372 | 2,750 | 440 (K) |
+| 15 | 037cc5c | 401..500 | 372 | 2,750 | **none** |
+| 16 | 037cc5c, PostgreSQL | 101..112 | 0 | 0 | all, before they began: we had put the database's socket in `/dev/shm`, which a drill covers with its own |
+| 17 | the same | 101..112 | 50 | 329 | **none** |
 
-No run found a wrong byte, a false 404, a lost blob, a bad certificate or a process that died. Run 11 is
-the hundred that passed on one commit; its longest stall was 6.2 s. Run 7 took 444 s, nine at a time, and 12 s of CPU a drill.
+No run found a wrong byte, a false 404, a lost blob or a bad certificate. Runs 11 and 15 are hundreds that passed on one
+commit; their longest stalls were 6.2 and 3.2 s. Run 7 took 444 s, nine at a time, and 12 s of CPU a drill.
 
 ## In the system
 
@@ -49,13 +54,20 @@ was killed just as a node was started. Nothing could be started for the next 21 
 and 8) had stalls in one of two windows, of about 25 s each, in separate clusters on both ledgers at once, while
 the load average rose to 460. Some stalled shortly before or after too. We take the cause to be the
 machine, but haven't shown it: they count as failures until the same seeds have run on a quiet one.
-Run 11 had the same seeds as run 9, at a load average near 100, and none failed. Run 10's were not repeated.
+Run 11 had the same seeds as run 9, at a load average near 100, and none failed. Run 10's passed as run 17, at a load average of 30.
 
 **J. Unexplained.** Seven seconds in, a `local start` ended without success and without a word, though its node
 had started and joined. The drill stops when a command fails. No promise had been broken until then, and the
 kernel logged no crash, so a signal is the likeliest cause. The drill now prints how such a command ended.
 It has not come back: not in 26,717 rounds of killing a node and starting it, four at once on one cluster, nor in 6,000
 `local start`s under libfaketime, which was the suspect. (Seed 210 skews no clock in its first 10 s.)
+
+**K. A node was killed from outside.** It vanished five seconds after it started, with nothing in its log or the kernel's.
+[The independent check](independent-check.md) was running beside the drills, and its record shows a SIGKILL 0.1 s before the
+drill noticed. That was for a node of its own that it had already killed 6.5 s earlier, before this one started, and pids on
+that machine were being reused within seconds. We don't have the victim's pid outside its namespace, so this is inference. The
+check now makes sure of a process before it signals it. It ran beside run 12 too, which may explain J, and a coordinator that
+once vanished from `as_nodes_freeze_uploads_stop_past_f_and_reads_past_2f`.
 
 ## In the drill
 

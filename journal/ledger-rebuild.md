@@ -80,4 +80,7 @@ seven tenths of the shards there are too few. Should everything then stop before
 before the switch is believed until one of the new holders is back. Asking both committees would close that, at twice the calls
 in just the change that can least afford them.
 
+Waiting to hear that many takes a new coordinator up to two seconds. At first it refused calls meanwhile, and the independent check
+got 503s from a rolling restart. Now it holds them.
+
 An operator can also defeat it: `epoch advance` on a restored ledger, with more than 2f shards away, seats other witnesses.
