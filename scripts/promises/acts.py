@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from . import ledgers
 from .clients import HOLDERS, MIB, STRIPE, Client, Crowd
 from .cluster import REPAIR_RATE, Cluster, Stuck, wait_for
+from .errands import Errands
 from .record import Record, bytes_of, digest, id_of, new_blob, now, size_of
 from .restores import Restores
 from .strains import Strains
@@ -25,10 +26,12 @@ ROUGH = ["others_crash_next", "the_front_fails", "a_gateway_oversleeps", "everyt
 ROUGH += ["transfers_resume", "calls_arrive_late", "the_ledger_is_away"]
 # These take long, and are played only once.
 ONCE = ["uploads_fall_silent", "healing_is_congested"]
+# These follow the rest of the acts under load. Nothing may be refused or slow in the first.
+ERRANDS = ["everything_restarts_in_turn", "a_token_is_revoked", "listings_come_in_pages"]
 LAST = ["ranges_meet_2f", "more_than_f_die", "uploads_expire", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
 LAST += ["the_gateways_forget_it_too", "everyone_forgets_it", "the_ledger_loses_a_name", "the_ledger_loses_a_hold"]
 LAST += ["few_nodes_hear_of_a_name", "the_ledger_is_lost_under_load", "everything_rots"]
-NAMES = GENTLE + ROUGH + ONCE + LAST
+NAMES = GENTLE + ROUGH + ONCE + ERRANDS + LAST
 
 
 def play(program, seed, folder, names, ledger):
@@ -40,7 +43,7 @@ def play(program, seed, folder, names, ledger):
         stage.set_up()
         stage.crowd.work()
         script = 2 * (GENTLE + ROUGH) + ONCE
-        for name in stage.rng.sample(script, len(script)):
+        for name in stage.rng.sample(script, len(script)) + ERRANDS:
             if name in names:
                 stage.act(name)
                 stage.act("recover")
@@ -65,7 +68,7 @@ def take_pulse(record):
             record.add("starved", t0=t0)
 
 
-class Stage(Restores, Strains):
+class Stage(Errands, Restores, Strains):
     def __init__(self, cluster, ledger, record, seed, scratch):
         self.cluster, self.ledger, self.record, self.seed, self.scratch = cluster, ledger, record, seed, scratch
         self.rng = random.Random(seed)
@@ -92,7 +95,7 @@ class Stage(Restores, Strains):
             getattr(self, name)()
         finally:
             ended = self.cluster.ended_by_themselves()
-            self.record.add("act", t0=t0, name=name, gentle=name in GENTLE, ended=ended, load=os.getloadavg()[0])
+            self.record.add("act", t0=t0, name=name, gentle=name in GENTLE + ERRANDS[:1], ended=ended, load=os.getloadavg()[0])
             print(f"{name}: {now() - t0:.0f} s", flush=True)
 
     def pause(self, most):

@@ -93,8 +93,8 @@ class Cluster:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.process(name)["pid"], number)
 
-    def kill(self, *names):
-        self.signal(signal.SIGKILL, names)
+    def kill(self, *names, gently=False):
+        self.signal(signal.SIGTERM if gently else signal.SIGKILL, names)
         self.killed.update(names)
         self.frozen.difference_update(names)
         wait_for("the killed to end", lambda: not any(is_running(self.process(name)["pid"]) for name in names))

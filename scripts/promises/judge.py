@@ -119,8 +119,14 @@ def nothing_invented(events):
 
 
 @check
+def revoked_tokens_fail(events):
+    return list(filter(succeeded, of(events, "revoked")))
+
+
+@check
 def only_retryable_errors(events):
     deserved = {"bad-put": (400, 403), "name-write": (404, 412), "put": (), "keep": (), "part": (), "parts": (), "name-list": (), "name-delete": (), "order": (), "setting": ()}
+    deserved["revoked"] = (401, 403)
     for event in events:
         status = event.get("status", 0)
         if status < 300:

@@ -144,4 +144,5 @@ class Restores:
         self.cluster.killed.difference_update(nodes)
         wait_for("the rebuild's change to finish", lambda: not self.status()["changing"])
         time.sleep(3)  # A local rebuild starts the retired nodes too, and they need a moment to join.
-        self.record.add("rebuilt", retired={node["name"]: node["state"] for node in self.status()["nodes"] if node["name"] in retired})
+        states = {node["name"]: node["state"] for node in self.status()["nodes"]}
+        self.record.add("rebuilt", retired={name: states.get(name) for name in retired})
