@@ -9,6 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from .processes import mentions, signalled
 from .record import now
 from .web import exchange
 
@@ -26,15 +27,6 @@ def wait_for(what, condition, seconds=90):
             raise Stuck(f"waited {seconds} s for {what}")
         time.sleep(0.2)
     return result
-
-
-def is_running(pid):
-    try:
-        # A process has let go of its files and ports only when its last thread has ended.
-        zombie = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] == "Z"
-        return not zombie or len(os.listdir(f"/proc/{pid}/task")) > 1
-    except OSError:
-        return False
 
 
 class Cluster:
@@ -87,17 +79,19 @@ class Cluster:
             raise Stuck(f"{args}: {done.stderr}")
         return json.loads(done.stdout.splitlines()[0])
 
+    def identity(self, name):
+        return self.process(name)["pid"], self.folder / "config" / f"{name}.toml"
+
     def signal(self, number, names):
         self.record.add("signal", signal=number.name, names=list(names))
-        for name in names:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(self.process(name)["pid"], number)
+        with signalled(number, map(self.identity, names)) as ended:
+            if number in (signal.SIGTERM, signal.SIGKILL):
+                wait_for("the killed to end", ended)
 
     def kill(self, *names, gently=False):
         self.signal(signal.SIGTERM if gently else signal.SIGKILL, names)
         self.killed.update(names)
         self.frozen.difference_update(names)
-        wait_for("the killed to end", lambda: not any(is_running(self.process(name)["pid"]) for name in names))
 
     def freeze(self, *names):
         self.signal(signal.SIGSTOP, names)
@@ -169,7 +163,7 @@ class Cluster:
         self.killed.difference_update(names)
 
     def ended_by_themselves(self):
-        return [name for name in self.names() if not is_running(self.process(name)["pid"])]
+        return [name for name in self.names() if not mentions(*self.identity(name))]
 
     def disk(self, name):
         return Path(self.process(name)["data_dir"])

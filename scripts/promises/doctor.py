@@ -19,6 +19,7 @@ def forgeries(events):
 
     download = good("read", lambda e: e["method"] == "GET" and e["got"][0] and not e.get("race"))
     gentle_put = good("put", lambda e: id(e) in gentle)
+    raced_name_read = good("name-read", lambda e: id(e) in gentle and judge.lost_a_race(e, events))
     overwritten = good("name-list", lambda e: e["etags"] and e["etags"] != [first_etags[e["key"]]])
     return [
         (judge.right_bytes, download, lambda e: {"got": [e["got"][0], "0" * 24]}),
@@ -42,6 +43,7 @@ def forgeries(events):
         (judge.transfers_resume, good("parts"), lambda e: {"listed": e["listed"][1:]}),
         (judge.transfers_resume, any_of("cli-get"), lambda e: {"got": "0" * 24}),
         (judge.changes_refuse_nothing, gentle_put, lambda e: {"status": 503}),
+        (judge.changes_refuse_nothing, raced_name_read, lambda e: {"status": 503}),
         (judge.stalls_are_bounded, gentle_put, lambda e: {"slow": -judge.STALL_SECONDS}),
         (judge.changes_keep_their_bound, lambda e: e["op"] == "change" and e["bound"], lambda e: {"t1": e["t0"] + e["bound"] + 1}),
         (judge.no_process_dies, any_of("act"), lambda e: {"ended": ["node-0"]}),

@@ -7,6 +7,7 @@ from . import order
 from .record import NOT_SENT, bytes_of, digest, size_of
 
 STALL_SECONDS = 10
+RACE_REASONS = ("the blob has been deleted", "the blob was certified only this moment")
 CHECKS = []
 
 
@@ -184,12 +185,22 @@ def in_gentle_acts(events):
             yield from (e for e in events if "status" in e and act["t0"] <= e["t0"] and e["t1"] <= act["t1"])
 
 
+def lost_a_race(read, events):
+    """A read may be cut or put off by another client's edit of the same name or blob, which is no fault of a change."""
+    if read["op"] == "name-read":
+        edits = [e for e in of(events, "name-write", "name-delete") if e["key"] == read["key"]]
+    elif read["op"] == "read" and read.get("race"):
+        edits = [e for e in of(events, "put", "keep", "copy", "restore", "drop") if e["blob"] == read["blob"]]
+    else:
+        return False
+    says_so = read["status"] == 503 and any(reason in read.get("error", "") for reason in RACE_REASONS)
+    return (read["status"] == 200 or says_so) and any(e["t0"] <= read["t1"] and read["t0"] <= e["t1"] for e in edits)
+
+
 @check
 def changes_refuse_nothing(events):
     for event in in_gentle_acts(events):
-        # A blob that is deleted while it is being read can't be finished.
-        may_vanish = event["op"] == "name-read" or event["op"] == "read" and event.get("race")
-        if (event["status"] <= 0 or event["status"] >= 500 or event["cut"]) and event["op"] != "bad-put" and not may_vanish:
+        if (event["status"] <= 0 or event["status"] >= 500 or event["cut"]) and event["op"] != "bad-put" and not lost_a_race(event, events):
             yield event
 
 

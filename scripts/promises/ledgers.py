@@ -10,6 +10,7 @@ import tempfile
 from pathlib import Path
 
 from .cluster import wait_for
+from .processes import signalled
 from .web import exchange
 
 BIN = max(Path("/usr/lib/postgresql").glob("*/bin"), default=None)
@@ -122,9 +123,8 @@ class Patroni(Postgres):
 
     def signal(self, number, pids):
         self.record.add("signal", signal=number.name, names=["primary"])
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(int(pid), number)
+        with signalled(number, [(int(pid), self.folder) for pid in pids]):
+            pass
 
     def close(self):
         self.script.terminate()
