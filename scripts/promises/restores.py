@@ -141,6 +141,9 @@ class Restores:
         rebuilt = self.cluster.run("ledger", "rebuild", "--dir", self.cluster.folder, "--abandon-fragments")
         if rebuilt.returncode:
             raise Stuck(f"ledger rebuild: {rebuilt.stderr}")
+        # A local rebuild lets go of the gateways' ports, and another cluster on the machine may take them.
+        self.cluster.find_gateways()
+        self.crowd.cluster_file.update(self.cluster.file())
         self.cluster.killed.difference_update(nodes)
         wait_for("the rebuild's change to finish", lambda: not self.status()["changing"])
         time.sleep(3)  # A local rebuild starts the retired nodes too, and they need a moment to join.
