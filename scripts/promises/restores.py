@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Stuck, wait_for
 from .record import id_of, new_blob
-from .web import BUCKET
+from .web import BUCKET, exchange
 
 # Who stops at the instant at which the ledger is lost.
 COORDINATORS, FRONT, EVERYONE = "coordinators", "front", "everyone"
@@ -138,6 +138,10 @@ class Restores:
                 done.set()
         for asker in askers:
             asker.result()
+        # A gateway that can't be reached denies nothing, and the rebuild would hide that it had died.
+        for gateway in self.crowd.cluster_file["gateways"]:
+            if not exchange(gateway, "GET", "/healthz", {}).ok:
+                raise Stuck(f"{gateway} was away; the gateways are {self.cluster.file()['gateways']}; ended: {self.cluster.ended_by_themselves()}")
         rebuilt = self.cluster.run("ledger", "rebuild", "--dir", self.cluster.folder, "--abandon-fragments")
         if rebuilt.returncode:
             raise Stuck(f"ledger rebuild: {rebuilt.stderr}")
