@@ -6,6 +6,8 @@ from the project's requirements, the README, `docs/` and the program's own help 
 **It found one broken promise, which loses a certified blob** ([below](#1-a-restored-ledger-can-go-unnoticed-and-then-a-certified-blob-is-erased)).
 Everything else that it checks held in eight full runs: 141,364 requests, 302 changes, and 1,017 kills and freezes.
 After the fix, [a second check](#the-second-check) found no broken promise, and says what is left of that one.
+[Three more rounds](#three-more-rounds), with PostgreSQL and twice the acts, found two more broken promises, both since fixed.
+That section has the present list of what is and isn't covered; the lists before it are as they were then.
 
 ## The promises
 
@@ -143,3 +145,108 @@ before the rebuild is counted as excused, and the blob must still come back. **T
 
 The list [above](#the-promises) stands, but for this one kind of partition. The fleets have 7 to 12 nodes and most blobs are under 400 KB, so
 this says nothing about recovery storms or the volume of a migration. Nor is the bound judged while coordinators fail.
+
+## Three more rounds
+
+Again from the requirements, the documents and the program's help alone. The checker now has 32 acts and 21 checks, and runs on SQLite,
+PostgreSQL or three servers under Patroni. The 404 that the second check excused is excused no longer.
+
+**On the last build, 037cc5c, four whole runs kept every promise:** 364,834 requests, 284 changes, 1,068 kills and freezes, and 247 disks
+harmed. A fifth broke off near its end, on a mistake of the checker's, and one minute of a short run is [unexplained](#round-3-037cc5c).
+
+### The promises, listed afresh
+
+[The first table](#the-promises) stands. The documents now promise these too:
+
+| promise | check |
+| --- | --- |
+| Any range comes back exactly, during a change, and with 2f shards dead, frozen or rotten. | `ranges_are_readable`, `right_bytes` |
+| A restored ledger that lacks a certificate, name or hold is noticed, denies and deletes nothing, and takes no upload or edit. That holds if everything stops at once, returns slowly, and f shards never do. | `a_restored_ledger_refuses`, `never_denied`, `saved_only_with_a_quorum`, `names_are_linearizable`, `only_unkept_blobs_go` |
+| A rebuild recovers every certified blob, and a retired node stays retired. | `still_readable`, `retirements_outlast_a_rebuild` |
+| A crash or failover of the ledger loses nothing, and what a gateway has looked up stays readable meanwhile. | `never_denied`, `still_readable` |
+| An upload, a deletion or an order takes effect once, however late a copy of its call arrives. | `orders_take_effect_once`, `only_unkept_blobs_go`, `names_are_linearizable` |
+| A listing in pages skips and repeats no name, through batch deletions, a change and a coordinator's death. | `names_are_linearizable` |
+| Silent uploads keep nobody out, and end well after a change. | `silence_keeps_nobody_out` |
+| A rolling restart fails no request. | `changes_refuse_nothing` |
+| A revoked token and its S3 key stop working at every gateway within seconds. | `revoked_tokens_fail` |
+| Empty disks heal over a narrow, lossy network. | `the_run_ends` |
+
+These were tried once by hand on 037cc5c, with boto3 and no faults, and held. A wrong checksum of any of the six kinds makes no name. A reader's
+key can't put, copy or delete. A bucket with objects can't be deleted, nor an aborted upload completed. A signed URL ends with its time or its token.
+A deleted object's blob can be read and restored within the grace period, and answers 410 once nothing has kept it for that long.
+
+**Promised, and not checked here:** power cuts; full, slow and hung disks; clocks; partitions other than deaf or mute processes, such as a primary cut off
+from its standbys; refusals under overload, the limit on memory and the 408; scheduled and early changes; the end of a maintenance; forgetting
+a retired node; repair traffic and its rate; that a resumed transfer sends *only* the rest; a rebuild without a backup; new join secrets; unknown
+versions; TLS, outsiders, secrets and most roles; S3's metadata, conditional reads, delimiters, part copies and signed chunks. The fleets have
+7 to 12 nodes, so nothing here speaks of recovery storms or the volume of a migration, and the bound isn't judged while coordinators fail.
+
+### Round 1: 5b0ce09
+
+The machine was very busy, at a load of up to 477 on 32 cores.
+
+| seed | ledger | nodes, n, f | requests | changes | kills, freezes | disks harmed | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 304 | SQLite | 10, 40, 8 | 66,553 | 66 | 318 | 91 | **two checks failed**, on a mistake in an act |
+| 305 | PostgreSQL | 10, 1,000, 200 | 90,108 | 66 | 270 | 87 | kept |
+| 306 | PostgreSQL | 7, 7, 2 | 107,205 | 67 | 304 | 87 | kept |
+| 307 | SQLite | 12, 100, 18 | 49,767 | 66 | 246 | 91 | kept |
+| 320, two acts | SQLite | 10, 40, 8 | 794 | 4 | 7 | 6 | **a retirement forgotten** |
+
+Short runs of the new acts kept every promise on seeds 301 to 303, 308, 310 and 312, and under Patroni on 315 and 316.
+
+**Found: `ledger rebuild` forgot that a wiped node was retired,** and it came back as `joining`. Fixed in 805642a.
+
+    scripts/check-promises target/release/shardtide 320 --only disks_rot --only the_gateways_forget_it_too
+
+Three alarms were mistakes in how new acts were set up. On seed 300 one blob served as both a hold and a name. On 304 the source of a copy was never
+written, so the backup lacked nothing. On 314 Patroni had no synchronous standby yet. Each act was changed, and reviewed independently as no less strict.
+
+### Round 2: 805642a
+
+Seed 320 now kept every promise (982 requests), and so did 412, with the new acts for revocations and listings (3,525). Seed 411 broke off on an
+error in one of those.
+
+**Found: a rolling restart of the coordinators gave 503s for about 0.35 s,** to 11 of 3,761 requests on seed 410 and 12 of 2,892 on 413. A new
+coordinator refused calls until it had heard from the nodes. Since 037cc5c it holds them.
+
+    scripts/check-promises target/release/shardtide 410 --only everything_restarts_in_turn
+
+Five whole runs, seeds 400 to 404, were cut short after nine minutes and have no verdict. There was a new build, and **the checker could kill strangers**:
+it signalled the pids of processes that were already dead, which a busy machine reuses within seconds. Run 401 killed a node's pid 6.5 s after that
+node had died, and 0.1 s later an unrelated drill found one of its own nodes dead. Now a signal goes through a pidfd, to a process that is seen to be
+the run's own. In round 3 each run had its own pid namespace as well.
+
+### Round 3: 037cc5c
+
+The first seven ran side by side, at a load of up to 74.
+
+| seed | ledger | nodes, n, f | requests | changes | kills, freezes | disks harmed | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 410, rolling restart | SQLite | 7, 7, 2 | 3,765 | 1 | 12 | 0 | kept, with no 503 |
+| 413, rolling restart | PostgreSQL | 10, 1,000, 200 | 2,915 | 1 | 15 | 0 | kept, with no 503 |
+| 400 | SQLite | 10, 40, 8 | 53,500 | 70 | 213 | 49 | **`the_run_ends` failed** (a); the other 20 kept |
+| 401 | PostgreSQL | 10, 1,000, 200 | 111,598 | 71 | 266 | 61 | kept |
+| 402 | SQLite | 7, 7, 2 | 118,227 | 71 | 247 | 58 | kept |
+| 403 | PostgreSQL | 12, 100, 18 | 58,202 | 71 | 283 | 64 | kept |
+| 404 | Patroni | 10, 40, 8 | 76,807 | 71 | 272 | 64 | kept |
+| 400, the last five acts | SQLite | 10, 40, 8 | 18,730 | 0 | 72 | 10 | kept, but one act showed little (b) |
+| 400, the first two of those | SQLite | 10, 40, 8 | 2,698 | 0 | 32 | 0 | kept |
+
+In the whole runs the longest request that may not stall took 2.6 s, and no change used more than 47% of its bound. `--doctor` caught all 26
+forgeries, at least one for each check, on seed 403.
+
+(a) With four acts to go, `ledger rebuild --dir` started all three gateways on new ports, and the checker went on asking the old ones. Ports are claimed
+for the whole machine, and other clusters were starting. `cluster.json` was right, as promised, and the checker now reads it again after a rebuild.
+Taking a gateway's port by hand has the same effect. The command doesn't say that the endpoint has moved, and nor does `local start`; they should.
+The whole of seed 400 was not run again.
+
+(b) In `the_ledger_loses_a_hold`, every connection to the gateways was refused from their `local start` until the rebuild a minute later, and no check
+minded. The blob came back whole. **The cause is not known,** since a run that passes keeps no logs. Moved ports would look like this, but so would
+three gateways that died as they started. It happened in none of the whole runs, nor in the last row, nor in 37 such restores by hand.
+The restores' acts now fail if a gateway is away before the rebuild.
+
+**`changes_refuse_nothing` is stricter.** It excused any failure of an S3 read, or of a read of a raced blob, and so missed 9 of the 23 refusals in round 2.
+Now such a read must overlap an edit of the same name or blob, and a 503 must give that as its reason. Judged again, the records of round 2 show all 23, and no
+whole run of round 1 gains a failure. Round 3's runs had begun by then, so they were judged again too. Of 13,360 such reads in 401 to 404, four are still
+excused: each got a 503 because its blob "was certified only this moment".
