@@ -47,9 +47,30 @@ within f, and finished.
 Our reading is that it feeds itself. The repair rate bounds a node's bytes, but nothing bounds a *machine's* packets. A link that is
 silent for 3 s is dropped and dialled again within a second, a handshake costs more packets than the call that it replaces, and a
 slow handshake gives up its slot after 250 ms. So congestion raises the rate of dialling, where it should lower it. It has since
-been [reproduced and mended](congestion.md) on one machine; this run has not been repeated.
+been [reproduced and mended](congestion.md) on one machine, and [run again](#the-crowded-machine-again) here.
 
 With the same 2,000 nodes, 30 cut, and 14 new nodes on each machine, every bar was kept. So on these VMs the edge lies between 14 and
 167 new nodes a machine. The target has two, though on one core and not eight.
 
 **Wrong bar:** `scripts/fleet-trial` called that change "within its bound", which it was. It now also asks that no slice be left unready.
+
+## The crowded machine again
+
+With the cure for congestion the same run heals, but too slowly, and still misses its bars. The machine's CPU again stayed over 90%,
+with its tunnel at a whole core. It had up to 356,000 connections, but 27,000 orphans where it had had 126,000, at the worst of six looks. Passes started
+over 2,754 times in all, and we saw none of its nodes counted dead. For over 100 s after the cut the bytes left stood still.
+The change gave up with 165 MB of 1,620 rebuilt, and the rest came in under 210 s more, once the uploads had stopped and only reads went on.
+
+A pace stops the dialling from feeding itself. It doesn't make it less: 167 nodes each still need a connection to 1,800 helpers, and
+the change's bound, which counts only bytes, allows nothing for that. Links shared by a machine's nodes would. Not built.
+
+## 2,000 nodes, rebuilt on one-core machines
+
+Two rebuilders on one core, as in the target, had room to spare. Two things were new:
+
+- **Requests broke the bar on traffic.** For 714 MB rebuilt, rebuilders received 779 MB and helpers 167 MB: 1.325, against 1.25, with
+  31 MB a node. We had taken 25 MB to be enough to drown the framing, from runs on 400 nodes. But 2,000 nodes make a slice of 2 MB,
+  so a batch can't reach the 6 MB that would pay for calling 1,000 helpers. With 7 MB a node it was 2.16, so the excess falls as nodes fill, and
+  should vanish at a real node's size. We haven't measured that, or which of a request's fields weigh most. Not fixed, and the bar stands.
+- **A healthy rebuild looked stuck.** The bytes left stood at 721 MB for over 60 s, and fell to nothing in the next 30. Our reading is that
+  each slice was one batch for each axis, and that helpers scan for all of them side by side, so all ended together after about T.
