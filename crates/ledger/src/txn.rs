@@ -84,10 +84,9 @@ impl Txn {
             bytes: bytes as u64,
             restored: restored != 0,
         };
-        for rows in &found[1..] {
-            leases.extend(LeaseRow::parse(rows)?.into_iter().map(|row| (row.lease, (row, false))));
-        }
         let news = LeaseRow::parse(&found[1])?;
+        let open = found.get(2).map_or(Ok(vec![]), |rows| LeaseRow::parse(rows))?;
+        leases.extend(news.iter().cloned().chain(open).map(|row| (row.lease, (row, false))));
         let (view_began, next_tick) = (view.clone(), head.tick.next());
         let mut txn = Txn { db, head, leases, news, next_tick, began: head, view, view_began };
         let view_tick = Tick(view_tick as u64);
