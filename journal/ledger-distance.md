@@ -44,7 +44,7 @@ the time. Putting rounds and renewals first, before uploads spoil their reads, g
 run, at a load average of 1,250.
 
 **What is left.** Deleting a blob takes two trips, and dropping a hold two, each under the lock. A far standby adds its own round trip
-to every commit. The run on real machines has not been repeated.
+to every commit. [On machines](../docs/benchmarks-machines.md#other-faults-on-25-machines) the median upload at 30 ms fell from about 0.9 s to 0.5.
 
 ## Noticing a new primary
 
@@ -66,4 +66,5 @@ cut, with the asking switched off and on, at a load average of 400:
 | 4.1 | 5.1 | 4.3 | 6.2 | 4.3 |
 | 6.1 | 8.2 | 6.4 | 6.2 | 6.2 |
 
-On the machines a coordinator was cut off as well, which costs gateways time of its own, and isn't in these figures.
+On the machines a coordinator was cut off as well, which costs gateways time of its own, and isn't in these figures. Repeated there,
+with the promotion done 3 s after the cut, the longest stall was 4.1 s.
