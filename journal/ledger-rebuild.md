@@ -75,12 +75,22 @@ and so does repeating an S3 completion.
 The count is exact for witnesses that are silent. One that comes back with an empty disk is heard and knows nothing, and
 then the rest must be among those heard, or among the next second's heartbeats, which is well before anything is garbage.
 
-It is also exact only for one committee, so the witnesses are drawn from the seats that the last switch left alone. If that moved
-seven tenths of the shards there are too few. Should everything then stop before the old holders' next heartbeats, a backup from
-before the switch is believed until one of the new holders is back. Asking both committees would close that, at twice the calls
-in just the change that can least afford them.
-
 Waiting to hear that many takes a new coordinator up to two seconds. At first it refused calls meanwhile, and the independent check
 got 503s from a rolling restart. Now it holds them.
 
-An operator can also defeat it: `epoch advance` on a restored ledger, with more than 2f shards away, seats other witnesses.
+## Across a switch
+
+The count is also exact only for one committee, and a backup from before a switch waits for the old one.
+
+| option | why not, or what it costs |
+| --- | --- |
+| draw the witnesses from the seats that the last switch left alone | too few if it moved seven tenths, and it overlooks the switch before. If everything then stopped ahead of the old holders' next heartbeats, the backup was believed |
+| ask both committees until the change finishes | twice the calls, for hours, in just the change that can least afford them |
+| **ask both until more than 2f of the old shards have noted the switch's own tick** | twice the calls for a heartbeat or two, and only if too few are in both |
+
+From then on that tick gives away every older backup. Heartbeats already carried each node's newest, so no call is new. The change
+doesn't finish before then, or a leaver could be unplugged while uploads need it. An old committee with 2f shards or fewer left, dead or silent
+for dead-after, is let go: it is far beyond f, and the change is how the operator gets uploads working again.
+
+A copy or a restoration names no epoch, so a gateway whose view was a moment old could have had the wrong committee witness it.
+The ledger's answer now gives the epoch with the tick.

@@ -30,16 +30,16 @@ impl Client {
         let id = keep.id;
         let kept = self.edit(keep).await?;
         self.found.forget(id);
-        self.have_witnessed(kept.tick).await?;
+        self.have_witnessed(kept.moment).await?;
         Ok(kept)
     }
 
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
-        let Some((certificate, tick)) = self.call(&GetCertificate(id)).await? else {
+        let Some((certificate, moment)) = self.call(&GetCertificate(id)).await? else {
             return Err(self.why_absent(id).await);
         };
         // The gateway that had it recorded may have stopped before it got this far.
-        self.have_witnessed(tick).await?;
+        self.have_witnessed(moment).await?;
         Ok(certificate)
     }
 }

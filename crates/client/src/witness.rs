@@ -3,12 +3,16 @@
 //! Until then only the ledger knows, and a backup from just before could pass for it.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use protocol::{Tick, Witness, fleet::Fleet, to_coordinator::Attest};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use protocol::{
+    Moment, Tick, Witness,
+    fleet::{Fleet, Panel},
+    to_coordinator::Attest,
+};
 use rand::seq::SliceRandom;
 use tokio::{sync::Mutex, time::timeout};
 
@@ -24,28 +28,42 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Witnesses {
     wanted: AtomicU64,
-    reached: Mutex<Tick>,
+    rounds: Mutex<Rounds>,
+}
+
+#[derive(Default)]
+struct Rounds {
+    reached: Tick,
+    /// Worked out once for each view, and this is that view's tick.
+    view: Tick,
+    panels: Vec<Panel>,
 }
 
 impl Client {
     /// Returns once no ledger that lacks this tick can go unnoticed.
-    pub(crate) async fn have_witnessed(&self, tick: Tick) -> Result<()> {
-        let Witnesses { wanted, reached } = &self.witnesses;
-        wanted.fetch_max(tick.0, Relaxed);
-        let mut reached = timeout(GIVE_UP_AFTER, reached.lock()).await.map_err(|_| too_few())?;
-        if *reached < tick {
-            let newest = Tick(wanted.load(Relaxed));
-            self.tell_nodes(&self.view()?.fleet, newest).await?;
-            *reached = newest;
+    pub(crate) async fn have_witnessed(&self, Moment { tick, epoch }: Moment) -> Result<()> {
+        // An older view would name a committee that a backup from just before doesn't wait for.
+        timeout(GIVE_UP_AFTER, self.epoch_reaches(epoch)).await.map_err(|_| too_few())?;
+        let Witnesses { wanted, rounds } = &self.witnesses;
+        wanted.fetch_max(tick.0, SeqCst);
+        let mut rounds = timeout(GIVE_UP_AFTER, rounds.lock()).await.map_err(|_| too_few())?;
+        if rounds.reached < tick {
+            let (newest, view) = (Tick(wanted.load(SeqCst)), self.view()?);
+            if rounds.view != view.tick {
+                (rounds.view, rounds.panels) = (view.tick, view.fleet.witnesses());
+            }
+            let told = rounds.panels.iter().map(|panel| self.tell(&view.fleet, panel, newest));
+            try_join_all(told).await?;
+            rounds.reached = newest;
         }
-        drop(reached);
+        drop(rounds);
         // They came too late if the ledger has been restored already.
         self.call_patiently(&Attest(tick)).await
     }
 
-    async fn tell_nodes(&self, fleet: &Fleet, tick: Tick) -> Result<()> {
+    async fn tell(&self, fleet: &Fleet, panel: &Panel, tick: Tick) -> Result<()> {
         let seen = Witness { cluster: fleet.cluster, code: fleet.code, epoch: fleet.epoch, tick };
-        let mut nodes = Vec::from_iter(fleet.witnesses());
+        let mut nodes = Vec::from_iter(panel.iter().map(|(&node, &shards)| (node, shards)));
         nodes.shuffle(&mut rand::rng());
         // A node that is still busy with slivers would be slow to sync anything else.
         nodes.sort_by_cached_key(|&(node, _)| {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use ledger::{Fact, Owner, Result, Txn};
-use protocol::{MultipartId, Refusal, catalog::*};
+use protocol::{Moment, MultipartId, Refusal, catalog::*};
 
 use crate::uploads::{certify, choose_stripes, enter_blob, expired, facts_of_blob};
 
@@ -59,7 +59,8 @@ impl Decide for Keep {
                 txn.put_object(&naming.name, &object, &naming.attributes).await?
             }
         }
-        Ok(Kept { created, tick: txn.changes(), certificate: None })
+        let moment = Moment { tick: txn.changes(), epoch: txn.fleet().epoch };
+        Ok(Kept { moment, created, certificate: None })
     }
 }
 

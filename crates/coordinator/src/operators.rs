@@ -30,8 +30,9 @@ pub fn slice_bytes(mirror: &Mirror) -> Vec<u64> {
 /// Plans and switches. `epoch plan` shows the same plan without the switch.
 pub fn begin_change(txn: &mut Txn, slice_bytes: &[u64]) -> Result<Epoch, Refusal> {
     let plan = txn.fleet().plan(slice_bytes).map_err(Refusal::invalid)?;
-    let now = txn.now();
+    let (now, tick) = (txn.now(), txn.changes());
     let fleet = txn.fleet_mut();
+    fleet.retain_witnesses(tick, now);
     fleet.switch(&plan, now);
     tracing::info!(epoch = fleet.epoch.0, slices = plan.forecast.moved_slices, "switching");
     Ok(fleet.epoch)

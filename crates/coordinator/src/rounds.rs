@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::{Fact, Txn};
 use protocol::{
-    Epoch, Incarnation, NodeId, PublicKey, Refusal,
+    Epoch, Incarnation, NodeId, PublicKey, Refusal, Tick,
     fleet::Readiness,
     to_coordinator::{Heartbeat, Vitals},
 };
@@ -42,6 +42,7 @@ pub struct Rounds {
     heard: BTreeMap<NodeId, (Instant, Incarnation, Vitals)>,
     /// Each node's newest word since the last round.
     readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
+    ticks_on_disk: BTreeMap<NodeId, Tick>,
     pub census: Census,
     census_taken: Instant,
     /// The ledger's time at this coordinator's first census, which may count older joins as new.
@@ -55,6 +56,7 @@ impl Rounds {
         Rounds {
             heard: BTreeMap::new(),
             readiness: BTreeMap::new(),
+            ticks_on_disk: BTreeMap::new(),
             census: Census::default(),
             census_taken: Instant::now(),
             started: None,
@@ -62,7 +64,9 @@ impl Rounds {
         }
     }
 
-    pub fn hear(&mut self, Heartbeat { node, incarnation, readiness, vitals, .. }: Heartbeat) {
+    pub fn hear(&mut self, heartbeat: Heartbeat) {
+        let Heartbeat { node, incarnation, witnessed, readiness, vitals, .. } = heartbeat;
+        self.ticks_on_disk.insert(node, witnessed);
         self.heard.insert(node, (Instant::now(), incarnation, vitals));
         self.readiness.insert(node, (incarnation, readiness));
     }
@@ -72,6 +76,7 @@ impl Rounds {
 struct Round {
     key: PublicKey,
     readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
+    ticks_on_disk: BTreeMap<NodeId, Tick>,
     /// `None` if no census is due.
     heard: Option<BTreeMap<NodeId, (Instant, Incarnation, Vitals)>>,
     witnessed: bool,
@@ -102,6 +107,7 @@ impl Coordinator {
             Round {
                 key: self.notary.public_key(),
                 readiness: std::mem::take(&mut rounds.readiness),
+                ticks_on_disk: std::mem::take(&mut rounds.ticks_on_disk),
                 heard: census_due.then(|| std::mem::take(&mut rounds.heard)),
                 witnessed: rounds.witnessed,
                 slice_bytes,
@@ -163,6 +169,7 @@ impl Round {
             fleet.keys.push(self.key);
         }
         fleet.report(&self.readiness);
+        fleet.note_witnessed(&self.ticks_on_disk);
         if !self.witnessed {
             return Ok(census);
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::{Fact, Mirror, Owner, Txn};
 use protocol::{
-    Blob, Certificate, CertifiedStripe, ContentId, Lease, Refusal, StripeId, Tick, UploadId,
+    Blob, Certificate, CertifiedStripe, ContentId, Lease, Moment, Refusal, StripeId, UploadId,
     fleet::NoQuorum,
     to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, Setback, View, Watch},
 };
@@ -64,9 +64,10 @@ impl Coordinator {
     pub(crate) async fn certificate(
         self: Arc<Self>,
         GetCertificate(id): GetCertificate,
-    ) -> Result<Option<(Certificate, Tick)>, Refusal> {
+    ) -> Result<Option<(Certificate, Moment)>, Refusal> {
         let Some(blob) = self.prove(id).await? else { return Ok(None) };
-        Ok(Some((self.sign(blob)?, self.ledger.mirror().tick())))
+        let now = self.mirrored(|m| Moment { tick: m.tick(), epoch: m.view().fleet.epoch })?;
+        Ok(Some((self.sign(blob)?, now)))
     }
 
     /// Finds a blob for certain, or finds for certain that there is none (rule 5).

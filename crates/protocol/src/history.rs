@@ -19,6 +19,13 @@ pub struct Witness {
     pub tick: Tick,
 }
 
+/// When the ledger recorded something. The epoch says who can witness the tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    pub tick: Tick,
+    pub epoch: Epoch,
+}
+
 /// Which ticks are this ledger's own.
 ///
 /// A restored ledger goes on ticking, and would soon pass every tick that could give it away. So

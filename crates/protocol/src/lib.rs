@@ -26,7 +26,7 @@ pub use access_key::AccessKey;
 pub use ack::{Ack, AckKey};
 pub use call::{Call, Many, Purpose, Refusal, check_stripe_count};
 pub use certificate::{BadCertificate, Blob, Certificate, CertifiedStripe, Notary};
-pub use history::{History, Witness};
+pub use history::{History, Moment, Witness};
 pub use losses::Losses;
 pub use names::*;
 pub use redstuff::{Axis, Code};

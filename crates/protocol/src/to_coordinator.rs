@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 
 use crate::{
     Access, Ack, Blob, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation, Lease,
-    NodeId, Session, Slice, StockDelta, Stripe, StripeSet, Tick, TokenHash, UploadId, Volume,
-    Witness,
+    Moment, NodeId, Session, Slice, StockDelta, Stripe, StripeSet, Tick, TokenHash, UploadId,
+    Volume, Witness,
     call::calls,
     fleet::{Duties, Fleet, Profile, Readiness, Seat},
     report::{Forecast, Status},
@@ -27,7 +27,7 @@ calls! {
     21: Renew => Renewed, Control;
     22: Certify => Result<(), Setback>, Control;
     24: Lookup => Option<Blob>, Control;
-    25: GetCertificate => Option<(Certificate, Tick)>, Control;
+    25: GetCertificate => Option<(Certificate, Moment)>, Control;
     26: Attest => (), Control;
     // From gateways, for operators.
     40: GetStatus => Status, Control;

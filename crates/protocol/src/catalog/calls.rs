@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use super::records::*;
 use crate::{
-    Call, Certificate, ContentId, MultipartId, Purpose, Receipt, StripeId, Tick, UploadId,
+    Call, Certificate, ContentId, Moment, MultipartId, Purpose, Receipt, StripeId, UploadId,
     call::calls,
     to_coordinator::{Certify, GrantToken, Maintain, Retire, RevokeToken, SetRepairRate, Setback},
 };
@@ -158,8 +158,7 @@ impl Expect {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kept {
-    /// The ledger has the blob as of this.
-    pub tick: Tick,
+    pub moment: Moment,
     pub created: bool,
     /// For an upload that is kept by a hold, unless this is a repeat and the blob has gone since.
     pub certificate: Option<Certificate>,

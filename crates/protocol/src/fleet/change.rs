@@ -221,7 +221,9 @@ impl Fleet {
     /// Finishes the change if it can, and releases the old copies that may then go: those whose
     /// successor is ready, once no change is running (rule 4).
     pub fn settle(&mut self, now: Duration) {
-        if self.hindrance(now).is_some() {
+        self.dismiss_witnesses(now);
+        // A leaver must not be called safe to unplug while uploads need it as a witness.
+        if self.hindrance(now).is_some() || !self.outgoing.is_empty() {
             return;
         }
         if let Some(change) = self.changes.last_mut() {

@@ -15,6 +15,7 @@ use std::{collections::BTreeSet, time::Duration};
 pub use change::{Change, Hindrance, Plan, Readiness};
 pub use health::Share;
 use serde::{Deserialize, Serialize};
+pub use witnesses::{Outgoing, Panel};
 
 use crate::{
     Ack, ClusterId, Code, Epoch, History, Incarnation, NodeId, PublicKey, Refusal, Shard, ShardSet,
@@ -38,6 +39,8 @@ pub struct Fleet {
     pub committee: Vec<Vec<Seat>>,
     /// The most recent changes, oldest first. Only the last can be running.
     pub changes: Vec<Change>,
+    /// Earlier committees that are still needed as witnesses. Each stays for seconds.
+    pub outgoing: Vec<Outgoing>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -165,6 +168,7 @@ impl Fleet {
             forgot: Tick(0),
             committee: vec![],
             changes: vec![],
+            outgoing: vec![],
         }
     }
 

@@ -1,5 +1,7 @@
 //! Each case of a handoff, on a fleet of ten nodes that hold two of twenty shards each, with f = 4.
 
+use std::ops::Range;
+
 use super::*;
 use crate::{AckKey, Sealed, Secret, StripeId, report::NodeState};
 
@@ -221,13 +223,53 @@ fn a_new_coordinator_waits_until_it_must_have_heard_a_witness() {
     assert!(!fleet.is_witnessed(|node| node.0 < 5), "unless they may be all the witnesses");
 }
 
+/// Replaces nodes as a coordinator would, in a transaction with this tick.
+fn replace(fleet: &mut Fleet, leavers: Range<usize>, tick: u64) {
+    for node in leavers {
+        add(fleet, &format!("n{}", fleet.members.len()));
+        fleet.members[node].leaving = true;
+    }
+    fleet.retain_witnesses(Tick(tick), NOW);
+    advance(fleet);
+}
+
 #[test]
 fn witnesses_are_those_that_a_backup_from_before_the_switch_would_wait_for() {
-    let (before, mut fleet) = (formed().witnesses(), changing());
-    assert!(fleet.witnesses().iter().all(|(node, shards)| before.get(node) == Some(shards)));
+    let (before, mut fleet) = (formed().witnesses().remove(0), formed());
+    replace(&mut fleet, 0..1, 50);
+    let [kept] = &fleet.witnesses()[..] else { panic!("one round of calls will do") };
+    assert!(kept.iter().all(|(node, shards)| before.get(node) == Some(shards)));
     fleet.observe(|node| (1..4).contains(&node.0), NOW);
-    assert!(
-        fleet.witnesses().contains_key(&NodeId(10)),
-        "unless f more failures would leave too few"
-    );
+    let [old, new] = &fleet.witnesses()[..] else { panic!("f more failures would leave too few") };
+    assert!(*old == before && new.contains_key(&NodeId(10)));
+}
+
+#[test]
+fn an_old_committee_witnesses_and_stays_until_enough_of_it_have_noted_the_switch() {
+    let (before, mut fleet) = (formed().witnesses().remove(0), formed());
+    replace(&mut fleet, 0..10, 50);
+    replace(&mut fleet, 10..20, 60);
+    let note = |fleet: &mut Fleet, nodes: Range<u32>, tick| {
+        fleet.note_witnessed(&nodes.map(|node| (NodeId(node), Tick(tick))).collect());
+        ready(fleet, 20..30);
+    };
+    assert_eq!(fleet.witnesses().len(), 3);
+    note(&mut fleet, 0..10, 49);
+    note(&mut fleet, 10..30, 60);
+    note(&mut fleet, 0..4, 50);
+    assert!(fleet.witnesses().len() == 2 && fleet.witnesses().contains(&before));
+    assert_eq!(state(&fleet, 9), NodeState::Retiring);
+
+    note(&mut fleet, 4..5, 50);
+    assert_eq!((fleet.witnesses().len(), state(&fleet, 9)), (1, NodeState::Retired));
+}
+
+#[test]
+fn uploads_do_not_wait_for_an_old_committee_that_is_lost() {
+    let (mut dead, mut mute) = (formed(), formed());
+    kill(&mut dead, 0..6);
+    replace(&mut dead, 0..10, 50);
+    replace(&mut mute, 0..10, 50);
+    mute.settle(LATE);
+    assert_eq!((dead.witnesses().len(), mute.witnesses().len()), (1, 1));
 }

@@ -155,6 +155,26 @@ fn it_is_noticed_without_the_gateway_and_f_shards(ledger: Ledger) {
     start.wait().unwrap();
 }
 
+/// A backup from before the switch would wait for the old holders alone, and they know nothing.
+#[test]
+fn nothing_is_certified_that_only_a_new_committee_has_heard_of() {
+    let cluster = Cluster::unstarted();
+    cluster.local("up --detach --nodes 10 --dead-after 10m").ok();
+    let (old, blob) = (nodes(0..10), Blob::random(1000));
+    cluster.replace(&old);
+    cluster.kill(&old);
+    cluster.operate("epoch advance").ok();
+    let refusal = cluster.request(Method::PUT, "/v1/blobs").body(blob.bytes()).send().unwrap();
+    assert_eq!(refusal.status(), 503);
+    assert!(refusal.text().unwrap().contains("can witness"));
+
+    cluster.start(&old[..3]);
+    cluster.put(&blob);
+    cluster.await_state(&old, NodeState::Retired);
+    cluster.kill(&old[..3]);
+    cluster.put(&Blob::random(1000));
+}
+
 /// The second gateway finds the upload completed, and can't know how far the first one got.
 #[test]
 fn a_repeated_completion_waits_for_witnesses_too() {
