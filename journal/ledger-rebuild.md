@@ -94,3 +94,7 @@ for dead-after, is let go: it is far beyond f, and the change is how the operato
 
 A copy or a restoration names no epoch, so a gateway whose view was a moment old could have had the wrong committee witness it.
 The ledger's answer now gives the epoch with the tick.
+
+`epoch advance` on a restored ledger, with more than 2f shards away, used to seat other witnesses. Now it waits for the old ones like any other call.
+A fleet that has really lost that many must still be able to go on, and nothing in the ledger tells the two apart. So the operator
+can say which it is, with `--trust-ledger`. `--supersede` wouldn't do for that, as it is given for ordinary reasons.

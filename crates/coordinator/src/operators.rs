@@ -46,6 +46,8 @@ impl Coordinator {
 
     pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, Refusal> {
         let bytes = self.mirrored(slice_bytes)?;
+        // A restored ledger could otherwise seat witnesses who know no better (rule 6).
+        let believed = call.trust_ledger || self.require_witnesses().await.is_ok();
         let advance = self.ledger.decide(move |txn| {
             let epoch = txn.fleet().epoch;
             match call.from.unwrap_or(epoch) {
@@ -53,6 +55,10 @@ impl Coordinator {
                 from if from > epoch => {
                     Err(Refusal::Invalid(format!("the epoch is {epoch}, not yet {from}")))
                 }
+                _ if !believed && epoch > Epoch(0) => Err(Refusal::unavailable(
+                    "too few nodes have been heard to tell whether the ledger was restored from a \
+                     backup; start them, or if it never was, advance with --trust-ledger",
+                )),
                 _ if txn.fleet().change().is_some() && !call.supersede => {
                     Err(Refusal::Unavailable(format!(
                         "the change to epoch {epoch} is still running; wait for it, or supersede it"
@@ -64,7 +70,7 @@ impl Coordinator {
         Ok(advance.await?)
     }
 
-    /// Carries out an order once. It waits for no witnesses, since it may be what brings them.
+    /// Carries out an order once. It seats nobody, so it needn't wait for witnesses.
     async fn obey(
         &self,
         receipt: Receipt,

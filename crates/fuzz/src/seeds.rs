@@ -121,7 +121,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', Attest(tick)),
         spell(b'c', GetStatus),
         spell(b'c', PlanEpoch),
-        spell(b'c', Advance { from: None, supersede: true }),
+        spell(b'c', Advance { supersede: true, ..Advance::default() }),
         edit(Retire { names: vec![name()], undo: false }),
         edit(Maintain { names: vec![name()], seconds: 60 }),
         edit(SetRepairRate { bytes_per_second: 1 << 40 }),

@@ -21,7 +21,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use wire::Network;
 
-const ADVANCE: Advance = Advance { from: None, supersede: true };
+const ADVANCE: Advance = Advance { from: None, supersede: true, trust_ledger: false };
 
 /// Reads wait for as long as the gate is locked, and fail if it then says so.
 struct Gated<T> {

@@ -192,6 +192,9 @@ pub struct Advance {
     pub from: Option<Epoch>,
     #[serde(default)]
     pub supersede: bool,
+    /// Goes ahead though too few nodes are left to show that the ledger is no restored backup.
+    #[serde(default)]
+    pub trust_ledger: bool,
 }
 
 /// Marks nodes to leave at the next epoch, or takes that back.

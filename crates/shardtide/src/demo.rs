@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use protocol::{
     ContentId,
     report::{Forecast, Fsck},
-    to_coordinator::Retire,
+    to_coordinator::{Advance, Retire},
 };
 use reqwest::Method;
 use tokio::time::{Instant, sleep};
@@ -76,7 +76,7 @@ async fn show(dir: &Path, api: &Api) -> Result<()> {
         }
     };
     let changing = async {
-        let epoch = epoch::advance(api, None, false).await?;
+        let epoch = epoch::advance(api, Advance::default()).await?;
         sleep(Duration::from_secs(2)).await;
         local::crash(dir, LEAVING[0])?;
         println!(

@@ -47,6 +47,9 @@ pub enum Command {
         /// Take the place of a change that can't finish
         #[arg(long)]
         supersede: bool,
+        /// Go ahead though too few nodes are left to check the ledger. Never after a restore
+        #[arg(long)]
+        trust_ledger: bool,
         #[command(flatten)]
         output: Output,
         #[command(flatten)]
@@ -61,9 +64,10 @@ impl Command {
                 let forecast: Forecast = cluster.open()?.get("/v1/epoch/plan").await?;
                 output.show(&forecast, describe_forecast(&forecast))
             }
-            Command::Advance { wait, from, supersede, output, cluster } => {
+            Command::Advance { wait, from, supersede, trust_ledger, output, cluster } => {
                 let api = cluster.open()?;
-                let mut epoch = advance(&api, from.map(Epoch), supersede).await?;
+                let order = Advance { from: from.map(Epoch), supersede, trust_ledger };
+                let mut epoch = advance(&api, order).await?;
                 let mut done = format!("The change to epoch {epoch} has begun.");
                 if wait {
                     epoch = finish(&api, epoch).await?.epoch;
@@ -75,17 +79,17 @@ impl Command {
     }
 }
 
-pub async fn advance(api: &Api, from: Option<Epoch>, supersede: bool) -> Result<Epoch> {
+pub async fn advance(api: &Api, order: Advance) -> Result<Epoch> {
     let status = api.status().await?;
-    let from = from.unwrap_or(status.epoch);
-    if status.changing && from == status.epoch && !supersede {
+    let from = order.from.unwrap_or(status.epoch);
+    if status.changing && from == status.epoch && !order.supersede {
         return Err(later(format!(
             "the change to epoch {from} is still running; wait for it, or use --supersede"
         )));
     }
     // Giving up on a lost answer would leave the caller unsure whether the change has begun.
-    let advance = Advance { from: Some(from), supersede };
-    let advanced: Advanced = api.patient(PATIENCE).post("/v1/epoch/advance", &advance).await?;
+    let order = Advance { from: Some(from), ..order };
+    let advanced: Advanced = api.patient(PATIENCE).post("/v1/epoch/advance", &order).await?;
     Ok(advanced.epoch)
 }
 

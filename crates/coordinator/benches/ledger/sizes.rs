@@ -106,7 +106,8 @@ pub async fn compare(args: &[String]) -> Result<()> {
     }
     in_turns(&sizes, "plan", 21, |_, _| PlanEpoch).await?;
     // Only the first moves anything, but each plans, and writes the whole committee.
-    in_turns(&sizes, "switch", 21, |_, _| Advance { from: None, supersede: true }).await?;
+    in_turns(&sizes, "switch", 21, |_, _| Advance { supersede: true, ..Advance::default() })
+        .await?;
     Ok(())
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use ledger::{on_both_databases, testing::Scratch};
-use protocol::{ContentId, Epoch, Refusal, Witness, fleet::Member, to_coordinator::*};
+use protocol::{
+    ContentId, Epoch, Refusal, Witness, catalog::Once, fleet::Member, to_coordinator::*,
+};
 
 use crate::rig::{Desk, NEVER, NODES, cluster, eventually};
 
@@ -15,6 +17,7 @@ on_both_databases!(
     a_node_that_joins_shows_it_however_busy_it_has_been_since,
     a_running_node_shows_it_however_busy_it_has_been_since,
     nothing_is_denied_while_every_witness_may_be_among_the_dead,
+    an_advance_seats_no_other_witnesses_unless_the_ledger_is_trusted,
 );
 
 /// Takes a backup, records a blob, and gives what a node has seen by then.
@@ -106,4 +109,22 @@ async fn nothing_is_denied_while_every_witness_may_be_among_the_dead(db: &Scratc
     let Joined { cluster, code, tick, .. } = seen;
     let witness = Witness { cluster, code, epoch: Epoch(1), tick };
     assert!(says_restored(desk.join(0, Some(witness)).await));
+}
+
+/// The whole committee is away, and nodes that know nothing stand ready to take its place.
+async fn an_advance_seats_no_other_witnesses_unless_the_ledger_is_trusted(db: &Scratch) {
+    let (desk, _) = restore_and_restart(db).await;
+    for node in NODES..2 * NODES {
+        desk.join(node, None).await.unwrap();
+    }
+    let names = (0..NODES).map(|node| format!("node-{node}")).collect();
+    desk.ask(&Once::new(Retire { names, undo: false })).await.unwrap();
+
+    let advance = Advance { supersede: true, ..Advance::default() };
+    let answer = desk.call(&advance).await;
+    assert!(matches!(&answer, Err(Refusal::Unavailable(why)) if why.contains("--trust-ledger")));
+    assert_eq!(desk.fleet().await.epoch, Epoch(1));
+
+    assert_eq!(desk.ask(&Advance { trust_ledger: true, ..advance }).await, Epoch(2));
+    eventually(async || desk.call(&Lookup(BLOB)).await.is_ok()).await;
 }

@@ -13,6 +13,7 @@ use protocol::{
 use crate::rig::{Desk, Gateway, NEVER, VOLUME, cluster, eventually};
 
 const BLOB: ContentId = ContentId([7; 32]);
+const SUPERSEDE: Advance = Advance { from: None, supersede: true, trust_ledger: false };
 
 on_both_databases!(
     only_a_quorum_of_this_epoch_certifies,
@@ -42,7 +43,7 @@ async fn only_a_quorum_of_this_epoch_certifies(db: &Scratch) {
     stranger.upload.session = a.gateway().await.session;
     assert_eq!(a.ask(&stranger).await, Err(Setback::LeaseClosed));
 
-    b.ask(&Advance { from: None, supersede: true }).await;
+    b.ask(&SUPERSEDE).await;
     assert_eq!(a.ask(&gateway.certify(0, 0)).await, Err(Setback::Switched(Epoch(2))));
     assert!(matches!(a.call(&relabelled).await, Err(Refusal::Invalid(_))));
     assert!(a.live().await.is_empty());
@@ -79,7 +80,7 @@ async fn race([a, b]: &[Desk; 2], gateway: &Gateway, end: impl Future, setback: 
 async fn nothing_is_certified_for_an_epoch_that_has_ended(db: &Scratch) {
     let desks = cluster(db, NEVER).await;
     let gateway = desks[0].gateway().await;
-    let switch = desks[1].ask(&Advance { from: None, supersede: true });
+    let switch = desks[1].ask(&SUPERSEDE);
     race(&desks, &gateway, switch, Setback::Switched(Epoch(2))).await;
 }
 
@@ -98,7 +99,7 @@ async fn a_call_whose_answer_was_lost_can_be_repeated(db: &Scratch) {
     let gateway = a.gateway().await;
     assert_eq!(a.ask(&gateway.certify(0, 0)).await, Ok(()));
 
-    let advance = Advance { from: Some(Epoch(1)), supersede: true };
+    let advance = Advance { from: Some(Epoch(1)), ..SUPERSEDE };
     assert_eq!([a.ask(&advance).await, b.ask(&advance).await], [Epoch(2); 2]);
     assert_eq!(a.fleet().await.epoch, Epoch(2));
     a.ask(&Renew { leases: vec![], ..gateway.renew() }).await;
@@ -122,7 +123,7 @@ async fn a_last_stripe_is_held_to_the_same_rules_as_any(db: &Scratch) {
     };
     let stale = record(gateway.certify(0, 0));
     let relabelled = record(Certify { epoch: Epoch(2), ..gateway.certify(0, 0) });
-    b.ask(&Advance { from: None, supersede: true }).await;
+    b.ask(&SUPERSEDE).await;
     assert_eq!(a.ask(&stale).await.err(), Some(Denial::Setback(Setback::Switched(Epoch(2)))));
     assert!(matches!(a.call(&relabelled).await, Err(Refusal::Invalid(_))));
     assert_eq!((a.ask(&GetStatus).await.blobs, a.live().await.len()), (0, 0));

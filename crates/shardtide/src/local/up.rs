@@ -64,7 +64,7 @@ pub async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
     let founding = before.epoch == Epoch(0);
     if founding {
         coordinators.grant_token(folder).await?;
-        coordinators.ask(&Advance { from: Some(Epoch(0)), supersede: false }, PATIENCE).await?;
+        coordinators.ask(&Advance { from: Some(Epoch(0)), ..Advance::default() }, PATIENCE).await?;
     }
     for gateway in folder.gateways() {
         let api = folder.api(std::slice::from_ref(&gateway))?.patient(PATIENCE);
