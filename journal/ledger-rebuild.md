@@ -70,7 +70,8 @@ hears before the editor does, or every upload in doubt is taken for certified.
 The gateway asks nodes that are idle, since the quorum has just shown which are quick, and uploads that end together share
 a round. Afterwards it asks the ledger whether it still has the tick: a gateway that was frozen through a restore would
 otherwise tell nodes that have moved on. Fetching a certificate does the same, as the uploader's gateway may have died halfway,
-and so does repeating an S3 completion.
+and so does repeating an S3 completion. For those the blob's row keeps the tick of its last hold or name, which a busy gateway
+has long since passed. At first they took the ledger's newest, and each cost a round of syncs.
 
 The count is exact for witnesses that are silent. One that comes back with an empty disk is heard and knows nothing, and
 then the rest must be among those heard, or among the next second's heartbeats, which is well before anything is garbage.

@@ -51,8 +51,7 @@ impl Coordinator {
         facts: Vec<Fact>,
         decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, ledger::Result<T>> + Send + 'static,
     ) -> Reply<T> {
-        self.require_witnesses().await?;
-        Ok(answer(self.ledger.transact(facts, decide).await)?)
+        Ok(answer(self.prove(facts, decide).await)?)
     }
 
     async fn edit<E: Decide>(self: Arc<Self>, Once(receipt, edit): Once<E>) -> Reply<E::Outcome> {

@@ -52,6 +52,9 @@ impl Decide for Keep {
                 enter_blob(txn, source.upload, id, &source.stripes).await?.1
             }
         };
+        if !created {
+            txn.keep_again(id);
+        }
         match keeper {
             Keeper::Hold(holder) => txn.add_hold(id, &holder),
             Keeper::Name(naming) => {

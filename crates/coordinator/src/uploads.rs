@@ -28,11 +28,10 @@ impl Coordinator {
     }
 
     pub(crate) async fn renew(self: Arc<Self>, call: Renew) -> Result<Renewed, Refusal> {
-        self.require_witnesses().await?;
         let wanted =
             self.ledger.mirror().view().fleet.volumes().filter(|v| call.wanted.contains(v));
         let facts = wanted.map(Fact::last_lease).chain([Fact::uploads_of(call.session)]).collect();
-        let leases = self.ledger.transact(facts, |txn| renew(txn, call).boxed()).await?;
+        let leases = self.prove(facts, |txn| renew(txn, call).boxed()).await?;
         self.mirrored(|mirror| Renewed { leases, volume_bytes: mirror.volume_bytes() })
     }
 
@@ -57,7 +56,7 @@ impl Coordinator {
         }
         match self.ledger.reader().blob(id).await? {
             Some(blob) => Ok(Some(blob)),
-            None => self.prove(id).await,
+            None => Ok(self.prove(facts_of_blob(id), move |txn| txn.blob(id).boxed()).await?),
         }
     }
 
@@ -65,15 +64,15 @@ impl Coordinator {
         self: Arc<Self>,
         GetCertificate(id): GetCertificate,
     ) -> Result<Option<(Certificate, Moment)>, Refusal> {
-        let Some(blob) = self.prove(id).await? else { return Ok(None) };
-        let now = self.mirrored(|m| Moment { tick: m.tick(), epoch: m.view().fleet.epoch })?;
-        Ok(Some((self.sign(blob)?, now)))
-    }
-
-    /// Finds a blob for certain, or finds for certain that there is none (rule 5).
-    async fn prove(&self, id: ContentId) -> Result<Option<Blob>, Refusal> {
-        self.require_witnesses().await?;
-        Ok(self.ledger.transact(facts_of_blob(id), move |txn| txn.blob(id).boxed()).await?)
+        let facts = [facts_of_blob(id), vec![Fact::last_kept(id)]].concat();
+        let found = self.prove(facts, move |txn| {
+            Box::pin(async move {
+                let epoch = txn.fleet().epoch;
+                let moment = txn.last_kept(id).await?.map(|tick| Moment { tick, epoch });
+                Ok(txn.blob(id).await?.zip(moment))
+            })
+        });
+        found.await?.map(|(blob, moment)| Ok((self.sign(blob)?, moment))).transpose()
     }
 
     pub(crate) fn sign(&self, blob: Blob) -> Result<Certificate, Refusal> {

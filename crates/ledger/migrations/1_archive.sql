@@ -43,7 +43,8 @@ CREATE INDEX stripes_by_owner ON stripes (owner);
 CREATE TABLE blobs (
     id      BYTEA PRIMARY KEY,
     size    BIGINT NOT NULL,
-    stripes BYTEA  NOT NULL -- their names, in order
+    stripes BYTEA  NOT NULL, -- their names, in order
+    kept    BIGINT NOT NULL  -- the tick at which it last got a hold or a name
 );
 
 -- Who has asked for a blob to be kept.

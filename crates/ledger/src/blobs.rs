@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Blob, CertifiedStripe, ContentId, StripeId};
+use protocol::{Blob, CertifiedStripe, ContentId, StripeId, Tick};
 use sqlx::{AnyConnection, query_as};
 
 use crate::{Error, Fact, Owner, Result, Txn, decode, dialogue::Rows, encode, key, sql::sql};
@@ -69,6 +69,10 @@ impl Fact {
     pub fn blob(id: ContentId) -> Fact {
         Fact::keyed("blobs", sql!("SELECT stripes, size FROM blobs WHERE id = $1", id.0))
     }
+
+    pub fn last_kept(id: ContentId) -> Fact {
+        Fact::broad("blobs", sql!("SELECT id, kept FROM blobs WHERE id = $1", id.0))
+    }
 }
 
 impl Txn {
@@ -85,13 +89,30 @@ impl Txn {
     /// Records a new blob, whose stripes must be exactly those that `from` owns.
     pub fn add_blob(&mut self, blob: &Blob, from: Owner) {
         let order = encode(&blob.stripes.iter().map(|s| s.stripe.id).collect::<Vec<_>>());
-        let size = blob.size as i64;
+        let (id, size, tick) = (blob.id.0, blob.size as i64, self.changes().0 as i64);
         self.db
-            .write_keys(sql!("INSERT INTO blobs VALUES ($1, $2, $3)", blob.id.0, size, &order[..]))
+            .write_keys(sql!(
+                "INSERT INTO blobs VALUES ($1, $2, $3, $4)",
+                id,
+                size,
+                &order[..],
+                tick
+            ))
             .amend(&Fact::blob(blob.id), |rows| rows.push((order, size)));
         self.head.blobs += 1;
         self.head.bytes += blob.size;
         self.transfer_stripes(from, Owner::Blob(blob.id))
+    }
+
+    /// Notes that an older blob is getting another hold or name.
+    pub fn keep_again(&mut self, id: ContentId) {
+        let tick = self.changes().0 as i64;
+        _ = self.db.write_keys(sql!("UPDATE blobs SET kept = $2 WHERE id = $1", id.0, tick));
+    }
+
+    /// A ledger that has this tick has the blob, and every hold and name that it has been given.
+    pub async fn last_kept(&mut self, id: ContentId) -> Result<Option<Tick>> {
+        Ok(self.db.fact(Fact::last_kept(id)).await?.first().map(|(_, tick)| Tick(*tick as u64)))
     }
 
     pub fn add_hold(&mut self, id: ContentId, holder: &str) {

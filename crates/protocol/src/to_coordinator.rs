@@ -176,6 +176,7 @@ pub enum Setback {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Lookup(pub ContentId);
 
+/// It comes with when the blob last got a hold or a name, which nodes may have yet to witness.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetCertificate(pub ContentId);
 

@@ -91,14 +91,14 @@ impl Filling {
                     size += u64::from(stripe.data_len);
                 }
                 next_stripe += self.stripes_each;
-                blobs.add(&[&id.0, &int(size), &encode(&order)]);
+                blobs.add(&[&id.0, &int(size), &encode(&order), &int(0)]);
                 holds.add(&[&id.0, b"editor"]);
             }
             stripes
                 .copy(&mut db, "COPY stripes (id, owner, certified) FROM STDIN (FORMAT binary)")
                 .await?;
             blobs
-                .copy(&mut db, "COPY blobs (id, size, stripes) FROM STDIN (FORMAT binary)")
+                .copy(&mut db, "COPY blobs (id, size, stripes, kept) FROM STDIN (FORMAT binary)")
                 .await?;
             holds.copy(&mut db, "COPY holds (blob, holder) FROM STDIN (FORMAT binary)").await?;
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use futures::future::join_all;
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    ContentId, Epoch, Refusal, Stock, StripeSet,
+    ContentId, Epoch, Moment, Refusal, Stock, StripeSet,
     catalog::{Denial, Keep, Keeper, Once, Source},
     to_coordinator::*,
 };
@@ -22,6 +22,7 @@ on_both_databases!(
     a_call_whose_answer_was_lost_can_be_repeated,
     a_last_stripe_is_held_to_the_same_rules_as_any,
     twin_uploads_make_one_blob,
+    a_certificate_asks_for_witnesses_only_of_its_own_blob,
     an_abandoned_upload_becomes_garbage_once_its_lease_closes,
     a_silent_gateway_loses_its_uploads_and_not_its_blobs,
     coordinators_share_one_order,
@@ -154,6 +155,25 @@ async fn twin_uploads_make_one_blob(db: &Scratch) {
         answers[0].certificate.as_ref().unwrap().stripes.iter().map(|s| s.stripe.id).collect();
     assert_eq!(order, [winner.stripe(2), winner.stripe(0)]);
     assert_eq!(desks[0].live().await, winner.numbers(&[0, 2]));
+}
+
+async fn a_certificate_asks_for_witnesses_only_of_its_own_blob(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    let save = async |nth: u32, id| {
+        a.ask(&gateway.certify(nth.into(), nth)).await.unwrap();
+        a.ask(&gateway.record(nth.into(), id, &[nth])).await.unwrap().moment
+    };
+    let asked_for = async || b.ask(&GetCertificate(BLOB)).await.unwrap().1;
+    let first = save(0, BLOB).await;
+    save(1, ContentId([8; 32])).await;
+    assert_eq!(asked_for().await, first);
+
+    // A repeated completion relies on it for a name, which may be newer than the blob.
+    let again = save(2, BLOB).await;
+    assert!(again.tick > first.tick);
+    b.ask(&SUPERSEDE).await;
+    assert_eq!(asked_for().await, Moment { epoch: Epoch(2), ..again });
 }
 
 /// Which of the gateway's first stripes a node that starts now would delete.
