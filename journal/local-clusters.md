@@ -9,7 +9,10 @@ A and the ports are drawn at random. That also lets a firewall tell the processe
 Gateways are on 127.0.0.1, from port 7400 up, where a probe is not enough: two clusters that start
 together find the same port free, and so does a cluster that starts while another's gateway is dead.
 Handing the child an open socket would cure only the first. So a port is claimed by a link in the
-temporary folder, which lasts until `local down` or until the cluster's folder is gone.
+temporary folder, which lasts until the cluster's folder is gone.
+
+At first `local down` and `ledger rebuild` gave the claim up, and a gateway whose port was taken moved without a word, so its clients'
+connections were refused. Now it waits 3 s for the port. After that `local start` fails, and `local up` or a rebuild moves it and says so.
 
 **Knowing that a child has started.** It prints one line when it is ready, a node only once the
 ledger has accepted its folder. If the pipe closes instead, the last line of its log is the error.

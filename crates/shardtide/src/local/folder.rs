@@ -64,6 +64,15 @@ pub struct Process {
     port: Option<u16>,
 }
 
+impl Process {
+    /// Whether it is alive and will stay so. One that has just been killed is waited out.
+    pub async fn is_staying(&self) -> bool {
+        let Some(pid) = &self.pid else { return false };
+        pid.wait_if_doomed().await;
+        pid.is_alive()
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct State {
     shape: Shape,
@@ -199,7 +208,7 @@ impl Folder {
     }
 
     /// Makes ready all that a process needs to start, and gives the path of its configuration.
-    pub fn configure(&mut self, index: usize) -> Result<PathBuf> {
+    pub async fn configure(&mut self, index: usize) -> Result<PathBuf> {
         let mut config = toml::Table::new();
         let mut set = |key: &str, value: &dyn ToString| {
             config.insert(key.into(), value.to_string().into());
@@ -219,7 +228,7 @@ impl Folder {
             }
             Role::Gateway => {
                 set("coordinators", &self.coordinators().join(","));
-                set("listen", &format!("127.0.0.1:{}", self.claim_port(index)?));
+                set("listen", &format!("127.0.0.1:{}", self.claim_port(index).await?));
             }
             Role::Node => {
                 set("coordinators", &self.coordinators().join(","));
@@ -240,12 +249,35 @@ impl Folder {
         Ok(path)
     }
 
-    fn claim_port(&mut self, index: usize) -> Result<u16> {
-        let had = self.process(index).port;
-        let siblings: Vec<_> = self.gateway_ports().filter(|&port| Some(port) != had).collect();
-        let port = ports::claim(&self.dir.join(STATE), had, &siblings)?;
-        self.state.processes[index].port = Some(port);
+    /// Gives a gateway the port that it had, or its first.
+    async fn claim_port(&mut self, index: usize) -> Result<u16> {
+        let Process { name, port, .. } = self.process(index);
+        let Some(port) = *port else { return self.claim_new_port(index) };
+        ensure!(
+            ports::reclaim(&self.dir.join(STATE), port).await?,
+            "{name} can't have its ports, {port} and {}; free them, or `local up` will move it",
+            port + 1
+        );
         Ok(port)
+    }
+
+    fn claim_new_port(&mut self, index: usize) -> Result<u16> {
+        let port = ports::claim(&self.dir.join(STATE), &Vec::from_iter(self.gateway_ports()))?;
+        Ok(*self.state.processes[index].port.insert(port))
+    }
+
+    /// Moves the stopped gateways whose ports are another program's now, and says so.
+    pub async fn move_ousted_gateways(&mut self) -> Result<()> {
+        for index in self.all(Role::Gateway) {
+            if let Some(old) = self.process(index).port
+                && !self.process(index).is_staying().await
+                && !ports::reclaim(&self.dir.join(STATE), old).await?
+            {
+                let (new, name) = (self.claim_new_port(index)?, &self.process(index).name);
+                eprintln!("Warning: {name}'s ports are taken. It has moved from {old} to {new}.");
+            }
+        }
+        Ok(())
     }
 
     pub fn save(&self) -> Result<()> {
@@ -295,7 +327,6 @@ impl Folder {
             let pids = self.all(role).into_iter().filter_map(|at| self.process(at).pid.as_ref());
             stopped &= pid::stop(&pids.collect::<Vec<_>>()).await;
         }
-        self.gateway_ports().for_each(|port| ports::release(&self.dir.join(STATE), port));
         ensure!(stopped, "some processes were killed but haven't ended; is the disk stuck?");
         Ok(())
     }

@@ -25,9 +25,8 @@ pub async fn launch(folder: &mut Folder, indices: &[usize]) -> Result<Starting> 
     let mut children = vec![];
     let spawned = async {
         for &index in indices {
-            match &folder.process(index).pid {
-                Some(pid) if pid.is_staying().await => {}
-                _ => children.push((index, spawn(folder, index)?)),
+            if !folder.process(index).is_staying().await {
+                children.push((index, spawn(folder, index).await?));
             }
         }
         anyhow::Ok(())
@@ -65,8 +64,8 @@ impl Starting {
     }
 }
 
-fn spawn(folder: &mut Folder, index: usize) -> Result<Child> {
-    let config = folder.configure(index)?;
+async fn spawn(folder: &mut Folder, index: usize) -> Result<Child> {
+    let config = folder.configure(index).await?;
     let log = File::options().create(true).append(true).open(folder.log_file(index))?;
     let process = folder.process(index);
     let child = Command::new(env::current_exe()?)

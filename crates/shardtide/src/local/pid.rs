@@ -40,12 +40,10 @@ impl Pid {
         Pid::look_up(self.number).is_some_and(|(pid, alive)| alive && pid == *self)
     }
 
-    /// Whether it is alive and will stay so. One that has just been killed is waited out.
-    pub async fn is_staying(&self) -> bool {
+    pub async fn wait_if_doomed(&self) {
         if self.is_doomed() == Some(true) {
             outlive(&[self], DYING).await;
         }
-        self.is_alive()
     }
 
     fn is_doomed(&self) -> Option<bool> {

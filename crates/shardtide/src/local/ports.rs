@@ -6,11 +6,13 @@ use std::{
     fs::{self, File},
     net::{Ipv4Addr, SocketAddr, TcpListener},
     os::unix::fs::symlink,
-    path::{Path, PathBuf},
+    path::Path,
+    time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 const FIRST_GATEWAY_PORT: u16 = 7400;
 const FIRST_BLOCK_PORT: u16 = 10_000;
@@ -18,6 +20,9 @@ const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 /// Not `$TMPDIR`: clusters that are given different ones still share the machine's ports.
 const CLAIMS: &str = "/tmp";
+
+/// How long a gateway waits for another program to let go of its port.
+const BRIEFLY: Duration = Duration::from_secs(3);
 
 /// The addresses 127.A.x.y, one for each process, all with the same pair of ports. Two clusters
 /// draw the same of these once in three million times.
@@ -48,35 +53,41 @@ impl Block {
     }
 }
 
-/// Claims a port on 127.0.0.1 for a gateway, and the next one for S3; the one it had, if it can.
-///
+/// Claims a port on 127.0.0.1 for a gateway, and the next one for S3.
+pub fn claim(owner: &Path, not: &[u16]) -> Result<u16> {
+    for port in (FIRST_GATEWAY_PORT..FIRST_BLOCK_PORT).step_by(2) {
+        if !not.contains(&port) && take(owner, port)? {
+            return Ok(port);
+        }
+    }
+    bail!("no port is free for a gateway")
+}
+
+/// Claims the port that a gateway had. Says whether it could.
+pub async fn reclaim(owner: &Path, port: u16) -> Result<bool> {
+    let give_up = Instant::now() + BRIEFLY;
+    while !take(owner, port)? {
+        if Instant::now() >= give_up {
+            return Ok(false);
+        }
+        sleep(BRIEFLY / 50).await;
+    }
+    Ok(true)
+}
+
 /// A free port may be that of another cluster's gateway, about to start or to start again. So a
-/// claim is a link to a file of its owner's, and lasts until it is released or that file is gone.
-pub fn claim(owner: &Path, had: Option<u16>, siblings: &[u16]) -> Result<u16> {
+/// claim is a link to a file of its owner's, and lasts until that file is gone.
+fn take(owner: &Path, port: u16) -> Result<bool> {
     let claims = File::open(CLAIMS)?;
     claims.lock()?;
-    let take = |&port: &u16| {
-        let link = link(port);
-        let ours = fs::read_link(&link).is_ok_and(|to| to == owner);
-        let free = |port| is_free((Ipv4Addr::LOCALHOST, port).into());
-        if siblings.contains(&port) || link.exists() && !ours || !free(port) || !free(port + 1) {
-            return false;
-        }
-        fs::remove_file(&link).ok();
-        symlink(owner, link).is_ok()
-    };
-    let mut candidates = had.into_iter().chain((FIRST_GATEWAY_PORT..FIRST_BLOCK_PORT).step_by(2));
-    candidates.find(take).context("no port is free for a gateway")
-}
-
-pub fn release(owner: &Path, port: u16) {
-    if fs::read_link(link(port)).is_ok_and(|to| to == owner) {
-        fs::remove_file(link(port)).ok();
+    let link = Path::new(CLAIMS).join(format!(".shardtide-port-{port}"));
+    let ours = fs::read_link(&link).is_ok_and(|to| to == owner);
+    let free = |port| is_free((Ipv4Addr::LOCALHOST, port).into());
+    if link.exists() && !ours || !free(port) || !free(port + 1) {
+        return Ok(false);
     }
-}
-
-fn link(port: u16) -> PathBuf {
-    Path::new(CLAIMS).join(format!(".shardtide-port-{port}"))
+    fs::remove_file(&link).ok();
+    Ok(symlink(owner, link).is_ok())
 }
 
 fn is_free(address: SocketAddr) -> bool {

@@ -59,6 +59,7 @@ pub async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
     let retired: HashSet<_> = retired.map(|node| &node.name).collect();
     let mut rest = [folder.all(Role::Gateway), folder.all(Role::Node)].concat();
     rest.retain(|&index| !retired.contains(&folder.process(index).name));
+    folder.move_ousted_gateways().await?;
     excuse(launch(folder, &rest).await?.wait(PATIENCE).await?.all_ready())?;
 
     let founding = before.epoch == Epoch(0);

@@ -3,9 +3,11 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
+    net::TcpListener,
     os::unix::fs::PermissionsExt,
     process::{Command, Stdio},
     thread,
+    time::Duration,
 };
 
 use nix::{
@@ -120,6 +122,34 @@ fn clusters_start_side_by_side() {
         cluster.operate("put cluster/cluster.json").ok();
         assert_eq!(cluster.status().blobs, 1);
     }
+}
+
+#[test]
+fn a_gateway_keeps_its_port_or_says_that_it_has_moved() {
+    let (cluster, gateway) = (Cluster::unstarted(), ["gateway-0".to_owned()]);
+    cluster.local(&format!("up --detach {SMALL}")).ok();
+    let gateways = cluster.listing().gateways;
+    let squat = || TcpListener::bind(gateways[0].trim_start_matches("http://")).unwrap();
+
+    cluster.local("down").ok();
+    let other = Cluster::unstarted();
+    other.local(&format!("up --detach {SMALL}")).ok();
+    let squatter = squat();
+    thread::spawn(|| {
+        thread::sleep(Duration::from_secs(1));
+        drop(squatter);
+    });
+    cluster.local("up --detach").ok();
+    assert_eq!(cluster.listing().gateways, gateways);
+
+    cluster.kill(&gateway);
+    let _squatter = squat();
+    cluster.local("start gateway-0").fails(1, "can't have its ports");
+    assert_eq!(cluster.listing().gateways, gateways);
+    let up = cluster.local("up --detach");
+    assert!(up.stderr.contains("has moved"), "{}", up.stderr);
+    up.ok();
+    cluster.operate("put cluster/cluster.json").ok();
 }
 
 #[test]
