@@ -23,7 +23,9 @@ An old mirror can only find too little garbage. It gives way to another coordina
 makes nodes dead or sessions old.
 
 **A frozen coordinator** holds the lock. PostgreSQL ends its transaction after 2 s. SQLite has nobody to do that, so there it stops
-the cluster's writes until it thaws or is killed. That is a known limit of the embedded ledger.
+the cluster's writes until it thaws or is killed. That is a known limit of the embedded ledger. Its lock is the kernel's, on a file,
+and only the holder's death frees it. Deciding outside the lock would shorten the time at risk but not end it, since the commit's sync is
+under the lock. Having the others kill the holder would also kill one that is only slow, or an operator's `sqlite3`.
 
 ## Failover
 
