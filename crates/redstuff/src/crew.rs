@@ -1,12 +1,19 @@
 //! Sharing the work on one stripe among threads.
 
-use std::{sync::Mutex, thread};
+use std::sync::{LazyLock, Mutex};
 
-/// More only wait for memory. A pool's idle threads spin, which cost more than starting these does.
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+
+/// More only wait for memory.
 const THREADS: usize = 4;
 
-/// How much of a payload one job should take on. That is about a millisecond's work, and twenty
-/// times what a thread costs to start.
+/// Started on first use, if the system has threads to give. They are kept, since starting or ending
+/// one locks the process's memory map, and so waits for every other thread's page faults.
+static POOL: LazyLock<Option<ThreadPool>> =
+    LazyLock::new(|| ThreadPoolBuilder::new().thread_name(|_| "crew".into()).build().ok());
+
+/// How much of a payload one job should take on. That is about a millisecond's work, and far
+/// more than it costs to wake a thread.
 pub const JOB_BYTES: usize = 2 << 20;
 
 /// Work that touches nothing that the other jobs do.
@@ -28,12 +35,12 @@ impl Crew {
         let jobs = Mutex::new(jobs);
         let next = || jobs.lock().ok()?.next();
         let work = || std::iter::from_fn(next).for_each(|job| job());
-        thread::scope(|scope| {
-            for _ in 1..self.0 {
-                // If the system has no thread to give, the rest do its share.
-                thread::Builder::new().spawn_scoped(scope, work).ok();
-            }
-            work();
-        });
+        match (self.0 > 1).then(|| POOL.as_ref()).flatten() {
+            Some(pool) => pool.in_place_scope(|scope| {
+                (1..self.0).for_each(|_| scope.spawn(|_| work()));
+                work();
+            }),
+            None => work(),
+        }
     }
 }
