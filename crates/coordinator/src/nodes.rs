@@ -122,7 +122,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, Refusal> {
-        check_stripe_count(&call.1)?;
+        check_stripe_count(call.1.len())?;
         Ok(self.ledger.describe(call.0, call.1).await?)
     }
 }

@@ -146,7 +146,7 @@ impl Coordinator {
         self: Arc<Self>,
         call: BlobsOf,
     ) -> Result<Vec<ContentId>, Refusal> {
-        check_stripe_count(&call.1)?;
+        check_stripe_count(call.1.len())?;
         let found = self.ledger.reader().stripes(call.0, call.1).await?;
         let blobs = found.into_iter().filter_map(|(_, owner)| match owner {
             Owner::Blob(id) => Some(id),

@@ -65,10 +65,10 @@ fn to_node() -> Vec<Vec<u8>> {
     let symbols = Symbols {
         volume: VOLUME,
         axis: Axis::Secondary,
-        stripes: numbers(),
+        stripes: numbers().iter().collect(),
         from: vec![Shard(0), Shard(1)],
         targets: vec![Shard(2)],
-        lost: [Shard(3)].into_iter().collect(),
+        lost: [3].into_iter().collect(),
     };
     let (sent, sent_before) = (shards()[..3].into(), vec![Shard(3)]);
     vec![

@@ -6,7 +6,7 @@ use cap::Cap;
 use fuzz::Rig;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
 use protocol::{
-    Axis, Epoch, Incarnation, Many, Refusal, Sealed, Session, Shard, ShardSet, StripeId, StripeSet,
+    Axis, Epoch, Incarnation, Many, Refusal, Runs, Sealed, Session, Shard, StripeId, StripeSet,
     Tick, Volume,
     to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
     to_node::{Fetch, Handoff, Put, Symbols},
@@ -81,8 +81,14 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
         assert_invalid(rig.call(&rig.node, &Handoff(Fetch { axis, wanted })));
     }
     assert_invalid(rig.call(&rig.node, &Put { sent_before: again.clone(), ..put(stripe, vec![]) }));
-    for (stripes, targets) in [(StripeSet::full(), vec![Shard(1)]), ([0].into(), again)] {
-        let (from, lost) = (vec![Shard(0)], ShardSet::default());
+    let all: Runs =
+        postcard::from_bytes(&postcard::to_stdvec(&vec![(0u32, u32::MAX)]).unwrap()).unwrap();
+    for (stripes, targets, lost) in [
+        (all.clone(), vec![Shard(1)], Runs::default()),
+        (Runs::from_iter([0]), again, Runs::default()),
+        (Runs::from_iter([0]), vec![Shard(1)], all),
+    ] {
+        let from = vec![Shard(0)];
         let call = Many(vec![Symbols { volume, axis, stripes, from, targets, lost }]);
         assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0));
     }

@@ -25,7 +25,7 @@ impl Node {
 
     pub(crate) async fn identify(self: Arc<Self>, call: Identify) -> Result<Vec<Stripe>, Refusal> {
         let Identify(slice, numbers) = call;
-        check_stripe_count(&numbers)?;
+        check_stripe_count(numbers.len())?;
         let describe = move |number| self.store.describe(slice, number);
         Ok(background::run(move || numbers.into_iter().filter_map(describe).collect()).await)
     }

@@ -6,6 +6,7 @@ mod heal;
 mod help;
 mod inventory;
 mod metrics;
+mod rota;
 mod scrub;
 mod serve;
 mod standing;
@@ -52,7 +53,7 @@ pub struct Node {
     reading: Throttle,
     receiving: Throttle,
     scans: help::Scans,
-    couriers: heal::Couriers,
+    healing: heal::Healing,
     watchdog: watchdog::Watchdog,
     scrubbing: tokio::sync::Mutex<()>,
     witnessing: tokio::sync::Mutex<()>,
@@ -90,7 +91,7 @@ impl Node {
             reading: Throttle::new(),
             receiving: Throttle::new(),
             scans: help::Scans::default(),
-            couriers: heal::Couriers::default(),
+            healing: heal::Healing::default(),
             watchdog: watchdog::Watchdog::default(),
             scrubbing: tokio::sync::Mutex::default(),
             witnessing: tokio::sync::Mutex::default(),

@@ -10,7 +10,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// The most unused time that can be made up for.
+/// Unused time that anybody can make up for.
 const BURST: Duration = Duration::from_millis(100);
 
 /// The longest that a new rate goes unnoticed.
@@ -52,8 +52,13 @@ impl Throttle {
 
     /// Waits until these bytes are paid for.
     pub async fn take(&self, bytes: usize) {
+        self.take_saved(bytes, BURST).await;
+    }
+
+    /// The same, for a spender who may make up for this much unused time.
+    pub async fn take_saved(&self, bytes: usize, saved: Duration) {
         let mut spent_until = self.spent_until.lock().await;
-        *spent_until = (*spent_until).max(Instant::now() - BURST);
+        *spent_until = (*spent_until).max(Instant::now() - saved.max(BURST));
         let mut owed = bytes as f64;
         while owed >= 1.0 {
             let rate = self.rate() as f64;

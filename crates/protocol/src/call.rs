@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::StripeSet;
-
 /// A request, tied to the type of its reply. Either may travel with a body of raw bytes.
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Tells this call from the others that the same role serves.
@@ -36,10 +34,10 @@ macro_rules! calls {
 pub(crate) use calls;
 
 /// Bounds the stripes that one call has looked up or read. A set of all four billion takes
-/// under a megabyte to send.
-pub fn check_stripe_count(stripes: &StripeSet) -> Result<(), Refusal> {
+/// only a few bytes to send.
+pub fn check_stripe_count(stripes: u64) -> Result<(), Refusal> {
     const MOST: u64 = 1 << 16;
-    match stripes.len() {
+    match stripes {
         ..=MOST => Ok(()),
         _ => Err(Refusal::Invalid(format!("a call may name at most {MOST} stripes"))),
     }

@@ -85,10 +85,11 @@ impl Stripe {
         &self,
         code: Code,
         axis: Axis,
-        shards: impl Iterator<Item = Shard>,
-    ) -> Vec<Shard> {
+        shards: &[Shard],
+    ) -> impl Iterator<Item = Shard> {
         let layout = self.layout(code);
-        shards.filter(|&shard| layout.sliver_len(axis, self.sliver_on(code, shard)) > 0).collect()
+        let shards = shards.iter().copied();
+        shards.filter(move |&shard| layout.sliver_len(axis, self.sliver_on(code, shard)) > 0)
     }
 
     fn turn(&self, code: Code) -> usize {

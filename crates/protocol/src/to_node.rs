@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, Code, Epoch, Refusal, Shard, ShardSet, Slice, Stripe, StripeSet, Volume, Witness,
+    Ack, Axis, Code, Epoch, Refusal, Runs, Shard, Slice, Stripe, StripeSet, Volume, Witness,
     call::calls, fleet::Profile,
 };
 
@@ -107,7 +107,9 @@ pub struct Audit(pub Survey);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub shards: Vec<Shard>,
+    #[serde(with = "mostly_empty")]
     pub lacks_primary: StripeSet,
+    #[serde(with = "mostly_empty")]
     pub lacks_secondary: StripeSet,
 }
 
@@ -120,19 +122,34 @@ impl Holding {
     }
 }
 
+/// An empty set in one byte, where its own format takes nine.
+mod mostly_empty {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::StripeSet;
+
+    pub fn serialize<S: Serializer>(set: &StripeSet, to: S) -> Result<S::Ok, S::Error> {
+        (!set.is_empty()).then_some(set).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<StripeSet, D::Error> {
+        Option::deserialize(from).map(Option::unwrap_or_default)
+    }
+}
+
 /// Asks for the symbols that rebuild the `axis` slivers of `targets`, at the repair rate.
 ///
 /// The reply's body has, for each stripe in turn and each shard of `from` that is neither absent
 /// nor empty, one symbol for each target that is not empty.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Symbols {
     pub volume: Volume,
     pub axis: Axis,
-    pub stripes: StripeSet,
+    pub stripes: Runs,
     pub from: Vec<Shard>,
     pub targets: Vec<Shard>,
     /// Shards that seem to be lost, whose rebuilders the same read can serve. The helper remembers.
-    pub lost: ShardSet,
+    pub lost: Runs,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -132,7 +132,7 @@ impl Stocktake {
             copy.primaries.contains(stripe.id.number).then_some(slice.shard)
         };
         let shards: ShardSet = self.copies_in(stripe.id.volume).filter_map(having).collect();
-        let useful = stripe.not_empty(code, Axis::Primary, shards.iter()).len();
+        let useful = stripe.not_empty(code, Axis::Primary, &Vec::from_iter(shards.iter())).count();
         let readable = useful >= stripe.layout(code).primaries_needed();
         readable.then_some(CertifiedStripe { stripe, epoch, shards })
     }

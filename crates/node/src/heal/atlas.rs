@@ -9,15 +9,15 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Losses, NodeId, Shard, ShardSet, StripeSet, Volume,
+    Axis, Losses, NodeId, Runs, Shard, StripeSet, Volume,
     to_coordinator::Roster,
     to_node::{Holding, Survey},
 };
 use tokio::time::{Instant, sleep, timeout};
 use wire::Peer;
 
-use super::{rota::Rota, wants::Wants};
-use crate::Node;
+use super::wants::Wants;
+use crate::{Node, rota::Rota};
 
 /// A survey is answered from memory, so when none has come in for this long the rest won't.
 const SURVEY_LULL: Duration = Duration::from_secs(4);
@@ -55,9 +55,9 @@ pub enum Repute {
 }
 
 impl Source {
-    /// What to tell it is lost. It remembers, and the set is most of a call, so only once.
-    pub fn news_of(&self, lost: &ShardSet) -> ShardSet {
-        if self.told.swap(true, Relaxed) { ShardSet::default() } else { lost.clone() }
+    /// What to tell it is lost. It remembers, and the list is half of a call, so only once.
+    pub fn news_of(&self, lost: &Runs) -> Runs {
+        if self.told.swap(true, Relaxed) { Runs::default() } else { lost.clone() }
     }
 
     pub fn leave_out(&self, why: Repute) {
@@ -94,7 +94,7 @@ impl Atlas {
             let Some(address) = self.roster.addresses.get(&node) else { continue };
             let peer = me.network.peer(address);
             answers.push(async move {
-                let answer = me.couriers.surveys.ask(node, &peer, rota, survey.clone()).await;
+                let answer = me.healing.surveys.ask(node, &peer, rota, survey.clone()).await;
                 (node, answer.map(|(holdings, _)| holdings), peer)
             });
         }
@@ -183,8 +183,8 @@ impl Atlas {
         })
     }
 
-    pub fn source(&self, place: usize) -> &Source {
-        &self.sources[place]
+    pub fn sources(&self) -> &[Source] {
+        &self.sources
     }
 
     pub fn peers(&self) -> usize {

@@ -8,7 +8,11 @@ use protocol::{
 use store::Sliver;
 use wire::Peer;
 
-use super::{Pass, batches, wants::Wants};
+use super::{
+    intake::Turn,
+    pass::{Pass, batches},
+    wants::Wants,
+};
 
 /// One batch can be paid for, one read, one sent and one synced, all at once.
 const PIPELINE: usize = 4;
@@ -29,12 +33,19 @@ impl Pass<'_> {
             fetches.sort_by_key(|fetch| fetch.wanted[0].0.id);
             stream::iter(fetches)
         });
-        let copy = |fetch: Fetch| self.batch(fetch.bytes(code), self.copy_batch(&peer, fetch));
+        let copy = |fetch: Fetch| {
+            self.batch(fetch.axis, fetch.bytes(code), |turn| self.copy_batch(&peer, fetch, turn))
+        };
         fetches.for_each_concurrent(PIPELINE, copy).await;
     }
 
-    async fn copy_batch(&self, peer: &Peer, fetch: Fetch) -> Result<(), Refusal> {
+    async fn copy_batch(&self, peer: &Peer, fetch: Fetch, turn: Turn<'_>) -> Result<(), Refusal> {
+        // Or each volume would pay for a batch to learn what another has found out.
+        if peer.is_down() {
+            return Err(Refusal::unavailable("the node that it was copying from has gone"));
+        }
         self.node.receiving.take(fetch.bytes(self.code)).await;
+        drop(turn);
         let call = Handoff(fetch);
         let (fetched, body) = peer.exchange(&call, vec![]).await?;
         let axis = call.0.axis;

@@ -8,7 +8,7 @@ use protocol::{Call, Many, NodeId};
 use tokio::sync::oneshot;
 use wire::{Error, Peer};
 
-use super::rota::Rota;
+use crate::rota::Rota;
 
 type Answer<C> = Result<(<C as Call>::Reply, Bytes), Error>;
 type Bag<C> = Vec<(C, oneshot::Sender<Answer<C>>)>;

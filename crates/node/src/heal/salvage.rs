@@ -9,7 +9,10 @@ use protocol::{
 };
 use store::Sliver;
 
-use super::{Pass, SURVEYS_A_PASS, atlas::Atlas};
+use super::{
+    atlas::Atlas,
+    pass::{Pass, SURVEYS_A_PASS},
+};
 use crate::background;
 
 /// How long to wait for n − f secondaries if too few shards have a living holder to rebuild them.
@@ -38,9 +41,9 @@ impl Pass<'_> {
         let layout = stripe.layout(code);
         let (mut calls, mut covered) = (vec![], ShardSet::default());
         for (_, source) in atlas.having(axis, stripe.id.number, true) {
-            let fresh = source.holding.shards.iter().copied().filter(|&s| !covered.contains(s));
-            let mut shards = stripe.not_empty(code, axis, fresh);
-            shards.truncate(layout.primaries_needed() - covered.len());
+            let shards = stripe.not_empty(code, axis, &source.holding.shards);
+            let fresh = shards.filter(|&shard| !covered.contains(shard));
+            let shards = Vec::from_iter(fresh.take(layout.primaries_needed() - covered.len()));
             if !shards.is_empty() {
                 covered.extend(shards.iter().copied());
                 calls.push((&source.peer, Salvage(Fetch { axis, wanted: vec![(stripe, shards)] })));

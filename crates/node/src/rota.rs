@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use protocol::NodeId;
 use tokio::time::sleep;
 
-use super::BYTES_IN_FLIGHT;
+use crate::heal::BYTES_IN_FLIGHT;
 
 const PER_HELPER: Duration = Duration::from_millis(2);
 
@@ -36,6 +36,10 @@ impl Rota {
         let affordable = Duration::from_secs_f64(bytes_a_period / repair_rate as f64);
         let period = (PER_HELPER * helpers as u32).min(affordable).min(LONGEST);
         Rota { period_ms: (period.as_millis() as u64).next_power_of_two() }
+    }
+
+    pub fn period(self) -> Duration {
+        Duration::from_millis(self.period_ms)
     }
 
     /// Waits for a helper's moment. Clocks that disagree only make more of them.
