@@ -65,8 +65,7 @@ impl Staged {
         let Staged { id, multipart, .. } = self;
         loop {
             let stripes = [&self.earlier[..], &[self.quorum.stripe.id]].concat();
-            let source =
-                Source { stripes, upload: self.claim.id, multipart, last: Some(self.quorum) };
+            let source = Source { stripes, upload: self.claim.id, multipart, last: self.quorum };
             let keep = Keep { id, source: Some(source), keeper: keeper.clone() };
             match self.client.keep(keep).await {
                 Err(Error::Denied(Denial::Setback(setback))) => {

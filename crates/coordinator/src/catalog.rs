@@ -9,8 +9,8 @@ use wire::Routes;
 
 use crate::{
     Coordinator,
-    edits::Decide,
-    once::{answer, once},
+    edits::{Decide, carry_out, facts_of},
+    once::answer,
 };
 
 pub type Reply<T> = Result<Answer<T>, Refusal>;
@@ -54,23 +54,19 @@ impl Coordinator {
         Ok(answer(self.prove(facts, decide).await)?)
     }
 
-    async fn edit<E: Decide>(self: Arc<Self>, Once(receipt, edit): Once<E>) -> Reply<E::Outcome> {
-        let facts = [edit.facts(), vec![Fact::answer_to(receipt)]].concat();
-        self.consult(facts, move |txn| once(txn, receipt, |txn| edit.decide(txn).boxed()).boxed())
-            .await
+    async fn edit<E: Decide>(self: Arc<Self>, call: Once<E>) -> Reply<E::Outcome> {
+        self.consult(facts_of(&call), |txn| carry_out(txn, call).boxed()).await
     }
 
     /// An edit like the others, but for the certificate, which is too big to keep with a receipt.
-    async fn keep(self: Arc<Self>, Once(receipt, mut keep): Once<Keep>) -> Reply<Kept> {
-        let last = keep.source.as_mut().and_then(|source| source.last.as_mut());
-        last.into_iter().for_each(|last| self.discard_forgeries(last));
-        let (id, signed) =
-            (keep.id, keep.source.is_some() && matches!(keep.keeper, Keeper::Hold(_)));
-        let facts = [keep.facts(), vec![Fact::answer_to(receipt)]].concat();
-        let decided = self.clone().consult(facts, move |txn| {
+    async fn keep(self: Arc<Self>, mut call: Once<Keep>) -> Reply<Kept> {
+        let Keep { id, source, keeper } = &mut call.1;
+        source.iter_mut().for_each(|source| self.discard_forgeries(&mut source.last));
+        let signed = (source.is_some() && matches!(keeper, Keeper::Hold(_))).then_some(*id);
+        let decided = self.clone().consult(facts_of(&call), move |txn| {
             Box::pin(async move {
-                let kept = once(txn, receipt, |txn| keep.decide(txn).boxed()).await?;
-                Ok((kept, if signed { txn.blob(id).await? } else { None }))
+                let kept = carry_out(txn, call).await?;
+                Ok((kept, if let Some(id) = signed { txn.blob(id).await? } else { None }))
             })
         });
         Ok(match decided.await? {

@@ -3,10 +3,14 @@
 
 use std::collections::BTreeSet;
 
+use futures::FutureExt;
 use ledger::{Fact, Owner, Result, Txn};
-use protocol::{Moment, MultipartId, Refusal, catalog::*};
+use protocol::{Moment, MultipartId, Refusal, StripeId, UploadId, catalog::*};
 
-use crate::uploads::{certify, choose_stripes, enter_blob, expired, facts_of_blob};
+use crate::{
+    once::once,
+    uploads::{certify, choose_stripes, enter_blob, expired, facts_of_blob},
+};
 
 pub trait Decide: Edit {
     /// What it will read, if it is common enough for that to matter.
@@ -15,6 +19,14 @@ pub trait Decide: Edit {
     }
 
     fn decide(self, txn: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send;
+}
+
+pub fn facts_of(Once(receipt, edit): &Once<impl Decide>) -> Vec<Fact> {
+    [edit.facts(), vec![Fact::answer_to(*receipt)]].concat()
+}
+
+pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Once<E>) -> Result<E::Outcome> {
+    once(txn, call.0, |txn| call.1.decide(txn).boxed()).await
 }
 
 impl Decide for Keep {
@@ -41,15 +53,13 @@ impl Decide for Keep {
         }
         let created = match source {
             None => txn.size_of(id).await.map(|_| false)?,
-            Some(mut source) => {
-                if let Some(last) = source.last.take() {
-                    // Should a check below fail, the stripe is the upload's, like the others.
-                    certify(txn, last).await?.map_err(Denial::Setback)?;
+            Some(Source { stripes, upload, multipart, last }) => {
+                // Should a check below fail, the stripe is the upload's, like the others.
+                certify(txn, last).await?.map_err(Denial::Setback)?;
+                if let Some(multipart) = multipart {
+                    absorb(txn, multipart, upload, &stripes).await?;
                 }
-                if let Some(multipart) = source.multipart {
-                    absorb(txn, multipart, &source).await?;
-                }
-                enter_blob(txn, source.upload, id, &source.stripes).await?.1
+                enter_blob(txn, upload, id, &stripes).await?
             }
         };
         if !created {
@@ -76,20 +86,25 @@ async fn found(txn: &mut Txn, name: &Name, expect: &Expect) -> Result<Option<Obj
 }
 
 /// Ends a multipart upload, and gives its stripes to the upload that has saved the manifest.
-async fn absorb(txn: &mut Txn, multipart: MultipartId, source: &Source) -> Result<()> {
+async fn absorb(
+    txn: &mut Txn,
+    multipart: MultipartId,
+    upload: UploadId,
+    stripes: &[StripeId],
+) -> Result<()> {
     txn.multipart(multipart).await?;
     let mut owned_by = async |owner| -> Result<BTreeSet<_>> {
         Ok(txn.stripes_of(owner).await?.iter().map(|certified| certified.stripe.id).collect())
     };
-    let (manifest, of_parts) = source.stripes.split_last().ok_or(Denial::NoSuchPart)?;
-    if !owned_by(source.upload.into()).await?.contains(manifest) {
+    let (manifest, of_parts) = stripes.split_last().ok_or(Denial::NoSuchPart)?;
+    if !owned_by(upload.into()).await?.contains(manifest) {
         return Err(expired().into());
     }
     let mut owned = owned_by(Owner::Multipart(multipart)).await?;
     if !of_parts.iter().all(|stripe| owned.remove(stripe)) {
         return Err(Denial::NoSuchPart.into());
     }
-    txn.transfer_stripes(Owner::Multipart(multipart), source.upload.into());
+    txn.transfer_stripes(Owner::Multipart(multipart), upload.into());
     txn.end_multipart(multipart).await.map(drop)
 }
 

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::{Fact, Mirror, Owner, Txn};
 use protocol::{
-    ContentId, Epoch, Receipt, Refusal, StripeSet,
-    catalog::Once,
+    ContentId, Epoch, Refusal, StripeSet,
+    catalog::{Edit, Once},
     check_stripe_count,
     report::Forecast,
     to_coordinator::{
@@ -71,71 +71,36 @@ impl Coordinator {
     }
 
     /// Carries out an order once. It seats nobody, so it needn't wait for witnesses.
-    async fn obey(
+    async fn obey<E: Edit>(
         &self,
-        receipt: Receipt,
-        order: impl FnOnce(&mut Txn) -> Result<(), Refusal> + Send + 'static,
+        Once(receipt, order): Once<E>,
+        decide: impl FnOnce(&mut Txn, E) -> Result<(), Refusal> + Send + 'static,
     ) -> Reply<()> {
         let obeyed = self.ledger.transact(vec![Fact::answer_to(receipt)], move |txn| {
-            once(txn, receipt, |txn| async { Ok(order(txn)?) }.boxed()).boxed()
+            once(txn, receipt, |txn| async { Ok(decide(txn, order)?) }.boxed()).boxed()
         });
         Ok(answer(obeyed.await)?)
     }
 
-    pub(crate) async fn retire(self: Arc<Self>, Once(receipt, call): Once<Retire>) -> Reply<()> {
+    pub(crate) async fn retire(self: Arc<Self>, call: Once<Retire>) -> Reply<()> {
         let bytes = self.mirrored(slice_bytes)?;
-        let retire = self.obey(receipt, move |txn| {
-            let mut fleet = txn.fleet().clone();
-            fleet.set_leaving(&call.names, !call.undo)?;
-            if !call.undo {
-                fleet.plan(&bytes).map_err(|why| {
-                    Refusal::Invalid(format!("the fleet can't do without those nodes: {why}"))
-                })?;
-            }
-            *txn.fleet_mut() = fleet;
-            Ok(())
-        });
-        retire.await
+        self.obey(call, move |txn, order| retire(txn, order, &bytes)).await
     }
 
-    pub(crate) async fn maintain(
-        self: Arc<Self>,
-        Once(receipt, call): Once<Maintain>,
-    ) -> Reply<()> {
-        let rest = self.obey(receipt, move |txn| {
-            let now = txn.now();
-            txn.fleet_mut().rest(&call.names, Duration::from_secs(call.seconds), now)
-        });
-        rest.await
+    pub(crate) async fn maintain(self: Arc<Self>, call: Once<Maintain>) -> Reply<()> {
+        self.obey(call, maintain).await
     }
 
-    pub(crate) async fn set_repair_rate(
-        self: Arc<Self>,
-        Once(receipt, call): Once<SetRepairRate>,
-    ) -> Reply<()> {
-        if call.bytes_per_second == 0 {
-            return Err(Refusal::invalid("with a repair rate of 0 nothing would ever heal"));
-        }
-        let set = self.obey(receipt, move |txn| {
-            let now = txn.now();
-            txn.fleet_mut().set_repair_rate(call.bytes_per_second, now);
-            Ok(())
-        });
-        set.await
+    pub(crate) async fn set_repair_rate(self: Arc<Self>, call: Once<SetRepairRate>) -> Reply<()> {
+        self.obey(call, set_repair_rate).await
     }
 
-    pub(crate) async fn grant_token(
-        self: Arc<Self>,
-        Once(receipt, call): Once<GrantToken>,
-    ) -> Reply<()> {
-        self.obey(receipt, move |txn| txn.access_mut().grant(call.0, call.1)).await
+    pub(crate) async fn grant_token(self: Arc<Self>, call: Once<GrantToken>) -> Reply<()> {
+        self.obey(call, |txn, GrantToken(hash, grant)| txn.access_mut().grant(hash, grant)).await
     }
 
-    pub(crate) async fn revoke_token(
-        self: Arc<Self>,
-        Once(receipt, call): Once<RevokeToken>,
-    ) -> Reply<()> {
-        self.obey(receipt, move |txn| txn.access_mut().revoke(&call.0)).await
+    pub(crate) async fn revoke_token(self: Arc<Self>, call: Once<RevokeToken>) -> Reply<()> {
+        self.obey(call, |txn, RevokeToken(name)| txn.access_mut().revoke(&name)).await
     }
 
     pub(crate) async fn live(self: Arc<Self>, call: GetLive) -> Result<StripeSet, Refusal> {
@@ -154,4 +119,30 @@ impl Coordinator {
         });
         Ok(blobs.collect())
     }
+}
+
+fn retire(txn: &mut Txn, order: Retire, slice_bytes: &[u64]) -> Result<(), Refusal> {
+    let mut fleet = txn.fleet().clone();
+    fleet.set_leaving(&order.names, !order.undo)?;
+    if !order.undo {
+        fleet.plan(slice_bytes).map_err(|why| {
+            Refusal::Invalid(format!("the fleet can't do without those nodes: {why}"))
+        })?;
+    }
+    *txn.fleet_mut() = fleet;
+    Ok(())
+}
+
+fn maintain(txn: &mut Txn, order: Maintain) -> Result<(), Refusal> {
+    let now = txn.now();
+    txn.fleet_mut().rest(&order.names, Duration::from_secs(order.seconds), now)
+}
+
+fn set_repair_rate(txn: &mut Txn, order: SetRepairRate) -> Result<(), Refusal> {
+    if order.bytes_per_second == 0 {
+        return Err(Refusal::invalid("with a repair rate of 0 nothing would ever heal"));
+    }
+    let now = txn.now();
+    txn.fleet_mut().set_repair_rate(order.bytes_per_second, now);
+    Ok(())
 }

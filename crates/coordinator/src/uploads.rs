@@ -130,25 +130,24 @@ pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), 
     Ok(Ok(()))
 }
 
-/// Makes a blob of an upload's stripes, unless it exists. The caller must see that it is kept.
+/// Makes a blob of an upload's stripes, and says whether it is new. The caller must keep it.
 pub async fn enter_blob(
     txn: &mut Txn,
     upload: UploadId,
     id: ContentId,
     stripes: &[StripeId],
-) -> ledger::Result<(Blob, bool)> {
-    if let Some(blob) = txn.blob(id).await? {
+) -> ledger::Result<bool> {
+    if txn.blob(id).await?.is_some() {
         txn.drop_stripes_of(upload.into()).await?;
-        return Ok((blob, false));
+        return Ok(false);
     }
     if stripes.is_empty() {
         return Err(Refusal::invalid("a blob has at least the stripe with its manifest").into());
     }
     let stripes = choose_stripes(txn, upload, stripes).await?;
     let size = stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
-    let blob = Blob { id, size, stripes };
-    txn.add_blob(&blob, upload.into());
-    Ok((blob, true))
+    txn.add_blob(&Blob { id, size, stripes }, upload.into());
+    Ok(true)
 }
 
 /// Leaves an upload with exactly these stripes, or refuses if it has lost any.

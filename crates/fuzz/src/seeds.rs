@@ -86,6 +86,11 @@ fn to_node() -> Vec<Vec<u8>> {
     ]
 }
 
+fn certify() -> Certify {
+    let vouch = |node| AckKey::new(&SECRET).vouch(NodeId(node), Epoch(1), &stripe(), shards());
+    Certify { upload: UPLOAD, stripe: stripe(), epoch: Epoch(1), acks: (0..4).map(vouch).collect() }
+}
+
 fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let (epoch, incarnation, tick) = (Epoch(1), Incarnation(0), Tick(0));
     let witness = Witness { cluster, code: Code::new(4, 1).unwrap(), epoch, tick };
@@ -101,11 +106,8 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         readiness: Readiness { epoch, unready: vec![stripe().id.slice(Shard(0))], stuck: false },
         vitals: Vitals::default(),
     };
-    let vouch = |node| AckKey::new(&SECRET).vouch(NodeId(node), epoch, &stripe(), shards());
-    let acks = (0..4).map(vouch).collect();
-    let certify = Certify { upload: UPLOAD, stripe: stripe(), epoch, acks };
-    let last = Some(certify.clone());
-    let source = Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: None, last };
+    let source =
+        Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: None, last: certify() };
     vec![
         spell(b'c', Join { profile, incarnation, witness: Some(witness) }),
         spell(b'n', witness),
@@ -113,7 +115,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', GetRoster(VOLUME)),
         spell(b'c', Watch { known: tick, at_once: true }),
         spell(b'c', renew()),
-        spell(b'c', certify),
+        spell(b'c', certify()),
         edit(Keep { id: BLOB, source: Some(source), keeper: Keeper::Hold(name()) }),
         spell(b'c', Describe(VOLUME, numbers())),
         spell(b'c', Lookup(BLOB)),
@@ -173,7 +175,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         stripes: vec![],
     };
     let source =
-        Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: Some(id), last: None };
+        Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: Some(id), last: certify() };
     let walk = || Walk {
         bucket: bucket(),
         prefix: "a/".into(),

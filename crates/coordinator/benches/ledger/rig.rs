@@ -29,8 +29,8 @@ const IN_FLIGHT: usize = 256;
 
 /// Ends an upload, all of whose stripes but the last have been certified.
 pub fn keep(upload: &[Certify]) -> Once<Keep> {
-    let (stripes, last) =
-        (upload.iter().map(|call| call.stripe.id).collect(), upload.last().cloned());
+    let stripes = upload.iter().map(|call| call.stripe.id).collect();
+    let last = upload.last().expect("a blob has a stripe").clone();
     let source = Some(Source { stripes, upload: upload[0].upload, multipart: None, last });
     Once::new(Keep { id: ContentId(rand::random()), source, keeper: Keeper::Hold("editor".into()) })
 }

@@ -17,8 +17,7 @@ on_both_databases!(
 async fn a_late_copy_of_an_upload_restores_no_hold(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let gateway = a.gateway().await;
-    let mut upload = gateway.record(0, BLOB, &[0]);
-    upload.1.source.as_mut().unwrap().last = Some(gateway.certify(0, 0));
+    let upload = gateway.record(0, BLOB, &[0]);
     let first = a.ask(&upload).await.unwrap();
     a.ask(&Once::new(DropHolds(BLOB, None))).await.unwrap();
 

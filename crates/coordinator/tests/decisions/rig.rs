@@ -150,9 +150,12 @@ impl Gateway {
     }
 
     pub fn record(&self, serial: u64, id: ContentId, stripes: &[u32]) -> Once<Keep> {
+        self.record_with(self.certify(serial, *stripes.last().unwrap()), id, stripes)
+    }
+
+    pub fn record_with(&self, last: Certify, id: ContentId, stripes: &[u32]) -> Once<Keep> {
         let stripes = stripes.iter().map(|&nth| self.stripe(nth)).collect();
-        let upload = UploadId { session: self.session, serial };
-        let source = Some(Source { stripes, upload, multipart: None, last: None });
+        let source = Some(Source { stripes, upload: last.upload, multipart: None, last });
         Once::new(Keep { id, source, keeper: Keeper::Hold("editor".into()) })
     }
 

@@ -5,9 +5,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use futures::future::join_all;
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    ContentId, Epoch, Moment, Refusal, Stock, StripeSet,
-    catalog::{Denial, Keep, Keeper, Once, Source},
-    to_coordinator::*,
+    ContentId, Epoch, Moment, Refusal, Stock, StripeSet, catalog::Denial, to_coordinator::*,
 };
 
 use crate::rig::{Desk, Gateway, NEVER, VOLUME, cluster, eventually};
@@ -117,20 +115,16 @@ async fn a_call_whose_answer_was_lost_can_be_repeated(db: &Scratch) {
 async fn a_last_stripe_is_held_to_the_same_rules_as_any(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let mut gateway = a.gateway().await;
-    let record = |last: Certify| {
-        let (stripes, upload) = (vec![last.stripe.id], last.upload);
-        let source = Some(Source { stripes, upload, multipart: None, last: Some(last) });
-        Once::new(Keep { id: BLOB, source, keeper: Keeper::Hold("editor".into()) })
-    };
-    let stale = record(gateway.certify(0, 0));
-    let relabelled = record(Certify { epoch: Epoch(2), ..gateway.certify(0, 0) });
+    let stale = gateway.record(0, BLOB, &[0]);
+    let relabelled = Certify { epoch: Epoch(2), ..gateway.certify(0, 0) };
+    let relabelled = gateway.record_with(relabelled, BLOB, &[0]);
     b.ask(&SUPERSEDE).await;
     assert_eq!(a.ask(&stale).await.err(), Some(Denial::Setback(Setback::Switched(Epoch(2)))));
     assert!(matches!(a.call(&relabelled).await, Err(Refusal::Invalid(_))));
     assert_eq!((a.ask(&GetStatus).await.blobs, a.live().await.len()), (0, 0));
 
     gateway.fleet = a.fleet().await;
-    let fresh = record(gateway.certify(0, 0));
+    let fresh = gateway.record(0, BLOB, &[0]);
     let (first, again) = (a.ask(&fresh).await.unwrap(), b.ask(&fresh).await.unwrap());
     assert_eq!((first.created, first.certificate.unwrap()), (true, again.certificate.unwrap()));
 }
@@ -198,7 +192,8 @@ async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch)
 
     b.ask(&Renew { leases: vec![], ..renew }).await;
     assert_eq!(garbage(&a, &gateway).await, gateway.numbers(&[0, 1]));
-    assert!(a.call(&gateway.record(5, BLOB, &[0])).await.is_err());
+    // Its last stripe is live, so that only the one that was dropped stands in the way.
+    assert!(a.call(&gateway.record_with(gateway.certify(5, 2), BLOB, &[0])).await.is_err());
     assert!(a.ask(&gateway.record(201, BLOB, &[2])).await.unwrap().created);
 }
 
@@ -218,7 +213,8 @@ async fn a_silent_gateway_loses_its_uploads_and_not_its_blobs(db: &Scratch) {
     assert_eq!(a.live().await, silent.numbers(&[0]) | heard.numbers(&[0]));
     assert_eq!(garbage(&a, &silent).await, silent.numbers(&[1, 2, 3]));
     assert_eq!(a.ask(&silent.certify(1, 1)).await, Err(Setback::LeaseClosed));
-    assert!(a.call(&silent.record(1, ContentId([8; 32]), &[1])).await.is_err());
+    let late = silent.record_with(silent.certify(1, 0), ContentId([8; 32]), &[1]);
+    assert!(a.call(&late).await.is_err());
     assert!(a.ask(&Lookup(BLOB)).await.is_some());
 }
 

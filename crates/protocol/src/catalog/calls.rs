@@ -118,7 +118,7 @@ pub struct Source {
     pub upload: UploadId,
     pub multipart: Option<MultipartId>,
     /// One of them that has yet to be certified. That it is done here spares an editor a sync.
-    pub last: Option<Certify>,
+    pub last: Certify,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
