@@ -1,15 +1,16 @@
 //! `ledger rebuild`.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use rebuild::{Config, Report, rebuild};
 
 use crate::{
+    charter::{Schedule, Upkeep},
     failure::usage,
     local,
     output::{Output, size},
-    roles::{self, Schedule, secret},
+    roles::secret,
 };
 
 #[derive(clap::Subcommand)]
@@ -38,18 +39,12 @@ pub struct Rebuild {
     abandon_fragments: bool,
     #[command(flatten)]
     output: Output,
-    /// What each node may spend a second on handoff and repair
-    #[arg(long, help_heading = NO_BACKUP, default_value = "50MB", value_name = "BYTES", value_parser = roles::bytes)]
-    repair_rate: u64,
-    /// The silence after which a node counts as gone
-    #[arg(long, help_heading = NO_BACKUP, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
-    dead_after: Duration,
+    #[command(flatten, next_help_heading = "If there is no backup")]
+    upkeep: Upkeep,
     /// How often the epoch changes by itself, or `never`
-    #[arg(long, help_heading = NO_BACKUP, default_value = "7d", value_name = "EVERY")]
+    #[arg(long, default_value = "7d", value_name = "EVERY")]
     auto_epoch: Schedule,
 }
-
-const NO_BACKUP: &str = "If there is no backup";
 
 impl Command {
     pub async fn run(self) -> Result<()> {
@@ -58,8 +53,7 @@ impl Command {
         let report = match (flags.dir, flags.ledger, flags.secret_file) {
             (Some(dir), ..) => local::rebuild_ledger(&dir, abandon_fragments).await?,
             (None, Some(ledger), Some(secret_file)) if !nodes.is_empty() => {
-                let settings =
-                    roles::settings(flags.repair_rate, flags.dead_after, flags.auto_epoch)?;
+                let settings = flags.upkeep.check(flags.auto_epoch)?;
                 let config = Config { ledger, nodes, settings, abandon_fragments };
                 rebuild(config, &secret::read(&secret_file)?).await?
             }

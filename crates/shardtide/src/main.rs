@@ -2,6 +2,7 @@
 
 mod api;
 mod blobs;
+mod charter;
 mod config;
 mod coordinators;
 mod demo;

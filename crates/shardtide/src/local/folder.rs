@@ -222,8 +222,8 @@ impl Folder {
                 set("ledger", &self.ledger());
                 set("shards", &charter.shards);
                 set("tolerate", &charter.tolerate);
-                set("repair-rate", &charter.repair_rate);
-                set("dead-after", &humantime::format_duration(charter.dead_after));
+                set("repair-rate", &charter.upkeep.repair_rate);
+                set("dead-after", &humantime::format_duration(charter.upkeep.dead_after));
                 set("auto-epoch", auto_epoch);
             }
             Role::Gateway => {

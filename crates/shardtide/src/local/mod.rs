@@ -21,9 +21,9 @@ use serde::{Deserialize, Serialize};
 pub use self::{folder::Folder, rebuild::rebuild_ledger, up::up};
 use self::{folder::Role, launch::launch};
 use crate::{
+    charter::{Charter, Schedule},
     coordinators::{Coordinators, LEDGER_PATIENCE},
     process::interruption,
-    roles::{Charter, Schedule},
 };
 
 /// For thousands of processes to start on a busy machine.

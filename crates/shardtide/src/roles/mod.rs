@@ -3,15 +3,17 @@
 pub mod secret;
 mod service;
 
-use std::{net::SocketAddr, path::PathBuf, str::FromStr, time::Duration};
+use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use protocol::{Code, fleet::Settings};
-use serde::{Deserialize, Serialize};
 
 use self::service::{Service, announce_ready, bind};
-use crate::{failure::usage, memory};
+use crate::{
+    charter::{Charter, Schedule},
+    failure::usage,
+    memory,
+};
 
 /// Beyond one for each worker: a node's disk work must go on while a scan or a sync is slow.
 const SPARE_DISK_THREADS: usize = 3;
@@ -124,65 +126,6 @@ impl Coordinator {
             announce_ready();
             coordinator.run(listener, stop).await
         })
-    }
-}
-
-/// What is chosen when a cluster is created.
-#[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
-pub struct Charter {
-    /// n: how many shards each stripe is spread over
-    #[arg(long, default_value_t = 1000, value_name = "N")]
-    pub shards: usize,
-    /// f: how many shards may fail within one epoch
-    #[arg(long, default_value_t = 100, value_name = "F")]
-    pub tolerate: usize,
-    /// What each node may spend a second on handoff and repair
-    #[arg(long, default_value = "50MB", value_name = "BYTES", value_parser = bytes)]
-    pub repair_rate: u64,
-    /// The silence after which a node counts as gone
-    #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
-    pub dead_after: Duration,
-}
-
-pub fn bytes(text: &str) -> Result<u64, String> {
-    text.parse::<ByteSize>().map(|size| size.0)
-}
-
-impl Charter {
-    pub fn check(self, auto_epoch: Schedule) -> Result<(Code, Settings)> {
-        let settings = settings(self.repair_rate, self.dead_after, auto_epoch)?;
-        Ok((Code::new(self.shards, self.tolerate).map_err(usage)?, settings))
-    }
-}
-
-pub fn settings(repair_rate: u64, dead_after: Duration, every: Schedule) -> Result<Settings> {
-    let settings = Settings { repair_rate, dead_after, auto_epoch: every.0 };
-    if repair_rate == 0 {
-        return Err(usage("with a repair rate of 0 nothing would ever heal"));
-    }
-    if dead_after < 4 * settings.heartbeat() {
-        return Err(usage("--dead-after is so short that living nodes would count as dead"));
-    }
-    Ok(settings)
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Schedule(Option<Duration>);
-
-impl FromStr for Schedule {
-    type Err = humantime::DurationError;
-
-    fn from_str(text: &str) -> Result<Schedule, Self::Err> {
-        (text != "never").then(|| humantime::parse_duration(text)).transpose().map(Schedule)
-    }
-}
-
-impl std::fmt::Display for Schedule {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        match self.0 {
-            Some(every) => humantime::format_duration(every).fmt(f),
-            None => f.write_str("never"),
-        }
     }
 }
 
