@@ -193,7 +193,7 @@ pub async fn send(request: RequestBuilder) -> Result<Response> {
     })
 }
 
-pub async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
+async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
     let body = response.bytes().await.map_err(cut_off)?;
     serde_json::from_slice(&body).context("the gateway's answer makes no sense")
 }

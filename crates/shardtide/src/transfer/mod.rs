@@ -7,5 +7,5 @@ mod upload;
 
 pub use self::{download::download, into_file::download_into, upload::upload};
 
-/// Of a file that is being sent, this much is read at a time.
+/// Of a file that is being sent, this much goes at a time.
 const CHUNK: u64 = 1 << 20;
