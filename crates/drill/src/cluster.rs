@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use reqwest::Url;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tokio::{
     net::TcpStream,
     process::Command,
@@ -16,16 +16,8 @@ use tokio::{
 use crate::{
     clerks::S3,
     operator::{Access, run},
-    schedule::{COORDINATORS, DEAD_AFTER, GATEWAYS, Shape, Target},
+    schedule::{COORDINATORS, DEAD_AFTER, GATEWAYS, Role, Shape, Target},
 };
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Node,
-    Coordinator,
-    Gateway,
-}
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Process {

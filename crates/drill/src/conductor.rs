@@ -18,12 +18,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     clerks::Clerks,
-    cluster::{Cluster, Listing, Role},
+    cluster::{Cluster, Listing},
     faults::Saboteur,
     history::{Event, Recorder, now},
     load::{Load, Workload},
     operator::{Fsck, Operator, Status},
-    schedule::{COORDINATORS, Kind, Round, Schedule, Stage},
+    schedule::{COORDINATORS, Kind, Role, Round, Schedule, Stage},
 };
 
 pub const HISTORY: &str = "history.jsonl";
@@ -88,7 +88,7 @@ pub async fn conduct(
     let editors = tokio::spawn(load.clone().open_loop(workload, stop.clone()));
     let drill = async {
         let play = async { conductor.play().await.inspect(|()| stop.cancel()) };
-        tokio::try_join!(play, clerks.work(stop.clone()).map(Ok))?;
+        try_join!(play, clerks.work(stop.clone()).map(Ok))?;
         editors.await?;
         // Before `fsck`, which could set off repairs that reads should not need.
         load.audit(&operator).await?;

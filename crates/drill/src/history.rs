@@ -13,10 +13,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    cluster::Role,
-    schedule::{Kind, Stage},
-};
+use crate::schedule::{Kind, Role, Stage};
 
 /// Seconds since 1970.
 pub type Moment = f64;

@@ -13,7 +13,7 @@ use rand::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Dice, cluster::Role, dice};
+use crate::{Dice, dice};
 
 pub const DEAD_AFTER: Duration = Duration::from_secs(2);
 pub const COORDINATORS: usize = 2;
@@ -86,6 +86,14 @@ impl Shape {
     pub fn nodes_can_fail(self) -> usize {
         self.tolerate / self.share()
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Node,
+    Coordinator,
+    Gateway,
 }
 
 /// A process: the how-manyth of its role to be started.

@@ -2,9 +2,8 @@
 
 use super::{Promise::*, *};
 use crate::{
-    cluster::Role,
     history::{Answer, Attempt, Fault, Manner, Moment, Node, Operation, Span},
-    schedule::{Kind, Stage},
+    schedule::{Kind, Role, Stage},
 };
 
 const SIZE: u64 = 100;

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use super::{Promise, Verdict};
 use crate::{
-    cluster::Role,
     history::{self, Event, Fault, Manner, Moment, Operation, Request},
-    schedule::Kind,
+    schedule::{Kind, Role},
 };
 
 /// Excused time is measured in steps of this many seconds.

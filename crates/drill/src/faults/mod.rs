@@ -4,7 +4,11 @@ mod disk;
 mod network;
 
 use std::{
-    collections::BTreeMap, collections::BTreeSet, fs, path::PathBuf, sync::Arc, time::Duration,
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -19,11 +23,11 @@ use tokio::{
 
 use self::{disk::Brake, network::Cut};
 use crate::{
-    cluster::{Cluster, Process, Role},
+    cluster::{Cluster, Process},
     history::{Event, Fault, Recorder, now},
     load::{Content, Load},
     operator::{Status, run},
-    schedule::{Blow, Kind, Target},
+    schedule::{Blow, Kind, Role, Target},
 };
 
 /// Fails, naming the flag that does without it, if this machine can't provide a fault.
