@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use sqlx::{AnyConnection, AssertSqlSafe, Either, FromRow, any::AnyRow, raw_sql};
 
-use crate::{Result, database::Dialect, sql::Sql};
+use crate::{Result, dialect::Dialect, sql::Sql};
 
 /// A read that a decision can name in advance. To name too few or too many costs only time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

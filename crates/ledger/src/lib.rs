@@ -8,6 +8,7 @@
 
 mod blobs;
 mod database;
+mod dialect;
 mod dialogue;
 mod digests;
 mod holds;

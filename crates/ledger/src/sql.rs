@@ -3,7 +3,7 @@
 //!
 //! A value is written only as a number or in hexadecimal, so none can be taken for SQL.
 
-use crate::database::Dialect;
+use crate::dialect::Dialect;
 
 /// A statement with `$1`, `$2`, … up to `$9`, and the values for them.
 macro_rules! sql {

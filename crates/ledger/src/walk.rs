@@ -8,7 +8,7 @@ use protocol::{
 use serde::de::DeserializeOwned;
 use sqlx::{AnyConnection, AssertSqlSafe, query_as};
 
-use crate::{Result, database::Dialect, decode};
+use crate::{Result, decode, dialect::Dialect};
 
 pub fn path(bucket: &str, key: &str) -> Vec<u8> {
     format!("{bucket}/{key}").into()

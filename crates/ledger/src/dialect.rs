@@ -1,0 +1,70 @@
+//! All that differs between SQLite and PostgreSQL.
+
+use sqlx::AnyConnection;
+
+pub struct Dialect {
+    /// Run on each new connection.
+    pub setup: &'static str,
+    /// Lets a transaction hold the lock for as long as it takes.
+    pub allow_pauses: &'static str,
+    pub begin: &'static str,
+    /// Takes the lock, moves the ledger's clock on, and reads the head. The clock gains at most a
+    /// second from one transaction to the next, so neither an outage nor a wrong wall clock makes
+    /// nodes dead or sessions old.
+    pub lock: &'static str,
+    /// Whether `lock` takes the machine's uptime as `$1`. An embedded database's own clock is that
+    /// of each coordinator in turn, and two that disagreed would gain a second at every turn.
+    pub goes_by_uptime: bool,
+    pub fails_over: bool,
+    pub begin_migration: &'static str,
+    /// What makes a value of hexadecimal digits.
+    pub around_bytes: (&'static str, &'static str),
+    pub around_text: (&'static str, &'static str),
+    /// Its own word for bytes, or for finding some among others.
+    own_word: (&'static str, &'static str),
+}
+
+pub const SQLITE: Dialect = Dialect {
+    setup: "PRAGMA busy_timeout = 4000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL",
+    allow_pauses: "",
+    begin: "BEGIN IMMEDIATE",
+    lock:
+        "UPDATE head SET wall_ms = now.ms, clock_ms = clock_ms + min(max(now.ms - wall_ms, 0), 1000)
+           FROM (SELECT $1 AS ms) AS now
+           RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
+    goes_by_uptime: true,
+    fails_over: false,
+    begin_migration: "BEGIN IMMEDIATE",
+    around_bytes: ("x'", "'"),
+    around_text: ("CAST(x'", "' AS TEXT)"),
+    own_word: ("BYTEA", "BLOB"),
+};
+
+pub const POSTGRES: Dialect = Dialect {
+    // The server ends the transaction of a coordinator that froze while it held the lock.
+    setup:
+        "SET idle_in_transaction_session_timeout = '2s'; SET tcp_user_timeout = '2s';
+            SET lock_timeout = '4s'; SET synchronous_commit = on; SET client_min_messages = warning",
+    allow_pauses: "SET idle_in_transaction_session_timeout = 0",
+    begin: "BEGIN ISOLATION LEVEL READ COMMITTED",
+    lock: "UPDATE head SET wall_ms = greatest(now.ms, least(wall_ms, now.ms + 10000)),
+                           clock_ms = clock_ms + least(greatest(now.ms - wall_ms, 0), 1000)
+           FROM (SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint AS ms) AS now
+           RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
+    goes_by_uptime: false,
+    fails_over: true,
+    begin_migration: "BEGIN; SELECT pg_advisory_xact_lock(0)",
+    around_bytes: (r"E'\\x", "'::bytea"),
+    around_text: (r"convert_from(E'\\x", "', 'UTF8')"),
+    own_word: ("instr(", "pg_catalog.position("),
+};
+
+impl Dialect {
+    pub fn of(db: &AnyConnection) -> &'static Dialect {
+        if db.backend_name() == "PostgreSQL" { &POSTGRES } else { &SQLITE }
+    }
+
+    pub fn translate(&self, sql: &str) -> String {
+        sql.replace(self.own_word.0, self.own_word.1)
+    }
+}
