@@ -190,29 +190,30 @@ mod tests {
     }
 
     proptest! {
-            #[test]
-            fn it_agrees_with_trying_everything(
-                bounds in vec((0..4usize, 0..3usize, 0..4usize), NODES),
-                domain_limits in (2..5usize, 2..5usize),
-                holders in vec(vec(0..NODES as u32, SHARDS), 2),
-            ) {
-                let nodes = bounds.into_iter().enumerate().map(|(at, (may_get, least, more))| {
-                    let id = NodeId(at as u32);
-                    let (may_keep, most) = (may_get + at % 2, least + more);
-    Node { id, domain: at / 2, may_get, may_keep, share: 0.0, least, most }
-                });
-                let domains = vec![
-                    Domain { nodes: 0..2, limit: domain_limits.0 },
-                    Domain { nodes: 2..4, limit: domain_limits.1 },
-                ];
-                let volumes = holders.into_iter().map(|holders| {
-                    let holders = holders.into_iter().map(NodeId).collect();
-                    Placement { holders, keepers: vec![], slice_bytes: 0 }
-                });
-                let mut table = Table::with_bounds(nodes.collect(), domains, &volumes.collect::<Vec<_>>(), 0);
-                let fewest = fewest_moves(&table, 0);
-                cancel(&mut table);
-                prop_assert_eq!(table.is_within_bounds().then(|| moves(&table)), fewest);
-            }
+        #[test]
+        fn it_agrees_with_trying_everything(
+            bounds in vec((0..4usize, 0..3usize, 0..4usize), NODES),
+            domain_limits in (2..5usize, 2..5usize),
+            holders in vec(vec(0..NODES as u32, SHARDS), 2),
+        ) {
+            let nodes = bounds.into_iter().enumerate().map(|(at, (may_get, least, more))| {
+                let id = NodeId(at as u32);
+                let (may_keep, most) = (may_get + at % 2, least + more);
+                Node { id, domain: at / 2, may_get, may_keep, share: 0.0, least, most }
+            });
+            let domains = vec![
+                Domain { nodes: 0..2, limit: domain_limits.0 },
+                Domain { nodes: 2..4, limit: domain_limits.1 },
+            ];
+            let volumes = holders.into_iter().map(|holders| {
+                let holders = holders.into_iter().map(NodeId).collect();
+                Placement { holders, keepers: vec![], slice_bytes: 0 }
+            });
+            let volumes: Vec<_> = volumes.collect();
+            let mut table = Table::with_bounds(nodes.collect(), domains, &volumes, 0);
+            let fewest = fewest_moves(&table, 0);
+            cancel(&mut table);
+            prop_assert_eq!(table.is_within_bounds().then(|| moves(&table)), fewest);
         }
+    }
 }
