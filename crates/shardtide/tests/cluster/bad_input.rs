@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use wire::Network;
 
-use crate::harness::{Blob, Cluster, FOREVER, Ran, files, nodes};
+use crate::harness::{Blob, Cluster, FOREVER, Ran, SMALL, files, nodes};
 
 #[track_caller]
 fn assert_problem(request: RequestBuilder, status: u16) {
@@ -130,9 +130,7 @@ impl<const KIND: u8> Call for Nonsense<KIND> {
 fn garbage_and_strangers_are_turned_away() {
     let cluster = Cluster::up("");
     let blobs = cluster.fill();
-    let config = fs::read_to_string(cluster.path("cluster/config/coordinator-0.toml")).unwrap();
-    let coordinator = config.parse::<toml::Table>().unwrap()["listen"].as_str().unwrap().to_owned();
-    let secrets = fs::read_to_string(cluster.path("cluster/secret")).unwrap().parse().unwrap();
+    let (coordinator, secrets) = (cluster.coordinator(), cluster.secret().parse().unwrap());
     let addresses = [cluster.node("node-0").address, coordinator.clone()];
 
     for address in &addresses {
@@ -164,7 +162,7 @@ fn a_folder_in_use_or_from_another_cluster() {
     cluster.run("node --config cluster/config/node-0.toml").fails(1, "in use");
 
     let other = Cluster::unstarted();
-    other.local("up --detach --nodes 4 --shards 4 --tolerate 1").ok();
+    other.local(&format!("up --detach {SMALL}")).ok();
     let foreign = Blob::random(500_000);
     other.put(&foreign);
     other.snapshot("node-1", &cluster.path("foreign"));

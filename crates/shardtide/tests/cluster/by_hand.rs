@@ -1,29 +1,17 @@
 //! A fleet that is started as the README says, a command for each process, and serves HTTPS.
 
-use std::{
-    fs,
-    process::{Child, Stdio},
-};
+use std::{fs, process::Stdio};
 
 use protocol::report::Status;
 
-use crate::harness::{Blob, Cluster, wait_for};
-
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        self.0.kill().ok();
-        self.0.wait().ok();
-    }
-}
+use crate::harness::{Blob, Cluster, Running, wait_for};
 
 #[test]
 fn a_fleet_started_by_hand_serves_https() {
     let machine = Cluster::unstarted();
     let spawn = |args: String| {
         let mut command = machine.command(&format!("{args} --threads 2"));
-        Running(command.env("RUST_LOG", "error").stdout(Stdio::null()).spawn().unwrap())
+        Running::of(command.env("RUST_LOG", "error").stdout(Stdio::null()))
     };
     // No local cluster has addresses that begin 127.255.
     let ip = format!("127.255.{}.{}", rand::random::<u8>(), rand::random_range(1..255));

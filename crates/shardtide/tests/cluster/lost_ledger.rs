@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::{
     clients::shell,
-    harness::{Blob, Cluster, DEAD_AFTER, Ledger, Ran, eventually, nodes},
+    harness::{Blob, Cluster, DEAD_AFTER, Ledger, Ran, Running, eventually, nodes},
 };
 
 on_both_ledgers!(
@@ -65,6 +65,11 @@ fn refuses_and_deletes_nothing(cluster: &Cluster, newest: &Blob, stored: u64) {
     assert!(cluster.disk_bytes(&nodes(2..22)) > stored / 100 * 99);
 }
 
+/// Nodes that are refused never get ready, so this command would wait a long time.
+fn try_to_start(cluster: &Cluster, names: &[String]) -> Running {
+    Running::of(&mut cluster.command(&format!("local start --dir cluster {}", names.join(" "))))
+}
+
 /// The cluster is the same one, has every blob, and can take more and change again.
 fn carries_on(cluster: &Cluster, before: &Status, mut blobs: Vec<Blob>) {
     let status = cluster.status();
@@ -107,13 +112,9 @@ fn a_ledger_restored_while_everything_is_down_is_noticed(ledger: Ledger) {
     db.restore();
     cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
     assert_eq!(cluster.get(&blobs[5]).status(), 503);
-    // The nodes that are refused never get ready, so this would wait a long time.
-    let mut start =
-        cluster.command(&format!("local start --dir cluster {}", nodes(0..22).join(" ")));
-    let mut start = start.spawn().unwrap();
+    let starting = try_to_start(&cluster, &nodes(0..22));
     refuses_and_deletes_nothing(&cluster, &blobs[5], stored);
-    start.kill().unwrap();
-    start.wait().unwrap();
+    drop(starting);
 }
 
 /// No node has had a heartbeat since.
@@ -127,11 +128,9 @@ fn a_ledger_that_lacks_only_the_last_blob_is_noticed(ledger: Ledger) {
     cluster.put(&blob);
     cluster.kill(&doomed);
     db.restore();
-    let mut start = cluster.command(&format!("local start --dir cluster {}", doomed.join(" ")));
-    let mut start = start.spawn().unwrap();
+    let starting = try_to_start(&cluster, &doomed);
     refuses_and_deletes_nothing(&cluster, &blob, 0);
-    start.kill().unwrap();
-    start.wait().unwrap();
+    drop(starting);
 
     cluster.run("ledger rebuild --dir cluster").ok();
     carries_on(&cluster, &before, vec![blob]);
@@ -147,12 +146,9 @@ fn it_is_noticed_without_the_gateway_and_f_shards(ledger: Ledger) {
     cluster.kill(&cluster.names());
     db.restore();
     cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
-    let mut start =
-        cluster.command(&format!("local start --dir cluster {}", nodes(2..20).join(" ")));
-    let mut start = start.spawn().unwrap();
+    let starting = try_to_start(&cluster, &nodes(2..20));
     refuses_and_deletes_nothing(&cluster, &blob, 0);
-    start.kill().unwrap();
-    start.wait().unwrap();
+    drop(starting);
 }
 
 /// A backup from before the switch would wait for the old holders alone, and they know nothing.
@@ -250,11 +246,9 @@ fn nothing_is_deleted_because_a_node_was_away() {
     let stored = cluster.disk_bytes(&nodes(0..3));
     rebuild(&nodes(3..20), "").ok();
     cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
-    let coordinator = cluster.path("cluster/config/coordinator-0.toml");
-    let config: toml::Table = std::fs::read_to_string(coordinator).unwrap().parse().unwrap();
     let token = cluster.run(&format!(
         "token create new --secret-file cluster/secret --coordinators {}",
-        config["listen"].as_str().unwrap()
+        cluster.coordinator()
     ));
     let token = token.ok();
     cluster.thaw(&sleeper);

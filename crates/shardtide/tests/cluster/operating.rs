@@ -16,9 +16,7 @@ use nix::{
 };
 use protocol::Grant;
 
-use crate::harness::{Blob, Cluster, Ledger, Ran, eventually, files, nodes};
-
-const SMALL: &str = "--nodes 4 --shards 4 --tolerate 1";
+use crate::harness::{Blob, Cluster, Ledger, Ran, SMALL, eventually, files, nodes};
 
 #[test]
 fn a_token_can_do_only_what_its_role_allows_until_it_is_revoked() {

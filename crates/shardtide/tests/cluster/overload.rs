@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
-    process::{Child, Stdio},
+    process::Stdio,
     thread,
     time::Duration,
 };
@@ -15,12 +15,12 @@ use reqwest::Method;
 
 use crate::{
     failures::assert_try_later,
-    harness::{Blob, Cluster, FOREVER, Listing, eventually, nodes},
+    harness::{Blob, Cluster, FOREVER, Listing, Running, eventually, nodes},
 };
 
 /// Takes the place of the cluster's own.
 struct SmallGateway {
-    process: Child,
+    process: Running,
     metrics: String,
 }
 
@@ -29,7 +29,7 @@ impl SmallGateway {
         cluster.kill(&["gateway-0".into()]);
         let flags = format!("--config cluster/config/gateway-0.toml --memory {megabytes}MB");
         let mut command = cluster.command(&format!("gateway --threads 4 {flags}"));
-        let process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        let process = Running::of(command.stdout(Stdio::null()).stderr(Stdio::null()));
         let gateway = SmallGateway { process, metrics: cluster.process("gateway-0").metrics };
         let ready = || cluster.anonymous(Method::GET, "/readyz").send()?.error_for_status();
         eventually("the gateway is ready", || ready().is_ok());
@@ -44,16 +44,9 @@ impl SmallGateway {
     }
 
     fn peak_megabytes(&self) -> u64 {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.0.id())).unwrap();
         let kilobytes = status.split_once("VmHWM:").unwrap().1.split_whitespace().next();
         kilobytes.unwrap().parse::<u64>().unwrap() / 1000
-    }
-}
-
-impl Drop for SmallGateway {
-    fn drop(&mut self) {
-        self.process.kill().ok();
-        self.process.wait().ok();
     }
 }
 

@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     net::TcpListener,
-    process::{Child, Stdio},
+    process::Stdio,
 };
 
 use ledger::testing::Postgres;
@@ -18,18 +18,7 @@ use protocol::{
 use reqwest::Method;
 use wire::{Error, Network};
 
-use crate::harness::{Blob, Cluster, Ran, eventually, files};
-
-const SMALL: &str = "--nodes 4 --shards 4 --tolerate 1";
-
-fn coordinator_of(cluster: &Cluster) -> String {
-    let config = fs::read_to_string(cluster.path("cluster/config/coordinator-0.toml")).unwrap();
-    config.parse::<toml::Table>().unwrap()["listen"].as_str().unwrap().to_owned()
-}
-
-fn secret_of(cluster: &Cluster) -> String {
-    fs::read_to_string(cluster.path("cluster/secret")).unwrap().trim().to_owned()
-}
+use crate::harness::{Blob, Cluster, Ran, Running, SMALL, eventually, files};
 
 #[test]
 fn every_route_takes_its_role() {
@@ -107,8 +96,8 @@ fn the_ledger_has_only_a_tokens_hash_and_every_gateway_hears_of_its_revocation()
 fn an_outsider_cannot_join_read_acknowledge_or_certify() {
     let cluster = Cluster::up(SMALL);
     let stripe = cluster.put(&Blob::random(1000)).certificate.stripes[0].stripe;
-    let (coordinator, node) = (coordinator_of(&cluster), cluster.node("node-0").address);
-    let (ours, theirs): (Secrets, _) = (secret_of(&cluster).parse().unwrap(), Secret([7; 32]));
+    let (coordinator, node) = (cluster.coordinator(), cluster.node("node-0").address);
+    let (ours, theirs): (Secrets, _) = (cluster.secret().parse().unwrap(), Secret([7; 32]));
 
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         // This outsider trusts the cluster, so any refusal is the cluster's.
@@ -151,26 +140,10 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
 }
 
 /// A process outside the local cluster, which logs all that it can to `ROLE.log`.
-struct Extra(Child);
-
-impl Extra {
-    fn spawn(cluster: &Cluster, role: &str, flags: &str) -> Extra {
-        let mut command = cluster.command(&format!("{role} --secret-file cluster/secret {flags}"));
-        let log = fs::File::create(cluster.path(&format!("{role}.log"))).unwrap();
-        Extra(command.env("RUST_LOG", "trace").stdout(Stdio::piped()).stderr(log).spawn().unwrap())
-    }
-
-    fn ready(mut self) -> Extra {
-        let said = BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next();
-        assert_eq!(said.unwrap().unwrap(), "ready");
-        self
-    }
-}
-
-impl Drop for Extra {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).ok();
-    }
+fn extra(cluster: &Cluster, role: &str, flags: &str) -> Running {
+    let mut command = cluster.command(&format!("{role} --secret-file cluster/secret {flags}"));
+    let log = fs::File::create(cluster.path(&format!("{role}.log"))).unwrap();
+    Running::of(command.env("RUST_LOG", "trace").stdout(Stdio::piped()).stderr(log))
 }
 
 /// For a gateway, which takes the next port too. Outgoing connections take none this low.
@@ -196,10 +169,12 @@ fn https_serves_only_those_who_trust_it_and_logs_no_secret() {
         fs::write(cluster.path(&format!("{name}.pem")), made.cert.pem()).unwrap();
         fs::write(cluster.path(&format!("{name}.key")), made.signing_key.serialize_pem()).unwrap();
     }
-    let (listen, coordinator) = (free_address(), coordinator_of(&cluster));
+    let (listen, coordinator) = (free_address(), cluster.coordinator());
     let tls = "--tls-certificate gateway.pem --tls-key gateway.key";
     let flags = format!("--listen {listen} --coordinators {coordinator} {tls}");
-    let _gateway = Extra::spawn(&cluster, "gateway", &flags).ready();
+    let mut gateway = extra(&cluster, "gateway", &flags);
+    let said = BufReader::new(gateway.0.stdout.as_mut().unwrap()).lines().next();
+    assert_eq!(said.unwrap().unwrap(), "ready");
 
     let blob = Blob::random(100_000);
     fs::write(cluster.path("in"), blob.bytes()).unwrap();
@@ -214,7 +189,7 @@ fn https_serves_only_those_who_trust_it_and_logs_no_secret() {
 
     let created = cluster.run(&format!("token create editor {https} gateway.pem")).ok();
     let key = fs::read_to_string(cluster.path("gateway.key")).unwrap();
-    let (secret, token, key) = (secret_of(&cluster), cluster.listing().token, key.lines().nth(1));
+    let (secret, token, key) = (cluster.secret(), cluster.listing().token, key.lines().nth(1));
     let log = fs::read_to_string(cluster.path("gateway.log")).unwrap();
     assert_keeps(&log, &[&secret, &token, "mistyped", created.trim(), key.unwrap()]);
 }
@@ -233,10 +208,10 @@ fn the_ledgers_password_is_never_logged_however_connecting_goes() {
     ] {
         fs::write(cluster.path("ledger.toml"), format!("ledger = {url:?}")).unwrap();
         let flags = "--config ledger.toml --listen 127.0.0.1:0";
-        let _coordinator = Extra::spawn(&cluster, "coordinator", flags);
+        let _coordinator = extra(&cluster, "coordinator", flags);
         let log = || fs::read_to_string(cluster.path("coordinator.log")).unwrap();
         let decided = || ["listening", "the ledger"].iter().any(|word| log().contains(word));
         eventually("it has connected, or said why not", decided);
-        assert_keeps(&log(), &["hunter2", &secret_of(&cluster)]);
+        assert_keeps(&log(), &["hunter2", &cluster.secret()]);
     }
 }

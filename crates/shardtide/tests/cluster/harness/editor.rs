@@ -1,7 +1,6 @@
 //! An editor, who speaks plain HTTP and never retries.
 
 use std::{
-    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread,
     time::Duration,
@@ -132,6 +131,7 @@ impl Cluster {
     pub fn under_load<T>(&self, blobs: &mut Vec<Blob>, work: impl FnOnce(&Traffic) -> T) -> T {
         let traffic = Traffic::default();
         let edit = || {
+            let _end = Over(&traffic.over);
             while !traffic.over.load(Relaxed) {
                 let blob = Blob::random(rand::random_range(100_000..1_000_000));
                 self.put(&blob);
@@ -142,16 +142,9 @@ impl Cluster {
             }
         };
         thread::scope(|scope| {
-            scope.spawn(|| traffic.ends_with(edit));
-            traffic.ends_with(|| work(&traffic))
+            let _end = Over(&traffic.over);
+            scope.spawn(edit);
+            work(&traffic)
         })
-    }
-}
-
-impl Traffic {
-    fn ends_with<T>(&self, work: impl FnOnce() -> T) -> T {
-        let outcome = catch_unwind(AssertUnwindSafe(work));
-        self.over.store(true, Relaxed);
-        outcome.unwrap_or_else(|panic| resume_unwind(panic))
     }
 }

@@ -8,7 +8,7 @@ use std::{
     fs,
     ops::Range,
     path::{Path, PathBuf},
-    process::{Command, Output},
+    process::{Child, Command, Output},
     sync::atomic::AtomicUsize,
     thread,
     time::{Duration, Instant},
@@ -27,6 +27,8 @@ pub const DEAD_AFTER: Duration = Duration::from_secs(3);
 
 /// Tells "never" from "not yet". It is no measure of speed.
 pub const FOREVER: Duration = Duration::from_secs(120);
+
+pub const SMALL: &str = "--nodes 4 --shards 4 --tolerate 1";
 
 pub enum Ledger {
     Sqlite,
@@ -119,6 +121,16 @@ impl Cluster {
 
     pub fn names(&self) -> Vec<String> {
         self.listing().processes.into_iter().map(|process| process.name).collect()
+    }
+
+    /// The first coordinator's address.
+    pub fn coordinator(&self) -> String {
+        let config = fs::read_to_string(self.path("cluster/config/coordinator-0.toml")).unwrap();
+        config.parse::<toml::Table>().unwrap()["listen"].as_str().unwrap().to_owned()
+    }
+
+    pub fn secret(&self) -> String {
+        fs::read_to_string(self.path("cluster/secret")).unwrap().trim().to_owned()
     }
 
     /// The program with these arguments, pointed at this cluster.
@@ -276,6 +288,21 @@ impl Drop for Cluster {
             self.explain();
         }
         self.local("down");
+    }
+}
+
+/// A command that is killed when this is dropped.
+pub struct Running(pub Child);
+
+impl Running {
+    pub fn of(command: &mut Command) -> Running {
+        Running(command.spawn().unwrap())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
     }
 }
 
