@@ -264,6 +264,25 @@ fn the_data_outlives_every_original_node() {
     cluster.read_back(&blobs);
 }
 
+/// No node is in both committees, so for a moment each has to witness, and one lacks f shards.
+#[test]
+fn a_whole_fleet_is_replaced_at_once_and_nothing_is_refused() {
+    let cluster = Cluster::up("--coordinators 2");
+    let mut blobs = cluster.fill();
+    cluster.await_healed(&blobs);
+    cluster.replace(&nodes(0..20));
+    cluster.under_load(&mut blobs, |traffic| {
+        cluster.kill(&nodes(0..1));
+        cluster.freeze(&nodes(1..2));
+        cluster.change();
+        cluster.await_state(&nodes(0..20), NodeState::Retired);
+        cluster.wipe(&nodes(1..20));
+        traffic.go_on();
+    });
+    cluster.await_healed(&blobs);
+    cluster.read_back(&blobs);
+}
+
 #[test]
 fn changes_start_on_schedule() {
     let cluster = Cluster::up("--auto-epoch 2s");
