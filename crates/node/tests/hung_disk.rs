@@ -56,7 +56,7 @@ impl Disk for Gated<OsDisk> {
 }
 
 impl File for Gated<Arc<dyn File>> {
-    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<bytes::Bytes> {
         if *futures::executor::block_on(self.gate.read()) {
             return Err(io::ErrorKind::PermissionDenied.into());
         }

@@ -2,6 +2,7 @@
 
 use std::{io, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use rustix::io::Errno;
 
 /// The unit in which space is taken and given back.
@@ -23,7 +24,7 @@ pub trait Disk: Send + Sync + 'static {
 pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Gives fewer than `len` bytes only at the end of the file.
-    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>>;
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes>;
     /// Writes `parts` one after another, through the cache.
     fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
     /// After a failure, what was written may be lost even though it can be read from the cache
@@ -49,10 +50,10 @@ pub enum Cache {
 
 /// Turns an error that means "those bytes are gone" into no bytes, which fail their checksum.
 /// Other errors, such as running out of descriptors, say nothing about the data and remain.
-pub(crate) fn empty_if_lost(read: io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
+pub(crate) fn empty_if_lost(read: io::Result<Bytes>) -> io::Result<Bytes> {
     read.or_else(|error| match Errno::from_io_error(&error) {
-        Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG) => Ok(Vec::new()),
-        _ if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG) => Ok(Bytes::new()),
+        _ if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
         _ => Err(error),
     })
 }

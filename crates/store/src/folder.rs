@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, fmt, io, sync::Arc};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::{Shard, Slice, Volume};
 
@@ -73,7 +74,7 @@ impl Folder {
     }
 
     /// Bytes that are missing or unreadable are left out, for the caller's checksum to notice.
-    pub fn read(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
+    pub fn read(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
         empty_if_lost(self.get(name, false).and_then(|file| file.read(offset, len, cache)))
     }
 

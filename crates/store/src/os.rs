@@ -9,6 +9,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use bytes::Bytes;
 use rustix::{
     buffer::spare_capacity,
     fs::{Advice, FallocateFlags, FsWord, OFlags, SeekFrom},
@@ -106,7 +107,7 @@ impl File for OsFile {
         Ok(self.cached.metadata()?.len())
     }
 
-    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
         match self.direct(cache)? {
             Some(direct) => read_direct(direct, offset, len),
             None if cache == Cache::Only && !self.is_in_memory => {
@@ -153,7 +154,7 @@ impl File for OsFile {
     }
 }
 
-fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
     let mut bytes = Vec::with_capacity(len);
     while bytes.len() < len {
         let at = offset + bytes.len() as u64;
@@ -164,23 +165,31 @@ fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> 
         }
     }
     bytes.truncate(len);
-    Ok(bytes)
+    Ok(bytes.into())
 }
 
-fn read_at_once(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+fn read_at_once(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
     let mut bytes = vec![0; len];
     match preadv2(file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT) {
-        Ok(got) if got == len => Ok(bytes),
+        Ok(got) if got == len => Ok(bytes.into()),
         _ => Err(io::ErrorKind::WouldBlock.into()),
     }
 }
 
-fn read_direct(file: &fs::File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+/// Reads whole blocks, to an address that is a multiple of one.
+fn read_direct(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
     let lead = (offset % BLOCK) as usize;
     let blocks = (lead + len).next_multiple_of(BLOCK as usize);
     let mut room = Vec::<u8>::with_capacity(blocks + BLOCK as usize);
     let start = room.as_ptr().align_offset(BLOCK as usize);
-    let aligned = &mut room.spare_capacity_mut()[start..start + blocks];
-    let (got, _) = pread(file, aligned, offset - lead as u64)?;
-    Ok(got[lead.min(got.len())..got.len().min(lead + len)].to_vec())
+    room.resize(start, 0);
+    let (got, _) = pread(file, &mut room.spare_capacity_mut()[..blocks], offset - lead as u64)?;
+    let got = got.len();
+    #[allow(unsafe_code)]
+    // SAFETY: the read has filled that much of the spare capacity. Clearing it first, or copying
+    // it out, would cost a scrub more than its checksums do.
+    unsafe {
+        room.set_len(start + got)
+    };
+    Ok(Bytes::from(room).slice(start + got.min(lead)..start + got.min(lead + len)))
 }

@@ -91,7 +91,7 @@ impl Reader<'_> {
         let name = Name::Segment(run[0].entry.record.segment);
         let (start, end) = (run[0].entry.extent().start, run[run.len() - 1].entry.extent().end);
         let bytes = match self.shared.folder.read(name, start, (end - start) as usize, self.cache) {
-            Ok(bytes) => Bytes::from(bytes),
+            Ok(bytes) => bytes,
             Err(error) => return self.error = Some(error),
         };
         self.shared.counters.read(self.purpose).add(bytes.len() as u64);

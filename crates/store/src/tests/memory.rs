@@ -230,7 +230,7 @@ impl File for MemoryFile {
         Ok(self.disk.state().inodes[self.inode].cache.size)
     }
 
-    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Vec<u8>> {
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<bytes::Bytes> {
         let state = self.disk.state();
         let inode = &state.inodes[self.inode];
         let mut bytes = Vec::new();
@@ -246,7 +246,7 @@ impl File for MemoryFile {
                 if cache == Cache::Bypass && is_clean { &inode.platter } else { &inode.cache };
             bytes.extend(&image.blocks.get(&number).map_or(&[0; _], |block| &**block)[range]);
         }
-        Ok(bytes)
+        Ok(bytes.into())
     }
 
     fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
