@@ -132,6 +132,7 @@ impl Node {
         };
         tokio::select! {
             () = self.network.serve(listener, router) => Ok(()),
+            () = background::keep_watch() => Ok(()),
             ended = keep_up => ended,
             () = stop.cancelled() => Ok(()),
         }
