@@ -132,7 +132,6 @@ impl Node {
         };
         tokio::select! {
             () = self.network.serve(listener, router) => Ok(()),
-            () = background::keep_watch() => Ok(()),
             ended = keep_up => ended,
             () = stop.cancelled() => Ok(()),
         }

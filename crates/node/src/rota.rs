@@ -20,9 +20,6 @@ const LONGEST: Duration = Duration::from_secs(2);
 /// A batch is in flight for up to four periods, and rounding up can double the period.
 const HEADROOM: usize = 8;
 
-/// Moments are rounded to this, so that a rebuilder wakes once for several helpers.
-const SLOT_MS: u64 = 16;
-
 #[derive(Clone, Copy)]
 pub struct Rota {
     period_ms: u64,
@@ -57,7 +54,7 @@ impl Rota {
     fn wait_ms(self, helper: NodeId, now: u64) -> u64 {
         // Multiples of the golden ratio are evenly spread, however many of them are taken.
         let moment = (u64::from(helper.0.wrapping_mul(0x9e37_79b9)) * self.period_ms) >> 32;
-        (moment / SLOT_MS * SLOT_MS).wrapping_sub(now) % self.period_ms
+        moment.wrapping_sub(now) % self.period_ms
     }
 }
 

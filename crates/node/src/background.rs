@@ -1,20 +1,13 @@
 //! Threads for repair: its reads, its arithmetic, and both ends of its connections. They are not
 //! the ones that serve editors, and they yield to those.
 
-mod deference;
-
 use std::sync::LazyLock;
 
-use rustix::{
-    process::{getpriority_process, setpriority_process},
-    thread::gettid,
-};
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     task::JoinHandle,
 };
-
-pub use self::deference::keep_watch;
 
 /// A tenth of the weight of an editor's thread, for the processor and the disk. Any less, and a
 /// saturated machine would hold up a change.
@@ -27,20 +20,14 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
         .worker_threads(Handle::current().metrics().num_workers())
         .max_blocking_threads(threads())
         .thread_name("repair")
-        // On Linux these belong to a thread, and a new one has those of the worker that started it.
-        .on_thread_start(move || {
-            setpriority_process(None, priority).ok();
-            deference::set_policy(gettid(), libc::SCHED_OTHER);
-        })
-        // Only workers park.
-        .on_thread_park(move || deference::enlist(priority))
+        // On Linux a priority belongs to a thread.
+        .on_thread_start(move || _ = setpriority_process(None, priority))
         .enable_all()
         .build()
         .expect("threads and descriptors for a runtime")
 });
 
 pub fn runtime() -> &'static Handle {
-    deference::WORK_BEGINS.notify_one();
     RUNTIME.handle()
 }
 
