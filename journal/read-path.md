@@ -50,6 +50,20 @@ operator's to choose, and a rule for loopback would serve little but the benchma
 - **No gain that we could see:** more unsent bytes in the socket, a larger buffer in the HTTP server, a longer queue of frames.
 - **Not built:** hashing the blob by subtrees, in parallel. It would shorten a step that isn't the longest.
 
+The busy machine had hidden a gain. Here are the same ideas on an idle one, with one blob of 2.5 GB on tmpfs, three times in turn. Sixteen readers reached 3,400 to 3,800 MB/s.
+
+| | MB/s |
+| --- | --- |
+| **as it is** | 1,640; 1,462; 1,617 |
+| a queue of 16 frames | 1,623; 1,531; 1,629 |
+| that, 4 MB unsent in the socket, and 1 MB in the HTTP server | 1,811; 1,759; 1,965 |
+| no hash of the whole blob | 1,702; 1,575; 1,863 |
+| all of those | 2,072; 2,010; 2,052 |
+| Reno on the editor's socket | 1,746; 1,729; 1,860 |
+
+Large buffers gain an eighth, which is just half of the peak. We still keep the small ones. They are what [bounds a slow reader](overload.md) to
+under 1 MB, where these would let each of 3,000 hold 9, and only an editor with over 12 Gbit/s could tell the difference.
+
 ## Processor time
 
 A GB read back costs the gateway 1.1 to 1.5 s and the nodes 0.7 to 1.2 s. Of the total, BLAKE3 is 13%, copies in the kernel 11%, copies
@@ -58,8 +72,8 @@ outside it 9%, and AES-GCM 7%.
 - **Both passes of BLAKE3 stay.** The tree's keeps wrong bytes from being sent, and the other is what verifies a blob against its
   content ID. One could serve for both only if stripes began at multiples of 64 KB and knew their offsets, which parts don't.
 - **The copy into frames stays.** A slice of a node's answer would keep all of that answer alive for a slow reader.
-- **A direct read still copies its bytes** out of its aligned buffer, which is 21% of a profile of `fsck` on disk. Handing on a slice
+- **A direct read copied its bytes** out of its aligned buffer, which was 21% of a profile of `fsck` on disk. Handing on a slice
   instead (1551bda) means zeroing the buffer first, in safe code, and gained nothing: 0.84, 0.77 and 1.04 s for each GB of blobs,
-  against 0.77, 0.80 and 0.90, alternately at a load of 50 to 105.
+  against 0.77, 0.80 and 0.90, alternately at a load of 50 to 105. Later the copy went after all, for one `set_len` in unsafe code.
 
 So none of this round's changes made a healthy read measurably cheaper.

@@ -58,3 +58,47 @@ A stripe is big enough to pay for starting threads.
 
 **Wrong guess:** that sparing the copy would show in the CPU time. The gateway waits for memory, and it still clears each
 buffer before it fills it. The busy machine had no free cores, so these runs can't show a gain in the peak.
+
+## Starting threads was the limit
+
+**That choice was wrong,** and the busy machine hid it. On an idle one, 16 clients flat out kept only 14 of 32 cores busy, so the peak
+was waiting, not computing, and a profile of CPU time could never say for what. Clocks around each step showed a stripe taking 25 ms to seal
+and 50 to encode, several times its work. A profile of the time spent *off* the processor (`perf record --switch-events -e context-switches -c 1 -g`)
+gave the reason: in 2 s of uploads the gateway's threads waited 29 s in `mmap`, `munmap`, `mprotect` and `madvise`. Starting or ending a thread
+takes the lock on the process's memory map, nine times for each stripe, and we take it that those queued behind the others' faults on huge pages.
+
+So the crew is a pool after all, but is woken once for each batch of jobs, not for each job. `ingest` on tmpfs, in turn on an idle machine:
+
+| | MB/s | ms to seal a stripe | to encode it | the gateway's CPU, s |
+| --- | --- | --- | --- | --- |
+| threads of its own (9dc44d5) | 1,594; 1,646 | 25; 27 | 49; 51 | 63; 63 |
+| **a pool** | 2,177; 2,305 | 7; 8 | 18; 16 | 58; 55 |
+| a pool, and 2.7 times the memory for stripes | 2,331; 2,255 | 7; 8 | 17; 17 | 54; 57 |
+
+**Wrong guesses,** both tested first: that the bound on memory was the queue (2,138 and 1,664 MB/s with more, against 1,522 and 1,291, but
+nothing once the threads were mended), and that BBR's pacing between our own processes was (1,747 and 1,778 with CUBIC, which we didn't
+try again).
+
+## What the processor does now
+
+`ingest` on disk with the pool: 8 GB up, read back and checked by `fsck`, in CPU seconds. It is one run on an idle machine with AVX-512 and GFNI.
+
+| | all | of which |
+| --- | --- | --- |
+| nodes, writing | 61 | **touching memory for the first time 48**, the rest of the write 7.5, syncs 2.0, checksums 1.6 |
+| the gateway, uploading | 37 | the kernel's sending 7.4 and receiving 2.3, copies 7.4, first touches 4.5, the code 4.3, BLAKE3 2.2, AES-GCM 1.6 |
+| nodes, receiving | 16 | the kernel's receiving 3.6, page faults and purges 3.5, copies 2.0, AES-GCM 1.2 |
+| the gateway, reading | 14 | the kernel's sending 4.2 and receiving 1.7, BLAKE3 2.9, copies 1.3 |
+| nodes, reading | 14 | the kernel's sending 3.0, reading files 2.7 |
+| `fsck` | 17 | reading files 7.5, a copy 2.8 (since removed), checksums 0.8 |
+
+First touches are the virtual machine's. It gives free memory back to its host, and getting a page again cost `dd` 2.6 s a GB, against 0.3 to 0.5 for
+one that it had kept. The page cache grows by 19 GB in this run, and Ceph, which writes around it, pays none of that. On a real node the cache is
+full, and reuses its pages. It would also explain why one build's CPU differs so much between runs, and between disk and tmpfs.
+Apart from that no item is over 7% of the rest.
+
+Three more tries, each three times in turn on an idle machine (`ingest` on tmpfs, all CPU seconds). None was kept.
+
+| as it is | frames encrypted and read 256 KB at a time | nodes keep freed memory for 10 s |
+| --- | --- | --- |
+| 170; 167; 163 | 167; 163; 165 | 171; 162; 164 |
