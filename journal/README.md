@@ -18,6 +18,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [epoch-change](epoch-change.md): the stages of a change that neither refuses uploads nor chases them.
 - [healing](healing.md): one loop for everything that leaves a node lacking slivers.
 - [storm-control](storm-control.md): rebuilding after many crashes without swamping the survivors.
+- [rebuild-order](rebuild-order.md): what a rebuild on 2,000 nodes waited for, and what its calls weigh.
 - [congestion](congestion.md): healing through a link that is swamped.
 - [gatherer](gatherer.md): why each rebuilder pulls its own symbols.
 - [time-left](time-left.md): estimating when a change will end.

@@ -74,3 +74,5 @@ Two rebuilders on one core, as in the target, had room to spare. Two things were
   should vanish at a real node's size. We haven't measured that, or which of a request's fields weigh most. Not fixed, and the bar stands.
 - **A healthy rebuild looked stuck.** The bytes left stood at 721 MB for over 60 s, and fell to nothing in the next 30. Our reading is that
   each slice was one batch for each axis, and that helpers scan for all of them side by side, so all ended together after about T.
+
+Both have [since been worked on](rebuild-order.md), on one machine.
