@@ -96,6 +96,10 @@ for dead-after, is let go: it is far beyond f, and the change is how the operato
 A copy or a restoration names no epoch, so a gateway whose view was a moment old could have had the wrong committee witness it.
 The ledger's answer now gives the epoch with the tick.
 
+We had overlooked the opposite case. A change with little to move finishes in the transaction that lets its old witnesses go, so they can be
+`retired` and unplugged while a gateway's view still asks for them, and it refused the upload. Now a gateway that finds too few
+fetches the view, and goes again if that names others.
+
 `epoch advance` on a restored ledger, with more than 2f shards away, used to seat other witnesses. Now it waits for the old ones like any other call.
 A fleet that has really lost that many must still be able to go on, and nothing in the ledger tells the two apart. So the operator
 can say which it is, with `--trust-ledger`. `--supersede` wouldn't do for that, as it is given for ordinary reasons.

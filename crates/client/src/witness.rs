@@ -48,17 +48,30 @@ impl Client {
         wanted.fetch_max(tick.0, SeqCst);
         let mut rounds = timeout(GIVE_UP_AFTER, rounds.lock()).await.map_err(|_| too_few())?;
         if rounds.reached < tick {
-            let (newest, view) = (Tick(wanted.load(SeqCst)), self.view()?);
-            if rounds.view != view.tick {
-                (rounds.view, rounds.panels) = (view.tick, view.fleet.witnesses());
-            }
-            let told = rounds.panels.iter().map(|panel| self.tell(&view.fleet, panel, newest));
-            try_join_all(told).await?;
-            rounds.reached = newest;
+            self.make_round(&mut rounds, Tick(wanted.load(SeqCst))).await?;
         }
         drop(rounds);
         // They came too late if the ledger has been restored already.
         self.call_patiently(&Attest(tick)).await
+    }
+
+    async fn make_round(&self, rounds: &mut Rounds, tick: Tick) -> Result<()> {
+        let mut view = self.view()?;
+        loop {
+            if rounds.view != view.tick {
+                (rounds.view, rounds.panels) = (view.tick, view.fleet.witnesses());
+            }
+            let told = rounds.panels.iter().map(|panel| self.tell(&view.fleet, panel, tick));
+            let Err(why) = try_join_all(told).await else {
+                rounds.reached = tick;
+                return Ok(());
+            };
+            // They may have been retired and unplugged since this view.
+            view = self.refresh_view().await?;
+            if view.fleet.witnesses() == rounds.panels {
+                return Err(why);
+            }
+        }
     }
 
     async fn tell(&self, fleet: &Fleet, panel: &Panel, tick: Tick) -> Result<()> {

@@ -1,0 +1,168 @@
+//! Whom a gateway has witness a tick when its view is out of date. A process can't be kept from
+//! hearing the news, so this cluster runs in one, and its gateway hears only when it asks.
+
+use std::{
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use client::Client;
+use coordinator::Coordinator;
+use node::Node;
+use protocol::{
+    Code, ContentId, Secret, Secrets,
+    catalog::{Keep, Keeper},
+    fleet::Settings,
+    report::NodeState,
+    to_coordinator::{Advance, GetStatus, Retire},
+};
+use tempfile::TempDir;
+use tokio::{
+    net::TcpListener,
+    runtime::{Builder, Handle},
+    sync::oneshot,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use wire::Network;
+
+const SECRET: Secret = Secret([1; 32]);
+const ADVANCE: Advance = Advance { from: None, supersede: true, trust_ledger: false };
+
+/// A backup from just before the hold would wait for the new committee, not for those who left.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_gateway_that_has_missed_a_switch_does_not_make_do_with_the_old_witnesses() {
+    let cluster = Cluster::about_to_be_replaced().await;
+    cluster.gateway.call(&ADVANCE).await.unwrap();
+    cluster.await_retirement().await;
+
+    let frozen = freeze(&cluster.successors).await;
+    let refusal = cluster.hold_again().await.expect_err("only retired nodes answer");
+    assert!(refusal.to_string().contains("can witness"), "{refusal}");
+
+    drop(frozen);
+    cluster.gateway.refresh_view().await.unwrap();
+    cluster.hold_again().await.unwrap();
+}
+
+/// A change that has little to move can finish in the very transaction that lets its witnesses go.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn retired_nodes_can_be_unplugged_before_a_gateway_has_heard_that_they_are() {
+    let cluster = Cluster::about_to_be_replaced().await;
+    let unaware = freeze(&cluster.leavers).await;
+    cluster.gateway.call(&ADVANCE).await.unwrap();
+    assert_eq!(cluster.gateway.refresh_view().await.unwrap().fleet.witnesses().len(), 2);
+    drop(unaware);
+    cluster.await_retirement().await;
+
+    let _unplugged = freeze(&cluster.leavers).await;
+    cluster.hold_again().await.unwrap();
+}
+
+struct Cluster {
+    gateway: Arc<Client>,
+    blob: ContentId,
+    /// Each node has a runtime of one thread to itself.
+    leavers: Vec<Handle>,
+    successors: Vec<Handle>,
+    _running: DropGuard,
+    _dir: TempDir,
+}
+
+impl Cluster {
+    /// It has a blob, and the next change will replace every node. Nobody ever counts as dead.
+    async fn about_to_be_replaced() -> Cluster {
+        let (dir, secrets) = (tempfile::tempdir().unwrap(), Secrets::from(SECRET));
+        let (network, stop) = (Network::new(&secrets), CancellationToken::new());
+        let dead_after = Duration::from_secs(3600);
+        let config = coordinator::Config {
+            ledger: format!("sqlite://{}/ledger", dir.path().display()),
+            code: Code::new(4, 1).unwrap(),
+            settings: Settings { repair_rate: 1 << 30, dead_after, auto_epoch: None },
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let coordinators = [listener.local_addr().unwrap().to_string()];
+        let coordinator = Coordinator::open(config, &secrets, network.clone()).await.unwrap();
+        tokio::spawn(coordinator.run(listener, stop.clone()));
+        let names = |role| Vec::from_iter((0..4).map(|nth| format!("{role}-{nth}")));
+        let start = async |role| {
+            let start = |name| start_node(name, &dir, &coordinators, stop.clone());
+            futures::future::join_all(names(role).into_iter().map(start)).await
+        };
+        let [uploader, gateway] =
+            [(); 2].map(|()| Client::new(network.clone(), &coordinators, 1 << 28));
+
+        let leavers = start("leaver").await;
+        gateway.call(&ADVANCE).await.unwrap();
+        let save = async {
+            uploader.refresh_view().await.unwrap();
+            let mut upload = uploader.upload().await.unwrap();
+            upload.write(vec![7; 1000].into()).await.unwrap();
+            let staged = upload.stage(None).await.unwrap();
+            let id = staged.id;
+            staged.hold("editor".into()).await.unwrap();
+            id
+        };
+        let blob = tokio::select! {
+            id = save => id,
+            () = uploader.run() => unreachable!(),
+        };
+        let successors = start("successor").await;
+        gateway.order(Retire { names: names("leaver"), undo: false }).await.unwrap();
+        gateway.refresh_view().await.unwrap();
+        Cluster { gateway, blob, leavers, successors, _running: stop.drop_guard(), _dir: dir }
+    }
+
+    async fn await_retirement(&self) {
+        let nodes = async || self.gateway.call(&GetStatus).await.unwrap().nodes;
+        let retired = async {
+            while nodes().await[..4].iter().any(|node| node.state != NodeState::Retired) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), retired).await.expect("the change finishes");
+    }
+
+    async fn hold_again(&self) -> client::Result<()> {
+        let keep = Keep { id: self.blob, source: None, keeper: Keeper::Hold("another".into()) };
+        self.gateway.keep(keep).await.map(drop)
+    }
+}
+
+async fn start_node(
+    name: String,
+    dir: &TempDir,
+    coordinators: &[String],
+    stop: CancellationToken,
+) -> Handle {
+    let (data_dir, domain) = (dir.path().join(&name), name.clone());
+    let (coordinators, (joined, has_joined)) = (coordinators.to_vec(), oneshot::channel());
+    let run = async move {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, secrets) = (listener.local_addr().unwrap().to_string(), SECRET.into());
+        let config = node::Config { name, data_dir, address, domain, capacity: None, coordinators };
+        let node = Node::open(config, &secrets, Network::new(&secrets)).unwrap();
+        let running = tokio::spawn(node.clone().run(listener, stop));
+        node.wait_until_joined().await;
+        joined.send(Handle::current()).unwrap();
+        running.await
+    };
+    thread::spawn(|| Builder::new_current_thread().enable_all().build().unwrap().block_on(run));
+    has_joined.await.unwrap()
+}
+
+/// They neither beat nor answer a gateway until what this returns is dropped.
+async fn freeze(nodes: &[Handle]) -> Vec<mpsc::Sender<()>> {
+    let mut frozen = vec![];
+    for node in nodes {
+        let ((stopped, has_stopped), (thaw, thawed)) = (oneshot::channel(), mpsc::channel());
+        node.spawn(async move {
+            stopped.send(()).unwrap();
+            thawed.recv().ok();
+        });
+        has_stopped.await.unwrap();
+        frozen.push(thaw);
+    }
+    frozen
+}
