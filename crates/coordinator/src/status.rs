@@ -131,8 +131,10 @@ fn machines_with_retired(nodes: &[NodeStatus]) -> Vec<Machine> {
 }
 
 fn waiting_for(fleet: &Fleet, hindrance: Option<Hindrance>) -> String {
+    let uninformed = Vec::from_iter(fleet.uninformed());
     match hindrance {
-        None => "the ledger to record that it has finished".into(),
+        None if uninformed.is_empty() => "the ledger to record that it has finished".into(),
+        None => format!("enough of {} to hear of the change", names(fleet, &uninformed)),
         Some(Hindrance::Healing(nodes)) => format!("{} to report ready", names(fleet, &nodes)),
         Some(Hindrance::Failed { volume, shards, nodes }) => format!(
             "{}, dead or unable to write, with {shards} shards of volume {volume} where at most \

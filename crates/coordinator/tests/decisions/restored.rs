@@ -13,6 +13,7 @@ const BLOB: ContentId = ContentId([7; 32]);
 
 on_both_databases!(
     a_new_coordinator_holds_calls_until_the_nodes_are_heard,
+    a_new_coordinator_holds_an_advance_too,
     a_running_coordinator_notices,
     a_node_that_joins_shows_it_however_busy_it_has_been_since,
     a_running_node_shows_it_however_busy_it_has_been_since,
@@ -56,6 +57,14 @@ async fn a_new_coordinator_holds_calls_until_the_nodes_are_heard(db: &Scratch) {
     let nodes_return = futures::future::join_all((0..NODES).map(|node| desk.join(node, None)));
     let (answer, _) = tokio::join!(desk.call(&Lookup(BLOB)), nodes_return);
     assert_eq!(answer, Ok(None));
+}
+
+async fn a_new_coordinator_holds_an_advance_too(db: &Scratch) {
+    drop(cluster(db, NEVER).await);
+    let desk = Desk::open(db, NEVER).await;
+    let nodes_return = futures::future::join_all((0..NODES).map(|node| desk.join(node, None)));
+    let advance = Advance { supersede: true, ..Advance::default() };
+    assert_eq!(tokio::join!(desk.call(&advance), nodes_return).0, Ok(Epoch(2)));
 }
 
 async fn a_running_coordinator_notices(db: &Scratch) {

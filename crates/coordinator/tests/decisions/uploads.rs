@@ -192,6 +192,8 @@ async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch)
 
     b.ask(&Renew { leases: vec![], ..renew }).await;
     assert_eq!(garbage(&a, &gateway).await, gateway.numbers(&[0, 1]));
+    let closed = Denial::Setback(Setback::LeaseClosed);
+    assert_eq!(a.ask(&gateway.record(5, BLOB, &[0])).await.err(), Some(closed));
     // Its last stripe is live, so that only the one that was dropped stands in the way.
     assert!(a.call(&gateway.record_with(gateway.certify(5, 2), BLOB, &[0])).await.is_err());
     assert!(a.ask(&gateway.record(201, BLOB, &[2])).await.unwrap().created);

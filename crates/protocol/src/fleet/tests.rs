@@ -238,6 +238,7 @@ fn witnesses_are_those_that_a_backup_from_before_the_switch_would_wait_for() {
     let (before, mut fleet) = (formed().witnesses().remove(0), formed());
     replace(&mut fleet, 0..1, 50);
     let [kept] = &fleet.witnesses()[..] else { panic!("one round of calls will do") };
+    assert_eq!(kept.len(), 9);
     assert!(kept.iter().all(|(node, shards)| before.get(node) == Some(shards)));
     fleet.observe(|node| (1..4).contains(&node.0), NOW);
     let [old, new] = &fleet.witnesses()[..] else { panic!("f more failures would leave too few") };
@@ -258,6 +259,7 @@ fn an_old_committee_witnesses_and_stays_until_enough_of_it_have_noted_the_switch
     note(&mut fleet, 10..30, 60);
     note(&mut fleet, 0..4, 50);
     assert!(fleet.witnesses().len() == 2 && fleet.witnesses().contains(&before));
+    assert_eq!(fleet.uninformed(), (4..10).map(NodeId).collect());
     assert_eq!(state(&fleet, 9), NodeState::Retiring);
 
     note(&mut fleet, 4..5, 50);

@@ -80,6 +80,14 @@ impl Fleet {
         }
     }
 
+    /// The old holders that a change is waiting to hear from.
+    pub fn uninformed(&self) -> BTreeSet<NodeId> {
+        let each = self.outgoing.iter().flat_map(|Outgoing { panel, informed, .. }| {
+            panel.keys().filter(|node| !informed.contains(node))
+        });
+        each.copied().collect()
+    }
+
     /// Lets go of each old committee that would give away a backup from its time. One that can't
     /// has lost far more than f shards, and uploads must not wait for it.
     pub(super) fn dismiss_witnesses(&mut self, now: Duration) {

@@ -163,6 +163,8 @@ fn nothing_is_certified_that_only_a_new_committee_has_heard_of() {
     let refusal = cluster.request(Method::PUT, "/v1/blobs").body(blob.bytes()).send().unwrap();
     assert_eq!(refusal.status(), 503);
     assert!(refusal.text().unwrap().contains("can witness"));
+    let waiting_for = || cluster.status().change.expect("it can't have finished").waiting_for;
+    eventually("it says whom it needs", || waiting_for().ends_with("to hear of the change"));
 
     cluster.start(&old[..3]);
     cluster.put(&blob);
