@@ -7,7 +7,7 @@ use protocol::{
     ContentId, Epoch, Refusal, Witness, catalog::Once, fleet::Member, to_coordinator::*,
 };
 
-use crate::rig::{Desk, NEVER, NODES, cluster, eventually};
+use crate::rig::{Desk, NEVER, NODES, VOLUME, cluster, eventually};
 
 const BLOB: ContentId = ContentId([7; 32]);
 
@@ -106,13 +106,19 @@ async fn nothing_is_denied_while_every_witness_may_be_among_the_dead(db: &Scratc
     let desk = Desk::open(db, NEVER).await;
     eventually(async || desk.fleet().await.members.iter().all(Member::is_dead)).await;
 
-    let witnesses = desk.fleet().await.witnesses_needed();
-    for node in witnesses..NODES {
-        desk.join(node, None).await.unwrap();
+    // Counted in shards: nodes that were dead at the first switch have left others with two.
+    let fleet = desk.fleet().await;
+    let mut unaware = fleet.code.shards() - fleet.witnesses_needed();
+    for node in (0..NODES).rev() {
+        let held = fleet.seats(VOLUME).iter().filter(|seat| seat.holder.index() == node).count();
+        if held <= unaware {
+            unaware -= held;
+            desk.join(node, None).await.unwrap();
+        }
     }
     for _ in 0..20 {
         let answer = desk.call(&Lookup(BLOB)).await;
-        assert!(answer.is_err(), "{answer:?}");
+        assert!(answer.is_err(), "{answer:?}, with {:?}", fleet.witnesses());
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     let Joined { cluster, code, tick, .. } = seen;
