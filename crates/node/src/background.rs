@@ -16,9 +16,10 @@ const NICENESS: i32 = 10;
 /// Started on first use, with as many workers as the node has for editors.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let priority = getpriority_process(None).unwrap_or(0) + NICENESS;
+    let workers = Handle::current().metrics().num_workers();
     Builder::new_multi_thread()
-        .worker_threads(Handle::current().metrics().num_workers())
-        .max_blocking_threads(threads())
+        .worker_threads(workers)
+        .max_blocking_threads(workers + 1)
         .thread_name("repair")
         // On Linux a priority belongs to a thread.
         .on_thread_start(move || _ = setpriority_process(None, priority))
@@ -29,11 +30,6 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 
 pub fn runtime() -> &'static Handle {
     RUNTIME.handle()
-}
-
-/// How many pieces of blocking work can run at once.
-pub fn threads() -> usize {
-    Handle::current().metrics().num_workers() + 1
 }
 
 pub fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {

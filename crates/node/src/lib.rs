@@ -127,7 +127,7 @@ impl Node {
                 replaced = self.follow(joined) => replaced,
                 () = self.heal(joined) => Ok(()),
                 () = self.sweep(joined) => Ok(()),
-                () = self.scrub(joined) => Ok(()),
+                () = self.scrub() => Ok(()),
             }
         };
         tokio::select! {

@@ -33,6 +33,10 @@ impl fmt::Display for Name {
 }
 
 impl Name {
+    pub fn segment(self) -> Option<u32> {
+        if let Name::Segment(number) = self { Some(number) } else { None }
+    }
+
     fn parse(text: &str) -> Option<Name> {
         let name = match text.split('-').collect::<Vec<_>>()[..] {
             ["identity", side] => Name::Identity(side.parse().ok()?),

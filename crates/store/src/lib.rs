@@ -26,6 +26,7 @@ mod record;
 mod recover;
 mod register;
 mod reserve;
+mod scrub;
 mod stats;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,7 @@ pub use crate::{
     disk::{BLOCK, Cache, Disk, File},
     error::Error,
     os::OsDisk,
+    scrub::Scrub,
     stats::Stats,
 };
 use crate::{
@@ -177,6 +179,11 @@ impl Store {
         shards: &[Shard],
     ) -> Option<Vec<Option<Bytes>>> {
         Reader::new(&self.0.shared, Purpose::Download).read_cached(stripe, axis, shards)
+    }
+
+    /// Begins to check all that is held, `read_len` bytes at a time. Blocks.
+    pub fn scrub(&self, read_len: usize) -> Scrub {
+        Scrub::new(self.clone(), read_len.max(BLOCK as usize))
     }
 
     /// The stripe with this number, if either of its slivers is held. Blocks, on the index alone.

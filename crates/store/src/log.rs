@@ -5,6 +5,8 @@
 
 use std::{io, sync::Arc};
 
+use bytes::Bytes;
+
 use crate::{
     Sliver,
     disk::{BLOCK, Cache, File},
@@ -62,8 +64,16 @@ impl Log {
 
     /// The record at `position`, if a sound header is there.
     pub fn read(&self, position: Position, cache: Cache) -> io::Result<Option<Record>> {
-        let read =
-            |len| self.folder.read(Name::Segment(position.segment), position.offset(), len, cache);
+        let name = Name::Segment(position.segment);
+        self.parse(position, |len| self.folder.read(name, position.offset(), len, cache))
+    }
+
+    /// The same, where `read` gives so many bytes from `position` on.
+    pub fn parse(
+        &self,
+        position: Position,
+        mut read: impl FnMut(usize) -> io::Result<Bytes>,
+    ) -> io::Result<Option<Record>> {
         let mut bytes = read(BLOCK as usize)?;
         let longest = frame::claimed_lens(&bytes).filter(|&len| len <= MAX_HEADER_BYTES).max();
         if let Some(size) = longest.map(frame::size).filter(|&size| size > bytes.len()) {

@@ -60,6 +60,19 @@ impl Reader<'_> {
         (self.error.is_none() && self.suspects.is_empty()).then_some(slivers)
     }
 
+    /// Reads these for the sake of their checksums. Gives how many bytes they have.
+    pub fn check(mut self, keys: &[Key]) -> usize {
+        let mut bytes = 0;
+        for &key in keys {
+            if let Some(entry) = self.find(key) {
+                self.fetch(&[Wanted { place: 0, key, entry }], &mut [None]);
+                bytes += entry.len as usize;
+            }
+        }
+        self.report();
+        bytes
+    }
+
     fn slivers(&mut self, stripe: &Stripe, axis: Axis, shards: &[Shard]) -> Vec<Option<Bytes>> {
         let mut wanted = Vec::with_capacity(shards.len());
         for (place, &shard) in shards.iter().enumerate() {

@@ -22,8 +22,7 @@ use crate::{
 pub fn recover(folder: Arc<Folder>, salt: u64, limits: Limits) -> io::Result<Writer> {
     let (checkpoints, newest) = Checkpoints::open(folder.clone(), limits)?;
     let Checkpoint { position: start, slices, to_reclaim } = newest;
-    let segment_number = |name| if let Name::Segment(number) = name { Some(number) } else { None };
-    let mut tail: Vec<u32> = folder.list()?.into_iter().filter_map(segment_number).collect();
+    let mut tail: Vec<u32> = folder.list()?.into_iter().filter_map(Name::segment).collect();
     tail.retain(|&segment| segment >= start.segment);
     tail.sort_unstable();
     let next = tail.last().unwrap_or(&start.segment).checked_add(1);

@@ -132,6 +132,52 @@ fn a_flipped_bit_anywhere_costs_at_most_one_sliver() {
     assert!(losses > 100);
 }
 
+/// Makes a pass, after which all that is still held can be read. Gives how many it forgot.
+fn forgotten_by_a_pass(store: &Store, model: &Model, read_len: usize) -> usize {
+    store.scrub(read_len).for_each(drop);
+    let mut claimed = model.held();
+    claimed.retain(|&key| holds(store, key));
+    assert_eq!(scrub(store), claimed);
+    model.held().len() - claimed.len()
+}
+
+#[test]
+fn a_scrub_finds_whatever_a_read_would() {
+    // With every entry saved, so that no checkpoint moves one onto a bad block behind the pass.
+    let (saved, model) = used();
+    Stepped::open(&saved, Limits { tail_records: 1, ..TINY }).close_after_chores();
+    let extents = saved.state().extents();
+    let mut losses = [0; 3];
+    for (number, (name, extent)) in extents.into_iter().enumerate() {
+        let rot = extent.clone().step_by(509).map(|offset| (0, offset));
+        for (kind, offset) in rot.chain([(1, extent.start), (2, extent.start)]) {
+            let disk = saved.copy();
+            let store = open(&disk).unwrap();
+            if !disk.list().unwrap().contains(&name) {
+                continue;
+            }
+            match kind {
+                0 => disk.state().rot(&name, offset, 4),
+                1 => disk.state().bad_block = Some((name.clone(), offset / BLOCK)),
+                _ => disk.open(&name, false).unwrap().truncate(offset).unwrap(),
+            }
+            println!("{name} at {offset}, damage of kind {kind}");
+            losses[kind] += forgotten_by_a_pass(&store, &model, [0, 20_000, 1 << 20][number % 3]);
+        }
+    }
+    assert!(losses.iter().all(|&lost| lost > 20), "{losses:?}");
+}
+
+#[test]
+fn a_scrub_of_a_sound_store_takes_one_read_for_each_short_segment() {
+    let (disk, model) = used();
+    let store = open(&disk).unwrap();
+    let segments = disk.list().unwrap().iter().filter(|name| name.starts_with("log")).count();
+    let before = disk.state().direct_reads;
+    assert_eq!(store.scrub(1 << 20).sum::<usize>() as u64, store.stats().stored_bytes);
+    assert!(disk.state().direct_reads - before <= segments && segments < model.held().len() / 4);
+}
+
 #[test]
 fn an_unreadable_block_does_not_cost_the_slivers_fetched_with_it() {
     let disk = MemoryDisk::new(0);
@@ -181,6 +227,7 @@ fn a_record_inside_a_sliver_is_not_replayed() {
 /// Whatever is in the folder, the store opens or says why not, and then does all that it does.
 fn assert_survives(disk: &MemoryDisk) {
     let Ok(store) = open(disk) else { return };
+    store.scrub(20_000).for_each(drop);
     for key in keys(&NUMBERS) {
         store.describe(key.slice, key.number);
         // Forged headers can name one sliver's bytes as another's, so these aren't compared.

@@ -73,6 +73,8 @@ pub struct State {
     rng: SmallRng,
     /// Counts everything that changes the disk.
     pub steps: u64,
+    /// Counts the reads that went around the cache.
+    pub direct_reads: usize,
     /// This step fails, and the ones after it work.
     pub fail_at: Option<u64>,
     /// The process is dead from this step on.
@@ -156,6 +158,7 @@ impl MemoryDisk {
             durable_names: BTreeMap::new(),
             rng: SmallRng::seed_from_u64(seed),
             steps: 0,
+            direct_reads: 0,
             fail_at: None,
             halt_at: None,
             room: usize::MAX,
@@ -231,7 +234,8 @@ impl File for MemoryFile {
     }
 
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<bytes::Bytes> {
-        let state = self.disk.state();
+        let mut state = self.disk.state();
+        state.direct_reads += usize::from(cache == Cache::Bypass);
         let inode = &state.inodes[self.inode];
         let mut bytes = Vec::new();
         for (number, range) in
