@@ -111,9 +111,5 @@ build them again.
 
 ## Left as it is
 
-- **Scrubs on a shared disk.** Each node starts one after a minute, at a twentieth of its own repair rate, with a read for
-  each run of slivers. In `calm-400`, at the default rate, that made 20,000 to 26,000 reads a second and took the median upload
-  from about 110 ms to between 188 and 404 (whole runs: 124/511 and 128/434). At the storm's rate it is 1,100 reads a second,
-  at the change's very end. Reading in the log's order would take far fewer. The rest between
-  passes now doubles while they are clean, so this no longer comes back every minute; the first pass is as it was.
+- **Scrubs on a shared disk** slowed uploads too, and have [since been mended](scrub.md).
 - **Healing doesn't yield to a slow disk,** beyond letting uploads pass. It is about a seventh of a storm's bytes.
