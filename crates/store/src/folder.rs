@@ -1,6 +1,6 @@
 //! The files of a store, by name, with a bounded number kept open.
 
-use std::{collections::HashMap, fmt, io, sync::Arc};
+use std::{collections::HashMap, fmt, io, mem, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -55,7 +55,7 @@ impl Name {
 
 pub struct Folder {
     pub disk: Box<dyn Disk>,
-    /// Locked across opening and deleting, so that it never holds a file that has been deleted.
+    /// Locked across opening and deleting, so that it never holds a file that we have deleted.
     open: Mutex<HashMap<Name, Arc<dyn File>>>,
 }
 
@@ -90,6 +90,12 @@ impl Folder {
         drop(open);
         drop(last_use);
         deleted.map(drop)
+    }
+
+    /// From here on, a file that somebody else has deleted is missing to us too.
+    pub fn close_all(&self) {
+        let last_uses = mem::take(&mut *self.open.lock());
+        drop(last_uses);
     }
 
     fn get(&self, name: Name, create: bool) -> io::Result<Arc<dyn File>> {

@@ -99,11 +99,20 @@ impl Log {
 
     fn segment(&mut self) -> io::Result<Arc<dyn File>> {
         if let Some(file) = &self.file {
-            return Ok(file.clone());
+            if !matches!(self.folder.open(Name::Segment(self.end.segment)), Ok(None)) {
+                return Ok(file.clone());
+            }
+            // Somebody has deleted it, so whatever we added would be lost too.
+            self.close_segment();
         }
         let file = self.folder.create(Name::Segment(self.end.segment))?;
         self.folder.disk.sync_names()?;
         Ok(self.file.insert(file).clone())
+    }
+
+    fn close_segment(&mut self) {
+        self.end = Position { segment: self.end.segment + 1, block: 0 };
+        self.file = None;
     }
 
     fn append(
@@ -132,8 +141,7 @@ impl Log {
         file.sync()?;
         self.end = position;
         if self.end.offset() >= self.segment_bytes {
-            self.end = Position { segment: self.end.segment + 1, block: 0 };
-            self.file = None;
+            self.close_segment();
         }
         Ok(drafts.into_iter().map(|(record, ..)| record).collect())
     }

@@ -42,6 +42,8 @@ pub struct Scrub {
 impl Scrub {
     pub(crate) fn new(store: Store, read_len: usize) -> Scrub {
         let folder = &store.0.shared.folder;
+        // A file that has lost its name can be read while it is open, but not after a restart.
+        folder.close_all();
         let names = folder.list().unwrap_or_default();
         let mut segments = Vec::from_iter(names.into_iter().filter_map(Name::segment));
         // So that a node that restarts often doesn't check the same ones each time.

@@ -168,6 +168,52 @@ fn a_scrub_finds_whatever_a_read_would() {
     assert!(losses.iter().all(|&lost| lost > 20), "{losses:?}");
 }
 
+/// With entries both in files and in memory.
+#[test]
+fn a_scrub_forgets_no_more_than_reading_would() {
+    let open = |disk: &MemoryDisk| Store::open_with(disk.clone(), "node", Limits::REAL).unwrap();
+    let extents = USED.0.state().extents();
+    for (number, (name, extent)) in extents.into_iter().enumerate() {
+        for offset in extent.step_by(1021) {
+            let [scrubbed, read] = [(); 2].map(|()| {
+                let disk = USED.0.copy();
+                let store = open(&disk);
+                match offset % 3 {
+                    0 => disk.state().rot(&name, offset, 4),
+                    1 => disk.state().bad_block = Some((name.clone(), offset / BLOCK)),
+                    _ => disk.open(&name, false).unwrap().truncate(offset).unwrap(),
+                }
+                store
+            });
+            forgotten_by_a_pass(&scrubbed, &USED.1, [0, 20_000, 1 << 20][number % 3]);
+            assert_eq!(scrub(&scrubbed), scrub(&read), "{name} at {offset}");
+        }
+    }
+}
+
+/// An open descriptor would go on reading and writing it, until a restart lost it all.
+#[test]
+fn a_scrub_notices_a_file_that_is_deleted_while_it_is_open() {
+    let in_use = || {
+        let (disk, mut model) = used();
+        let store = Store::open_with(disk.clone(), "node", Limits::REAL).unwrap();
+        model.put(&store, &[keys(&NUMBERS)]).unwrap();
+        model.check(&store);
+        (disk, model, store)
+    };
+    for name in in_use().0.list().unwrap() {
+        let (disk, model, store) = in_use();
+        disk.delete(&name).unwrap();
+        store.scrub(20_000).for_each(drop);
+        block_on(store.put(slivers(&model.held()), Purpose::Rebuild)).unwrap();
+        drop(store);
+        let (readable, mut lost) = (scrub(&open(&disk).unwrap()), model.held());
+        // An empty sliver reads as well from no file, and has nothing to lose.
+        lost.retain(|key| !readable.contains(key) && !sliver(*key).bytes.is_empty());
+        assert_eq!(lost, [], "without {name}");
+    }
+}
+
 #[test]
 fn a_scrub_of_a_sound_store_takes_one_read_for_each_short_segment() {
     let (disk, model) = used();
