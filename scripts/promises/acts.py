@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from . import ledgers
 from .clients import HOLDERS, MIB, STRIPE, Client, Crowd
 from .cluster import REPAIR_RATE, Cluster, Stuck, wait_for
+from .disks import Disks
 from .errands import Errands
 from .record import Record, bytes_of, digest, id_of, new_blob, now, size_of
 from .restores import Restores
@@ -22,13 +23,15 @@ SHAPES = [(10, 40, 8), (10, 1000, 200), (7, 7, 2), (12, 100, 18)]
 # In these only nodes fail, and within f, so nothing may be refused or slow.
 GENTLE = ["leavers_crash", "successors_fail", "disks_go_back", "disks_rot"]
 GENTLE += ["a_long_handoff_loses_its_leavers", "nodes_go_deaf", "ranges_meet_failures"]
+GENTLE += ["files_are_wrecked", "the_whole_fleet_is_replaced"]
 ROUGH = ["others_crash_next", "the_front_fails", "a_gateway_oversleeps", "everything_is_killed", "a_change_sticks"]
 ROUGH += ["transfers_resume", "calls_arrive_late", "the_ledger_is_away"]
 # These take long, and are played only once.
-ONCE = ["uploads_fall_silent", "healing_is_congested"]
+ONCE = ["uploads_fall_silent", "healing_is_congested", "repair_is_metered", "the_ledger_has_to_be_trusted"]
 # These follow the rest of the acts under load. Nothing may be refused or slow in the first.
 ERRANDS = ["everything_restarts_in_turn", "a_token_is_revoked", "listings_come_in_pages"]
-LAST = ["ranges_meet_2f", "more_than_f_die", "uploads_expire", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
+LAST = ["ranges_meet_2f", "fsck_is_taken_at_its_word", "a_port_is_taken", "more_than_f_die", "uploads_expire"]
+LAST += ["the_ledger_loses_a_switch", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
 LAST += ["the_gateways_forget_it_too", "everyone_forgets_it", "the_ledger_loses_a_name", "the_ledger_loses_a_hold"]
 LAST += ["few_nodes_hear_of_a_name", "the_ledger_is_lost_under_load", "everything_rots"]
 NAMES = GENTLE + ROUGH + ONCE + ERRANDS + LAST
@@ -68,7 +71,7 @@ def take_pulse(record):
             record.add("starved", t0=t0)
 
 
-class Stage(Errands, Restores, Strains):
+class Stage(Disks, Errands, Restores, Strains):
     def __init__(self, cluster, ledger, record, seed, scratch):
         self.cluster, self.ledger, self.record, self.seed, self.scratch = cluster, ledger, record, seed, scratch
         self.rng = random.Random(seed)
@@ -232,6 +235,15 @@ class Stage(Errands, Restores, Strains):
             self.pause(2)
             with self.change():
                 pass
+
+    def the_whole_fleet_is_replaced(self):
+        """Only leavers can witness the switch, and f of their shards fail as it is made."""
+        dead, asleep = self.victims()
+        self.replace(self.nodes("active"))
+        self.cluster.freeze(asleep)
+        with self.change():
+            self.cluster.kill(dead)
+        self.cluster.kill(asleep)
 
     def others_crash_next(self):
         """f shards miss some writes, and f others crash as they wake. What they missed has n - 2f left."""

@@ -38,9 +38,6 @@ class Cluster:
     def up(self, *flags):
         self.local("up", "--detach", *flags)
         self.killed.clear()
-        self.find_gateways()
-
-    def find_gateways(self):
         self.env.update(SHARDTIDE_ENDPOINT=",".join(self.file()["gateways"]), SHARDTIDE_TOKEN=self.file()["token"])
 
     def down(self):

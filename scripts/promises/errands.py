@@ -2,6 +2,8 @@
 
 import base64
 import hashlib
+import socket
+import threading
 import time
 
 from .clients import Client
@@ -36,6 +38,18 @@ class Errands:
     def restart(self, name):
         self.cluster.kill(name, gently=True)
         self.cluster.start(name)
+
+    def a_port_is_taken(self):
+        """A gateway waits a moment for its port, and then fails to start rather than move."""
+        name, before = self.cluster.names("gateway")[0], self.cluster.file()["gateways"]
+        address = ("127.0.0.1", int(before[0].rpartition(":")[2]))
+        self.cluster.kill(name)
+        with socket.create_server(address) as squatter:
+            started = self.cluster.run("local", "start", "--dir", self.cluster.folder, name).returncode == 0
+            self.record.add("ports", before=before, after=self.cluster.file()["gateways"], started_without=started)
+            threading.Timer(1, squatter.close).start()
+            self.cluster.start(name)
+        self.record.add("ports", before=before, after=self.cluster.file()["gateways"])
 
     def a_token_is_revoked(self):
         """Every gateway knows it well, and the coordinator that one may be listening to has gone deaf."""

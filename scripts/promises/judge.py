@@ -1,5 +1,6 @@
 """Holds a record against each promise. Every check yields the events that break it."""
 
+import itertools
 import json
 from collections import Counter, defaultdict
 
@@ -7,6 +8,8 @@ from . import order
 from .record import NOT_SENT, bytes_of, digest, size_of
 
 STALL_SECONDS = 10
+# What a helper may save up, and "the few batches that are under way".
+SAVED_SECONDS, BATCHES_BYTES = 2, 4 * (4 << 20)
 RACE_REASONS = ("the blob has been deleted", "the blob was certified only this moment")
 CHECKS = []
 
@@ -102,6 +105,29 @@ def saved_only_with_a_quorum(events):
 @check
 def a_restored_ledger_refuses(events):
     return [event for event in of(events, "edit") if event["doomed"] and succeeded(event)]
+
+
+@check
+def an_unvouched_ledger_is_not_advanced(events):
+    return [event for event in of(events, "advance") if event["status"] > 0 and event["status"] != 503]
+
+
+@check
+def gateways_keep_their_ports(events):
+    return [event for event in of(events, "ports") if event["before"] != event["after"] or event.get("started_without")]
+
+
+@check
+def repair_keeps_to_its_rate(events):
+    """Between any two readings. Meters that saw no repair at all have failed."""
+    for counter, meters in grouped(of(events, "meter"), "counter").items():
+        if all(meter["readings"][0][2] == meter["readings"][-1][2] for meter in meters):
+            yield meters[0]
+        for meter in meters:
+            pairs = itertools.combinations(meter["readings"], 2)
+            ahead = max(later - earlier - meter["rate"] * (t1 - t0) for (t0, _, earlier), (_, t1, later) in pairs)
+            if ahead > BATCHES_BYTES + SAVED_SECONDS * meter["rate"] * (counter == "disk_read_bytes"):
+                yield meter | {"readings": None, "bytes_ahead": ahead}
 
 
 @check
@@ -242,7 +268,7 @@ def report(events):
     print(f"{len(requests)} requests, by status {dict(sorted(Counter(e['status'] for e in requests).items()))}")
     print(f"{len({e['blob'] for e in of(events, 'put') if succeeded(e)})} blobs, {len(of(events, 'change'))} changes, "
           f"{sum(len(e['names']) for e in of(events, 'signal') if e['signal'] != 'SIGCONT')} kills and freezes, "
-          f"{len(of(events, 'wipe', 'rollback', 'rot'))} disks harmed, load up to {max((a['load'] for a in of(events, 'act')), default=0):.0f}")
+          f"{len(of(events, 'wipe', 'rollback', 'rot', 'wreck'))} disks harmed, load up to {max((a['load'] for a in of(events, 'act')), default=0):.0f}")
     kept = True
     for promise in CHECKS:
         broken = list(promise(events))

@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from .cluster import Stuck, wait_for
 from .record import id_of, new_blob
@@ -94,13 +94,46 @@ class Restores:
         if held:
             self.read_back(True, [blob])
 
+    def the_ledger_loses_a_switch(self):
+        """Every node is replaced while it sleeps, a blob is saved as soon as it can be, and only the old nodes return."""
+        blob, old = new_blob(self.rng, 100_000), self.nodes("active")
+        newcomers = self.replace(old)
+        with ThreadPoolExecutor(1) as pool, self.ledger_restored(EVERYONE, lambda: self.me.read(blob), newcomers=newcomers):
+            sleepers = set(old) - self.cluster.frozen
+            self.cluster.freeze(*sleepers)
+            self.cluster.ask("epoch", "advance")
+            upload = pool.submit(self.me.put, blob)
+            # Well within dead-after: once they count as dead, the documents promise nothing.
+            if not wait([upload], timeout=1).done:
+                self.cluster.thaw(*sleepers)
+            saved = upload.result().ok
+        self.read_back(True, self.some_blobs(40) + [blob] * saved)
+        self.recover()
+
+    def the_ledger_has_to_be_trusted(self):
+        """With over 2f shards away and the coordinators restarted, only `--trust-ledger` lets uploads work again."""
+        away, coordinators, epoch = self.victims(5), self.cluster.names("coordinator"), self.status()["epoch"]
+        self.replace(away)
+        self.cluster.kill(*away, *coordinators)
+        self.cluster.start(*coordinators)
+        wait_for("the deaths to be seen", lambda: set(away) <= set(self.nodes("dead")))
+        self.advance_in_vain()
+        self.cluster.ask("epoch", "advance", "--from", epoch, "--supersede", "--trust-ledger")
+        wait_for("an upload", lambda: self.me.put(new_blob(self.rng, 100_000)).ok, 20)
+        self.cluster.start(*away)
+        wait_for("the change to finish", lambda: not self.status()["changing"])
+
+    def advance_in_vain(self):
+        answer = self.me.web.native("POST", "/v1/epoch/advance", headers={"content-type": "application/json"}, body=b'{"supersede":true}')
+        self.me.web.note("advance", answer)
+
     @contextlib.contextmanager
-    def ledger_restored(self, stopping, ask, seconds=4, few_awake=False):
-        """The ledger forgets what the body does. Clients `ask` for that, and upload, until it is rebuilt."""
+    def ledger_restored(self, stopping, ask, seconds=4, few_awake=False, newcomers=()):
+        """The ledger forgets what the body does. Clients `ask` for that, and upload, until it is rebuilt. Only then do `newcomers` return."""
         backup, coordinators = self.scratch / "backup", self.cluster.names("coordinator")
         # A gateway that has never looked a blob up has only the ledger to go by.
         front = coordinators + (self.cluster.names("gateway") if stopping != COORDINATORS else [])
-        nodes = self.rng.sample(names := self.nodes("active"), len(names)) if stopping == EVERYONE else []
+        nodes = self.rng.sample(names := self.nodes("retiring" if newcomers else "active"), len(names)) if stopping == EVERYONE else []
         retired = self.nodes("retired")
         self.ledger.back_up(backup)
         if few_awake:
@@ -108,7 +141,7 @@ class Restores:
         elif nodes and self.rng.random() < 0.5:
             self.cluster.freeze(*nodes[:2])  # The first to return will have seen nothing.
         yield
-        self.cluster.kill(*front, *nodes)
+        self.cluster.kill(*front, *nodes, *newcomers)
         self.ledger.restore(backup)
         self.cluster.start(*front)
         done = threading.Event()
@@ -126,8 +159,9 @@ class Restores:
             self.me.web.note("edit", self.me.web.native("PUT", path, self.crowd.tokens["ann"]), doomed=not few_awake)
             self.me.web.note("edit", self.me.web.s3("DELETE", "cut"), s3=True, doomed=not few_awake)
 
-        with ThreadPoolExecutor(5) as pool:
-            askers = [pool.submit(keep, asking) for asking in (ask, ask, ask, upload, edit)]
+        askings = [ask, ask, ask, upload, edit] + ([] if few_awake else [self.advance_in_vain])
+        with ThreadPoolExecutor(len(askings)) as pool:
+            askers = [pool.submit(keep, asking) for asking in askings]
             try:
                 # They return slowly, the first of them after more than dead-after, and f shards not at all.
                 for place, name in enumerate(nodes[:-2]):
@@ -145,10 +179,8 @@ class Restores:
         rebuilt = self.cluster.run("ledger", "rebuild", "--dir", self.cluster.folder, "--abandon-fragments")
         if rebuilt.returncode:
             raise Stuck(f"ledger rebuild: {rebuilt.stderr}")
-        # A local rebuild lets go of the gateways' ports, and another cluster on the machine may take them.
-        self.cluster.find_gateways()
-        self.crowd.cluster_file.update(self.cluster.file())
-        self.cluster.killed.difference_update(nodes)
+        self.record.add("ports", before=self.crowd.cluster_file["gateways"], after=self.cluster.file()["gateways"])
+        self.cluster.killed.difference_update(nodes, newcomers)
         wait_for("the rebuild's change to finish", lambda: not self.status()["changing"])
         time.sleep(3)  # A local rebuild starts the retired nodes too, and they need a moment to join.
         states = {node["name"]: node["state"] for node in self.status()["nodes"]}
