@@ -221,7 +221,8 @@ fn a_scrub_of_a_sound_store_takes_one_read_for_each_short_segment() {
     let segments = disk.list().unwrap().iter().filter(|name| name.starts_with("log")).count();
     let before = disk.state().direct_reads;
     assert_eq!(store.scrub(1 << 20).sum::<usize>() as u64, store.stats().stored_bytes);
-    assert!(disk.state().direct_reads - before <= segments && segments < model.held().len() / 4);
+    let reads = disk.state().direct_reads - before;
+    assert!((1..=segments).contains(&reads) && segments < model.held().len() / 4);
 }
 
 #[test]
