@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from .cluster import Stuck, wait_for
-from .record import id_of, new_blob
+from .record import id_of, new_blob, now
 from .web import BUCKET, exchange
 
 # Who stops at the instant at which the ledger is lost.
@@ -101,10 +101,12 @@ class Restores:
         with ThreadPoolExecutor(1) as pool, self.ledger_restored(EVERYONE, lambda: self.me.read(blob), newcomers=newcomers):
             sleepers = set(old) - self.cluster.frozen
             self.cluster.freeze(*sleepers)
+            # Within dead-after: once they count as dead, the documents promise nothing.
+            wake = now() + 2.5
             self.cluster.ask("epoch", "advance")
+            time.sleep(1.2)  # For the gateways and the newcomers to hear of it.
             upload = pool.submit(self.me.put, blob)
-            # Well within dead-after: once they count as dead, the documents promise nothing.
-            if not wait([upload], timeout=1).done:
+            if not wait([upload], timeout=max(0, wake - now())).done or now() > wake:
                 self.cluster.thaw(*sleepers)
             saved = upload.result().ok
         self.read_back(True, self.some_blobs(40) + [blob] * saved)
