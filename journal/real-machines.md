@@ -84,7 +84,7 @@ Twice three machines with 8% of the nodes left, one was cut, and every bar was k
 
 - **Lookups wait after a switch.** For three or four seconds, lookups and small reads took up to 2.8 s in one run and 1.9 s in the other, on every
   gateway in the first. There the coordinators sent 81 MB in those ten seconds, where they usually send 7. The two-core VM that held both a coordinator and the
-  ledger's primary was 75 and 84% busy over five seconds, and the other two under 45%. Our reading is that lookups queue while 2,162 nodes fetch the new view, so
+  ledger's primary was 75 and 84% busy over five seconds of the two runs, and the other two under 45%. Our reading is that lookups queue while 2,162 nodes fetch the new view, so
   a large fleet's primary should have a machine of its own. We haven't tried that.
 - **A gateway whose network is full does less than it could.** At 500 uploads a minute the slowest VM's tunnel reached a whole core, and it took 38 MB/s, where it had
   taken 132 without reads. It refused 2,727 uploads and 41 reads in all, and by the end its kernel was short of memory for sockets. Over its life it sent
@@ -95,7 +95,7 @@ Twice three machines with 8% of the nodes left, one was cut, and every bar was k
 
 ## Slow disks
 
-With disks at 23 MiB/s, half taken by uploads, the change made uploads no slower. The new machine's disk was full from start to end, and it rebuilt at about 12 MB/s
+With disks at 23 MiB/s, half taken by uploads, the change made uploads no slower. The new machine's disk was at its limit from start to end, and it rebuilt at about 12 MB/s
 where the repair rate allowed 17. That doesn't prove that healing yields to uploads, since an upload needn't wait for one machine of 18.
 
 The bar on stalls was missed before the change began. A 61 MB blob is 8 MB for each machine, a third of a second of its disk, and the calm median
