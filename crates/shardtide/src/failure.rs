@@ -1,7 +1,5 @@
 //! Failures that scripts tell apart, and their exit codes.
 
-use std::process::ExitCode;
-
 use protocol::Refusal;
 
 pub const EXIT_CODES: &str =
@@ -36,13 +34,13 @@ pub fn is_not_found(error: &anyhow::Error) -> bool {
 }
 
 /// Reports an error on one line, which is how `local` finds it in a child's log.
-pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+pub fn exit_code(outcome: anyhow::Result<()>) -> i32 {
+    let Err(error) = outcome else { return 0 };
     eprintln!("error: {error:#}");
-    ExitCode::from(match error.downcast_ref() {
+    match error.downcast_ref() {
         Some(Failure::Usage(_)) => 2,
         Some(Failure::NotFound(_)) => 3,
         _ if may_pass(&error) => 75,
         _ => 1,
-    })
+    }
 }

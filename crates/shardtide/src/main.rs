@@ -22,7 +22,7 @@ mod status;
 mod tokens;
 mod transfer;
 
-use std::{io::Write, process::ExitCode};
+use std::io::Write;
 
 use clap::{CommandFactory, Parser};
 
@@ -62,10 +62,10 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
-fn main() -> ExitCode {
+fn main() {
     memory::use_huge_pages(false);
     process::raise_file_limit();
-    failure::exit_code(config::parse().and_then(|command| match command {
+    let outcome = config::parse().and_then(|command| match command {
         Command::Demo => block_on(demo::run()),
         Command::Blobs(command) => block_on(command.run()),
         Command::Holds(command) => block_on(command.run()),
@@ -82,5 +82,6 @@ fn main() -> ExitCode {
             clap_complete::generate(shell, &mut Command::command(), "shardtide", &mut script);
             std::io::stdout().write_all(&script).map_err(Into::into)
         }
-    }))
+    });
+    process::exit(failure::exit_code(outcome))
 }

@@ -1,6 +1,10 @@
 //! What this process needs from the operating system.
 
-use std::{num::NonZero, thread};
+use std::{
+    io::{self, Write},
+    num::NonZero,
+    thread,
+};
 
 use anyhow::Result;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -24,6 +28,15 @@ pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     let outcome = runtime.block_on(command);
     runtime.shutdown_background();
     outcome
+}
+
+/// Ends the process without running the C libraries' destructors. Other threads may still be at
+/// work, and once aws-lc's has run, one that begins its first TLS handshake aborts the process.
+#[allow(unsafe_code)]
+pub fn exit(code: i32) -> ! {
+    io::stdout().flush().ok();
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { nix::libc::_exit(code) }
 }
 
 /// Waits for SIGINT or SIGTERM. From this call on, they no longer end the process.

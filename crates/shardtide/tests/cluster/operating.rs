@@ -164,6 +164,23 @@ fn without_detach_an_interruption_stops_the_cluster() {
     assert!(cluster.listing().processes.iter().all(|process| !process.is_alive()));
 }
 
+/// `local start` waits only a second for a coordinator. Here randomness comes more slowly than
+/// that and leaving takes longer still, so the handshake goes on while the command is exiting.
+#[test]
+fn a_command_that_exits_during_its_first_handshake_does_not_abort() {
+    let cluster = Cluster::up(SMALL);
+    let mut strace = Command::new("strace");
+    strace.args(["--follow-forks", "--trace=getrandom,exit_group"]);
+    strace.args(["--inject=getrandom:delay_exit=700ms", "--inject=exit_group:delay_enter=3s"]);
+    strace.args([env!("CARGO_BIN_EXE_shardtide"), "local", "start", "node-0", "--dir"]);
+    strace.arg(cluster.path("cluster")).stderr(Stdio::piped());
+    // On a busy machine one alone can miss the moment.
+    for command in [(); 6].map(|()| strace.spawn().unwrap()) {
+        let output = command.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
 #[test]
 fn the_demo_runs_to_its_end() {
     let story = Cluster::unstarted().run("demo").ok();
