@@ -18,6 +18,8 @@ pub struct Reader<'a> {
     shared: &'a Shared,
     purpose: Purpose,
     cache: Cache,
+    /// Bytes of slivers.
+    fetched: usize,
     suspects: Vec<(Key, Lookup)>,
     /// What kept it from reading something, without being a sign of damage.
     error: Option<io::Error>,
@@ -34,7 +36,7 @@ impl Reader<'_> {
     pub fn new(shared: &Shared, purpose: Purpose) -> Reader<'_> {
         // A scrub is there to check the disk, and a copy in memory would hide it.
         let cache = if purpose == Purpose::Scrub { Cache::Bypass } else { Cache::Use };
-        Reader { shared, purpose, cache, suspects: Vec::new(), error: None }
+        Reader { shared, purpose, cache, fetched: 0, suspects: Vec::new(), error: None }
     }
 
     pub fn describe(mut self, slice: Slice, number: u32) -> Option<Stripe> {
@@ -60,17 +62,19 @@ impl Reader<'_> {
         (self.error.is_none() && self.suspects.is_empty()).then_some(slivers)
     }
 
-    /// Reads these for the sake of their checksums. Gives how many bytes they have.
-    pub fn check(mut self, keys: &[Key]) -> usize {
-        let mut bytes = 0;
-        for &key in keys {
+    /// Reads these for the sake of their checksums, until it has read `enough`. Says how much.
+    pub fn check(mut self, keys: impl IntoIterator<Item = Key>, enough: usize) -> usize {
+        for key in keys {
             if let Some(entry) = self.find(key) {
                 self.fetch(&[Wanted { place: 0, key, entry }], &mut [None]);
-                bytes += entry.len as usize;
+            }
+            if self.fetched >= enough {
+                break;
             }
         }
+        let fetched = self.fetched;
         self.report();
-        bytes
+        fetched
     }
 
     fn slivers(&mut self, stripe: &Stripe, axis: Axis, shards: &[Shard]) -> Vec<Option<Bytes>> {
@@ -108,6 +112,7 @@ impl Reader<'_> {
             Err(error) => return self.error = Some(error),
         };
         self.shared.counters.read(self.purpose).add(bytes.len() as u64);
+        self.fetched += bytes.len();
         for wanted @ Wanted { place, key, entry } in run {
             let from = (entry.extent().start - start) as usize;
             match bytes.get(from..from + entry.len as usize) {

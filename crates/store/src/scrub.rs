@@ -2,9 +2,9 @@
 //!
 //! A stripe's slivers are small and lie among other volumes', so reading them by name would take
 //! a seek for each. A scrub walks the log in long reads instead, and ticks off those that it finds
-//! sound. It judges nothing: what is left over is read by name, which forgets it if it is rotten.
+//! sound. It judges nothing: the rest are read by name, which forgets them if they are rotten.
 
-use std::{collections::BTreeMap, io, ops::Range};
+use std::{collections::BTreeMap, io, iter, ops::Range};
 
 use bytes::Bytes;
 use protocol::{Axis, Purpose, Slice, StripeSet};
@@ -21,8 +21,9 @@ use crate::{
     record::Position,
 };
 
-/// Leftovers that are read in one step. The rotten among them are forgotten in one commit.
-const LEFTOVERS: usize = 64;
+/// The most leftovers in one step, which a lost file gives without any reading. The rotten among
+/// them are forgotten in one commit. As many seeks still take only seconds.
+const LEFTOVERS: usize = 1024;
 
 /// One pass. Each step blocks, and gives the bytes that it checked.
 pub struct Scrub {
@@ -78,29 +79,43 @@ impl Scrub {
             return Ok(Some(0));
         };
         *offset = record.extent().end;
-        let mut checked = 0;
+        let (mut checked, mut doubtful) = (0, Vec::new());
         for (key, entry) in record.entries() {
-            if shared.find(key, Purpose::Scrub)? == Lookup::Found(entry) {
-                let sliver = window.read(&shared.folder, name, entry.extent())?;
-                checked += sliver.len();
-                if sliver.len() == entry.len as usize && frame::checksum(&sliver) == entry.checksum
-                {
-                    unchecked.entry((key.slice, key.axis)).or_default().remove(key.number);
+            match shared.find(key, Purpose::Scrub)? {
+                Lookup::Found(found) if found == entry => {
+                    let sliver = window.read(&shared.folder, name, entry.extent())?;
+                    checked += sliver.len();
+                    if sliver.len() == entry.len as usize
+                        && frame::checksum(&sliver) == entry.checksum
+                    {
+                        unchecked.entry((key.slice, key.axis)).or_default().remove(key.number);
+                    } else {
+                        doubtful.push(key);
+                    }
                 }
+                Lookup::Rotten => doubtful.push(key),
+                Lookup::Found(_) | Lookup::Absent => {}
             }
         }
         shared.counters.read(Purpose::Scrub).add(checked as u64);
-        Ok(Some(checked))
+        // At once, since the end of the pass may be weeks away, and a restart may come first.
+        Ok(Some(checked + Reader::new(shared, Purpose::Scrub).check(doubtful, usize::MAX)))
     }
 
     fn read_leftovers(&mut self) -> Option<usize> {
-        let mut keys = Vec::new();
-        for (&(slice, axis), numbers) in &mut self.unchecked {
-            let room = LEFTOVERS - keys.len();
-            keys.extend(numbers.iter().take(room).map(|number| Key { slice, number, axis }));
-            numbers.remove_smallest(room as u64);
+        let Scrub { store, window, unchecked, .. } = self;
+        unchecked.retain(|_, numbers| !numbers.is_empty());
+        if unchecked.is_empty() {
+            return None;
         }
-        (!keys.is_empty()).then(|| Reader::new(&self.store.0.shared, Purpose::Scrub).check(&keys))
+        let keys = unchecked.iter_mut().flat_map(|(&(slice, axis), numbers)| {
+            iter::from_fn(move || {
+                let number = numbers.min()?;
+                numbers.remove(number);
+                Some(Key { slice, number, axis })
+            })
+        });
+        Some(Reader::new(&store.0.shared, Purpose::Scrub).check(keys.take(LEFTOVERS), window.len))
     }
 }
 

@@ -167,14 +167,17 @@ impl Writer {
     /// Forgets the suspects whose entries haven't changed. The others were not rotten: the
     /// reader raced their removal.
     fn settle(&mut self, Doubt { suspects, settled }: Doubt) {
-        let mut rotten = Unwanted::new();
+        let (mut rotten, mut keys) = (Unwanted::new(), Vec::new());
         for (key, seen) in suspects {
             if self.shared.find(key, Purpose::Control).is_ok_and(|now| now == seen)
                 && rotten.entry(key.slice).or_default()[key.axis as usize].insert(key.number)
             {
-                tracing::warn!(?key, "forgetting a rotten sliver");
-                self.shared.counters.rotten.add(1);
+                keys.push(key);
             }
+        }
+        if let Some(first) = keys.first() {
+            tracing::warn!(count = keys.len(), ?first, "forgetting rotten slivers");
+            self.shared.counters.rotten.add(keys.len() as u64);
         }
         // Even if the log can't say so, stop vouching for them.
         if self.forget(&rotten).is_err()

@@ -215,6 +215,18 @@ fn a_scrub_notices_a_file_that_is_deleted_while_it_is_open() {
 }
 
 #[test]
+fn a_scrub_forgets_rot_when_it_comes_to_it_and_not_when_it_ends() {
+    let disk = MemoryDisk::new(0);
+    let store = Store::open_with(disk.clone(), "node", Limits::REAL).unwrap();
+    for number in NUMBERS {
+        block_on(store.put(slivers(&keys(&[number])), Purpose::Upload)).unwrap();
+    }
+    disk.state().rot("log-00000001", BLOCK, 1);
+    store.scrub(0).next();
+    assert_eq!(store.stats().rotten, 1);
+}
+
+#[test]
 fn a_scrub_of_a_sound_store_takes_one_read_for_each_short_segment() {
     let (disk, model) = used();
     let store = open(&disk).unwrap();
