@@ -22,9 +22,14 @@ on a 32-core machine that other work kept at a load average of 50 to 460, with o
 | 15 | 037cc5c | 401..500 | 372 | 2,750 | **none** |
 | 16 | 037cc5c, PostgreSQL | 101..112 | 0 | 0 | all, before they began: we had put the database's socket in `/dev/shm`, which a drill covers with its own |
 | 17 | the same | 101..112 | 50 | 329 | **none** |
+| 18 | 10ea54e | 601..640 | 149 | 1,102 | 602 (L) |
+| 19 | the same, PostgreSQL | 641..646 | 26 | 164 | **none** |
+| 20 | 903190f, with L mended | 602, 647..658 | 48 | 358 | **none** |
+| 21 | 61dacaf | 659..670 | 40 | 328 | **none** |
 
 No run found a wrong byte, a false 404, a lost blob or a bad certificate. Runs 11 and 15 are hundreds that passed on one
 commit; their longest stalls were 6.2 and 3.2 s. Run 7 took 444 s, nine at a time, and 12 s of CPU a drill.
+Runs 18 to 21 kept their clusters in `/dev/shm`, while the host withheld a fifth to a half of the processors' time. Their longest stall was 3.7 s.
 
 ## In the system
 
@@ -48,6 +53,15 @@ A node's heartbeat now leaves a slow coordinator after two periods (cf3833a).
 was killed just as a node was started. Nothing could be started for the next 21 s, which fits that command's
 20 s of patience, and the cluster was without a coordinator meanwhile. It now lets go before it waits (cf3833a).
 
+**L. A process could abort as it exited (mended).** In seed 602 a `local start` died of SIGABRT, without a word, after its node had joined.
+At exit aws-lc wipes its random generators. A thread that asks for its first random bytes after that is meant to block, but it takes
+a lock that it already holds, and aborts. Our commands don't wait for their workers, nor a node for its repair threads, and a first TLS
+handshake is such a request. Here a coordinator had just been cut off for a second, which is as long as the command waits for one.
+The drill left no core, but with strace holding back `getrandom` and `exit_group` the command aborted 12 times in 12, and a core
+showed that lock. Left alone it didn't in 4,118 tries. We first suspected aws-lc's jitter entropy, which also aborts in silence, but isn't built.
+The program now leaves by `_exit`, which runs no destructors, and so covers every thread:
+`a_command_that_exits_during_its_first_handshake_does_not_abort`. Only the exit status was ever wrong.
+
 ## In the machine
 
 **I.** These broke only the promises about time. Nineteen of the 21 failures in runs 9 and 10 (all but seeds 6
@@ -56,11 +70,11 @@ the load average rose to 460. Some stalled shortly before or after too. We take 
 machine, but haven't shown it: they count as failures until the same seeds have run on a quiet one.
 Run 11 had the same seeds as run 9, at a load average near 100, and none failed. Run 10's passed as run 17, at a load average of 30.
 
-**J. Unexplained.** Seven seconds in, a `local start` ended without success and without a word, though its node
+**J. Probably L.** Seven seconds in, a `local start` ended without success and without a word, though its node
 had started and joined. The drill stops when a command fails. No promise had been broken until then, and the
 kernel logged no crash, so a signal is the likeliest cause. The drill now prints how such a command ended.
 It has not come back: not in 26,717 rounds of killing a node and starting it, four at once on one cluster, nor in 6,000
-`local start`s under libfaketime, which was the suspect. (Seed 210 skews no clock in its first 10 s.)
+`local start`s under libfaketime, which was the suspect. (Seed 210 skews no clock in its first 10 s.) L looked just the same, but J's signal wasn't recorded.
 
 **K. A node was killed from outside.** It vanished five seconds after it started, with nothing in its log or the kernel's.
 [The independent check](independent-check.md) was running beside the drills, and its record shows a SIGKILL 0.1 s before the

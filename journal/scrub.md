@@ -19,6 +19,21 @@ A read is a second's share of the rate, up to 2 MB, because a helper that has ju
 
 The index is still read through the cache, an entry at a time.
 
+## Measured
+
+`calm-400` again, once, at 903190f, with `scripts/watch-disk 5`. The machine was shared with other clusters, and its host withheld 31 to 49% of the
+processors' time, so it was overloaded before any scrub began. The reads are a fair count; the times can't be set beside those above.
+
+| seconds after the start | the disk's reads a second | the disk was busy | median upload |
+| --- | --- | --- | --- |
+| 36 to 60, before the scrubs | under 10 | 46 to 63% | 2.6 s |
+| 60 to 80, during them | 1,400 to 1,600, and then 270 | 87 to 100% | 7.2 s |
+| 80 to 101, after them | under 10 | 72 to 82% | 1.2 s |
+
+So the reads are about a fifteenth of what they were, but **uploads still felt the scrubs**, and the slowest took 14 s. None failed or was retried.
+The bytes are the same as before: 400 nodes that start together, each taking its 2.5 MB/s, ask one disk for 1 GB/s. It gave up to 830 MB/s, and a write
+took 60 to 70 ms instead of 4 to 8. A node with a disk of its own asks it for a 400th of that.
+
 ## What failed
 
 The first test of it found a sliver that the pass had kept and a read then refused. The test's bad block was in an index file, and a

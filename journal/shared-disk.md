@@ -111,5 +111,5 @@ build them again.
 
 ## Left as it is
 
-- **Scrubs on a shared disk** slowed uploads too, and have [since been mended](scrub.md).
+- **Scrubs on a shared disk** slowed uploads too, and still do, though they now make [far fewer reads](scrub.md).
 - **Healing doesn't yield to a slow disk,** beyond letting uploads pass. It is about a seventh of a storm's bytes.
