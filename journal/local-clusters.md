@@ -13,6 +13,7 @@ temporary folder, which lasts until the cluster's folder is gone.
 
 At first `local down` and `ledger rebuild` gave the claim up, and a gateway whose port was taken moved without a word, so its clients'
 connections were refused. Now it waits 3 s for the port. After that `local start` fails, and `local up` or a rebuild moves it and says so.
+A claim is for one network namespace. Until it was, a drill, which has its own `/dev/shm`, took the claims of clusters that it couldn't see there.
 
 **Knowing that a child has started.** It prints one line when it is ready, a node only once the
 ledger has accepted its folder. If the pipe closes instead, the last line of its log is the error.

@@ -5,7 +5,7 @@
 use std::{
     fs::{self, File},
     net::{Ipv4Addr, SocketAddr, TcpListener},
-    os::unix::fs::symlink,
+    os::unix::fs::{MetadataExt, symlink},
     path::Path,
     time::Duration,
 };
@@ -80,7 +80,9 @@ pub async fn reclaim(owner: &Path, port: u16) -> Result<bool> {
 fn take(owner: &Path, port: u16) -> Result<bool> {
     let claims = File::open(CLAIMS)?;
     claims.lock()?;
-    let link = Path::new(CLAIMS).join(format!(".shardtide-port-{port}"));
+    // Another network has other ports, and its clusters may not see our files, as a drill's don't.
+    let network = fs::metadata("/proc/self/ns/net").map_or(0, |namespace| namespace.ino());
+    let link = Path::new(CLAIMS).join(format!(".shardtide-port-{network}-{port}"));
     let ours = fs::read_link(&link).is_ok_and(|to| to == owner);
     let free = |port| is_free((Ipv4Addr::LOCALHOST, port).into());
     if link.exists() && !ours || !free(port) || !free(port + 1) {

@@ -16,7 +16,7 @@ use nix::{
 };
 use protocol::Grant;
 
-use crate::harness::{Blob, Cluster, Ledger, Ran, SMALL, eventually, files, nodes};
+use crate::harness::{Blob, Cluster, Ledger, Ran, SMALL, eventually, files, isolated, nodes};
 
 #[test]
 fn a_token_can_do_only_what_its_role_allows_until_it_is_revoked() {
@@ -148,6 +148,22 @@ fn a_gateway_keeps_its_port_or_says_that_it_has_moved() {
     assert!(up.stderr.contains("has moved"), "{}", up.stderr);
     up.ok();
     cluster.operate("put cluster/cluster.json").ok();
+}
+
+/// As a drill does, which has a `/dev/shm` of its own.
+#[test]
+fn a_cluster_in_another_network_leaves_alone_a_claim_whose_owner_it_cannot_see() {
+    if !isolated() {
+        return;
+    }
+    let cluster = Cluster::up(SMALL);
+    cluster.local("down").ok();
+    let script = r#"ip link set lo up && mount -t tmpfs hidden "$1" &&
+        "$0" local up --dir "$1/other" --detach $2 && "$0" local down --dir "$1/other""#;
+    let mut other = Command::new("unshare");
+    other.args(["--net", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_shardtide")]);
+    assert!(other.arg(cluster.path("cluster")).arg(SMALL).status().unwrap().success());
+    assert_ne!(Cluster::up(SMALL).listing().gateways, cluster.listing().gateways);
 }
 
 #[test]
