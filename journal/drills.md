@@ -26,10 +26,11 @@ on a 32-core machine that other work kept at a load average of 50 to 460, with o
 | 19 | the same, PostgreSQL | 641..646 | 26 | 164 | **none** |
 | 20 | 903190f, with L mended | 602, 647..658 | 48 | 358 | **none** |
 | 21 | 61dacaf | 659..670 | 40 | 328 | **none** |
+| 22 | 1661e5a | 671..682 | 44 | 330 | **none** |
 
 No run found a wrong byte, a false 404, a lost blob or a bad certificate. Runs 11 and 15 are hundreds that passed on one
 commit; their longest stalls were 6.2 and 3.2 s. Run 7 took 444 s, nine at a time, and 12 s of CPU a drill.
-Runs 18 to 21 kept their clusters in `/dev/shm`, while the host withheld a fifth to a half of the processors' time. Their longest stall was 3.7 s.
+Runs 18 to 22 kept their clusters in `/dev/shm`, while the host withheld a sixth to a half of the processors' time. Their longest stall was 3.7 s.
 
 ## In the system
 
