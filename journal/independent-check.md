@@ -250,3 +250,59 @@ The restores' acts now fail if a gateway is away before the rebuild.
 Now such a read must overlap an edit of the same name or blob, and a 503 must give that as its reason. Judged again, the records of round 2 show all 23, and no
 whole run of round 1 gains a failure. Round 3's runs had begun by then, so they were judged again too. Of 13,360 such reads in 401 to 404, four are still
 excused: each got a 503 because its blob "was certified only this moment".
+
+## The last round
+
+This time the source was read too, for the scrub and three changed tests. **It found five faults. Four are mended, and one is open. No run went
+through every act:** on this machine one would have taken 40 minutes or more. The host withheld about 35% of the processors, and the load reached 557.
+No run on these commits gave a wrong byte or denied a blob, and none refused or stalled a request, or missed a change's bound, within f.
+
+| new promise | act | check |
+| --- | --- | --- |
+| Replacing every node refuses nothing, though f of the leavers' shards fail. | `the_whole_fleet_is_replaced` | `changes_refuse_nothing` |
+| A backup from before such a switch is noticed, though only old nodes return. | `the_ledger_loses_a_switch` | `never_denied`, `a_restored_ledger_refuses` |
+| An unvouched ledger is advanced only with `--trust-ledger`, and then uploads work. | `the_ledger_has_to_be_trusted`, the restores | `an_unvouched_ledger_is_not_advanced` |
+| A local gateway keeps its port. | `a_port_is_taken`, the restores | `gateways_keep_their_ports` |
+| Copies and rebuilds keep to the rate, by the nodes' own counters, but for 2 s of reading and a few batches. | `repair_is_metered` | `repair_keeps_to_its_rate` |
+| Deleted, truncated and zeroed logs and indexes heal, and a clean `fsck` is true. | `files_are_wrecked`, `fsck_is_taken_at_its_word` | `still_readable` |
+
+Each of the three new checks caught its forgery. A small fleet can't show a helper saving up the whole 2 s, nor what the rebuilds' order gains.
+
+| commit | seed | ledger | acts | requests | result |
+| --- | --- | --- | --- | --- | --- |
+| 10ea54e | 500 | SQLite | all under load | 80,529 | kept; stopped before the last acts, at 7 GB of disk |
+| 10ea54e | 510 | SQLite | six new ones | 9,014 | kept |
+| 10ea54e | 512 | SQLite | two | 1,674 | **1: 16 blobs unreadable with 2f down** (steal 32%) |
+| 3264aae | 512 | SQLite | the same, now with index files | 1,463 | kept |
+| 3264aae | 520 | SQLite | the lost switch | 1,372 | kept |
+| 3264aae | 501 | PostgreSQL | 32 under load | 85,535 | **3: `fsck` took over 120 s** (42%) |
+| 3264aae | 502 | Patroni | most under load | 79,338 | **5: ahead of the rate; 4: broke off** (38%) |
+| 61dacaf less 903190f | 503 | SQLite | five under load, and most of the last | 13,846 | **4: ports moved, and broke off** (34%) |
+| 61dacaf less 903190f | 501 | PostgreSQL | 33 under load | 95,710 | kept; stopped for want of time |
+| 1661e5a | 503 | SQLite | rot, and the last five | 9,278 | kept |
+| 1661e5a | 502 | Patroni | seven | 7,820 | kept |
+
+As a control, 9dc44d5 played the lost switch three times. It advanced on the restored ledger (187 requests). With no advance asked for it passed (1,130),
+because the act uploaded before the gateways had heard of the switch. With that mended it denied the blob 138 times, and moved a port (310).
+
+1. **A log that was deleted under a running node went unnoticed.** The node read and appended through its descriptor, `fsck` was clean, and a restart
+   lost it all. An index did the same. Mended in 3264aae.
+2. **The scrub forgot rot only when its pass ended,** so a node that restarts more often than that never healed it. Found by reading; mended in 61dacaf.
+3. **A node that lost 800,000 slivers forgot them 64 to a commit,** and wrote 142 MB of log. Mended in 61dacaf. The act then took 63 s where it had broken
+   off at 162, but the damage that it drew was not the same: a zeroed log and deleted indexes, for two deleted logs.
+4. **A drill took other clusters' claims on ports,** since it shares `/tmp` and can't see their folders in `/dev/shm`. Mended in 1661e5a.
+5. **Open: two rebuilders got 41 and 49 MB ahead of a rate of 42 MB/s,** over some seconds. The check allows 16 MiB for "a few batches". A batch is paid
+   for when it is asked for, and 64 MiB may be under way, so a node that has fallen behind catches up. Counted from the start, both stayed about 130 MB
+   behind. The check's limit is unchanged, and can fail again. It held in the four other metered changes.
+
+### Three changed tests
+
+**`nothing_is_denied_while_every_witness_may_be_among_the_dead` was wrong, and is as strict as before.** With a pause of 4 s after the second or fourth node
+joins, the old test fails with `Ok(None)` on both databases: its five nodes then hold six or eight shards, which is enough to be believed. The new one
+passes, and fails if the rule is eased by one shard. Reading the census and the ledger's clock showed no other way to that answer.
+
+**`a_small_call_cannot_make_a_node_do_unbounded_work` is stricter.** It fails without any one of the three guards that it tries for symbols. By reading,
+one gap is left, open only to holders of the secret: lists of absent slivers are bounded for each call of a `Many`, but not for all 2,048 together.
+
+**`a_scrub_finds_whatever_a_read_would` was corrected rightly,** since that damage came after the pass. But it passed a scrub that forgets sound slivers,
+or that reads through the cache. Other tests now fail for each. A pass can't loop: every step moves on by a block, or takes from a finite set.

@@ -38,3 +38,8 @@ took 60 to 70 ms instead of 4 to 8. A node with a disk of its own asks it for a 
 
 The first test of it found a sliver that the pass had kept and a read then refused. The test's bad block was in an index file, and a
 checkpoint had written a good entry from memory onto that block after the pass. The test now saves every entry before it does the damage.
+
+[An independent check](independent-check.md#the-last-round) found three more, all mended. Rot that the walk saw was forgotten only when the pass ended; now
+it is read by name at once. A lost file's slivers were forgotten 64 to a commit, with a line of log each. And a file that was deleted while
+open went on being read and written, so a pass now opens every file afresh. What the walk can't see still waits for the end of the pass:
+a lost file, a lost header, and all in a read that met a bad sector.
