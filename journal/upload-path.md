@@ -72,8 +72,11 @@ So the crew is a pool after all, but is woken once for each batch of jobs, not f
 | | MB/s | ms to seal a stripe | to encode it | the gateway's CPU, s |
 | --- | --- | --- | --- | --- |
 | threads of its own (9dc44d5) | 1,594; 1,646 | 25; 27 | 49; 51 | 63; 63 |
-| **a pool** | 2,177; 2,305 | 7; 8 | 18; 16 | 58; 55 |
+| **a pool** (2104828) | 2,177; 2,305 | 7; 8 | 18; 16 | 58; 55 |
 | a pool, and 2.7 times the memory for stripes | 2,331; 2,255 | 7; 8 | 17; 17 | 54; 57 |
+
+That machine has AVX-512 and GFNI. On one without them, the later comparison had this version at 1.39 times the baseline's peak, and an earlier one without the pool at 1.42.
+The two didn't run side by side there, so the gain is shown on one machine only.
 
 **Wrong guesses,** both tested first: that the bound on memory was the queue (2,138 and 1,664 MB/s with more, against 1,522 and 1,291, but
 nothing once the threads were mended), and that BBR's pacing between our own processes was (1,747 and 1,778 with CUBIC, which we didn't
