@@ -30,11 +30,13 @@ reads wait for a silent node at all, since later ones see that it has been quiet
 
 A small read has since got [a cheaper hedge](read-path.md#a-lost-row).
 
-**Not mended: a new gateway on a starved machine.** It has no pace yet, so it waits only 20 ms. If many nodes are late at once, too few look
+**A new gateway on a starved machine.** It had no pace yet, so it waited only 20 ms. If many nodes are late at once, too few look
 well for the cheaper hedge, and a small read fetches its whole stripe. `a_range_is_exact_and_fetches_little_more_than_itself` failed so once at
 61dacaf, with 28.8 MB for a range of 1 MB, whose bytes were right. The host was withholding 20 to 40% of the processors' time, and up to 180 threads
 were waiting for the rest. Stopping every node for 200 ms gives the same 28.8 MB, for two reads, and then the pace has caught up.
-The test stands as it was. Two things might help: a longer first wait, and not hedging while more than 2f shards look late, when there is nobody better to ask.
+It failed again at 1661e5a, with 2.2 MB, which is what the cheaper hedge would add. The test stands as it was. The pace now begins at 200 ms and falls, so the first
+reads wait 0.8 s for a silent node. Those failures were too rare for a pass to prove the cure, and we haven't timed its cost.
+Not built: not hedging while more than 2f shards look late, when there is nobody better to ask.
 
 **Not tried.** Hedging at a percentile of each node's own latency, and a slow node as against a
 silent one.

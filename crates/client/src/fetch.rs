@@ -44,8 +44,15 @@ pub const FETCH_WITHIN: Duration = Duration::from_secs(15);
 const READ_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// How long fetches have been taking lately, in microseconds.
-#[derive(Default)]
 pub struct Pace(AtomicU64);
+
+/// Until it has timed some fetches, a gateway can't tell a late one from a slow fleet. So it begins
+/// by waiting most of a second, as TCP does, and has learnt better within a few hundred fetches.
+impl Default for Pace {
+    fn default() -> Pace {
+        Pace(AtomicU64::new(200_000))
+    }
+}
 
 impl Pace {
     fn note(&self, took: Duration) {
