@@ -76,4 +76,4 @@ outside it 9%, and AES-GCM 7%.
   instead (1551bda) means zeroing the buffer first, in safe code, and gained nothing: 0.84, 0.77 and 1.04 s for each GB of blobs,
   against 0.77, 0.80 and 0.90, alternately at a load of 50 to 105. Later the copy went after all, for one `set_len` in unsafe code.
 
-So none of this round's changes made a healthy read measurably cheaper.
+So none of these changes made a healthy read measurably cheaper.
