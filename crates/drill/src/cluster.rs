@@ -1,21 +1,18 @@
 //! A local cluster's processes, as `shardtide local` and its `cluster.json` show them.
 
-use std::{collections::HashSet, fs, path::PathBuf, time::Duration};
+use std::{collections::HashSet, fs, path::PathBuf};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use reqwest::Url;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
-use tokio::{
-    net::TcpStream,
-    process::Command,
-    time::{sleep, timeout},
-};
+use tokio::{net::TcpStream, process::Command};
 
 use crate::{
     clerks::S3,
-    operator::{Access, run},
+    operator::Access,
+    programs::{run, wait_for},
     schedule::{COORDINATORS, DEAD_AFTER, GATEWAYS, Role, Shape, Target},
 };
 
@@ -134,14 +131,4 @@ impl Process {
     fn is_running(&self) -> bool {
         self.pid().is_ok_and(|pid| rustix::process::test_kill_process(pid).is_ok())
     }
-}
-
-pub async fn wait_for(what: &str, done: impl AsyncFn() -> bool) -> Result<()> {
-    const PATIENCE: Duration = Duration::from_secs(30);
-    let poll = async {
-        while !done().await {
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    timeout(PATIENCE, poll).await.with_context(|| format!("waited {PATIENCE:?} for {what}"))
 }

@@ -20,7 +20,7 @@ use crate::{
     conductor::{HISTORY, conduct},
     faults, history,
     latency::Latencies,
-    operator,
+    programs,
     schedule::Kind,
 };
 
@@ -95,7 +95,7 @@ pub async fn run(args: Args) -> Result<()> {
     let alone = seeds.start() == seeds.end();
     ensure!(alone || args.ledger.is_none(), "drills can't share a ledger: give one seed");
     let mut probe = namespaces();
-    operator::run(probe.arg("true")).await.context("a drill needs namespaces of its own")?;
+    programs::run(probe.arg("true")).await.context("a drill needs namespaces of its own")?;
 
     let outcomes = stream::iter(seeds).map(|seed| args.isolate(seed));
     let outcomes = outcomes.buffer_unordered(args.parallel.get()).inspect_ok(|outcome| {
@@ -167,7 +167,7 @@ impl Args {
         // The drill's folder may be in /dev/shm, so it is put back afterwards.
         let setup = r#"ip link set lo up && cd "$0" && mount -t tmpfs drill /dev/shm &&
             mkdir -p "$0" && mount --no-canonicalize --bind . "$0""#;
-        operator::run(Command::new("sh").args(["-c", setup]).arg(std::path::absolute(&self.dir)?))
+        programs::run(Command::new("sh").args(["-c", setup]).arg(std::path::absolute(&self.dir)?))
             .await?;
         let mut kinds = Kind::value_variants().to_vec();
         kinds.retain(|kind| !self.without.contains(kind));

@@ -57,7 +57,7 @@ pub async fn conduct(
     let Listing { access, s3, .. } = cluster.listing()?;
     let load = Load::new(&access, 6, recorder.clone())?;
     let operator = Operator::new(program, access.clone());
-    let clerks = Clerks::hire(&operator, (access, s3), recorder.clone(), seed).await?;
+    let clerks = Clerks::hire(&operator, access, s3, recorder.clone(), seed).await?;
     let status = watch::Sender::new(operator.status().await?);
     let saboteur = Saboteur {
         cluster: &cluster,

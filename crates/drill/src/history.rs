@@ -67,7 +67,7 @@ pub enum Event {
         at: Moment,
         name: String,
     },
-    /// What `shardtide verify` made of a certificate, as it was given or with a digit changed.
+    /// What `shardtide verify` made of a certificate, as it was given or with another ID in it.
     Verified {
         id: String,
         altered: bool,
@@ -219,7 +219,7 @@ pub struct Deed {
 #[serde(rename_all = "snake_case")]
 pub enum Act {
     Wrote(Option<u64>),
-    /// It got no answer, or was told to try later.
+    /// It got no answer, or was told to try later, so it may take effect at any time or never.
     MayWrite(Option<u64>),
     Saw(Option<u64>),
     WrongBytes,

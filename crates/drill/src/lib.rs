@@ -15,6 +15,7 @@ mod history;
 mod latency;
 mod load;
 mod operator;
+mod programs;
 mod schedule;
 
 use std::{ops::RangeInclusive, str::FromStr};

@@ -17,7 +17,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::history::{Event, Node, Recorder, Sample, now};
+use crate::{
+    history::{Event, Node, Recorder, Sample, now},
+    programs::text,
+};
 
 const TRY_LATER: i32 = 75;
 /// Far longer than any outage that a drill causes.
@@ -164,18 +167,4 @@ impl Operator {
         ensure!(output.status.success() || args == ["fsck"], complaint());
         serde_json::from_slice(&output.stdout).with_context(complaint).map(Some)
     }
-}
-
-/// Runs a command to its end, and returns what it printed.
-pub async fn run(command: &mut Command) -> Result<String> {
-    let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
-    let output =
-        output.with_context(|| format!("can't run {:?}", command.as_std().get_program()))?;
-    let (status, said) = (output.status, text(&output.stderr));
-    ensure!(status.success(), "{:?} failed with {status}: {said}", command.as_std());
-    Ok(text(&output.stdout))
-}
-
-fn text(bytes: &[u8]) -> String {
-    String::from_utf8_lossy(bytes).trim().to_owned()
 }

@@ -1,20 +1,18 @@
 //! Holds a history against each promise. It does no I/O.
 
 mod answers;
+mod ending;
 mod names;
+mod retirements;
 #[cfg(test)]
 mod tests;
 mod timing;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    fmt,
-    time::Duration,
-};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::Serialize;
 
-use crate::history::{self, Event, Request, Sample};
+use crate::history::{self, Event};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -77,8 +75,8 @@ impl Verdict {
         answers::check(events, self);
         names::check(events, self);
         timing::check(events, max_stall.as_secs_f64(), self);
-        self.check_retirements(events);
-        self.check_ending(events);
+        retirements::check(events, self);
+        ending::check(events, self);
 
         let epochs = || history::samples(events).map(|sample| sample.epoch);
         self.changes += (epochs().max().unwrap_or(0) - epochs().min().unwrap_or(0)) as usize;
@@ -102,74 +100,6 @@ impl Verdict {
         let findings = self.promises.entry(promise).or_default();
         findings.checks += 1;
         findings.violations.extend((!kept).then(otherwise));
-    }
-
-    /// A drill wipes each node as soon as it is called retired, so one that was still needed also
-    /// shows as a loss. But the code hides small losses, so the claim is checked as well.
-    fn check_retirements(&mut self, events: &[Event]) {
-        let (mut shards, mut left_in) = (HashMap::new(), HashMap::new());
-        let mut before = &Sample::default();
-        for sample in history::samples(events) {
-            for node in &sample.nodes {
-                let held = shards.insert(&node.name, node.shards).unwrap_or(0);
-                if node.state == "active" || node.state == "joining" {
-                    left_in.remove(&node.name);
-                    continue;
-                }
-                let left_in = *left_in.entry(&node.name).or_insert(sample.epoch);
-                if node.is_retired() {
-                    // One that an earlier change left with old copies may be released in any calm,
-                    // and so in the last instant of one, unseen.
-                    let needed = match before.changing {
-                        true => before.epoch == sample.epoch,
-                        false => before.epoch + 1 == sample.epoch && left_in >= before.epoch,
-                    };
-                    let early = held > 0 && sample.changing && needed;
-                    self.expect(Promise::RetiredCanBeWiped, node.shards == 0 && !early, || {
-                        format!("{node:?} before the change to epoch {} let it go", sample.epoch)
-                    });
-                }
-            }
-            before = sample;
-        }
-    }
-
-    fn check_ending(&mut self, events: &[Event]) {
-        let succeeded = |wanted: fn(Request) -> bool| -> BTreeSet<_> {
-            let matching = history::operations(events).filter(|op| wanted(op.request));
-            matching.filter(|op| op.succeeded()).map(|op| &op.id).collect()
-        };
-        let saved = succeeded(|request| matches!(request, Request::Put(how) if how.should_save()));
-        let read_back = succeeded(|request| request == Request::ReadBack);
-        let ended = matches!(events.last(), Some(Event::Ended));
-        self.expect(Promise::ReadableAtEnd, ended && !saved.is_empty(), || {
-            "the run saved nothing, or broke off before it had read everything back".into()
-        });
-        for id in saved.iter().filter(|_| ended) {
-            self.expect(Promise::ReadableAtEnd, read_back.contains(id), || format!("{id} is not"));
-        }
-        for event in events {
-            match event {
-                Event::Verified { id, altered, accepted } => {
-                    self.expect(Promise::CertificatesVerify, altered != accepted, || {
-                        let did = if *altered { "accepted a forged" } else { "refused the" };
-                        format!("`verify` {did} certificate of {id}")
-                    });
-                }
-                &Event::Fsck { blobs, degraded, unreadable } => {
-                    let clean = degraded == 0 && unreadable == 0 && blobs >= saved.len() as u64;
-                    self.expect(Promise::FsckClean, clean, || {
-                        format!("{event:?}, with {} blobs certified", saved.len())
-                    });
-                }
-                Event::Ledger { .. } => self.expect(Promise::NoProcessDies, true, String::new),
-                Event::Died { name, .. } => {
-                    self.expect(Promise::NoProcessDies, false, || format!("{name} died"));
-                }
-                Event::Remark { text } => self.remarks.push(text.clone()),
-                _ => {}
-            }
-        }
     }
 }
 

@@ -11,7 +11,8 @@ pub fn check(events: &[Event], verdict: &mut Verdict) {
         match event {
             Event::Deed(deed) => places.entry(&deed.place).or_default().push(deed),
             Event::Settled { name, readable } => {
-                verdict.expect(Promise::ReadableAtEnd, *readable, || format!("{name} is not"));
+                verdict
+                    .expect(Promise::ReadableAtEnd, *readable, || format!("{name} got no answer"));
             }
             &Event::Dropped { size, status } => {
                 let saved = places.values().flatten().any(|it| it.act == Act::Wrote(Some(size)));

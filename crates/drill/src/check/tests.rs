@@ -2,7 +2,7 @@
 
 use super::{Promise::*, *};
 use crate::{
-    history::{Answer, Attempt, Fault, Manner, Moment, Node, Operation, Span},
+    history::{Answer, Attempt, Fault, Manner, Moment, Node, Operation, Request, Sample, Span},
     schedule::{Kind, Role, Stage},
 };
 

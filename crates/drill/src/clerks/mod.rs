@@ -58,7 +58,8 @@ pub struct Clerks {
 impl Clerks {
     pub async fn hire(
         operator: &Operator,
-        (access, s3): (Access, S3),
+        access: Access,
+        s3: S3,
         recorder: Arc<Recorder>,
         seed: u64,
     ) -> Result<Clerks> {
@@ -178,18 +179,15 @@ impl Clerks {
         size: Option<u64>,
         request: impl Future<Output = Option<Reply>>,
     ) -> Option<()> {
-        self.names.lock().extend(place.starts_with(BUCKET).then(|| place.into()));
+        let is_name = place.starts_with(BUCKET);
+        self.names.lock().extend(is_name.then(|| place.into()));
         self.sizes.lock().extend(size);
         let began = now();
         let act = match request.await {
             None => Act::MayWrite(size),
             Some(Reply { status: 200..300, .. }) => Act::Wrote(size),
             // The hold had gone already, and its blob too.
-            Some(Reply { status: 404 | 410, .. })
-                if !place.starts_with(BUCKET) && size.is_none() =>
-            {
-                Act::Saw(None)
-            }
+            Some(Reply { status: 404 | 410, .. }) if !is_name && size.is_none() => Act::Saw(None),
             Some(reply) => refused(&reply),
         };
         let done = matches!(act, Act::Wrote(_));

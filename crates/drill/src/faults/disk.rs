@@ -15,8 +15,8 @@ use tokio::process::{Child, Command};
 
 use crate::{
     Dice,
-    cluster::{Process, wait_for},
-    operator::run,
+    cluster::Process,
+    programs::{run, wait_for},
 };
 
 pub async fn empty(dir: &Path) -> Result<()> {

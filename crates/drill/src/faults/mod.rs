@@ -26,7 +26,8 @@ use crate::{
     cluster::{Cluster, Process},
     history::{Event, Fault, Recorder, now},
     load::{Content, Load},
-    operator::{Status, run},
+    operator::Status,
+    programs::run,
     schedule::{Blow, Kind, Role, Target},
 };
 

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{RngExt, seq::IndexedRandom};
 use tokio::process::Command;
 
-use crate::{Dice, cluster::Process, operator::run, schedule::Role};
+use crate::{Dice, cluster::Process, programs::run, schedule::Role};
 
 /// A table of rules that drop packets. A process has one fault at a time, so it names the table.
 pub struct Cut(String);
