@@ -40,9 +40,10 @@ pub fn check(events: &[Event], verdict: &mut Verdict) {
 /// A read may see a write that began before the read ended, unless something else was written or
 /// seen wholly between the two.
 fn may_see(deeds: &[&Deed], read: &Deed, seen: Option<u64>) -> bool {
+    let done_by = first_seen_if_unique(deeds, seen).unwrap_or(Moment::INFINITY);
     let writes = deeds.iter().filter(|it| it.began < read.ended).filter_map(|it| match it.act {
-        Act::Wrote(size) if size == seen => Some(it.ended),
-        Act::MayWrite(size) if size == seen => Some(Moment::INFINITY),
+        Act::Wrote(size) if size == seen => Some(it.ended.min(done_by)),
+        Act::MayWrite(size) if size == seen => Some(done_by),
         _ => None,
     });
     let mut ends = writes.chain(seen.is_none().then_some(Moment::NEG_INFINITY));
@@ -50,6 +51,14 @@ fn may_see(deeds: &[&Deed], read: &Deed, seen: Option<u64>) -> bool {
         let mut between = deeds.iter().filter(|it| written < it.began && it.ended < read.began);
         !between.any(|it| matches!(it.act, Act::Wrote(size) | Act::Saw(size) if size != seen))
     })
+}
+
+/// If only one write had this blob, it had taken effect when a read first saw it, answered or not.
+fn first_seen_if_unique(deeds: &[&Deed], blob: Option<u64>) -> Option<Moment> {
+    let writes = [Act::Wrote(blob), Act::MayWrite(blob)];
+    let unique = blob.is_some() && deeds.iter().filter(|it| writes.contains(&it.act)).count() == 1;
+    let sightings = deeds.iter().filter(|it| unique && it.act == Act::Saw(blob));
+    sightings.map(|it| it.ended).reduce(Moment::min)
 }
 
 #[cfg(test)]
@@ -75,6 +84,8 @@ mod tests {
             &[(0, 1, Wrote(a)), (2, 3, Wrote(None)), (4, 5, Saw(a))],
             &[(0, 1, Wrote(a)), (2, 9, MayWrite(b)), (3, 4, Saw(b)), (5, 6, Saw(a))],
             &[(0, 1, Saw(a)), (2, 3, Wrote(a))],
+            &[(0, 1, MayWrite(a)), (2, 3, Saw(a)), (4, 5, Wrote(b)), (6, 7, Saw(a))],
+            &[(0, 9, Wrote(a)), (0, 9, Wrote(b)), (1, 2, Saw(a)), (3, 4, Saw(b)), (5, 6, Saw(a))],
         ] {
             assert_eq!(violations(history, None), 1, "{history:?}");
         }
@@ -92,6 +103,13 @@ mod tests {
         for history in [
             &[(0, 3, Wrote(a)), (1, 2, Saw(None)), (1, 2, Saw(a))][..],
             &[(0, 1, MayWrite(a)), (2, 3, Wrote(b)), (4, 5, Saw(b)), (6, 7, Saw(a))],
+            &[
+                (0, 1, Wrote(a)),
+                (2, 3, Saw(a)),
+                (4, 5, Wrote(b)),
+                (6, 7, MayWrite(a)),
+                (8, 9, Saw(a)),
+            ],
         ] {
             assert_eq!(violations(history, None), 0, "{history:?}");
         }

@@ -176,6 +176,19 @@ fn a_stall_is_excused_only_by_its_gateway_or_the_whole_ledger() {
 }
 
 #[test]
+fn a_slow_upload_is_excused_only_while_it_is_sending() {
+    let refused_until = |end: u8| {
+        let refused = (2..end).map(|at| attempt(at.into(), f64::from(at) + 0.1, refusal(503)));
+        let taken = attempt(end.into(), f64::from(end) + Manner::DAWDLE_SECONDS, saved("a"));
+        let (request, attempts) = (Request::Put(Manner::Slow), refused.chain([taken]).collect());
+        let operation = Operation { due: 2.0, id: "a".into(), size: SIZE, request, attempts };
+        broken_by([Event::Operation(operation)])
+    };
+    assert_eq!(refused_until(10), []);
+    assert_eq!(refused_until(20), [BoundedStalls]);
+}
+
+#[test]
 fn a_change_that_overruns() {
     let running_until = |at| vec![sample(10.0, 2, true, None), sample(at, 2, true, None)];
     assert_eq!(broken_by(running_until(29.0)), []);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Promise, Verdict};
 use crate::{
-    history::{self, Event, Fault, Manner, Moment, Operation, Request},
+    history::{self, Attempt, Event, Fault, Manner, Moment, Operation, Request},
     schedule::{Kind, Role},
 };
 
@@ -27,8 +27,9 @@ fn check_stall(op: &Operation, outages: &Outages, max_stall: f64, verdict: &mut 
     let excused = |at: Moment| {
         // A pause between attempts belongs to the one before it.
         let attempt = op.attempts.iter().rfind(|attempt| attempt.began <= at);
+        let dawdling = |it: &Attempt| at < it.ended.min(it.began + dawdle);
         outages.ledger(at)
-            || attempt.is_some_and(|it| at < it.began + dawdle || outages.gateway(&it.gateway, at))
+            || attempt.is_some_and(|it| dawdling(it) || outages.gateway(&it.gateway, at))
     };
     let stall = seconds_between(op.due, op.last().ended, excused);
     verdict.longest_stall_seconds = verdict.longest_stall_seconds.max(stall);

@@ -153,9 +153,11 @@ impl Clerks {
         let list = format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>");
         let complete = async {
             let path = format!("{name}?{upload}");
-            let reply = self.desk.s3(Method::POST, &path, None, list.into()).await;
-            // A slow completion says 200 before it knows.
-            reply.filter(|it| it.element("Code") != Some("ServiceUnavailable"))
+            let reply = self.desk.s3(Method::POST, &path, None, list.into()).await?;
+            // A slow completion says 200 before it knows, and then puts any error in the body.
+            let put_off =
+                reply.status == 200 && reply.element("Code") == Some("ServiceUnavailable");
+            (!put_off).then_some(reply)
         };
         self.write(name, Some(size), complete).await
     }
@@ -185,7 +187,9 @@ impl Clerks {
         let began = now();
         let act = match request.await {
             None => Act::MayWrite(size),
-            Some(Reply { status: 200..300, .. }) => Act::Wrote(size),
+            Some(reply @ Reply { status: 200..300, .. }) if reply.element("Code").is_none() => {
+                Act::Wrote(size)
+            }
             // The hold had gone already, and its blob too.
             Some(Reply { status: 404 | 410, .. }) if !is_name && size.is_none() => Act::Saw(None),
             Some(reply) => refused(&reply),
