@@ -1,27 +1,21 @@
 //! A disk that stops answering, or fails every read, under a node that goes on beating. No signal
 //! can do that to a process, so this cluster runs in one.
 
+mod rig;
+
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use client::Client;
-use coordinator::Coordinator;
 use node::Node;
-use protocol::{
-    Code, Secret,
-    fleet::Settings,
-    report::{Fsck, NodeState},
-    to_coordinator::{Advance, GetStatus, Retire},
-};
+use protocol::{report::Fsck, to_coordinator::Retire};
+use rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
 use store::{Cache, Disk, File, OsDisk};
 use tokio::{
-    net::TcpListener,
     sync::{OwnedRwLockWriteGuard, RwLock},
-    time::{sleep, timeout},
+    time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 use wire::Network;
-
-const ADVANCE: Advance = Advance { from: None, supersede: true, trust_ledger: false };
 
 /// Reads wait for as long as the gate is locked, and fail if it then says so.
 struct Gated<T> {
@@ -92,11 +86,6 @@ impl File for Gated<Arc<dyn File>> {
     }
 }
 
-async fn listen() -> (String, TcpListener) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    (listener.local_addr().unwrap().to_string(), listener)
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_successor_rebuilds_what_a_hung_disk_cannot_hand_over() {
     with_a_sick_leaver(Some, hand_over).await;
@@ -125,25 +114,14 @@ type Locked = OwnedRwLockWriteGuard<bool>;
 
 /// Saves a blob, sickens the disk of the node called `leaver`, and starts one to succeed it.
 async fn with_a_sick_leaver(sicken: fn(Locked) -> Option<Locked>, then: impl AsyncFnOnce(&Client)) {
-    let (dir, secrets) = (tempfile::tempdir().unwrap(), Secret([1; 32]).into());
+    let (dir, secrets) = (tempfile::tempdir().unwrap(), SECRET.into());
     let (network, stop) = (Network::new(&secrets), CancellationToken::new());
     let dead_after = Duration::from_secs(10);
-    let config = coordinator::Config {
-        ledger: format!("sqlite://{}/ledger", dir.path().display()),
-        code: Code::new(4, 1).unwrap(),
-        settings: Settings { repair_rate: 1 << 30, dead_after, auto_epoch: None },
-    };
-    let (address, listener) = listen().await;
-    let coordinators = [address];
-    let coordinator = Coordinator::open(config, &secrets, network.clone()).await.unwrap();
-    tokio::spawn(coordinator.run(listener, stop.clone()));
+    let coordinators = start_coordinator(dir.path(), dead_after, &network, &stop).await;
     let start = async |name: &str| {
-        let (address, listener) = listen().await;
-        let (name, domain, gate) =
-            (name.to_owned(), name.to_owned(), Arc::<RwLock<bool>>::default());
-        let (data_dir, coordinators) = (dir.path().join(&name), coordinators.to_vec());
-        let disk = Gated { inner: OsDisk::new(&data_dir), gate: gate.clone() };
-        let config = node::Config { name, data_dir, address, domain, capacity: None, coordinators };
+        let (config, listener) = place_node(dir.path(), name.into(), coordinators.clone()).await;
+        let gate = Arc::<RwLock<bool>>::default();
+        let disk = Gated { inner: OsDisk::new(&config.data_dir), gate: gate.clone() };
         let node = Node::open_on(disk, config, &secrets, network.clone()).unwrap();
         tokio::spawn(node.clone().run(listener, stop.clone()));
         node.wait_until_joined().await;
@@ -173,10 +151,5 @@ async fn with_a_sick_leaver(sicken: fn(Locked) -> Option<Locked>, then: impl Asy
 async fn hand_over(client: &Client) {
     client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     client.call(&ADVANCE).await.unwrap();
-    let retired = async {
-        while client.call(&GetStatus).await.unwrap().nodes[0].state != NodeState::Retired {
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    timeout(Duration::from_secs(60), retired).await.expect("the successor becomes ready");
+    await_retirement(client, 1).await;
 }

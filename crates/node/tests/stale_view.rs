@@ -1,6 +1,8 @@
 //! Whom a gateway has witness a tick when its view is out of date. A process can't be kept from
 //! hearing the news, so this cluster runs in one, and its gateway hears only when it asks.
 
+mod rig;
+
 use std::{
     sync::{Arc, mpsc},
     thread,
@@ -8,34 +10,27 @@ use std::{
 };
 
 use client::Client;
-use coordinator::Coordinator;
 use node::Node;
 use protocol::{
-    Code, ContentId, Secret, Secrets,
+    ContentId,
     catalog::{Keep, Keeper},
-    fleet::Settings,
-    report::NodeState,
-    to_coordinator::{Advance, GetStatus, Retire},
+    to_coordinator::Retire,
 };
+use rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
 use tempfile::TempDir;
 use tokio::{
-    net::TcpListener,
     runtime::{Builder, Handle},
     sync::oneshot,
-    time::{sleep, timeout},
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::Network;
-
-const SECRET: Secret = Secret([1; 32]);
-const ADVANCE: Advance = Advance { from: None, supersede: true, trust_ledger: false };
 
 /// A backup from just before the hold would wait for the new committee, not for those who left.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_gateway_that_has_missed_a_switch_does_not_make_do_with_the_old_witnesses() {
     let cluster = Cluster::about_to_be_replaced().await;
     cluster.gateway.call(&ADVANCE).await.unwrap();
-    cluster.await_retirement().await;
+    await_retirement(&cluster.gateway, cluster.leavers.len()).await;
 
     let frozen = freeze(&cluster.successors).await;
     let refusal = cluster.hold_again().await.expect_err("only retired nodes answer");
@@ -54,7 +49,7 @@ async fn retired_nodes_can_be_unplugged_before_a_gateway_has_heard_that_they_are
     cluster.gateway.call(&ADVANCE).await.unwrap();
     assert_eq!(cluster.gateway.refresh_view().await.unwrap().fleet.witnesses().len(), 2);
     drop(unaware);
-    cluster.await_retirement().await;
+    await_retirement(&cluster.gateway, cluster.leavers.len()).await;
 
     let _unplugged = freeze(&cluster.leavers).await;
     cluster.hold_again().await.unwrap();
@@ -73,18 +68,9 @@ struct Cluster {
 impl Cluster {
     /// It has a blob, and the next change will replace every node. Nobody ever counts as dead.
     async fn about_to_be_replaced() -> Cluster {
-        let (dir, secrets) = (tempfile::tempdir().unwrap(), Secrets::from(SECRET));
-        let (network, stop) = (Network::new(&secrets), CancellationToken::new());
-        let dead_after = Duration::from_secs(3600);
-        let config = coordinator::Config {
-            ledger: format!("sqlite://{}/ledger", dir.path().display()),
-            code: Code::new(4, 1).unwrap(),
-            settings: Settings { repair_rate: 1 << 30, dead_after, auto_epoch: None },
-        };
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let coordinators = [listener.local_addr().unwrap().to_string()];
-        let coordinator = Coordinator::open(config, &secrets, network.clone()).await.unwrap();
-        tokio::spawn(coordinator.run(listener, stop.clone()));
+        let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+        let (network, dead_after) = (Network::new(&SECRET.into()), Duration::from_secs(3600));
+        let coordinators = start_coordinator(dir.path(), dead_after, &network, &stop).await;
         let names = |role| Vec::from_iter((0..4).map(|nth| format!("{role}-{nth}")));
         let start = async |role| {
             let start = |name| start_node(name, &dir, &coordinators, stop.clone());
@@ -114,16 +100,6 @@ impl Cluster {
         Cluster { gateway, blob, leavers, successors, _running: stop.drop_guard(), _dir: dir }
     }
 
-    async fn await_retirement(&self) {
-        let nodes = async || self.gateway.call(&GetStatus).await.unwrap().nodes;
-        let retired = async {
-            while nodes().await[..4].iter().any(|node| node.state != NodeState::Retired) {
-                sleep(Duration::from_millis(100)).await;
-            }
-        };
-        timeout(Duration::from_secs(60), retired).await.expect("the change finishes");
-    }
-
     async fn hold_again(&self) -> client::Result<()> {
         let keep = Keep { id: self.blob, source: None, keeper: Keeper::Hold("another".into()) };
         self.gateway.keep(keep).await.map(drop)
@@ -136,12 +112,10 @@ async fn start_node(
     coordinators: &[String],
     stop: CancellationToken,
 ) -> Handle {
-    let (data_dir, domain) = (dir.path().join(&name), name.clone());
-    let (coordinators, (joined, has_joined)) = (coordinators.to_vec(), oneshot::channel());
+    let (dir, coordinators) = (dir.path().to_owned(), coordinators.to_vec());
+    let (secrets, (joined, has_joined)) = (SECRET.into(), oneshot::channel());
     let run = async move {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, secrets) = (listener.local_addr().unwrap().to_string(), SECRET.into());
-        let config = node::Config { name, data_dir, address, domain, capacity: None, coordinators };
+        let (config, listener) = place_node(&dir, name, coordinators).await;
         let node = Node::open(config, &secrets, Network::new(&secrets)).unwrap();
         let running = tokio::spawn(node.clone().run(listener, stop));
         node.wait_until_joined().await;

@@ -1,0 +1,66 @@
+//! The parts of a cluster that runs in one process: four shards, of which one may fail.
+
+use std::{path::Path, time::Duration};
+
+use client::Client;
+use coordinator::Coordinator;
+use protocol::{
+    Code, Secret,
+    fleet::Settings,
+    report::NodeState,
+    to_coordinator::{Advance, GetStatus},
+};
+use tokio::{
+    net::TcpListener,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+use wire::Network;
+
+pub const SECRET: Secret = Secret([1; 32]);
+pub const ADVANCE: Advance = Advance { from: None, supersede: true, trust_ledger: false };
+
+/// Gives its address, as the list that nodes and clients take.
+pub async fn start_coordinator(
+    dir: &Path,
+    dead_after: Duration,
+    network: &Network,
+    stop: &CancellationToken,
+) -> Vec<String> {
+    let config = coordinator::Config {
+        ledger: format!("sqlite://{}/ledger", dir.display()),
+        code: Code::new(4, 1).unwrap(),
+        settings: Settings { repair_rate: 1 << 30, dead_after, auto_epoch: None },
+    };
+    let (address, listener) = listen().await;
+    let coordinator = Coordinator::open(config, &SECRET.into(), network.clone()).await.unwrap();
+    tokio::spawn(coordinator.run(listener, stop.clone()));
+    vec![address]
+}
+
+/// What a node needs to run, in a folder and a failure domain of its own.
+pub async fn place_node(
+    dir: &Path,
+    name: String,
+    coordinators: Vec<String>,
+) -> (node::Config, TcpListener) {
+    let (address, listener) = listen().await;
+    let (data_dir, domain) = (dir.join(&name), name.clone());
+    (node::Config { name, data_dir, address, domain, capacity: None, coordinators }, listener)
+}
+
+/// Waits until this many of the nodes, the first to have joined, are retired.
+pub async fn await_retirement(client: &Client, leavers: usize) {
+    let nodes = async || client.call(&GetStatus).await.unwrap().nodes;
+    let retired = async {
+        while nodes().await[..leavers].iter().any(|node| node.state != NodeState::Retired) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), retired).await.expect("the change finishes");
+}
+
+async fn listen() -> (String, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    (listener.local_addr().unwrap().to_string(), listener)
+}
