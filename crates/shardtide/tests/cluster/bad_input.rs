@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::{Shutdown, TcpStream},
+    net::TcpStream,
 };
 
 use protocol::{
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use wire::Network;
 
-use crate::harness::{Blob, Cluster, FOREVER, Ran, SMALL, files, nodes};
+use crate::harness::{Blob, Cluster, Ran, SMALL, cut_upload, files, nodes};
 
 #[track_caller]
 fn assert_problem(request: RequestBuilder, status: u16) {
@@ -55,21 +55,6 @@ fn wrong_ids_ranges_and_tokens() {
     assert_eq!(fs::read_dir(cluster.path("")).unwrap().count(), 2, "a failed get left a file");
     assert_eq!(cluster.status().blobs, 1);
     cluster.read_back(&[saved]);
-}
-
-/// Sends the beginning of an upload and hangs up. Gives whatever the gateway answers.
-pub fn cut_upload(cluster: &Cluster, framing: &str, part: &[u8]) -> String {
-    let listing = cluster.listing();
-    let mut socket = TcpStream::connect(&listing.gateways[0]["http://".len()..]).unwrap();
-    let head =
-        format!("PUT /v1/blobs HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {}", listing.token);
-    write!(socket, "{head}\r\n{framing}").unwrap();
-    socket.write_all(part).unwrap();
-    socket.shutdown(Shutdown::Write).unwrap();
-    let mut answer = String::new();
-    socket.set_read_timeout(Some(FOREVER)).unwrap();
-    socket.read_to_string(&mut answer).unwrap();
-    answer
 }
 
 #[test]

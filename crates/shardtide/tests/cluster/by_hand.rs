@@ -15,9 +15,7 @@ fn a_fleet_started_by_hand_serves_https() {
     };
     // No local cluster has addresses that begin 127.255.
     let ip = format!("127.255.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
-    let tls = rcgen::generate_simple_self_signed([ip.clone()]).unwrap();
-    fs::write(machine.path("chain.pem"), tls.cert.pem()).unwrap();
-    fs::write(machine.path("key.pem"), tls.signing_key.serialize_pem()).unwrap();
+    machine.self_sign(&ip, "chain.pem", "key.pem");
 
     machine.run("secret secret").ok();
     let join = format!("--secret-file secret --coordinators {ip}:7410");

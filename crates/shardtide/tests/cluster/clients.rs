@@ -1,12 +1,11 @@
 //! The tools that editors have, against a cluster that is in the middle of a change, and has lost
 //! a leaving node to a crash.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use protocol::report::NodeState;
-use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, Ledger, Ran, nodes};
+use crate::harness::{Blob, Cluster, Ledger, nodes, shell};
 
 on_both_ledgers!(boto3_is_answered_as_s3_would);
 
@@ -24,31 +23,6 @@ fn during_a_change(ledger: Ledger, work: impl FnOnce(&Cluster)) -> Cluster {
     cluster.await_state(&nodes(1..2), NodeState::Retired);
     cluster.wipe(&nodes(1..2));
     cluster
-}
-
-/// Runs a script that stops at the first failure, with every tool pointed at the cluster.
-#[track_caller]
-pub fn shell(cluster: &Cluster, script: &str) -> String {
-    let listing = fs::read(cluster.path("cluster/cluster.json")).unwrap();
-    let s3 = &serde_json::from_slice::<Value>(&listing).unwrap()["s3"];
-    let program = std::path::Path::new(env!("CARGO_BIN_EXE_shardtide"));
-    let path =
-        format!("{}:{}", program.parent().unwrap().display(), std::env::var("PATH").unwrap());
-    let settings = [
-        ("AWS_ENDPOINT_URL", &s3["endpoints"][0]),
-        ("AWS_ACCESS_KEY_ID", &s3["access_key"]),
-        ("AWS_SECRET_ACCESS_KEY", &s3["secret_key"]),
-        ("AWS_DEFAULT_REGION", &s3["region"]),
-        ("RCLONE_S3_ENDPOINT", s3["endpoints"].as_array().unwrap().last().unwrap()),
-    ];
-    let mut bash = Command::new("bash");
-    bash.args(["-euxo", "pipefail", "-c", script]).current_dir(cluster.path(""));
-    bash.envs(cluster.command("").get_envs().map(|(name, value)| (name, value.unwrap())));
-    bash.envs(settings.map(|(name, value)| (name, value.as_str().unwrap())));
-    bash.env("PATH", path).env("CLUSTER", cluster.path("cluster")).env("no_proxy", "*");
-    // The tester's own settings are to play no part.
-    bash.env("AWS_CONFIG_FILE", cluster.path("aws-config")).env("RCLONE_CONFIG", "/dev/null");
-    Ran::of(bash.env_remove("AWS_PROFILE").env_remove("AWS_CA_BUNDLE")).ok()
 }
 
 /// The cases are in `tests/s3`.
@@ -71,7 +45,8 @@ fn the_aws_cli_and_rclone_keep_a_folder_in_step() {
         let aws = r#"
             aws s3 mb s3://reels
             aws s3 sync day s3://reels/aws
-            test -z "$(aws s3 sync day s3://reels/aws)"
+            again=$(aws s3 sync day s3://reels/aws)
+            test -z "$again"
             test "$(aws s3 ls s3://reels/aws/ | awk '{print $NF}' | xargs)" = "b/ empty master.mov"
             aws s3 cp s3://reels/aws/master.mov s3://reels/copy.mov
             aws s3 cp s3://reels/copy.mov copy.mov
@@ -118,7 +93,8 @@ fn ffmpeg_seeks_in_a_video_and_fetches_little_of_it() {
         let seek = r#"
             test "$(ffprobe -v error -show_entries format=duration -of csv=p=0 $(<url))" = 40.000000
             frame() { ffmpeg -v debug -ss 30 -i "$1" -frames:v 1 -f md5 - 2>log; }
-            test "$(frame film.mp4)" = "$(frame $(<url))"
+            original=$(frame film.mp4 | grep MD5)
+            test "$original" = "$(frame $(<url))"
             grep -oP 'Statistics: \K\d+(?= bytes read)' log"#;
         let taken: u64 = shell(cluster, seek).trim().parse().unwrap();
         let fetched = read_by_nodes() - before;

@@ -6,10 +6,7 @@ use protocol::catalog::{Listed, Standing};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::{
-    clients::shell,
-    harness::{Blob, Cluster, Ledger, eventually, nodes},
-};
+use crate::harness::{Blob, Cluster, Ledger, eventually, nodes, shell};
 
 on_both_ledgers!(a_blob_goes_once_nothing_keeps_it, deleting_never_loses_what_was_promised);
 

@@ -4,21 +4,14 @@ use std::{fs, thread, time::Instant};
 
 use parking_lot::Mutex;
 use protocol::report::NodeState;
-use reqwest::{Method, blocking::Response};
+use reqwest::Method;
 
-use crate::harness::{Blob, Cluster, Ledger, eventually, nodes, wait_for};
+use crate::harness::{Blob, Cluster, Ledger, assert_try_later, eventually, nodes, wait_for};
 
 on_both_ledgers!(
     killing_everything_under_load_loses_nothing,
     without_a_coordinator_nothing_is_denied
 );
-
-#[track_caller]
-pub fn assert_try_later(response: Response) {
-    assert_eq!(response.status(), 503);
-    assert!(response.headers().contains_key("retry-after"));
-    assert_eq!(response.headers()["content-type"], "application/problem+json");
-}
 
 fn service_ends_by_stages(fail: fn(&Cluster, &[String]), revive: fn(&Cluster, &[String])) {
     let cluster = Cluster::up("");

@@ -2,10 +2,7 @@
 
 use protocol::report::NodeState;
 
-use crate::{
-    bad_input::cut_upload,
-    harness::{Blob, Cluster, eventually, nodes},
-};
+use crate::harness::{Blob, Cluster, cut_upload, eventually, nodes};
 
 /// Without `fsck`, which would point the node at what it lacks.
 #[track_caller]

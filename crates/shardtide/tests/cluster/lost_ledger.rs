@@ -7,10 +7,7 @@ use protocol::report::{NodeState, Status};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::{
-    clients::shell,
-    harness::{Blob, Cluster, DEAD_AFTER, Ledger, Ran, Running, eventually, nodes},
-};
+use crate::harness::{Blob, Cluster, DEAD_AFTER, Ledger, Ran, Running, eventually, nodes, shell};
 
 on_both_ledgers!(
     a_restored_ledger_is_noticed_and_rebuilt,
@@ -184,6 +181,7 @@ fn a_repeated_completion_waits_for_witnesses_too() {
         aws s3api upload-part --bucket reels --key a --upload-id $(<id) --part-number 1 \
             --body take --query '{Parts: [{ETag: ETag, PartNumber: `1`}]}' > parts";
     shell(&cluster, &format!("{upload}; {complete}"));
+    // Through the second gateway, which is rclone's.
     let again = format!("{complete} --endpoint-url $RCLONE_S3_ENDPOINT");
     cluster.kill(&nodes(0..20));
     assert!(shell(&cluster, &format!("{again} 2>&1 || true")).contains("can witness"));

@@ -63,11 +63,11 @@ fn secrets_stay_off_command_lines_and_out_of_logs() {
     let cluster = Cluster::up_on(Ledger::Postgres, SMALL);
     cluster.put(&Blob::random(1000));
     let listing = cluster.listing();
-    let secret = fs::read_to_string(cluster.path("cluster/secret")).unwrap();
+    let secret = cluster.secret();
     let command_lines = listing.processes.iter().map(|p| format!("/proc/{}/cmdline", p.pid).into());
     for public in command_lines.chain(files(&cluster.path("cluster/logs"))) {
         let text = fs::read_to_string(&public).unwrap();
-        for secret in [secret.trim(), &listing.token, "postgres://"] {
+        for secret in [&secret, &listing.token, "postgres://"] {
             assert!(!text.contains(secret), "{} has {secret}", public.display());
         }
     }
@@ -126,8 +126,8 @@ fn clusters_start_side_by_side() {
 fn a_gateway_keeps_its_port_or_says_that_it_has_moved() {
     let (cluster, gateway) = (Cluster::unstarted(), ["gateway-0".to_owned()]);
     cluster.local(&format!("up --detach {SMALL}")).ok();
-    let gateways = cluster.listing().gateways;
-    let squat = || TcpListener::bind(gateways[0].trim_start_matches("http://")).unwrap();
+    let listing = cluster.listing();
+    let squat = || TcpListener::bind(listing.address(0)).unwrap();
 
     cluster.local("down").ok();
     let other = Cluster::unstarted();
@@ -138,12 +138,12 @@ fn a_gateway_keeps_its_port_or_says_that_it_has_moved() {
         drop(squatter);
     });
     cluster.local("up --detach").ok();
-    assert_eq!(cluster.listing().gateways, gateways);
+    assert_eq!(cluster.listing().gateways, listing.gateways);
 
     cluster.kill(&gateway);
     let _squatter = squat();
     cluster.local("start gateway-0").fails(1, "can't have its ports");
-    assert_eq!(cluster.listing().gateways, gateways);
+    assert_eq!(cluster.listing().gateways, listing.gateways);
     let up = cluster.local("up --detach");
     assert!(up.stderr.contains("has moved"), "{}", up.stderr);
     up.ok();

@@ -13,9 +13,8 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
 use reqwest::Method;
 
-use crate::{
-    failures::assert_try_later,
-    harness::{Blob, Cluster, FOREVER, Listing, Running, eventually, nodes},
+use crate::harness::{
+    Blob, Cluster, FOREVER, Listing, Running, assert_try_later, eventually, nodes,
 };
 
 /// Takes the place of the cluster's own.
@@ -200,7 +199,7 @@ fn a_refusal_reaches_a_client_that_sends_everything_before_it_looks() {
 }
 
 fn connect(listing: &Listing) -> TcpStream {
-    TcpStream::connect(listing.gateways[0].trim_start_matches("http://")).unwrap()
+    TcpStream::connect(listing.address(0)).unwrap()
 }
 
 /// Sends a request's head.

@@ -16,7 +16,7 @@ use protocol::catalog::SavedPart;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::{Blob, Cluster, Ran, eventually};
+use crate::harness::{Blob, Cluster, Ran, eventually, shell};
 
 const PART: u64 = 16 << 20;
 
@@ -165,6 +165,6 @@ fn put_takes_a_folder() {
     let cluster = Cluster::up("");
     let script = "mkdir -p day/a/b day/empty; echo 1 > day/one; echo 2 > 'day/a/b/t wo'
         shardtide put -r day > sums; b3sum --check --quiet sums; cut -c67- sums";
-    assert_eq!(crate::clients::shell(&cluster, script), "day/a/b/t wo\nday/one\n");
+    assert_eq!(shell(&cluster, script), "day/a/b/t wo\nday/one\n");
     assert_eq!(cluster.run("ls").ok().lines().count(), 2);
 }

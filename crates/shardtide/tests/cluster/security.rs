@@ -164,11 +164,8 @@ fn assert_keeps(log: &str, secrets: &[&str]) {
 #[test]
 fn https_serves_only_those_who_trust_it_and_logs_no_secret() {
     let cluster = Cluster::up(SMALL);
-    for name in ["gateway", "impostor"] {
-        let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
-        fs::write(cluster.path(&format!("{name}.pem")), made.cert.pem()).unwrap();
-        fs::write(cluster.path(&format!("{name}.key")), made.signing_key.serialize_pem()).unwrap();
-    }
+    cluster.self_sign("127.0.0.1", "gateway.pem", "gateway.key");
+    cluster.self_sign("127.0.0.1", "impostor.pem", "impostor.key");
     let (listen, coordinator) = (free_address(), cluster.coordinator());
     let tls = "--tls-certificate gateway.pem --tls-key gateway.key";
     let flags = format!("--listen {listen} --coordinators {coordinator} {tls}");

@@ -129,7 +129,7 @@ fn three_rolling_restarts_change_the_secret_and_fail_no_request() {
 fn a_gateway_that_is_told_to_stop_finishes_its_uploads() {
     let cluster = Cluster::up(TIGHT);
     let (listing, blob) = (cluster.listing(), Blob::random(100_000));
-    let address = listing.gateways[0].strip_prefix("http://").unwrap();
+    let address = listing.address(0);
     let mut socket = TcpStream::connect(address).unwrap();
     let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", listing.token, blob.len);
     write!(socket, "PUT /v1/blobs HTTP/1.1\r\n{head}\r\nExpect: 100-continue\r\n\r\n").unwrap();
@@ -148,9 +148,7 @@ fn a_gateway_that_is_told_to_stop_finishes_its_uploads() {
 fn the_example_configurations_run_log_json_and_stop_cleanly() {
     let machine = Cluster::unstarted();
     machine.run("secret secret").ok();
-    let tls = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-    fs::write(machine.path("chain.pem"), tls.cert.pem()).unwrap();
-    fs::write(machine.path("key.pem"), tls.signing_key.serialize_pem()).unwrap();
+    machine.self_sign("localhost", "chain.pem", "key.pem");
     // No local cluster has addresses that begin 127.254.
     let ip = format!("127.254.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
     let running = [
@@ -181,9 +179,8 @@ fn the_example_configurations_run_log_json_and_stop_cleanly() {
         assert!(events.iter().any(|event| event["message"] == "stopping"), "{log}");
     }
 
-    let upgrade = "import sqlite3, sys; db = sqlite3.connect(sys.argv[1]); \
-        db.execute('INSERT INTO migrations VALUES (999)'); db.commit()";
-    Ran::of(Command::new("python3").args(["-c", upgrade]).arg(machine.path("ledger.db"))).ok();
+    let upgrade = "INSERT INTO migrations VALUES (999)";
+    Ran::of(Command::new("sqlite3").arg(machine.path("ledger.db")).arg(upgrade)).ok();
     let older = machine.run("coordinator --secret-file secret --ledger sqlite://ledger.db");
     older.fails(1, "this program knows only up to");
 }

@@ -1,5 +1,6 @@
 """What the S3 tests share. They run against the local cluster in the folder $CLUSTER."""
 
+import base64
 import hashlib
 import hmac
 import http.client
@@ -9,6 +10,7 @@ import re
 import subprocess
 import unittest
 import uuid
+import zlib
 from datetime import datetime, timezone
 from urllib.parse import urlsplit
 
@@ -57,6 +59,10 @@ def send(method, url, body=b"", headers={}):
     code = re.search(rb"<Code>(\w+)</Code>", answer.read())
     connection.close()
     return answer.status, code and code[1].decode()
+
+
+def crc32(data):
+    return base64.b64encode(zlib.crc32(data).to_bytes(4, "big")).decode()
 
 
 def sha256(data):

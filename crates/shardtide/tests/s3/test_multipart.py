@@ -7,13 +7,8 @@ import os
 import socket
 import subprocess
 import tempfile
-import zlib
 
-from rig import MIB, Case, b3sum, client, content_id
-
-
-def crc32(data):
-    return base64.b64encode(zlib.crc32(data).to_bytes(4, "big")).decode()
+from rig import MIB, Case, b3sum, client, content_id, crc32
 
 
 class Multipart(Case):

@@ -7,8 +7,7 @@ import time
 import uuid
 from datetime import datetime, timedelta, timezone
 
-from rig import MIB, S3, Case, Signed, client, send, sha256, shardtide
-from test_multipart import crc32
+from rig import MIB, S3, Case, Signed, client, crc32, send, sha256, shardtide
 
 UNSIGNED = "UNSIGNED-PAYLOAD"
 

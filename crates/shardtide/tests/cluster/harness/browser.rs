@@ -10,7 +10,7 @@ use std::{
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
-use super::{FOREVER, wait_for};
+use super::{http_client, wait_for};
 
 pub struct Browser {
     driver: Child,
@@ -25,10 +25,8 @@ impl Browser {
         let mut said = BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
         let started = said.find(|line| line.contains("started successfully")).unwrap();
         let port = started.trim_end_matches('.').rsplit(' ').next().unwrap();
-        let http = reqwest::blocking::Client::builder().tls_certs_only([]).no_proxy();
-        let http = http.timeout(FOREVER).build().unwrap();
-        let mut browser =
-            Browser { driver, http, session: format!("http://127.0.0.1:{port}/session") };
+        let session = format!("http://127.0.0.1:{port}/session");
+        let mut browser = Browser { driver, http: http_client(), session };
 
         let args = [
             "--headless",

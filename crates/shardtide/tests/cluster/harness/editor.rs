@@ -1,6 +1,8 @@
 //! An editor, who speaks plain HTTP and never retries.
 
 use std::{
+    io::{Read, Write},
+    net::{Shutdown, TcpStream},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread,
     time::Duration,
@@ -12,7 +14,7 @@ use reqwest::{
     blocking::{RequestBuilder, Response},
 };
 
-use super::{Cluster, Listing, eventually};
+use super::{Cluster, FOREVER, Listing, eventually};
 
 /// Bytes that are made again whenever they are needed.
 #[derive(Clone, Debug)]
@@ -147,4 +149,26 @@ impl Cluster {
             work(&traffic)
         })
     }
+}
+
+#[track_caller]
+pub fn assert_try_later(response: Response) {
+    assert_eq!(response.status(), 503);
+    assert!(response.headers().contains_key("retry-after"));
+    assert_eq!(response.headers()["content-type"], "application/problem+json");
+}
+
+/// Sends the beginning of an upload and hangs up. Gives whatever the gateway answers.
+pub fn cut_upload(cluster: &Cluster, framing: &str, part: &[u8]) -> String {
+    let listing = cluster.listing();
+    let mut socket = TcpStream::connect(listing.address(0)).unwrap();
+    let head =
+        format!("PUT /v1/blobs HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {}", listing.token);
+    write!(socket, "{head}\r\n{framing}").unwrap();
+    socket.write_all(part).unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+    let mut answer = String::new();
+    socket.set_read_timeout(Some(FOREVER)).unwrap();
+    socket.read_to_string(&mut answer).unwrap();
+    answer
 }

@@ -56,6 +56,20 @@ impl Drop for SmallDisk {
     }
 }
 
+/// Undoes a fault when dropped, so that a test that fails can still clean up.
+pub struct Fault(pub Box<dyn FnMut()>);
+
+impl Drop for Fault {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+/// Those that have ended are passed over.
+pub fn signal(pids: &[Pid], signal: Signal) {
+    pids.iter().for_each(|&pid| _ = kill(pid, signal));
+}
+
 impl Process {
     /// As `ps` shows it; `None` once its last thread has ended.
     fn state(&self) -> Option<char> {

@@ -1,0 +1,96 @@
+//! An operator, who changes the fleet and asks how it is, by the command line.
+
+use protocol::report::{Fsck, NodeState, NodeStatus, Status};
+
+use super::{Blob, Cluster, Ran, eventually, wait_for};
+
+impl Cluster {
+    /// Runs a command again for as long as it says to try later.
+    #[track_caller]
+    pub fn operate(&self, args: &str) -> Ran {
+        wait_for(args, || Some(self.run(&format!("{args} --json"))).filter(|ran| ran.code != 75))
+    }
+
+    #[track_caller]
+    pub fn status(&self) -> Status {
+        self.operate("status").json()
+    }
+
+    #[track_caller]
+    pub fn node(&self, name: &str) -> NodeStatus {
+        self.status().nodes.into_iter().find(|node| node.name == name).unwrap()
+    }
+
+    #[track_caller]
+    pub fn await_state(&self, names: &[String], state: NodeState) {
+        for name in names {
+            eventually(&format!("{name} is {state:?}"), || self.node(name).state == state);
+        }
+    }
+
+    #[track_caller]
+    pub fn add(&self, count: usize) -> Vec<String> {
+        self.local(&format!("add {count}")).ok().lines().map(String::from).collect()
+    }
+
+    #[track_caller]
+    pub fn start(&self, names: &[String]) {
+        self.local(&format!("start {}", names.join(" "))).ok();
+    }
+
+    /// Retires these nodes and adds as many, which it names. The epoch stays.
+    #[track_caller]
+    pub fn replace(&self, leaving: &[String]) -> Vec<String> {
+        let incoming = self.add(leaving.len());
+        self.operate(&format!("retire {}", leaving.join(" "))).ok();
+        incoming
+    }
+
+    #[track_caller]
+    pub fn change(&self) {
+        self.operate("epoch advance").ok();
+        self.await_finish();
+    }
+
+    /// Begins a change that stays in the middle of its handoff until [`Cluster::let_finish`].
+    #[track_caller]
+    pub fn begin_held_change(&self) {
+        self.operate("repair-rate 20KB").ok();
+        self.operate("epoch advance").ok();
+        let change = self.status().change.expect("it is held up");
+        assert!(change.left_bytes > 0 && change.left_seconds > 0.0, "{change:?}");
+        let copied = || self.count("node", "sliver_written_bytes", "copy");
+        let before = copied();
+        eventually("copying has begun", || copied() > before);
+    }
+
+    #[track_caller]
+    pub fn let_finish(&self) {
+        assert!(self.status().changing, "the change was to be held up until now");
+        self.operate("repair-rate 50MB").ok();
+        self.await_finish();
+    }
+
+    #[track_caller]
+    pub fn await_finish(&self) {
+        eventually("the change has finished", || !self.status().changing);
+    }
+
+    #[track_caller]
+    pub fn fsck(&self) -> Fsck {
+        let ran = self.operate("fsck");
+        let found: Fsck = serde_json::from_str(&ran.stdout).expect(&ran.stderr);
+        assert_eq!(ran.code, i32::from(found.degraded + found.unreadable > 0));
+        found
+    }
+
+    /// Waits until no sliver is missing. Meanwhile no blob may be unreadable.
+    #[track_caller]
+    pub fn await_healed(&self, blobs: &[Blob]) {
+        eventually("fsck is clean", || {
+            let found = self.fsck();
+            assert_eq!((found.blobs, found.unreadable), (blobs.len() as u64, 0));
+            found.degraded == 0
+        });
+    }
+}

@@ -1,0 +1,26 @@
+//! Waiting for what is bound to happen.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+/// Tells "never" from "not yet". It is no measure of speed.
+pub const FOREVER: Duration = Duration::from_secs(120);
+
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(began.elapsed() < FOREVER, "it never happened: {what}");
+        thread::sleep(Duration::from_millis(200));
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    wait_for(what, || holds().then_some(()));
+}
