@@ -301,6 +301,10 @@ pub fn operations(events: &[Event]) -> impl Iterator<Item = &Operation> {
     events.iter().filter_map(|e| if let Event::Operation(it) = e { Some(it) } else { None })
 }
 
+pub fn deeds(events: &[Event]) -> impl Iterator<Item = &Deed> {
+    events.iter().filter_map(|e| if let Event::Deed(it) = e { Some(it) } else { None })
+}
+
 pub fn samples(events: &[Event]) -> impl Iterator<Item = &Sample> {
     events.iter().filter_map(|e| if let Event::Status(it) = e { Some(it) } else { None })
 }

@@ -2,7 +2,9 @@
 
 use super::{Promise::*, *};
 use crate::{
-    history::{Answer, Attempt, Fault, Manner, Moment, Node, Operation, Request, Sample, Span},
+    history::{
+        Act, Answer, Attempt, Deed, Fault, Manner, Moment, Node, Operation, Request, Sample, Span,
+    },
     schedule::{Kind, Role, Stage},
 };
 
@@ -186,6 +188,24 @@ fn a_slow_upload_is_excused_only_while_it_is_sending() {
     };
     assert_eq!(refused_until(10), []);
     assert_eq!(refused_until(20), [BoundedStalls]);
+}
+
+#[test]
+fn s3_must_take_puts_for_as_long_as_the_load_runs() {
+    let with_puts = |puts: &[(Moment, bool)], faults: &[Event]| {
+        let put = |&(at, worked): &(Moment, bool)| {
+            let act = if worked { Act::Wrote(Some(1)) } else { Act::MayWrite(Some(1)) };
+            Event::Deed(Deed { place: "name".into(), began: at, ended: at, act })
+        };
+        let last_read = operation("b", Request::Range(Span::From(0)), 25.0, 26.0, refusal(404));
+        let end = [last_read, Event::Settled { name: "name".into(), readable: true }];
+        broken_by(puts.iter().map(put).chain(faults.to_vec()).chain(end))
+    };
+    assert_eq!(with_puts(&[(1.0, true), (9.0, true), (17.0, true)], &[]), []);
+    assert_eq!(with_puts(&[(1.0, true), (9.0, true), (17.0, false)], &[]), [BoundedStalls]);
+    let gap = [(1.0, true), (9.0, false), (17.0, true)];
+    assert_eq!(with_puts(&gap, &fault("g", Role::Gateway, Kind::Kill, 2.0, 16.0)), [BoundedStalls]);
+    assert_eq!(with_puts(&gap, &fault("g", Role::Gateway, Kind::Freeze, 2.0, 16.0)), []);
 }
 
 #[test]

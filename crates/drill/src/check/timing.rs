@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Promise, Verdict};
 use crate::{
-    history::{self, Attempt, Event, Fault, Manner, Moment, Operation, Request},
+    history::{self, Act, Attempt, Event, Fault, Manner, Moment, Operation, Request},
     schedule::{Kind, Role},
 };
 
@@ -18,6 +18,7 @@ pub fn check(events: &[Event], max_stall: f64, verdict: &mut Verdict) {
             check_stall(operation, &outages, max_stall, verdict);
         }
     }
+    check_s3_writes(events, &outages, max_stall, verdict);
     check_changes(events, &outages, verdict);
 }
 
@@ -39,6 +40,31 @@ fn check_stall(op: &Operation, outages: &Outages, max_stall: f64, verdict: &mut 
         let (tries, how) = (attempts.len(), if gave_up { "gave up" } else { "was answered" });
         format!("{request:?} of {id}, due at {due:.3}, {how} after {stall:.1} s and {tries} tries")
     });
+}
+
+/// A clerk never tries again, so no one request stalls. But while the editors read, the clerks
+/// put names all the time, and some of those puts must work.
+fn check_s3_writes(events: &[Event], outages: &Outages, max_stall: f64, verdict: &mut Verdict) {
+    let is_name =
+        |place| events.iter().any(|it| matches!(it, Event::Settled { name, .. } if name == place));
+    let deeds: Vec<_> = history::deeds(events).filter(|deed| is_name(&deed.place)).collect();
+    let reads = history::operations(events).filter(|op| matches!(op.request, Request::Range(_)));
+    let start = deeds.iter().map(|deed| deed.began).reduce(Moment::min);
+    let Some((start, end)) = start.zip(reads.map(|op| op.due).reduce(Moment::max)) else { return };
+
+    let puts = deeds.iter().filter(|deed| matches!(deed.act, Act::Wrote(Some(_))));
+    let mut moments: Vec<_> = puts.map(|deed| deed.ended.min(end)).chain([start, end]).collect();
+    moments.sort_by(Moment::total_cmp);
+    // Clerks choose gateways at random, so all of them may be waiting on one that is frozen.
+    let frozen =
+        |it: &Fault| it.role == Role::Gateway && matches!(it.kind, Kind::Freeze | Kind::Stale);
+    for &[from, to] in moments.array_windows() {
+        let stall =
+            seconds_between(from, to, |at| outages.ledger(at) || outages.during(at).any(frozen));
+        verdict.expect(Promise::BoundedStalls, stall <= max_stall, || {
+            format!("nothing was put through S3 for {stall:.1} s after {from:.3}")
+        });
+    }
 }
 
 fn check_changes(events: &[Event], outages: &Outages, verdict: &mut Verdict) {
