@@ -201,5 +201,10 @@ async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
 pub fn cut_off(error: reqwest::Error) -> anyhow::Error {
     let gateway =
         error.url().map_or("the gateway".into(), |url| url.origin().ascii_serialization());
-    later(format!("no answer from {gateway}: {}", anyhow!(error).root_cause()))
+    let mut why = anyhow!(error).root_cause().to_string();
+    // The TLS library's error comes wrapped in I/O errors, so only its words are at hand.
+    if why.ends_with("UnknownIssuer") {
+        why += "; set SHARDTIDE_CA_FILE or --ca-file to the authority that signed it";
+    }
+    later(format!("no answer from {gateway}: {why}"))
 }

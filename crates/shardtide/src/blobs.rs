@@ -132,7 +132,9 @@ fn source(path: &Path) -> Result<File> {
         Box::new(io::stdin())
     } else {
         let file = File::open(path)?;
-        if file.metadata()?.is_file() {
+        let kind = file.metadata()?.file_type();
+        anyhow::ensure!(!kind.is_dir(), "it is a folder; `put -r` saves the files in it");
+        if kind.is_file() {
             return Ok(file);
         }
         Box::new(file)

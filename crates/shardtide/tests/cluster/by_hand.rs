@@ -47,5 +47,7 @@ fn a_fleet_started_by_hand_serves_https() {
     operate(&format!("get {} -o out", blob.id)).ok();
     assert!(fs::read(machine.path("out")).unwrap() == blob.bytes());
     machine.run(&format!("status {untrusting}")).fails(75, "certificate");
+    machine.run(&format!("status {untrusting}")).fails(75, "--ca-file");
+    machine.run(&format!("put . {untrusting}")).fails(1, "`put -r`");
     machine.run(&format!("put in {untrusting} --retry-for 10s")).fails(75, "; trying again");
 }
