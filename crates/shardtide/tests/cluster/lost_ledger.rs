@@ -62,6 +62,11 @@ fn refuses_and_deletes_nothing(cluster: &Cluster, newest: &Blob, stored: u64) {
     assert!(cluster.disk_bytes(&nodes(2..22)) > stored / 100 * 99);
 }
 
+/// For tests that kill the nodes before they have settled. Empty folders take far less than this.
+fn least_stored(blob: &Blob) -> u64 {
+    2 * blob.len as u64
+}
+
 /// Nodes that are refused never get ready, so this command would wait a long time.
 fn try_to_start(cluster: &Cluster, names: &[String]) -> Running {
     Running::of(&mut cluster.command(&format!("local start --dir cluster {}", names.join(" "))))
@@ -126,7 +131,7 @@ fn a_ledger_that_lacks_only_the_last_blob_is_noticed(ledger: Ledger) {
     cluster.kill(&doomed);
     db.restore();
     let starting = try_to_start(&cluster, &doomed);
-    refuses_and_deletes_nothing(&cluster, &blob, 0);
+    refuses_and_deletes_nothing(&cluster, &blob, least_stored(&blob));
     drop(starting);
 
     cluster.run("ledger rebuild --dir cluster").ok();
@@ -144,7 +149,7 @@ fn it_is_noticed_without_the_gateway_and_f_shards(ledger: Ledger) {
     db.restore();
     cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
     let starting = try_to_start(&cluster, &nodes(2..20));
-    refuses_and_deletes_nothing(&cluster, &blob, 0);
+    refuses_and_deletes_nothing(&cluster, &blob, least_stored(&blob));
     drop(starting);
 }
 
