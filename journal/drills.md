@@ -99,6 +99,11 @@ for that node to answer until it was ended by hand. A process's faults now keep 
 with old copies and they were released between the last calm sample and the switch. Such a node is now held
 only to samples within one change. Run 7's and 8's other checks were unaffected.
 
+**Four holes, found by reading the check.** It would have let through: a name that went back to a value whose write was
+unanswered or still running, though that value had been seen and then replaced; a slow upload that was refused at once, again and
+again; a completion's 503 without `Retry-After`, or an error in the body of its 200; and S3 taking no puts for a whole drill.
+With these closed, seeds 1..6 and 9001..9018 passed (development build, busy machine).
+
 ## Choices
 
 - **Victims are fixed by the seed**, not picked from `status` at the time, so the budget of f is a pure function
