@@ -57,6 +57,10 @@ impl File for Gated<Arc<dyn File>> {
         self.inner.read(offset, len, cache)
     }
 
+    fn has_name(&self) -> io::Result<bool> {
+        self.inner.has_name()
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.inner.size()
     }

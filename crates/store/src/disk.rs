@@ -22,6 +22,8 @@ pub trait Disk: Send + Sync + 'static {
 }
 
 pub trait File: Send + Sync {
+    /// False once it has been deleted. It then works as before, but only until it is closed.
+    fn has_name(&self) -> io::Result<bool>;
     fn size(&self) -> io::Result<u64>;
     /// Gives fewer than `len` bytes only at the end of the file.
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes>;

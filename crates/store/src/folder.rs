@@ -69,7 +69,13 @@ impl Folder {
         Ok(self.disk.list()?.iter().filter_map(|text| Name::parse(text)).collect())
     }
 
+    /// A file to write to: never one that somebody else has deleted while we had it open.
     pub fn create(&self, name: Name) -> io::Result<Arc<dyn File>> {
+        let file = self.get(name, true)?;
+        if file.has_name()? {
+            return Ok(file);
+        }
+        self.open.lock().remove(&name);
         self.get(name, true)
     }
 

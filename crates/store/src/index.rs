@@ -58,6 +58,11 @@ impl Entry {
         start..start + u64::from(self.len)
     }
 
+    /// Whether these are the bytes that were put.
+    pub fn matches(&self, sliver: &[u8]) -> bool {
+        sliver.len() == self.len as usize && frame::checksum(sliver) == self.checksum
+    }
+
     fn seed(slice: Slice, slot: u64) -> Seed {
         Seed::from(slice.volume.0) << 80 | Seed::from(slice.shard.0) << 64 | Seed::from(slot)
     }

@@ -5,25 +5,18 @@
 
 use std::{io, sync::Arc};
 
-use bytes::Bytes;
-
 use crate::{
     Sliver,
     disk::{BLOCK, Cache, File},
     folder::{Folder, Name},
-    frame::{self, Seed},
+    frame,
     record::{Change, Header, Position, Record},
 };
-
-/// Several times what the queue's limits allow. A greater length is garbage, and isn't read.
-const MAX_HEADER_BYTES: usize = 2 << 20;
 
 static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
 
 pub struct Log {
     folder: Arc<Folder>,
-    /// Replay looks for headers among slivers, which may hold anything, even another store's
-    /// log. A header is valid only with this store's salt and at its own position.
     salt: u64,
     segment_bytes: u64,
     /// Everything before this is durable.
@@ -65,27 +58,8 @@ impl Log {
     /// The record at `position`, if a sound header is there.
     pub fn read(&self, position: Position, cache: Cache) -> io::Result<Option<Record>> {
         let name = Name::Segment(position.segment);
-        self.parse(position, |len| self.folder.read(name, position.offset(), len, cache))
-    }
-
-    /// The same, where `read` gives so many bytes from `position` on.
-    pub fn parse(
-        &self,
-        position: Position,
-        mut read: impl FnMut(usize) -> io::Result<Bytes>,
-    ) -> io::Result<Option<Record>> {
-        let mut bytes = read(BLOCK as usize)?;
-        let longest = frame::claimed_lens(&bytes).filter(|&len| len <= MAX_HEADER_BYTES).max();
-        if let Some(size) = longest.map(frame::size).filter(|&size| size > bytes.len()) {
-            bytes = read(size)?;
-        }
-        Ok(frame::decode(self.seed(position), &bytes).and_then(|body| {
-            Record::new(position, postcard::from_bytes(body).ok()?, frame::size(body.len()))
-        }))
-    }
-
-    pub fn seed(&self, Position { segment, block }: Position) -> Seed {
-        Seed::from(self.salt) << 64 | Seed::from(segment) << 32 | Seed::from(block)
+        let read = |len| self.folder.read(name, position.offset(), len, cache);
+        Record::parse(self.salt, position, read)
     }
 
     fn trim(&mut self) -> io::Result<()> {
@@ -99,7 +73,7 @@ impl Log {
 
     fn segment(&mut self) -> io::Result<Arc<dyn File>> {
         if let Some(file) = &self.file {
-            if !matches!(self.folder.open(Name::Segment(self.end.segment)), Ok(None)) {
+            if file.has_name()? {
                 return Ok(file.clone());
             }
             // Somebody has deleted it, so whatever we added would be lost too.
@@ -125,7 +99,7 @@ impl Log {
         for (change, slivers) in changes {
             let header = Header { commit: self.end.block, change };
             let body = postcard::to_stdvec(&header).expect("plain data");
-            let frame = frame::encode(self.seed(position), &body);
+            let frame = frame::encode(position.seed(self.salt), &body);
             let record = Record::new(position, header, frame.len()).expect("puts are cut up");
             position.block = (record.extent().end / BLOCK) as u32;
             drafts.push((record, frame, slivers));

@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{self, IoSlice, IoSliceMut},
     ops::Range,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::PathBuf,
     sync::{Arc, OnceLock},
 };
@@ -103,6 +103,10 @@ impl OsFile {
 }
 
 impl File for OsFile {
+    fn has_name(&self) -> io::Result<bool> {
+        Ok(self.cached.metadata()?.nlink() > 0)
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.cached.metadata()?.len())
     }

@@ -9,7 +9,6 @@ use crate::{
     Shared,
     disk::Cache,
     folder::Name,
-    frame,
     index::{Entry, Key, Lookup},
 };
 
@@ -116,7 +115,7 @@ impl Reader<'_> {
         for wanted @ Wanted { place, key, entry } in run {
             let from = (entry.extent().start - start) as usize;
             match bytes.get(from..from + entry.len as usize) {
-                Some(sliver) if frame::checksum(sliver) == entry.checksum => {
+                Some(sliver) if entry.matches(sliver) => {
                     slivers[*place] = Some(bytes.slice_ref(sliver));
                 }
                 // One bad sector fails a whole read, and shouldn't cost the neighbours.

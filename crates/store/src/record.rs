@@ -4,17 +4,21 @@
 //! header, as a frame | sliver | sliver | … | zeros, up to the next block
 //! ```
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
+use bytes::Bytes;
 use protocol::{Axis, Shard, Slice, Stripe, StripeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Sliver,
     disk::BLOCK,
-    frame,
+    frame::{self, Seed},
     index::{Entry, Key},
 };
+
+/// Several times what the queue's limits allow. A greater length is garbage, and isn't read.
+const MAX_HEADER_BYTES: usize = 2 << 20;
 
 /// Where a record starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,6 +30,12 @@ pub struct Position {
 impl Position {
     pub fn offset(self) -> u64 {
         u64::from(self.block) * BLOCK
+    }
+
+    /// Replay looks for headers among slivers, which may hold anything, even another store's
+    /// log. So a header is valid only with this store's salt and at its own position.
+    pub fn seed(self, salt: u64) -> Seed {
+        Seed::from(salt) << 64 | Seed::from(self.segment) << 32 | Seed::from(self.block)
     }
 }
 
@@ -104,6 +114,22 @@ impl Record {
         let size = lens.try_fold(header_size, u32::checked_add)?;
         drop(lens);
         Some(Record { position, header, header_size, size })
+    }
+
+    /// The record at `position`, if a sound header is there. `read` gives so many bytes from there.
+    pub fn parse(
+        salt: u64,
+        position: Position,
+        mut read: impl FnMut(usize) -> io::Result<Bytes>,
+    ) -> io::Result<Option<Record>> {
+        let mut bytes = read(BLOCK as usize)?;
+        let longest = frame::claimed_lens(&bytes).filter(|&len| len <= MAX_HEADER_BYTES).max();
+        if let Some(size) = longest.map(frame::size).filter(|&size| size > bytes.len()) {
+            bytes = read(size)?;
+        }
+        Ok(frame::decode(position.seed(salt), &bytes).and_then(|body| {
+            Record::new(position, postcard::from_bytes(body).ok()?, frame::size(body.len()))
+        }))
     }
 
     /// Its blocks, as offsets in the segment.

@@ -10,7 +10,6 @@ use crate::{
     checkpoint::{Checkpoint, Checkpoints},
     disk::{BLOCK, Cache},
     folder::{Folder, Name},
-    frame,
     index::Index,
     log::Log,
     reclaim::Reclaimer,
@@ -98,7 +97,7 @@ fn apply_checked(writer: &mut Writer, record: &Record, segment_size: u64) -> io:
         .entries()
         .filter(|(_, entry)| {
             let sliver = bytes.get(entry.offset as usize..(entry.offset + entry.len) as usize);
-            sliver.map(frame::checksum) != Some(entry.checksum)
+            !sliver.is_some_and(|sliver| entry.matches(sliver))
         })
         .map(|(key, _)| key)
         .collect();

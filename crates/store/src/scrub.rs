@@ -4,7 +4,7 @@
 //! a seek for each. A scrub walks the log in long reads instead, and ticks off those that it finds
 //! sound. It judges nothing: the rest are read by name, which forgets them if they are rotten.
 
-use std::{collections::BTreeMap, io, iter, ops::Range};
+use std::{collections::BTreeMap, io, iter, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{Axis, Purpose, Slice, StripeSet};
@@ -12,13 +12,11 @@ use rand::seq::SliceRandom;
 
 use crate::{
     Store,
-    disk::{BLOCK, Cache},
-    folder::{Folder, Name},
-    frame,
+    disk::{BLOCK, Cache, File, empty_if_lost},
+    folder::Name,
     index::{Key, Lookup},
-    log::Log,
     read::Reader,
-    record::Position,
+    record::{Position, Record},
 };
 
 /// The most leftovers in one step, which a lost file gives without any reading. The rotten among
@@ -28,14 +26,10 @@ const LEFTOVERS: usize = 1024;
 /// One pass. Each step blocks, and gives the bytes that it checked.
 pub struct Scrub {
     store: Store,
-    log: Log,
-    /// Those still to walk, from the last.
+    read_len: usize,
+    /// Those not yet begun.
     segments: Vec<u32>,
-    /// In the last of those.
-    offset: u64,
-    /// Its size when the walk came to it, since uploads may lengthen it faster than it is read.
-    size: Option<u64>,
-    window: Window,
+    walk: Option<Walk>,
     /// Of what was held when the pass began.
     unchecked: BTreeMap<(Slice, Axis), StripeSet>,
 }
@@ -50,45 +44,48 @@ impl Scrub {
         // So that a node that restarts often doesn't check the same ones each time.
         segments.shuffle(&mut rand::rng());
         let places = store.slices().into_iter().flat_map(|slice| Axis::BOTH.map(|a| (slice, a)));
-        Scrub {
-            log: Log::new(folder.clone(), store.0.identity.salt, 0, 0),
-            segments,
-            offset: 0,
-            size: None,
-            window: Window { len: read_len, ..Window::default() },
-            unchecked: places.map(|place| (place, store.held(place.0, place.1))).collect(),
-            store,
+        let unchecked = places.map(|place| (place, store.held(place.0, place.1))).collect();
+        Scrub { store, read_len, segments, walk: None, unchecked }
+    }
+
+    fn begin(&self, segment: u32) -> Option<Walk> {
+        let file = self.store.0.shared.folder.open(Name::Segment(segment)).ok()??;
+        let size = file.size().ok()?;
+        let window = Window { file, len: self.read_len, asked: 0..0, bytes: Bytes::new() };
+        Some(Walk { segment, left: 0..size, window })
+    }
+
+    /// Goes one read's length further, and keeps the walk unless it has ended.
+    fn advance(&mut self, mut walk: Walk) -> usize {
+        let (until, mut checked) = (walk.left.start + self.read_len as u64, 0);
+        while walk.left.start < until {
+            // After an error the rest of the segment is left over, and those reads report it.
+            let Ok(Some(bytes)) = self.check_record(&mut walk) else { return checked };
+            checked += bytes;
         }
+        self.walk = Some(walk);
+        checked
     }
 
     /// Checks the next record, or steps over a block that begins none. `None` at the segment's end.
-    fn walk(&mut self, segment: u32) -> io::Result<Option<usize>> {
-        let Scrub { store, log, offset, size, window, unchecked, .. } = self;
-        let (shared, name) = (&store.0.shared, Name::Segment(segment));
-        let Some(file) = shared.folder.open(name)? else { return Ok(None) };
-        let size = *size.get_or_insert(file.size()?);
-        let Some(data) = file.next_data(*offset)?.filter(|&data| data < size) else {
-            return Ok(None);
-        };
-        let Ok(block) = u32::try_from(data / BLOCK) else { return Ok(None) };
-        let position = Position { segment, block };
+    fn check_record(&mut self, walk: &mut Walk) -> io::Result<Option<usize>> {
+        let (shared, salt) = (&self.store.0.shared, self.store.0.identity.salt);
+        let Some(position) = walk.next_block()? else { return Ok(None) };
         let start = position.offset();
-        let header = |len| window.read(&shared.folder, name, start..start + len as u64);
-        let Some(record) = log.parse(position, header)? else {
-            *offset = start + BLOCK;
+        let header = |len| walk.window.read(start..start + len as u64);
+        let Some(record) = Record::parse(salt, position, header)? else {
+            walk.left.start = start + BLOCK;
             return Ok(Some(0));
         };
-        *offset = record.extent().end;
+        walk.left.start = record.extent().end;
         let (mut checked, mut doubtful) = (0, Vec::new());
         for (key, entry) in record.entries() {
             match shared.find(key, Purpose::Scrub)? {
                 Lookup::Found(found) if found == entry => {
-                    let sliver = window.read(&shared.folder, name, entry.extent())?;
+                    let sliver = walk.window.read(entry.extent())?;
                     checked += sliver.len();
-                    if sliver.len() == entry.len as usize
-                        && frame::checksum(&sliver) == entry.checksum
-                    {
-                        unchecked.entry((key.slice, key.axis)).or_default().remove(key.number);
+                    if entry.matches(&sliver) {
+                        self.unchecked.entry((key.slice, key.axis)).or_default().remove(key.number);
                     } else {
                         doubtful.push(key);
                     }
@@ -103,7 +100,7 @@ impl Scrub {
     }
 
     fn read_leftovers(&mut self) -> Option<usize> {
-        let Scrub { store, window, unchecked, .. } = self;
+        let Scrub { store, read_len, unchecked, .. } = self;
         unchecked.retain(|_, numbers| !numbers.is_empty());
         if unchecked.is_empty() {
             return None;
@@ -115,7 +112,7 @@ impl Scrub {
                 Some(Key { slice, number, axis })
             })
         });
-        Some(Reader::new(&store.0.shared, Purpose::Scrub).check(keys.take(LEFTOVERS), window.len))
+        Some(Reader::new(&store.0.shared, Purpose::Scrub).check(keys.take(LEFTOVERS), *read_len))
     }
 }
 
@@ -123,35 +120,49 @@ impl Iterator for Scrub {
     type Item = usize;
 
     fn next(&mut self) -> Option<usize> {
-        let Some(&segment) = self.segments.last() else { return self.read_leftovers() };
-        let (until, mut checked) = (self.offset + self.window.len as u64, 0);
-        while self.offset < until {
-            // After an error the rest of the segment is left over, and those reads report it.
-            let Ok(Some(bytes)) = self.walk(segment) else {
-                self.segments.pop();
-                (self.offset, self.size, self.window.asked) = (0, None, 0..0);
-                break;
-            };
-            checked += bytes;
+        while self.walk.is_none()
+            && let Some(segment) = self.segments.pop()
+        {
+            self.walk = self.begin(segment);
         }
-        Some(checked)
+        match self.walk.take() {
+            Some(walk) => Some(self.advance(walk)),
+            None => self.read_leftovers(),
+        }
     }
 }
 
-/// The stretch of a segment that was read last.
-#[derive(Default)]
+/// How far a scrub has got in one segment.
+struct Walk {
+    segment: u32,
+    /// It ends where the file did at first, since uploads may lengthen it faster than it is read.
+    left: Range<u64>,
+    window: Window,
+}
+
+impl Walk {
+    /// The next one that is not in a hole.
+    fn next_block(&self) -> io::Result<Option<Position>> {
+        let data = self.window.file.next_data(self.left.start)?.filter(|&at| at < self.left.end);
+        let block = data.and_then(|at| u32::try_from(at / BLOCK).ok());
+        Ok(block.map(|block| Position { segment: self.segment, block }))
+    }
+}
+
+/// The stretch of a file that was read last.
 struct Window {
+    file: Arc<dyn File>,
     len: usize,
     asked: Range<u64>,
-    /// Fewer than were asked for at the segment's end, and none if there is a bad sector among them.
+    /// Fewer than were asked for at the file's end, and none if there is a bad sector among them.
     bytes: Bytes,
 }
 
 impl Window {
-    fn read(&mut self, folder: &Folder, name: Name, wanted: Range<u64>) -> io::Result<Bytes> {
+    fn read(&mut self, wanted: Range<u64>) -> io::Result<Bytes> {
         if wanted.start < self.asked.start || wanted.end > self.asked.end {
             let len = self.len.max((wanted.end - wanted.start) as usize);
-            self.bytes = folder.read(name, wanted.start, len, Cache::Bypass)?;
+            self.bytes = empty_if_lost(self.file.read(wanted.start, len, Cache::Bypass))?;
             self.asked = wanted.start..wanted.start + len as u64;
         }
         let at = |offset| self.bytes.len().min((offset - self.asked.start) as usize);

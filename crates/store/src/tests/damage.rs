@@ -215,6 +215,29 @@ fn a_scrub_notices_a_file_that_is_deleted_while_it_is_open() {
 }
 
 #[test]
+fn nothing_is_written_to_a_file_that_has_been_deleted() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk).unwrap();
+    let put = |store: &Store, numbers: &[u32]| {
+        for &number in numbers {
+            block_on(store.put(slivers(&keys(&[number])), Purpose::Upload)).unwrap();
+        }
+    };
+    let (before, after) = NUMBERS.split_at(NUMBERS.len() / 2);
+    put(&store, before);
+    let names = disk.list().unwrap();
+    assert!(names.iter().any(|name| name.starts_with("index")), "a checkpoint has been made");
+    for name in names.iter().filter(|name| name.starts_with("log") || name.starts_with("index")) {
+        disk.delete(name).unwrap();
+    }
+    put(&store, after);
+    drop(store);
+    let (readable, mut lost) = (scrub(&open(&disk).unwrap()), keys(after));
+    lost.retain(|key| !readable.contains(key));
+    assert_eq!(lost, []);
+}
+
+#[test]
 fn a_scrub_forgets_rot_when_it_comes_to_it_and_not_when_it_ends() {
     let disk = MemoryDisk::new(0);
     let store = Store::open_with(disk.clone(), "node", Limits::REAL).unwrap();
@@ -354,12 +377,13 @@ proptest! {
     fn forged_headers_cause_no_panic(which: Index, edits in edits()) {
         let (disk, _) = used();
         let folder = Arc::new(Folder::new(disk.clone()));
-        let log = Log::new(folder.clone(), Identity::open(&folder, "node")?.salt, 0, 0);
+        let salt = Identity::open(&folder, "node")?.salt;
+        let log = Log::new(folder.clone(), salt, 0, 0);
         let places = (0..20).flat_map(|segment| (0..64).map(move |block| Position { segment, block }));
         let records: Vec<_> = places.filter_map(|at| log.read(at, Cache::Use).unwrap()).collect();
         let record = which.get(&records);
         let body = edited(&postcard::to_stdvec(&record.header)?, edits);
-        let forged = frame::encode(log.seed(record.position), &body);
+        let forged = frame::encode(record.position.seed(salt), &body);
         let file = folder.create(Name::Segment(record.position.segment))?;
         file.write(record.position.offset(), &[&forged])?;
         assert_survives(&disk);

@@ -229,6 +229,10 @@ fn by_block(range: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
 }
 
 impl File for MemoryFile {
+    fn has_name(&self) -> io::Result<bool> {
+        Ok(self.disk.state().names.get(&self.name) == Some(&self.inode))
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.disk.state().inodes[self.inode].cache.size)
     }
