@@ -10,15 +10,15 @@ use std::time::{Duration, SystemTime};
 use protocol::NodeId;
 use tokio::time::sleep;
 
-use crate::heal::BYTES_IN_FLIGHT;
+use crate::heal::BYTES_ON_ORDER;
 
 const PER_HELPER: Duration = Duration::from_millis(2);
 
 /// A rebuild waits for two or three periods in all, which has to fit in a change's slack.
 const LONGEST: Duration = Duration::from_secs(2);
 
-/// A batch is in flight for up to four periods, and rounding up can double the period.
-const HEADROOM: usize = 8;
+/// Rounding up can double a period, and what is on order waits for helpers' disks as well.
+const HEADROOM: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct Rota {
@@ -29,10 +29,10 @@ impl Rota {
     /// No waiting.
     pub const AT_ONCE: Rota = Rota { period_ms: 1 };
 
-    /// The period is short enough that what can be in flight still fills the repair rate. It is a
+    /// The period is short enough that what can be on order still fills the repair rate. It is a
     /// power of two, so that rebuilders with about as many helpers agree on it.
     pub fn new(helpers: usize, repair_rate: u64) -> Rota {
-        let bytes_a_period = (BYTES_IN_FLIGHT / HEADROOM) as f64;
+        let bytes_a_period = (BYTES_ON_ORDER / HEADROOM) as f64;
         let affordable = Duration::from_secs_f64(bytes_a_period / repair_rate as f64);
         let period = (PER_HELPER * helpers as u32).min(affordable).min(LONGEST);
         Rota { period_ms: (period.as_millis() as u64).next_power_of_two() }

@@ -44,10 +44,11 @@ impl Pass<'_> {
         if peer.is_down() {
             return Err(Refusal::unavailable("the node that it was copying from has gone"));
         }
-        self.node.receiving.take(fetch.bytes(self.code)).await;
+        let order = self.order(fetch.bytes(self.code)).await;
         drop(turn);
         let call = Handoff(fetch);
         let (fetched, body) = peer.exchange(&call, vec![]).await?;
+        drop(order);
         let axis = call.0.axis;
         let found = call.0.unpack(self.code, &fetched, body)?.into_iter();
         let slivers = found.map(|(stripe, shard, bytes)| Sliver { stripe, shard, axis, bytes });

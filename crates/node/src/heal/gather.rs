@@ -11,6 +11,7 @@ use store::Sliver;
 
 use super::{
     atlas::{Atlas, Repute},
+    intake::Order,
     pass::Pass,
 };
 
@@ -71,7 +72,7 @@ impl Batch<'_> {
     }
 
     /// A helper that lets the batch down is left out of the next plan.
-    pub async fn gather(&mut self, asks: Asks) {
+    pub async fn gather(&mut self, asks: Asks, mut order: Order<'_>) {
         let (node, atlas) = (self.pass.node, self.atlas);
         let rota = self.pass.rota(atlas);
         let mut answers = FuturesUnordered::new();
@@ -91,6 +92,7 @@ impl Batch<'_> {
         }
         while let Some((place, jobs, answer)) = answers.next().await {
             let source = &atlas.sources()[place];
+            order.arrived(answer.as_ref().map_or(0, |(_, body)| body.len()));
             match answer {
                 Ok((gave, body)) if self.take(place, &jobs, &gave, body.as_ref()).is_some() => {}
                 Err(wire::Error::Unreachable(_)) => source.leave_out(Repute::Silent),

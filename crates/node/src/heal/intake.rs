@@ -10,13 +10,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use protocol::{Axis, Volume};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
-/// Slivers and symbols being fetched at any one time.
-pub const BYTES_IN_FLIGHT: usize = 64 << 20;
+use crate::throttle::{LARGEST_BATCH, Throttle};
+
+/// Slivers and symbols that are being fetched, decoded or written at any one time.
+const BYTES_IN_HAND: usize = 64 << 20;
+
+/// Of those, the ones that are paid for and have yet to arrive. Peers that have been slow can
+/// deliver them all at once, so this is how far a node can get ahead of its rate. With three
+/// batches, one can be paid for and one read while one is sent.
+pub const BYTES_ON_ORDER: usize = 3 * LARGEST_BATCH;
 
 pub type Lane = (Volume, Axis);
 
 pub struct Intake {
-    room: Semaphore,
+    in_hand: Semaphore,
+    on_order: Semaphore,
     line: watch::Sender<Line>,
 }
 
@@ -37,14 +45,36 @@ pub struct Turn<'a> {
 
 impl Default for Intake {
     fn default() -> Intake {
-        Intake { room: Semaphore::new(BYTES_IN_FLIGHT), line: watch::Sender::default() }
+        Intake {
+            in_hand: Semaphore::new(BYTES_IN_HAND),
+            on_order: Semaphore::new(BYTES_ON_ORDER),
+            line: watch::Sender::default(),
+        }
+    }
+}
+
+/// Bytes that are paid for. They count as on their way until they arrive, or this is dropped.
+#[must_use]
+pub struct Order<'a>(SemaphorePermit<'a>);
+
+impl Order<'_> {
+    pub fn arrived(&mut self, bytes: usize) {
+        drop(self.0.split(bytes.min(self.0.num_permits())));
     }
 }
 
 impl Intake {
     pub async fn room_for(&self, bytes: usize) -> SemaphorePermit<'_> {
-        let room = self.room.acquire_many(bytes.min(BYTES_IN_FLIGHT) as u32);
+        let room = self.in_hand.acquire_many(bytes.min(BYTES_IN_HAND) as u32);
         room.await.expect("it is never closed")
+    }
+
+    /// Waits until these bytes may be asked for.
+    pub async fn order(&self, bytes: usize, rate: &Throttle) -> Order<'_> {
+        let room = self.on_order.acquire_many(bytes.min(BYTES_ON_ORDER) as u32);
+        let room = room.await.expect("it is never closed");
+        rate.take(bytes).await;
+        Order(room)
     }
 
     pub async fn turn(&self, lane: Lane) -> Turn<'_> {
@@ -91,7 +121,7 @@ mod tests {
 
     use futures::future::join_all;
     use parking_lot::Mutex;
-    use tokio::time::{sleep, timeout};
+    use tokio::time::{Instant, sleep, sleep_until, timeout};
 
     use super::*;
 
@@ -108,5 +138,22 @@ mod tests {
         };
         join_all([5, 5, 9, 2, 2, 2, 1, 7].map(batch)).await;
         assert_eq!(*paid.lock(), [5, 2, 7, 9, 2, 5, 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn little_arrives_at_once_when_peers_that_have_stalled_go_on() {
+        let (intake, rate, arrivals) = (Intake::default(), Throttle::new(), Mutex::new(vec![]));
+        rate.set_rate(10 << 20);
+        let thaw = Instant::now() + Duration::from_secs(60);
+        let megabyte = async |_| {
+            let _room = intake.room_for(1 << 20).await;
+            let _order = intake.order(1 << 20, &rate).await;
+            sleep_until(thaw).await;
+            arrivals.lock().push(thaw.elapsed().as_secs_f64());
+        };
+        join_all((0..100).map(megabyte)).await;
+        let arrivals = arrivals.into_inner();
+        let ahead = (1..).zip(&arrivals).map(|(count, at)| f64::from(count) - 10.0 * at);
+        assert_eq!(ahead.fold(0.0, f64::max).round(), 13.0, "three batches, and 0.1 s of the rate");
     }
 }

@@ -32,7 +32,7 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, sleep},
 };
 
-pub use self::intake::BYTES_IN_FLIGHT;
+pub use self::intake::BYTES_ON_ORDER;
 use self::{courier::Courier, intake::Intake, pass::Pass, wants::Wants};
 use crate::{Node, background};
 

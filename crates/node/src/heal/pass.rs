@@ -15,7 +15,12 @@ use store::Sliver;
 use tokio::time::{Instant, sleep};
 use wire::Peer;
 
-use super::{PAUSES, atlas::Atlas, intake::Turn, wants::Wants};
+use super::{
+    PAUSES,
+    atlas::Atlas,
+    intake::{Order, Turn},
+    wants::Wants,
+};
 use crate::{Node, rota::Rota};
 
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
@@ -172,6 +177,11 @@ impl<'a> Pass<'a> {
                 self.note(work(turn).await);
             }
         }
+    }
+
+    /// Pays the repair rate for bytes that are about to be asked for.
+    pub async fn order(&self, bytes: usize) -> Order<'a> {
+        self.node.healing.intake.order(bytes, &self.node.receiving).await
     }
 
     pub async fn write(&self, slivers: Vec<Sliver>, purpose: Purpose) -> Result<(), Refusal> {

@@ -22,8 +22,9 @@ use crate::background;
 /// Batches in flight for each axis of each volume, so that helpers always have one waiting.
 const PIPELINE: usize = 3;
 
-/// A call and its answer cost about 150 bytes, which this many bytes of symbols make 2.5%.
-const BYTES_PER_HELPER: usize = 6000;
+/// A call and its answer cost about 150 bytes, which this many bytes of symbols make under 4%. With more,
+/// a batch for a thousand helpers would be too large for three to be on order.
+const BYTES_PER_HELPER: usize = 4000;
 
 /// The most that a batch asks any helper to read.
 const SCAN_BYTES: usize = 64 << 20;
@@ -89,9 +90,9 @@ impl Pass<'_> {
         let mut turn = Some(turn);
         for recalls in 0.. {
             while let Some(asks) = batch.plan() {
-                self.node.receiving.take(asks.bytes).await;
+                let order = self.order(asks.bytes).await;
                 drop(turn.take());
-                batch.gather(asks).await;
+                batch.gather(asks, order).await;
             }
             drop(turn.take());
             if recalls == RECALLS || batch.jobs.iter().all(Job::is_done) {

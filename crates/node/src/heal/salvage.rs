@@ -53,12 +53,13 @@ impl Pass<'_> {
             return Ok(()); // Not until some node comes back.
         }
 
-        self.node.receiving.take(calls.iter().map(|(_, call)| call.0.bytes(code)).sum()).await;
+        let order = self.order(calls.iter().map(|(_, call)| call.0.bytes(code)).sum()).await;
         let fetches = calls.iter().map(async |(peer, call)| {
             let (fetched, body) = peer.exchange(call, vec![]).await?;
             call.0.unpack(code, &fetched, body)
         });
         let primaries = try_join_all(fetches).await?.concat();
+        drop(order);
         let targets = targets.to_vec();
         let slivers = background::run(move || {
             let numbered = primaries
