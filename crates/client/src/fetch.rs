@@ -272,11 +272,18 @@ impl<'a> Gather<'a> {
                 row.asked.last().is_some_and(|&node| this.source(node).1)
             });
         }
-        if self.expect_all(wanted, now, true) || self.ask_across(wanted, now) {
+        if self.expect_all(wanted, now, true) {
             return Ok(false);
         }
+        let (code, helpers) = (self.fleet.code, self.helpers());
+        let well = across::offered(&helpers);
+        if well >= code.columns() && self.ask_across(wanted, now, helpers) {
+            return Ok(false);
+        }
+        // If so many look late that decoding would need some of them, it would be no sooner.
+        let is_worth_it = !is_busy && well >= code.rows();
         let bytes = 2 * self.certified.stripe.data_len as usize;
-        self.room = memory.decoding.try_take(bytes).filter(|_| !is_busy);
+        self.room = memory.decoding.try_take(bytes).filter(|_| is_worth_it);
         if self.room.is_none() {
             self.wait_longer(wanted, now, |_, _| true);
             if self.expect_all(wanted, now, false) {
@@ -296,17 +303,11 @@ impl<'a> Gather<'a> {
         }
     }
 
-    /// Asks the secondaries for the wanted rows that are not expected, unless that has been tried
-    /// or too few of their holders look well.
-    fn ask_across(&mut self, wanted: &[usize], now: Instant) -> bool {
-        let (code, stripe) = (self.fleet.code, self.certified.stripe);
-        let late = wanted.iter().filter(|&&row| !self.rows[row].is_expected(now));
-        let late: BTreeSet<usize> = late.copied().collect();
-        if late.iter().any(|&row| self.rows[row].asked_across || self.rows[row].useless) {
-            return false;
-        }
-        let (mut helpers, mut offered) = (Helpers::new(), 0);
-        for (shard, seat) in (0..).map(Shard).zip(self.fleet.seats(stripe.id.volume)) {
+    /// For each shard that has one, a source that looks well.
+    fn helpers(&self) -> Helpers {
+        let mut helpers = Helpers::new();
+        for (shard, seat) in (0..).map(Shard).zip(self.fleet.seats(self.certified.stripe.id.volume))
+        {
             for node in seat.sources(self.certified.epoch) {
                 let helper = match helpers.entry(node) {
                     Entry::Occupied(helper) => helper.into_mut(),
@@ -316,11 +317,18 @@ impl<'a> Gather<'a> {
                     },
                 };
                 helper.1.push(shard);
-                offered += 1;
                 break;
             }
         }
-        if offered < code.columns() {
+        helpers
+    }
+
+    /// Asks the secondaries for the wanted rows that are not expected, unless that has been tried.
+    fn ask_across(&mut self, wanted: &[usize], now: Instant, helpers: Helpers) -> bool {
+        let (code, stripe) = (self.fleet.code, self.certified.stripe);
+        let late = wanted.iter().filter(|&&row| !self.rows[row].is_expected(now));
+        let late: BTreeSet<usize> = late.copied().collect();
+        if late.iter().any(|&row| self.rows[row].asked_across || self.rows[row].useless) {
             return false;
         }
         for &row in &late {
