@@ -92,6 +92,10 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
         let call = Many(vec![Symbols { volume, axis, stripes, from, targets, lost }]);
         assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0));
     }
+    // Each of these is allowed, but the lists of what the node lacks would add up to 2 GB.
+    let (stripes, from) = (Runs::from_iter(0..1 << 16), Vec::from_iter((0..4).map(Shard)));
+    let absent = Symbols { volume, axis, stripes, from, targets: vec![], lost: Runs::default() };
+    assert_invalid(rig.call(&rig.node, &Many(vec![absent; 2048])));
     rig.assert_sound();
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
+use postcard::experimental::serialized_size;
 use protocol::{
     Ack, Axis, Call, Many, Purpose, Refusal, Shard, ShardSet, Slice, Volume,
     to_node::{Across, Audit, Fetch, Fetched, Handoff, Holding, Put, Salvage, Survey},
@@ -187,15 +188,20 @@ pub async fn each<C: Call, F: Future<Output = Answer<C::Reply>>>(
     if calls.len() > MOST_CALLS {
         return Err(Refusal::invalid("that is too many calls in one"));
     }
-    let (mut answers, mut bodies, mut bytes) = (vec![], vec![], 0);
+    let (mut answers, mut bodies) = (vec![], vec![]);
+    let (mut head_bytes, mut body_bytes) = (0, 0);
     for call in calls {
         answers.push(answer(call).await.map(|(reply, body)| {
             let len: usize = body.iter().map(Bytes::len).sum();
-            bytes += len;
+            head_bytes += serialized_size(&reply).expect("plain data");
+            body_bytes += len;
             bodies.extend(body);
             (reply, len as u32)
         }));
-        fits_a_reply(bytes)?;
+        if head_bytes > wire::MAX_HEAD {
+            return Err(too_much());
+        }
+        fits_a_reply(body_bytes)?;
     }
     Ok((answers, bodies))
 }
@@ -209,10 +215,11 @@ pub fn distinct(shards: &[Shard]) -> Result<(), Refusal> {
 }
 
 pub fn fits_a_reply(bytes: usize) -> Result<(), Refusal> {
-    match bytes {
-        ..=wire::MAX_BODY => Ok(()),
-        _ => Err(Refusal::invalid("that is too much to ask for in one call")),
-    }
+    if bytes <= wire::MAX_BODY { Ok(()) } else { Err(too_much()) }
+}
+
+fn too_much() -> Refusal {
+    Refusal::invalid("that is too much to ask for in one call")
 }
 
 fn read(store: &Store, call: &Fetch, purpose: Purpose) -> Answer<Fetched> {

@@ -141,7 +141,7 @@ mod mostly_empty {
 ///
 /// The reply's body has, for each stripe in turn and each shard of `from` that is neither absent
 /// nor empty, one symbol for each target that is not empty.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Symbols {
     pub volume: Volume,
     pub axis: Axis,
