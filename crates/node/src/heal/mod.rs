@@ -1,9 +1,9 @@
 //! The healing loop: one for handoffs, missed writes, wiped or restored disks and bit rot.
 //!
 //! Each pass compares what the ledger says this node should hold with what it does, asks its
-//! peers what they have, and then copies what somebody has and rebuilds what nobody has. No pass
-//! remembers anything for the next, so after any failure, restart or switch, starting over *is*
-//! resuming.
+//! peers what they have, and then copies what somebody has and rebuilds what nobody has. Only how long
+//! it has got nowhere is carried from pass to pass, so after any failure, restart or switch,
+//! starting over *is* resuming.
 
 mod atlas;
 mod copy;
@@ -11,6 +11,7 @@ mod courier;
 mod gather;
 mod intake;
 mod pass;
+mod progress;
 mod rebuild;
 mod salvage;
 mod wants;
@@ -29,11 +30,11 @@ use protocol::{
 };
 use tokio::{
     task::JoinSet,
-    time::{Instant, MissedTickBehavior, interval, sleep},
+    time::{MissedTickBehavior, interval, sleep},
 };
 
 pub use self::intake::BYTES_ON_ORDER;
-use self::{courier::Courier, intake::Intake, pass::Pass, wants::Wants};
+use self::{courier::Courier, intake::Intake, pass::Pass, progress::Progress, wants::Wants};
 use crate::{Node, background};
 
 /// A gateway goes on delivering after the quorum, so a new stripe's slivers are given this long
@@ -90,13 +91,12 @@ impl Node {
         volume: Volume,
         first: (Epoch, Wants),
     ) -> Volume {
-        let mut progressed = Instant::now();
+        let mut progress = Progress::new();
         for (epoch, wants) in iter::once(first).chain(iter::from_fn(|| self.work(volume))) {
-            let stalled = progressed.elapsed().saturating_sub(self.network.slack());
-            if Pass::new(&self, joined, epoch, volume, stalled).run(wants).await {
-                progressed = Instant::now();
-            } else {
-                sleep((progressed.elapsed() / 2).clamp(PAUSES.0, PAUSES.1)).await;
+            progress.note(epoch, &wants);
+            let stalled = progress.stalled_for().saturating_sub(self.network.slack());
+            if !Pass::new(&self, joined, epoch, volume, stalled).run(wants).await {
+                sleep((progress.stalled_for() / 2).clamp(PAUSES.0, PAUSES.1)).await;
             }
         }
         self.news.notify_one();

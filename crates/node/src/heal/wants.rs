@@ -6,7 +6,7 @@ use protocol::{Axis, Shard, StripeSet, Volume, fleet::Duties};
 use store::Store;
 
 /// No set in it is empty.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Wants(BTreeMap<(Axis, Shard), StripeSet>);
 
 impl Wants {
@@ -28,6 +28,14 @@ impl Wants {
 
     pub fn merge(&mut self, other: Wants) {
         other.0.into_iter().for_each(|((axis, shard), stripes)| self.add(axis, shard, stripes));
+    }
+
+    pub fn also_in(&self, other: &Wants) -> Wants {
+        let mut both = Wants::default();
+        for (key @ &(axis, shard), ours) in &self.0 {
+            both.add(axis, shard, other.0.get(key).map(|theirs| ours & theirs).unwrap_or_default());
+        }
+        both
     }
 
     /// Removes and returns what is wanted of a sliver, but for these stripes.

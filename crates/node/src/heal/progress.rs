@@ -1,0 +1,64 @@
+//! Whether healing is getting anywhere, which decides when it turns to dearer ways.
+//!
+//! Only the slivers that have been wanted longest count. A node that keeps missing uploads has
+//! something easy to mend in every pass, and would otherwise never notice that the rest is stuck.
+
+use std::time::Duration;
+
+use protocol::Epoch;
+use tokio::time::Instant;
+
+use super::wants::Wants;
+
+pub struct Progress {
+    epoch: Epoch,
+    oldest: Wants,
+    made_at: Instant,
+}
+
+impl Progress {
+    pub fn new() -> Progress {
+        Progress { epoch: Epoch(0), oldest: Wants::default(), made_at: Instant::now() }
+    }
+
+    /// Takes in all that is wanted now.
+    pub fn note(&mut self, epoch: Epoch, wants: &Wants) {
+        let left = self.oldest.also_in(wants);
+        if left != self.oldest {
+            self.made_at = Instant::now();
+        }
+        // A switch brings work that must not pass for stuck because something older is.
+        self.oldest = if left.is_empty() || epoch != self.epoch { wants.clone() } else { left };
+        self.epoch = epoch;
+    }
+
+    pub fn stalled_for(&self) -> Duration {
+        self.made_at.elapsed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Axis, Shard};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn mending_newer_slivers_does_not_hide_that_older_ones_are_stuck() {
+        let mut progress = Progress::new();
+        let mut a_second_later = async |epoch, stripes: &[u32]| {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let mut wants = Wants::default();
+            wants.add(Axis::Primary, Shard(0), stripes.iter().collect());
+            progress.note(Epoch(epoch), &wants);
+            progress.stalled_for().as_secs()
+        };
+        a_second_later(1, &[1, 2, 10]).await;
+        assert_eq!(a_second_later(1, &[1, 2, 11]).await, 0);
+        assert_eq!(a_second_later(1, &[1, 2, 12]).await, 1);
+        assert_eq!(a_second_later(1, &[1, 2, 13]).await, 2);
+        assert_eq!(a_second_later(1, &[2, 14]).await, 0);
+        assert_eq!(a_second_later(2, &[2, 15, 16]).await, 1);
+        assert_eq!(a_second_later(2, &[2, 16]).await, 0);
+    }
+}
