@@ -1,5 +1,6 @@
 //! A storage node: it stores what gateways send, and makes what it holds match the ledger.
 
+mod answer;
 mod background;
 mod follow;
 mod heal;
@@ -10,6 +11,7 @@ mod rota;
 mod scrub;
 mod serve;
 mod standing;
+mod survey;
 mod sweep;
 mod throttle;
 mod watchdog;
@@ -27,7 +29,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use wire::{AnyOf, Network, Router};
 
-use crate::{standing::Standing, throttle::Throttle};
+use crate::{standing::Standing, throttle::Throttle, watchdog::Watchdog};
 
 pub struct Config {
     pub name: String,
@@ -54,7 +56,8 @@ pub struct Node {
     receiving: Throttle,
     scans: help::Scans,
     healing: heal::Healing,
-    watchdog: watchdog::Watchdog,
+    reads: Watchdog,
+    uploads: Watchdog,
     scrubbing: tokio::sync::Mutex<()>,
     witnessing: tokio::sync::Mutex<()>,
     /// Wakes the healing loop.
@@ -92,7 +95,8 @@ impl Node {
             receiving: Throttle::new(),
             scans: help::Scans::default(),
             healing: heal::Healing::default(),
-            watchdog: watchdog::Watchdog::default(),
+            reads: Watchdog::for_reads(),
+            uploads: Watchdog::for_uploads(),
             scrubbing: tokio::sync::Mutex::default(),
             witnessing: tokio::sync::Mutex::default(),
             work_found: Notify::new(),

@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, stream};
 use protocol::{Refusal, to_node::Scrub};
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, background};
+use crate::{Node, background, watchdog::hung};
 
 /// The scrub uses one part in this many of the repair rate. If that rate can move a node in a
 /// day or two, every byte is read about once a month.
@@ -50,8 +50,7 @@ impl Node {
         self.joined()?;
         let _alone = self.scrubbing.lock().await;
         let mut pass = pin!(self.pass(LONGEST_READ));
-        let hung = |_| Refusal::unavailable("the node's disk doesn't answer");
-        while timeout(HUNG_AFTER, pass.next()).await.map_err(hung)?.is_some() {}
+        while timeout(HUNG_AFTER, pass.next()).await.map_err(|_| hung())?.is_some() {}
         self.counts.scrubbed();
         Ok(())
     }

@@ -3,26 +3,22 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
-use postcard::experimental::serialized_size;
 use protocol::{
-    Ack, Axis, Call, Many, Purpose, Refusal, Shard, ShardSet, Slice, Volume,
-    to_node::{Across, Audit, Fetch, Fetched, Handoff, Holding, Put, Salvage, Survey},
+    Ack, Axis, Purpose, Refusal, Shard,
+    to_node::{Across, Fetch, Fetched, Handoff, Put, Salvage},
 };
 use redstuff::{SliverIndex, Source};
 use store::{Durable, Sliver, Store};
 use tokio::time::Instant;
 
-use crate::Node;
+use crate::{
+    Node,
+    answer::{Answer, distinct, fits_a_reply},
+    background,
+};
 
 /// Up to this much is read from the page cache in less time than it takes to wake a thread for it.
 const AT_ONCE_BYTES: usize = 512 << 10;
-
-/// In one [`Many`]. A rebuilder has only a few under way for each of its volumes.
-const MOST_CALLS: usize = 2048;
-
-pub type Answer<T> = Result<(T, Vec<Bytes>), Refusal>;
-pub type AnswerMany<C> = Answer<<Many<C> as Call>::Reply>;
 
 impl Node {
     /// Takes slivers for any shard. Whether this node holds the shard in that epoch is for the
@@ -81,7 +77,13 @@ impl Node {
         purpose: Purpose,
     ) -> Result<Durable, Refusal> {
         let wrote = !slivers.is_empty();
-        let outcome = self.store.put(slivers, purpose).await;
+        let store = self.store.clone();
+        let put = async move { store.put(slivers, purpose).await.map_err(Refusal::unavailable) };
+        // Repairs wait behind uploads, so they can be long on a disk that is only busy.
+        let outcome = match purpose {
+            Purpose::Upload => self.uploads.watch(put).await.flatten(),
+            _ => put.await,
+        };
         if wrote {
             let failed = outcome.is_err().then(Instant::now);
             let failed_before = std::mem::replace(&mut self.standing.lock().write_failed, failed);
@@ -89,7 +91,7 @@ impl Node {
                 tracing::error!("a write failed: {error}");
             }
         }
-        outcome.map_err(Refusal::unavailable)
+        outcome
     }
 
     pub(crate) async fn fetch(self: Arc<Self>, call: Fetch, _: Bytes) -> Answer<Fetched> {
@@ -133,93 +135,15 @@ impl Node {
         fits_a_reply(bytes)?;
         self.reading.take(bytes).await;
         let store = self.store.clone();
-        self.watchdog.read(move || read(&store, &call, purpose)).await?
+        self.read_for_repair(move || read(&store, &call, purpose)).await?
     }
 
-    async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
-        self.joined()?;
-        self.watchdog.check()?;
-        let mut alike: Vec<Holding> = vec![];
-        for slice in self.slices_of(call.volume) {
-            let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));
-            let [mut lacks_primary, mut lacks_secondary] = lacks;
-            lacks_primary.optimize();
-            lacks_secondary.optimize();
-            let same = |other: &&mut Holding| {
-                other.lacks_primary == lacks_primary && other.lacks_secondary == lacks_secondary
-            };
-            match alike.iter_mut().find(same) {
-                Some(holding) => holding.shards.push(slice.shard),
-                None => alike.push(Holding {
-                    shards: vec![slice.shard],
-                    lacks_primary,
-                    lacks_secondary,
-                }),
-            }
-        }
-        Ok(alike)
+    pub(crate) async fn read_for_repair<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        self.reads.watch(background::run(read)).await
     }
-
-    pub(crate) async fn surveys(
-        self: Arc<Self>,
-        calls: Many<Survey>,
-        _: Bytes,
-    ) -> AnswerMany<Survey> {
-        each(calls, |call| self.clone().survey(call).map_ok(|found| (found, vec![]))).await
-    }
-
-    pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, Refusal> {
-        self.survey(call.0).await
-    }
-
-    /// The slices of a volume that have anything on this disk, in order.
-    pub(crate) fn slices_of(&self, volume: Volume) -> Vec<Slice> {
-        let mut slices = self.store.slices();
-        slices.retain(|slice| slice.volume == volume);
-        slices.sort_unstable();
-        slices
-    }
-}
-
-pub async fn each<C: Call, F: Future<Output = Answer<C::Reply>>>(
-    Many(calls): Many<C>,
-    answer: impl Fn(C) -> F,
-) -> AnswerMany<C> {
-    if calls.len() > MOST_CALLS {
-        return Err(Refusal::invalid("that is too many calls in one"));
-    }
-    let (mut answers, mut bodies) = (vec![], vec![]);
-    let (mut head_bytes, mut body_bytes) = (0, 0);
-    for call in calls {
-        answers.push(answer(call).await.map(|(reply, body)| {
-            let len: usize = body.iter().map(Bytes::len).sum();
-            head_bytes += serialized_size(&reply).expect("plain data");
-            body_bytes += len;
-            bodies.extend(body);
-            (reply, len as u32)
-        }));
-        if head_bytes > wire::MAX_HEAD {
-            return Err(too_much());
-        }
-        fits_a_reply(body_bytes)?;
-    }
-    Ok((answers, bodies))
-}
-
-/// Each mention of a shard costs memory, so a list that repeats one could cost any amount.
-pub fn distinct(shards: &[Shard]) -> Result<(), Refusal> {
-    match shards.iter().copied().collect::<ShardSet>().len() == shards.len() {
-        true => Ok(()),
-        false => Err(Refusal::invalid("a shard is named twice")),
-    }
-}
-
-pub fn fits_a_reply(bytes: usize) -> Result<(), Refusal> {
-    if bytes <= wire::MAX_BODY { Ok(()) } else { Err(too_much()) }
-}
-
-fn too_much() -> Refusal {
-    Refusal::invalid("that is too much to ask for in one call")
 }
 
 fn read(store: &Store, call: &Fetch, purpose: Purpose) -> Answer<Fetched> {

@@ -1,4 +1,4 @@
-//! Reads for other nodes' healing, from a disk that may hang.
+//! Waiting for a disk that may hang.
 //!
 //! A node whose disk hangs still beats, and still answers surveys from memory. Its callers can't
 //! tell that from a long wait for the repair rate, so they would wait for ever. Only it can tell.
@@ -8,39 +8,48 @@ use std::{sync::Arc, time::Duration};
 use protocol::Refusal;
 use tokio::time::timeout;
 
-use crate::background;
-
-/// For a read of a few megabytes, with its wait for a thread. A wrong guess only sends the caller
-/// to other nodes until the read ends.
-const HUNG_AFTER: Duration = Duration::from_secs(5);
-
-#[derive(Default)]
 pub struct Watchdog {
-    /// Each read that is overdue has a clone.
+    patience: Duration,
+    /// Each piece of work that is overdue has a clone.
     overdue: Arc<()>,
 }
 
 impl Watchdog {
+    /// For other nodes' healing: a few megabytes, with the wait for a thread. A wrong guess only
+    /// sends the caller to other nodes until the read ends.
+    pub fn for_reads() -> Watchdog {
+        Watchdog { patience: Duration::from_secs(5), overdue: Arc::default() }
+    }
+
+    /// Uploads that wait take up the server's memory for calls, and would shut out all others.
+    /// By this time their gateway has given up on them.
+    pub fn for_uploads() -> Watchdog {
+        Watchdog { patience: Duration::from_secs(20), overdue: Arc::default() }
+    }
+
     pub fn check(&self) -> Result<(), Refusal> {
         if Arc::strong_count(&self.overdue) > 1 { Err(hung()) } else { Ok(()) }
     }
 
-    pub async fn read<T: Send + 'static>(
+    /// While any work is overdue, no more is begun.
+    pub async fn watch<T: Send + 'static>(
         &self,
-        read: impl FnOnce() -> T + Send + 'static,
+        work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Refusal> {
         self.check()?;
-        let mut reading = background::spawn(read);
-        if let Ok(read) = timeout(HUNG_AFTER, &mut reading).await {
-            return read.map_err(Refusal::unavailable);
+        let mut work = Box::pin(work);
+        if let Ok(done) = timeout(self.patience, &mut work).await {
+            return Ok(done);
         }
-        tracing::error!("a read has taken over {HUNG_AFTER:?}; peers will heal from other nodes");
+        if self.check().is_ok() {
+            tracing::error!("the disk has not answered for {:?}", self.patience);
+        }
         let overdue = self.overdue.clone();
-        tokio::spawn(async move { drop((reading.await, overdue)) });
+        tokio::spawn(async move { drop((work.await, overdue)) });
         Err(hung())
     }
 }
 
-fn hung() -> Refusal {
+pub fn hung() -> Refusal {
     Refusal::unavailable("the node's disk doesn't answer")
 }

@@ -7,25 +7,45 @@ use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use client::Client;
 use node::Node;
-use protocol::{report::Fsck, to_coordinator::Retire};
+use protocol::{
+    report::Fsck,
+    to_coordinator::{GetStatus, Retire},
+};
 use rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
 use store::{Cache, Disk, File, OsDisk};
 use tokio::{
     sync::{OwnedRwLockWriteGuard, RwLock},
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 use wire::Network;
 
-/// Reads wait for as long as the gate is locked, and fail if it then says so.
+#[derive(Clone, Copy, PartialEq)]
+enum Io {
+    Read,
+    Sync,
+}
+
+/// One kind of I/O waits for as long as the gate is locked, and fails if it then says so.
 struct Gated<T> {
     inner: T,
+    gated: Io,
     gate: Arc<RwLock<bool>>,
+}
+
+impl<T> Gated<T> {
+    fn pass(&self, io: Io) -> io::Result<()> {
+        if io == self.gated && *futures::executor::block_on(self.gate.read()) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        Ok(())
+    }
 }
 
 impl Disk for Gated<OsDisk> {
     fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(Gated { inner: self.inner.open(name, create)?, gate: self.gate.clone() }))
+        let inner = self.inner.open(name, create)?;
+        Ok(Arc::new(Gated { inner, gated: self.gated, gate: self.gate.clone() }))
     }
 
     fn lock(&mut self) -> io::Result<()> {
@@ -51,9 +71,7 @@ impl Disk for Gated<OsDisk> {
 
 impl File for Gated<Arc<dyn File>> {
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<bytes::Bytes> {
-        if *futures::executor::block_on(self.gate.read()) {
-            return Err(io::ErrorKind::PermissionDenied.into());
-        }
+        self.pass(Io::Read)?;
         self.inner.read(offset, len, cache)
     }
 
@@ -70,6 +88,7 @@ impl File for Gated<Arc<dyn File>> {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.pass(Io::Sync)?;
         self.inner.sync()
     }
 
@@ -92,7 +111,7 @@ impl File for Gated<Arc<dyn File>> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_successor_rebuilds_what_a_hung_disk_cannot_hand_over() {
-    with_a_sick_leaver(Some, hand_over).await;
+    with_a_sick_leaver(Io::Read, Some, hand_over).await;
 }
 
 /// Such an error isn't rot, so the leaver goes on saying that it has the slivers.
@@ -102,14 +121,33 @@ async fn a_successor_rebuilds_what_a_disk_refuses_to_read() {
         *fails = true;
         None
     };
-    with_a_sick_leaver(fail, hand_over).await;
+    with_a_sick_leaver(Io::Read, fail, hand_over).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn fsck_ends_and_counts_a_hung_disk_as_empty() {
-    with_a_sick_leaver(Some, async |client| {
+    with_a_sick_leaver(Io::Read, Some, async |client| {
         let found = timeout(Duration::from_secs(60), client.fsck()).await.expect("it ends");
         assert_eq!(found.unwrap(), Fsck { blobs: 1, degraded: 1, unreadable: 0 });
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_node_whose_syncs_hang_says_so_and_can_be_replaced() {
+    with_a_sick_leaver(Io::Sync, Some, async |client| {
+        save(client, vec![8; 100_000]).await;
+        let is_known = async || {
+            let warnings = client.call(&GetStatus).await.unwrap().warnings;
+            warnings.iter().any(|warning| warning.starts_with("Writes fail on leaver"))
+        };
+        let known = async {
+            while !is_known().await {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), known).await.expect("it counts as stuck");
+        hand_over(client).await;
     })
     .await;
 }
@@ -117,7 +155,11 @@ async fn fsck_ends_and_counts_a_hung_disk_as_empty() {
 type Locked = OwnedRwLockWriteGuard<bool>;
 
 /// Saves a blob, sickens the disk of the node called `leaver`, and starts one to succeed it.
-async fn with_a_sick_leaver(sicken: fn(Locked) -> Option<Locked>, then: impl AsyncFnOnce(&Client)) {
+async fn with_a_sick_leaver(
+    gated: Io,
+    sicken: fn(Locked) -> Option<Locked>,
+    then: impl AsyncFnOnce(&Arc<Client>),
+) {
     let (dir, secrets) = (tempfile::tempdir().unwrap(), SECRET.into());
     let (network, stop) = (Network::new(&secrets), CancellationToken::new());
     let dead_after = Duration::from_secs(10);
@@ -125,7 +167,7 @@ async fn with_a_sick_leaver(sicken: fn(Locked) -> Option<Locked>, then: impl Asy
     let start = async |name: &str| {
         let (config, listener) = place_node(dir.path(), name.into(), coordinators.clone()).await;
         let gate = Arc::<RwLock<bool>>::default();
-        let disk = Gated { inner: OsDisk::new(&config.data_dir), gate: gate.clone() };
+        let disk = Gated { inner: OsDisk::new(&config.data_dir), gated, gate: gate.clone() };
         let node = Node::open_on(disk, config, &secrets, network.clone()).unwrap();
         tokio::spawn(node.clone().run(listener, stop.clone()));
         node.wait_until_joined().await;
@@ -142,9 +184,7 @@ async fn with_a_sick_leaver(sicken: fn(Locked) -> Option<Locked>, then: impl Asy
     });
     client.call(&ADVANCE).await.unwrap();
     client.refresh_view().await.unwrap();
-    let mut upload = client.upload().await.unwrap();
-    upload.write(vec![7; 100_000].into()).await.unwrap();
-    upload.stage(None).await.unwrap().hold("editor".into()).await.unwrap();
+    save(&client, vec![7; 100_000]).await;
     while client.fsck().await.unwrap().degraded > 0 {}
 
     let _hung = sicken(leavers_gate.write_owned().await);
@@ -152,7 +192,13 @@ async fn with_a_sick_leaver(sicken: fn(Locked) -> Option<Locked>, then: impl Asy
     then(&client).await;
 }
 
-async fn hand_over(client: &Client) {
+async fn save(client: &Arc<Client>, bytes: Vec<u8>) {
+    let mut upload = client.upload().await.unwrap();
+    upload.write(bytes.into()).await.unwrap();
+    upload.stage(None).await.unwrap().hold("editor".into()).await.unwrap();
+}
+
+async fn hand_over(client: &Arc<Client>) {
     client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     client.call(&ADVANCE).await.unwrap();
     await_retirement(client, 1).await;

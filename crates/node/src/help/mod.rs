@@ -22,8 +22,8 @@ use self::{
 };
 use crate::{
     Node,
+    answer::{Answer, AnswerMany, distinct, each, fits_a_reply},
     rota::Rota,
-    serve::{Answer, AnswerMany, distinct, each, fits_a_reply},
     throttle::LARGEST_BATCH,
 };
 
@@ -83,7 +83,7 @@ impl Node {
             let mut lost = self.scans.lost(call.volume);
             lost.extend(call.targets.iter().copied());
             let read = move || Scan::read(&store, code, &ids, axis, &from, lost, enough);
-            let (scans, bytes) = self.watchdog.read(read).await?;
+            let (scans, bytes) = self.read_for_repair(read).await?;
             for ((id, slot), scan) in unread.drain(..scans.len()).zip(scans) {
                 self.scans.charge(*id, axis, scan.as_ref().map_or(0, Scan::bytes));
                 **slot = scan;

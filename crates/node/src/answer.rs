@@ -1,0 +1,52 @@
+//! The shape of a node's answers, and the bounds that keep a small call from costing much.
+
+use bytes::Bytes;
+use postcard::experimental::serialized_size;
+use protocol::{Call, Many, Refusal, Shard, ShardSet};
+
+/// In one [`Many`]. A rebuilder has only a few under way for each of its volumes.
+const MOST_CALLS: usize = 2048;
+
+pub type Answer<T> = Result<(T, Vec<Bytes>), Refusal>;
+pub type AnswerMany<C> = Answer<<Many<C> as Call>::Reply>;
+
+pub async fn each<C: Call, F: Future<Output = Answer<C::Reply>>>(
+    Many(calls): Many<C>,
+    answer: impl Fn(C) -> F,
+) -> AnswerMany<C> {
+    if calls.len() > MOST_CALLS {
+        return Err(Refusal::invalid("that is too many calls in one"));
+    }
+    let (mut answers, mut bodies) = (vec![], vec![]);
+    let (mut head_bytes, mut body_bytes) = (0, 0);
+    for call in calls {
+        answers.push(answer(call).await.map(|(reply, body)| {
+            let len: usize = body.iter().map(Bytes::len).sum();
+            head_bytes += serialized_size(&reply).expect("plain data");
+            body_bytes += len;
+            bodies.extend(body);
+            (reply, len as u32)
+        }));
+        if head_bytes > wire::MAX_HEAD {
+            return Err(too_much());
+        }
+        fits_a_reply(body_bytes)?;
+    }
+    Ok((answers, bodies))
+}
+
+/// Each mention of a shard costs memory, so a list that repeats one could cost any amount.
+pub fn distinct(shards: &[Shard]) -> Result<(), Refusal> {
+    match shards.iter().copied().collect::<ShardSet>().len() == shards.len() {
+        true => Ok(()),
+        false => Err(Refusal::invalid("a shard is named twice")),
+    }
+}
+
+pub fn fits_a_reply(bytes: usize) -> Result<(), Refusal> {
+    if bytes <= wire::MAX_BODY { Ok(()) } else { Err(too_much()) }
+}
+
+fn too_much() -> Refusal {
+    Refusal::invalid("that is too much to ask for in one call")
+}

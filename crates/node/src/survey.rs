@@ -1,0 +1,61 @@
+//! Telling a peer that heals, or `fsck`, which slivers are here. It is answered from memory.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use protocol::{
+    Axis, Many, Refusal, Slice, Volume,
+    to_node::{Audit, Holding, Survey},
+};
+
+use crate::{
+    Node,
+    answer::{AnswerMany, each},
+};
+
+impl Node {
+    async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
+        self.joined()?;
+        self.reads.check()?;
+        let mut alike: Vec<Holding> = vec![];
+        for slice in self.slices_of(call.volume) {
+            let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));
+            let [mut lacks_primary, mut lacks_secondary] = lacks;
+            lacks_primary.optimize();
+            lacks_secondary.optimize();
+            let same = |other: &&mut Holding| {
+                other.lacks_primary == lacks_primary && other.lacks_secondary == lacks_secondary
+            };
+            match alike.iter_mut().find(same) {
+                Some(holding) => holding.shards.push(slice.shard),
+                None => alike.push(Holding {
+                    shards: vec![slice.shard],
+                    lacks_primary,
+                    lacks_secondary,
+                }),
+            }
+        }
+        Ok(alike)
+    }
+
+    pub(crate) async fn surveys(
+        self: Arc<Self>,
+        calls: Many<Survey>,
+        _: Bytes,
+    ) -> AnswerMany<Survey> {
+        each(calls, |call| self.clone().survey(call).map_ok(|found| (found, vec![]))).await
+    }
+
+    pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, Refusal> {
+        self.survey(call.0).await
+    }
+
+    /// The slices of a volume that have anything on this disk, in order.
+    pub(crate) fn slices_of(&self, volume: Volume) -> Vec<Slice> {
+        let mut slices = self.store.slices();
+        slices.retain(|slice| slice.volume == volume);
+        slices.sort_unstable();
+        slices
+    }
+}
