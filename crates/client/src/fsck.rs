@@ -54,8 +54,7 @@ impl Client {
         live: &StripeSet,
     ) -> BTreeMap<NodeId, Vec<Holding>> {
         let audit = &Audit(Survey { volume, stripes: live.clone() });
-        let nodes: BTreeSet<_> =
-            fleet.seats(volume).iter().flat_map(|s| s.sources(fleet.epoch)).collect();
+        let nodes: BTreeSet<_> = fleet.seats(volume).iter().flat_map(|seat| seat.nodes()).collect();
         let ask = |node| async move {
             let peer = self.reading.peer(&fleet.member(node).profile.address);
             (node, peer.call(audit).await.unwrap_or_default())
@@ -88,7 +87,7 @@ fn judge(
         for axis in Axis::BOTH {
             incomplete |= lacks(seat.holder, shard, axis);
         }
-        let sources = seat.sources(fleet.epoch).map(|node| lacks(node, shard, Axis::Primary));
+        let sources = seat.nodes().map(|node| lacks(node, shard, Axis::Primary));
         losses.add(shard, sources.fold(live.clone(), |lost, lacks| lost & lacks));
     }
     let mut tiers = losses.tiers(incomplete.clone());

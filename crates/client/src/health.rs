@@ -41,8 +41,7 @@ fn judge(fleet: &Fleet, id: StripeId, holdings: &BTreeMap<NodeId, Vec<Holding>>)
     let seats = || (0..).map(Shard).zip(fleet.seats(id.volume));
     let complete =
         seats().filter(|(shard, seat)| Axis::BOTH.iter().all(|&a| has(seat.holder, *shard, a)));
-    let readable = seats().filter(|(shard, seat)| {
-        seat.sources(fleet.epoch).any(|node| has(node, *shard, Axis::Primary))
-    });
+    let readable =
+        seats().filter(|(shard, seat)| seat.nodes().any(|node| has(node, *shard, Axis::Primary)));
     StripeHealth { complete: complete.count(), readable: readable.count() }
 }

@@ -78,7 +78,7 @@ impl Load {
     ) -> Load {
         let alive = |node: &NodeId| !fleet.member(*node).is_dead();
         let keeper = |seat: &Seat| seat.keepers.iter().rev().copied().find(alive);
-        let awaited = |seat: &Seat| !seat.ready && fleet.member(seat.holder).is_sound();
+        let awaited = |seat: &Seat| !seat.is_ready() && fleet.member(seat.holder).is_sound();
         let lacks = |slice, seat: &Seat| match vitals(seat.holder) {
             Some(Vitals { epoch, owed, .. }) if *epoch == fleet.epoch => {
                 let found = owed.binary_search_by_key(&slice, |(slice, _)| *slice);
@@ -106,7 +106,7 @@ impl Load {
                     load.to_rebuild += lacks;
                 }
             }
-            for seat in seats.iter().filter(|seat| seat.ready && alive(&seat.holder)) {
+            for seat in seats.iter().filter(|seat| seat.is_ready() && alive(&seat.holder)) {
                 reads[seat.holder.index()] += scan;
             }
         }
@@ -172,7 +172,7 @@ impl Pace {
 mod tests {
     use protocol::{
         ClusterId, Code, Volume,
-        fleet::{Profile, Settings},
+        fleet::{Contents, Profile, Settings},
     };
 
     use super::*;
@@ -188,7 +188,8 @@ mod tests {
         let seat = |shard: u32| {
             let (moved, since) = (shard < 4, Epoch(2));
             let holder = NodeId(if moved { 10 + shard / 2 } else { shard / 4 });
-            Seat { holder, since, ready: !moved, keepers: vec![NodeId(0); usize::from(moved)] }
+            let contents = if moved { Contents::Lacking } else { Contents::Complete };
+            Seat { holder, since, contents, keepers: vec![NodeId(0); usize::from(moved)] }
         };
         fleet.committee.push((0..40).map(seat).collect());
         fleet

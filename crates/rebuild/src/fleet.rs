@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
     CertifiedStripe, Epoch, History, NodeId, Shard, Slice, Tick, Volume,
-    fleet::{Fleet, Plan, Seat, Settings},
+    fleet::{Contents, Fleet, Plan, Seat, Settings},
 };
 
 use crate::stocktake::Stocktake;
@@ -56,7 +56,12 @@ pub fn recover(
     let mut seat = |slice| {
         let mut having = stocktake.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
         let holder = having.next().or_else(|| anybody.next()).expect("some node was a witness");
-        Seat { holder, since: Epoch(0), ready: false, keepers: having.rev().collect() }
+        Seat {
+            holder,
+            since: Epoch(0),
+            contents: Contents::Unconfirmed,
+            keepers: having.rev().collect(),
+        }
     };
     for volume in (0..volumes as u16).map(Volume) {
         let shards = (0..seen.code.shards() as u16).map(Shard);

@@ -111,7 +111,7 @@ impl Atlas {
                 let Some(seats) = seats.collect::<Option<Vec<_>>>() else { continue };
                 let handing_over = seats.iter().all(|seat| {
                     seat.holder != node
-                        && !seat.ready
+                        && !seat.is_ready()
                         && self.roster.addresses.contains_key(&seat.holder)
                 });
                 let (peer, repute, told) = (peer.clone(), Repute::Sound.into(), false.into());

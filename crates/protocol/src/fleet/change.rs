@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fleet, Member, Seat};
+use super::{Contents, Fleet, Member, Seat};
 use crate::{
     Epoch, Incarnation, NodeId, Shard, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -114,7 +114,7 @@ impl Fleet {
                     continue;
                 }
                 forecast.moved_slices += 1;
-                if seat.sources(Epoch(0)).any(|source| !self.member(source).is_dead()) {
+                if seat.nodes().any(|source| !self.member(source).is_dead()) {
                     forecast.move_bytes += bytes;
                 } else {
                     forecast.rebuild_bytes += bytes;
@@ -135,8 +135,14 @@ impl Fleet {
         // wave of crashes needs another scan. The rest is slack.
         let fullest = before.iter().chain(&after).flatten().max().copied().unwrap_or(0);
         let scan = fullest as f64 / self.settings.repair_rate as f64;
-        forecast.bound_seconds = self.settings.dead_after.as_secs_f64() + 2.8 * scan + 9.5;
+        forecast.bound_seconds = self.fixed_time().as_secs_f64() + 2.8 * scan;
         forecast
+    }
+
+    /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and
+    /// for healing to survey, wait for helpers' turns and report.
+    fn fixed_time(&self) -> Duration {
+        self.settings.dead_after + Duration::from_millis(9500)
     }
 
     /// Hands the slices to the planned committee, superseding any change that is running. From
@@ -146,16 +152,17 @@ impl Fleet {
         let since = self.epoch;
         for (seats, holders) in self.committee.iter_mut().zip(&plan.holders) {
             for (seat, &holder) in seats.iter_mut().zip(holders) {
-                seat.ready = false; // Rule 3: moved or not, every slice reports anew.
+                seat.doubt(); // Rule 3: moved or not, every slice reports anew.
                 if seat.holder != holder {
                     seat.keepers.retain(|&keeper| keeper != holder);
                     seat.keepers.push(seat.holder);
-                    (seat.holder, seat.since) = (holder, since);
+                    (seat.holder, seat.since, seat.contents) = (holder, since, Contents::Lacking);
                 }
             }
         }
         for holders in &plan.holders[self.committee.len()..] {
-            let empty = |&holder| Seat { holder, since, ready: true, keepers: vec![] };
+            let empty =
+                |&holder| Seat { holder, since, contents: Contents::Complete, keepers: vec![] };
             self.committee.push(holders.iter().map(empty).collect());
         }
         if self.changes.len() == CHANGES_REMEMBERED {
@@ -186,7 +193,10 @@ impl Fleet {
         for (volume, seats) in (0..).map(Volume).zip(&mut self.committee) {
             for (shard, seat) in (0..).map(Shard).zip(seats) {
                 if let Some(unready) = unready[seat.holder.index()] {
-                    seat.ready = unready.binary_search(&Slice { volume, shard }).is_err();
+                    seat.contents = match unready.binary_search(&Slice { volume, shard }) {
+                        Ok(_) => Contents::Lacking,
+                        Err(_) => Contents::Complete,
+                    };
                 }
             }
         }
@@ -201,9 +211,9 @@ impl Fleet {
             let (mut failed, mut slow) = (vec![], vec![]);
             for seat in self.seats(volume) {
                 let holder = self.member(seat.holder);
-                if holder.is_dead() || !seat.ready && holder.stuck {
+                if holder.is_dead() || !seat.is_ready() && holder.stuck {
                     failed.push(seat.holder);
-                } else if !seat.ready {
+                } else if !seat.is_ready() {
                     slow.push(seat.holder);
                 }
             }
@@ -230,7 +240,7 @@ impl Fleet {
             change.finished.get_or_insert(now);
         }
         for seat in self.committee.iter_mut().flatten() {
-            if seat.ready && !self.members[seat.holder.index()].is_dead() {
+            if seat.is_ready() && !self.members[seat.holder.index()].is_dead() {
                 seat.keepers.clear();
             }
         }
@@ -239,7 +249,7 @@ impl Fleet {
     /// Changes the repair rate, and with it the time that the running change has left.
     pub fn set_repair_rate(&mut self, rate: u64, now: Duration) {
         let slower = self.settings.repair_rate as f64 / rate as f64;
-        let fixed = self.settings.dead_after + Duration::from_secs(9);
+        let fixed = self.fixed_time();
         self.settings.repair_rate = rate;
         if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none()) {
             let left = change.due.saturating_sub(now).as_secs_f64() * slower;

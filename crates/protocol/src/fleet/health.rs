@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::{Fleet, Member};
+use super::{Contents, Fleet, Member};
 use crate::{NodeId, Volume, report::NodeState};
 
 /// One node's part in the committee.
@@ -36,7 +36,7 @@ impl Fleet {
             let mut shards = vec![0; shares.len()];
             for seat in seats {
                 shares[seat.holder.index()].held += 1;
-                shares[seat.holder.index()].unready += usize::from(!seat.ready);
+                shares[seat.holder.index()].unready += usize::from(!seat.is_ready());
                 shards[seat.holder.index()] += 1;
                 for keeper in &seat.keepers {
                     shares[keeper.index()].kept += 1;
@@ -55,7 +55,7 @@ impl Fleet {
     fn failed_without(&self, volume: Volume, away: impl Fn(NodeId) -> bool) -> usize {
         let alive = |node: &NodeId| !self.member(*node).is_dead() && !away(*node);
         let failed = self.seats(volume).iter().filter(|seat| {
-            let lost = !seat.ready && !seat.keepers.is_empty() && !seat.keepers.iter().any(alive);
+            let lost = seat.contents == Contents::Lacking && !seat.keepers.iter().any(alive);
             lost || !alive(&seat.holder) || self.member(seat.holder).stuck
         });
         failed.count()
@@ -67,6 +67,11 @@ impl Fleet {
 
     fn margin_of(&self, volume: Volume) -> i64 {
         self.code.tolerance() as i64 - self.failed_without(volume, |_| false) as i64
+    }
+
+    /// Whether so many shards of a volume have failed that some of its stripes may be unreadable.
+    pub fn may_have_lost(&self, volume: Volume) -> bool {
+        self.failed_without(volume, |_| false) > 2 * self.code.tolerance()
     }
 
     /// How many more shards can fail within f, in the worst volume.

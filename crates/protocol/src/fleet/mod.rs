@@ -103,16 +103,42 @@ pub struct Seat {
     pub holder: NodeId,
     /// The epoch in which the holder's tenure began.
     pub since: Epoch,
-    /// The holder has reported, in this epoch, that it has every stripe of earlier ones.
-    pub ready: bool,
+    pub contents: Contents,
     /// Earlier holders that must keep their copies, the most recent last.
     pub keepers: Vec<NodeId>,
 }
 
+/// Whether a seat's holder has every stripe of earlier epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Contents {
+    /// It had, but has yet to say so again after a switch or a restart.
+    Unconfirmed,
+    /// It has said so, in this epoch and this run.
+    Complete,
+    /// It is new to the seat, or has said that it lacks some.
+    Lacking,
+}
+
 impl Seat {
+    pub fn is_ready(&self) -> bool {
+        self.contents == Contents::Complete
+    }
+
+    /// The holder must report anew. What it is known to lack, it lacks until then.
+    fn doubt(&mut self) {
+        if self.is_ready() {
+            self.contents = Contents::Unconfirmed;
+        }
+    }
+
+    /// The holder, and then the keepers from the most recent.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        [self.holder].into_iter().chain(self.keepers.iter().rev().copied())
+    }
+
     /// The nodes that may have a stripe certified in this epoch, the likeliest first.
     pub fn sources(&self, certified: Epoch) -> impl Iterator<Item = NodeId> {
-        let holder_has_it = self.ready || certified >= self.since;
+        let holder_has_it = self.is_ready() || certified >= self.since;
         let keepers = self.keepers.iter().rev().copied();
         let (first, last) = (holder_has_it.then_some(self.holder), Some(self.holder));
         first.into_iter().chain(keepers).chain(last.filter(|_| !holder_has_it))
@@ -239,9 +265,11 @@ impl Fleet {
             None => self.members.push(member),
         }
         // Its disk may be empty now, whatever it reported before.
-        for seat in self.committee.iter_mut().flatten().filter(|seat| seat.holder == node) {
-            seat.ready = false;
-        }
+        self.committee
+            .iter_mut()
+            .flatten()
+            .filter(|seat| seat.holder == node)
+            .for_each(Seat::doubt);
         (node, incarnation)
     }
 

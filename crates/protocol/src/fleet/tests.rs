@@ -188,6 +188,24 @@ fn the_margin_shrinks_with_each_death() {
 }
 
 #[test]
+fn a_node_that_returns_empty_counts_as_failed_until_it_has_healed() {
+    let mut fleet = formed();
+    let wiped = add(&mut fleet, "n3");
+    assert_eq!(fleet.margin(), 4, "a restart alone is no failure");
+    let unready = fleet.duties().swap_remove(wiped.index()).held;
+    let readiness = Readiness { epoch: fleet.epoch, unready, stuck: false };
+    fleet.report(&[(wiped, (fleet.member(wiped).incarnation, readiness))].into());
+    assert_eq!(fleet.margin(), 2);
+    assert!(fleet.rest(&["n0".into(), "n1".into()], NOW, NOW).is_err());
+
+    add(&mut fleet, "n3");
+    advance(&mut fleet);
+    assert_eq!(fleet.margin(), 2, "neither another restart nor a switch mends it");
+    ready(&mut fleet, [3]);
+    assert_eq!(fleet.margin(), 4);
+}
+
+#[test]
 fn an_unknown_name_retires_nobody() {
     let mut fleet = formed();
     assert!(fleet.set_leaving(&["n1".into(), "nobody".into()], true).is_err());

@@ -105,7 +105,7 @@ impl Scenario {
             if world.is_up(node) && !world.lags(node) {
                 world.stored[node.index()] &= !self.would_delete(world, node, &orders);
                 let seat = world.fleet.committee[0].iter().find(|seat| seat.holder == node);
-                if seat.is_some_and(|seat| !seat.ready) {
+                if seat.is_some_and(|seat| !seat.is_ready()) {
                     world.report(node, world.readiness(node, &orders));
                 }
             }
@@ -153,7 +153,9 @@ impl Scenario {
                 world.switch(self.committees[world.fleet.epoch.index()]);
                 if self.lapses(Lapse::UnmovedStayReady) {
                     for (seat, before) in world.fleet_mut().committee[0].iter_mut().zip(before) {
-                        seat.ready = before.ready && seat.holder == before.holder;
+                        if seat.holder == before.holder {
+                            seat.contents = before.contents;
+                        }
                     }
                 }
             }
@@ -163,7 +165,7 @@ impl Scenario {
                 world.settle(LATE);
                 if self.lapses(Lapse::ReleasesBeforeFinish) {
                     let seats = world.fleet_mut().committee[0].iter_mut();
-                    seats.filter(|seat| seat.ready).for_each(|seat| seat.keepers.clear());
+                    seats.filter(|seat| seat.is_ready()).for_each(|seat| seat.keepers.clear());
                 }
             }
             Step::Heal(node) => world.stored[node.index()] = true,
