@@ -4,6 +4,7 @@
 //! transaction, so safety needs no leader and no clock.
 
 mod catalog;
+mod census;
 mod edits;
 mod metrics;
 mod nodes;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledger::Mirror;
 use protocol::{
     ClusterId, Incarnation, Refusal, Stripe, Tick, check_stripe_count,
-    fleet::Duties,
+    fleet::{Duties, Seat},
     to_coordinator::{Describe, GetRoster, Heartbeat, Join, Joined, Orders, Roster},
 };
 
@@ -81,14 +81,15 @@ impl Coordinator {
         }
         self.require_tick(call.tick).await?;
         self.require_tick(call.witnessed).await?;
-        let orders = self.mirrored(|mirror| self.orders(mirror, &call))?;
+        let trusted = self.rounds.lock().is_witnessed();
+        let orders = self.mirrored(|mirror| self.orders(mirror, &call, trusted))?;
         if orders.is_some() {
             self.rounds.lock().hear(call);
         }
         Ok(orders)
     }
 
-    fn orders(&self, mirror: &Mirror, call: &Heartbeat) -> Option<Orders> {
+    fn orders(&self, mirror: &Mirror, call: &Heartbeat, trusted: bool) -> Option<Orders> {
         let view = mirror.view();
         view.fleet.members.get(call.node.index()).filter(|m| m.incarnation == call.incarnation)?;
         let duties = {
@@ -106,6 +107,7 @@ impl Coordinator {
             tick: mirror.tick(),
             stock: stock.collect(),
             duties,
+            trusted,
             repair_rate: view.fleet.settings.repair_rate,
             heartbeat: view.fleet.settings.heartbeat(),
         })
@@ -114,7 +116,7 @@ impl Coordinator {
     pub(crate) async fn roster(self: Arc<Self>, call: GetRoster) -> Result<Roster, Refusal> {
         let fleet = self.mirrored(|mirror| mirror.view().fleet.clone())?;
         let seats = fleet.seats(call.0).to_vec();
-        let nodes = seats.iter().flat_map(|seat| seat.sources(fleet.epoch));
+        let nodes = seats.iter().flat_map(Seat::nodes);
         let living = nodes.filter(|&node| !fleet.member(node).is_dead());
         let addresses = living.map(|node| (node, fleet.member(node).profile.address.clone()));
         let healable = seats.iter().filter(|seat| fleet.member(seat.holder).is_sound()).count();

@@ -1,19 +1,21 @@
 //! What a coordinator does unasked: it passes on what nodes have told it, notices silence, and
 //! moves changes along. Every coordinator makes these rounds, and repeats are harmless.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::FutureExt;
 use ledger::{Fact, Txn};
 use protocol::{
-    Epoch, Incarnation, NodeId, PublicKey, Refusal, Tick,
-    fleet::Readiness,
-    to_coordinator::{Heartbeat, Vitals},
+    Epoch, Incarnation, NodeId, PublicKey, Refusal, Tick, fleet::Readiness,
+    to_coordinator::Heartbeat,
 };
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::{Coordinator, operators, retention};
+use crate::{
+    Coordinator,
+    census::{self, Census, Heard},
+    operators, retention,
+};
 
 /// Also the longest that a coordinator takes to learn of what another has decided.
 const ROUND: Duration = Duration::from_millis(200);
@@ -26,20 +28,8 @@ const WITNESSES_WITHIN: Duration = Duration::from_secs(4);
 /// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
 const SESSION_PATIENCE: u32 = 6;
 
-/// When any coordinator last heard a node, in the ledger's time.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Sighting {
-    at: Duration,
-    incarnation: Option<Incarnation>,
-    pub vitals: Vitals,
-}
-
-/// By [`NodeId`].
-pub type Census = Arc<Vec<Sighting>>;
-
 pub struct Rounds {
-    /// Each node's newest heartbeat since the last census.
-    heard: BTreeMap<NodeId, (Instant, Incarnation, Vitals)>,
+    heard: Heard,
     /// Each node's newest word since the last round.
     readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
     ticks_on_disk: BTreeMap<NodeId, Tick>,
@@ -64,6 +54,10 @@ impl Rounds {
         }
     }
 
+    pub fn is_witnessed(&self) -> bool {
+        self.witnessed
+    }
+
     pub fn hear(&mut self, heartbeat: Heartbeat) {
         let Heartbeat { node, incarnation, witnessed, readiness, vitals, .. } = heartbeat;
         self.ticks_on_disk.insert(node, witnessed);
@@ -78,7 +72,7 @@ struct Round {
     readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
     ticks_on_disk: BTreeMap<NodeId, Tick>,
     /// `None` if no census is due.
-    heard: Option<BTreeMap<NodeId, (Instant, Incarnation, Vitals)>>,
+    heard: Option<Heard>,
     witnessed: bool,
     slice_bytes: Vec<u64>,
 }
@@ -153,7 +147,7 @@ impl Round {
     fn facts(&self) -> Vec<Fact> {
         let mut facts = retention::facts();
         if self.heard.is_some() {
-            facts.extend([Fact::document("census"), Fact::longest_silent_session()]);
+            facts.extend([census::fact(), Fact::longest_silent_session()]);
         }
         facts
     }
@@ -161,7 +155,7 @@ impl Round {
     async fn decide(self, txn: &mut Txn) -> ledger::Result<Option<Census>> {
         let now = txn.now();
         let census = match &self.heard {
-            Some(heard) => Some(take_census(txn, heard).await?),
+            Some(heard) => Some(census::take(txn, heard).await?),
             None => None,
         };
         let fleet = txn.fleet_mut();
@@ -188,39 +182,4 @@ impl Round {
         retention::collect(txn).await?;
         Ok(census)
     }
-}
-
-/// Adds what this coordinator has heard to what the others have, and judges who is dead.
-async fn take_census(
-    txn: &mut Txn,
-    heard: &BTreeMap<NodeId, (Instant, Incarnation, Vitals)>,
-) -> ledger::Result<Census> {
-    let now = txn.now();
-    let mut census: Vec<Sighting> = txn.document("census").await?.unwrap_or_default();
-    census.resize(txn.fleet().members.len(), Sighting::default());
-    for (node, (when, incarnation, vitals)) in heard {
-        let at = now.saturating_sub(when.elapsed());
-        if let Some(sighting) = census.get_mut(node.index()).filter(|sighting| sighting.at <= at) {
-            *sighting = Sighting { at, incarnation: Some(*incarnation), vitals: vitals.clone() };
-        }
-    }
-    for (sighting, member) in census.iter_mut().zip(&txn.fleet().members) {
-        if sighting.incarnation != Some(member.incarnation) {
-            // It has just joined, which is as good as a heartbeat.
-            (sighting.at, sighting.incarnation) = (now, Some(member.incarnation));
-        }
-    }
-    txn.set_document("census", &census).await?;
-
-    let dead_after = txn.fleet().settings.dead_after;
-    let silent = |node: NodeId| now > census[node.index()].at + dead_after;
-    for (node, member) in txn.fleet().nodes() {
-        match (member.is_dead(), silent(node)) {
-            (false, true) => tracing::warn!("{} counts as dead", member.profile.name),
-            (true, false) => tracing::info!("{} is back", member.profile.name),
-            _ => {}
-        }
-    }
-    txn.fleet_mut().observe(silent, now);
-    Ok(Arc::new(census))
 }

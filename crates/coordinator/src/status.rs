@@ -11,8 +11,9 @@ use protocol::{
 };
 
 use crate::{
-    Coordinator, operators,
-    rounds::Census,
+    Coordinator,
+    census::Census,
+    operators,
     warnings::{self, names},
 };
 

@@ -22,6 +22,8 @@ pub struct Standing {
     pub tick: Tick,
     pub duties: Duties,
     pub stock: BTreeMap<Volume, Stock>,
+    /// The ledger that gave them is known to be no backup. Until then, nothing may be deleted.
+    pub trusted: bool,
     /// What was live when this epoch was first seen, and still is. Readiness is measured against
     /// it, so no amount of uploading adds to what a change waits for.
     pub owed: BTreeMap<Volume, StripeSet>,
@@ -57,7 +59,7 @@ impl Standing {
             self.owed =
                 self.stock.iter().map(|(&volume, stock)| (volume, stock.live.clone())).collect();
         }
-        (self.tick, self.duties) = (orders.tick, orders.duties);
+        (self.tick, self.duties, self.trusted) = (orders.tick, orders.duties, orders.trusted);
         switched
     }
 

@@ -50,8 +50,9 @@ impl Node {
     fn doomed(&self) -> Vec<(Slice, StripeSet)> {
         let slices = self.store.slices();
         let mut standing = self.standing.lock();
-        // Before its first orders a node has no duties, which is not to say that it has none.
-        if standing.duties.epoch.0 == 0 {
+        // A restored ledger's duties may lack a slice that this node took writes for before it
+        // restarted. And before the first committee, or the first orders, there are none at all.
+        if !standing.trusted || standing.duties.epoch.0 == 0 {
             return vec![];
         }
         let mut doomed = vec![];

@@ -92,6 +92,8 @@ pub struct Vitals {
 pub struct Orders {
     pub tick: Tick,
     pub duties: Duties,
+    /// Enough nodes have been heard to show that the ledger is no restored backup (rule 6).
+    pub trusted: bool,
     /// Changes to the volumes that it follows, and the whole of those that it must begin to.
     pub stock: Vec<(Volume, StockDelta)>,
     pub repair_rate: u64,

@@ -1,6 +1,6 @@
 //! A ledger that is restored from an old backup, or lost, and `ledger rebuild`.
 
-use std::{net::TcpStream, thread::sleep};
+use std::{fs, net::TcpStream, thread::sleep};
 
 use ledger::testing::Scratch;
 use protocol::report::{NodeState, Status};
@@ -117,6 +117,29 @@ fn a_ledger_restored_while_everything_is_down_is_noticed(ledger: Ledger) {
     let starting = try_to_start(&cluster, &nodes(0..22));
     refuses_and_deletes_nothing(&cluster, &blobs[5], stored);
     drop(starting);
+}
+
+/// It took writes in an epoch that it never heard of from the ledger, so it is no witness.
+#[test]
+fn a_successor_that_returns_before_any_witness_deletes_nothing() {
+    let (db, cluster) = up(Ledger::Sqlite);
+    let successor = cluster.replace(&nodes(0..1));
+    let (folder, unaware) = (cluster.process(&successor[0]).data_dir, cluster.path("unaware"));
+    cluster.snapshot(&successor[0], &unaware);
+    db.back_up();
+    cluster.change();
+    cluster.await_healed(&cluster.fill());
+    let stored = || cluster.gauge(&successor[0], "stored_bytes", "");
+    let before = stored();
+
+    cluster.kill(&cluster.names());
+    db.restore();
+    for name in ["identity-0", "identity-1"] {
+        fs::copy(unaware.join(name), folder.join(name)).unwrap();
+    }
+    cluster.start(&["coordinator-0".into(), successor[0].clone()]);
+    sleep(DEAD_AFTER);
+    assert!(before > 0 && stored() == before, "{} bytes are left of {before}", stored());
 }
 
 /// No node has had a heartbeat since.
