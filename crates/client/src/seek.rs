@@ -1,7 +1,7 @@
 //! Reads that may not go on. A player seeks by asking for all from some point on, and hanging up
 //! when it has enough.
 
-use std::{ops::Range, sync::Arc};
+use std::{future::ready, mem, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -26,7 +26,10 @@ impl Client {
         let first = self.open(blob.clone(), range.start..ends[0]).await?;
         let later: Vec<_> = ends.windows(2).map(|ends| ends[0]..ends[1]).collect();
         let client = self.clone();
-        Ok(first
-            .chain(stream::iter(later).flat_map(move |step| client.download(blob.clone(), step))))
+        let steps = stream::iter(later).flat_map(move |step| client.download(blob.clone(), step));
+        // Nothing follows an error, which would leave a gap.
+        Ok(first.chain(steps).scan(false, |failed, frame| {
+            ready((!mem::replace(failed, frame.is_err())).then_some(frame))
+        }))
     }
 }
