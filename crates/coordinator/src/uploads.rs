@@ -1,6 +1,10 @@
 //! What gateways ask for editors: leases, certifying stripes, recording and finding blobs.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::FutureExt;
 use ledger::{Fact, Mirror, Owner, Txn};
@@ -137,7 +141,14 @@ pub async fn enter_blob(
     id: ContentId,
     stripes: &[StripeId],
 ) -> ledger::Result<bool> {
-    if txn.blob(id).await?.is_some() {
+    let old = txn.blob(id).await?;
+    // Twins share the first one's stripes, which readers may be using. But if those may be lost,
+    // the editor has brought the only good copy, and is about to be told that it is safe.
+    let is_sound = |old: &Blob| {
+        let volumes = BTreeSet::from_iter(old.stripes.iter().map(|s| s.stripe.id.volume));
+        !volumes.into_iter().any(|volume| txn.fleet().may_have_lost(volume))
+    };
+    if old.as_ref().is_some_and(is_sound) {
         txn.drop_stripes_of(upload.into()).await?;
         return Ok(false);
     }
@@ -146,8 +157,12 @@ pub async fn enter_blob(
     }
     let stripes = choose_stripes(txn, upload, stripes).await?;
     let size = stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
-    txn.add_blob(&Blob { id, size, stripes }, upload.into());
-    Ok(true)
+    let blob = Blob { id, size, stripes };
+    match old {
+        Some(_) => txn.replace_stripes(&blob, upload.into()).await?,
+        None => txn.add_blob(&blob, upload.into()),
+    }
+    Ok(old.is_none())
 }
 
 /// Leaves an upload with exactly these stripes, or refuses if it has lost any.

@@ -42,6 +42,10 @@ impl Pieces {
     }
 }
 
+fn order_of(blob: &Blob) -> Vec<u8> {
+    encode(&Vec::from_iter(blob.stripes.iter().map(|certified| certified.stripe.id)))
+}
+
 const A_STRIPE: &str = "SELECT certified, id FROM stripes WHERE id = $1";
 
 /// Outside a transaction, where `None` proves nothing.
@@ -88,7 +92,7 @@ impl Txn {
 
     /// Records a new blob, whose stripes must be exactly those that `from` owns.
     pub fn add_blob(&mut self, blob: &Blob, from: Owner) {
-        let order = encode(&blob.stripes.iter().map(|s| s.stripe.id).collect::<Vec<_>>());
+        let order = order_of(blob);
         let (id, size, tick) = (blob.id.0, blob.size as i64, self.changes().0 as i64);
         self.db
             .write_keys(sql!(
@@ -102,6 +106,15 @@ impl Txn {
         self.head.blobs += 1;
         self.head.bytes += blob.size;
         self.transfer_stripes(from, Owner::Blob(blob.id))
+    }
+
+    /// Gives a blob the stripes that `from` owns, in the place of its own.
+    pub async fn replace_stripes(&mut self, blob: &Blob, from: Owner) -> Result<()> {
+        self.drop_stripes_of(Owner::Blob(blob.id)).await?;
+        let order = order_of(blob);
+        self.db.write(sql!("UPDATE blobs SET stripes = $2 WHERE id = $1", blob.id.0, &order[..]));
+        self.transfer_stripes(from, Owner::Blob(blob.id));
+        Ok(())
     }
 
     /// Notes that an older blob is getting another hold or name.

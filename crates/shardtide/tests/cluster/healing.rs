@@ -1,8 +1,10 @@
 //! Nodes that lack what they should hold, or hold what they shouldn't.
 
+use std::fs;
+
 use protocol::report::NodeState;
 
-use crate::harness::{Blob, Cluster, cut_upload, eventually, nodes};
+use crate::harness::{Blob, Cluster, Ledger, cut_upload, eventually, nodes};
 
 /// Without `fsck`, which would point the node at what it lacks.
 #[track_caller]
@@ -46,9 +48,32 @@ fn an_empty_disk_is_filled_again() {
 
     await_rebuilding(&cluster, "node-0");
     assert_eq!(cluster.node("node-0").unready_slices, 50, "it vouches for what it lacks");
+    eventually("it counts against f", || cluster.status().margin_shards == 50);
     assert!(cluster.fsck().degraded > 0);
     cluster.read_back(&blobs);
     cluster.operate("repair-rate 50MB").ok();
+    assert_healed(&cluster, &blobs);
+}
+
+on_both_ledgers!(uploading_a_lost_blob_again_brings_it_back);
+
+fn uploading_a_lost_blob_again_brings_it_back(ledger: Ledger) {
+    let cluster = Cluster::up_on(ledger, "");
+    // `put` sends the second in parts, and only if the cluster needs it.
+    let blobs = [Blob::random(3_000_000), Blob::random(20_000_000)];
+    blobs.iter().for_each(|blob| _ = cluster.put(blob));
+    cluster.await_healed(&blobs);
+    cluster.wipe(&nodes(0..8));
+    cluster.start(&nodes(0..8));
+    eventually("the loss is known", || cluster.status().margin_shards == -300);
+    assert_eq!(cluster.fsck().unreadable, 2);
+
+    for blob in &blobs {
+        fs::write(cluster.path("master"), blob.bytes()).unwrap();
+        assert_eq!(cluster.run("put master").ok().trim(), blob.id);
+    }
+    cluster.read_back(&blobs);
+    cluster.change();
     assert_healed(&cluster, &blobs);
 }
 
