@@ -50,3 +50,18 @@ that only reboots therefore costs some needless scanning, at the repair rate, un
 A copy is paid for at both ends in turn, which costs one batch's time at the start. A batch was at least
 a whole stripe's slivers, so at 20 KB/s nothing arrived for two minutes, and a test that waits for
 copying to begin failed half the time. Batches are now cut between slivers, down to 128 KB.
+
+## Found by reading
+
+One reader followed a handoff through the code, looking for a sequence of events and not running anything. Hundreds of drills had met none of these.
+
+- **Any write counted as progress.** A successor that also kept missing uploads mended one in each pass, so it never gave up on a leaver that
+  couldn't deliver. Now only the slivers that have been wanted longest count. Counting only what is owed since the switch would have been
+  simpler, but leaves the same hole for an old missed write behind new ones.
+- **A hung sync filled the node's memory for calls.** Its uploads never returned, a successor's larger calls waited behind them for ever, and the
+  node went on counting as sound. A timeout alone would have let those calls through once in 20 s. So while one upload is overdue the rest are refused.
+- **A wiped node counted as sound** from the moment that it rejoined, so `maintenance` would take f more. "Not ready" meant both "hasn't said yet",
+  which is every seat at a switch, and "lacks stripes". A seat now has three states.
+- **Uploading a lost blob again got a certificate, and its bytes were thrown away,** as any twin's are. Replacing the stripes every time would cut
+  off readers, and asking the nodes would make each twin wait for the slowest. So the ledger replaces them when it counts over 2f shards as failed.
+  That misses rot in over 2f shards of one stripe, until the next switch has those nodes report. `put` of a large file does ask, since it sends nothing otherwise.

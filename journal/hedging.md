@@ -36,7 +36,7 @@ well for the cheaper hedge, and a small read fetches its whole stripe. `a_range_
 were waiting for the rest. Stopping every node for 200 ms gives the same 28.8 MB, for two reads, and then the pace has caught up.
 It failed again at 1661e5a, with 2.2 MB, which is what the cheaper hedge would add. The test stands as it was. The pace now begins at 200 ms and falls, so the first
 reads wait 0.8 s for a silent node. Those failures were too rare for a pass to prove the cure, and we haven't timed its cost.
-Not built: not hedging while more than 2f shards look late, when there is nobody better to ask.
+A small read also no longer decodes while more than 2f shards look late, since there is nobody better to ask.
 
 **Not tried.** Hedging at a percentile of each node's own latency, and a slow node as against a
 silent one.

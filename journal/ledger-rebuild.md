@@ -103,3 +103,17 @@ fetches the view, and goes again if that names others.
 `epoch advance` on a restored ledger, with more than 2f shards away, used to seat other witnesses. Now it waits for the old ones like any other call.
 A fleet that has really lost that many must still be able to go on, and nothing in the ledger tells the two apart. So the operator
 can say which it is, with `--trust-ledger`. `--supersede` wouldn't do for that, as it is given for ordinary reasons.
+
+## A successor that returns first
+
+Found by a reading of the code, and by no test. A node deletes nothing for a ledger older than one that it has seen. But a successor takes
+writes before it has heard of the switch, and what stops it from sweeping them away was only in its memory. If it was no witness either, and came
+back to a restored ledger ahead of them all, it believed its old duties and emptied itself.
+
+| option | cost |
+| --- | --- |
+| sync the epoch to the identity file before the first acknowledgement in it | a second sync in the first upload after each switch, on every node at once |
+| **orders say whether the coordinator has heard its witnesses, and a node sweeps only then** | a byte in each heartbeat; no sweeping for a second or so after a coordinator starts |
+
+The second also covers whatever else such a ledger might have a node delete. We had gated every answer to editors on the witnesses, and
+assumed that a node's own memory was gate enough for orders.

@@ -117,3 +117,17 @@ serve everybody in turn, so no batch is complete until nearly all are.
 No answer was wrong. The first run with it off twice stalled for 6 s, over the limit of 5, while
 other work had the load average in the hundreds. The second, on a quieter machine and rebased over
 01e891f, had no stall.
+
+## Getting ahead of the rate
+
+A batch is paid for before it is asked for, and 64 MiB could be in hand. [An independent check](independent-check.md#the-last-round) saw two rebuilders fall
+behind their helpers and then catch up, at 50 MB/s for a rate of 42. They were 41 and 49 MB ahead over 8 s, where it allows 16 MiB.
+
+| option | why not, or what it costs |
+| --- | --- |
+| pay again as answers arrive | holds back new calls, but not the 64 MiB that a stalled peer can deliver at once |
+| read from the socket only at the rate | a thousand small answers all fit in the kernel's buffers, so it would slow the counter and not the network |
+| have only 12 MiB in hand | one slow helper of a thousand holds up a whole batch, and so do decoding and the sync |
+| **keep 64 MiB in hand, of which 12 may be paid for and not yet here; each answer gives its share back** | batches for 1,000 helpers shrink from 6 MB to 4, so calls cost 3.8% and not 2.5%; the rota's period is shorter above 1.5 MB/s |
+
+Only the last was built. Its price is that a node can't fetch more than 12 MiB in the time that its peers take to answer: 120 MB/s at 100 ms.
