@@ -4,10 +4,7 @@
 use std::sync::LazyLock;
 
 use rustix::process::{getpriority_process, setpriority_process};
-use tokio::{
-    runtime::{Builder, Handle, Runtime},
-    task::JoinHandle,
-};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A tenth of the weight of an editor's thread, for the processor and the disk. Any less, and a
 /// saturated machine would hold up a change.
@@ -32,10 +29,7 @@ pub fn runtime() -> &'static Handle {
     RUNTIME.handle()
 }
 
-pub fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
-    RUNTIME.spawn_blocking(work)
-}
-
 pub async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    spawn(work).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    let done = RUNTIME.spawn_blocking(work).await;
+    done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

@@ -7,9 +7,12 @@ use protocol::{
     Epoch, Incarnation, Refusal, Tick, Witness,
     to_coordinator::{Heartbeat, Join, Joined},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    task::{JoinHandle, spawn_blocking},
+    time::{Instant, sleep, timeout},
+};
 
-use crate::{Node, background, serve::unblock};
+use crate::{Node, serve::unblock};
 
 /// How long a node waits before it calls again, at most, when no coordinator answers.
 const RETRY: Duration = Duration::from_millis(500);
@@ -64,7 +67,7 @@ impl Node {
     /// Returns only if the ledger no longer knows this run of the node.
     pub(crate) async fn follow(&self, joined: Joined) -> anyhow::Result<()> {
         let (mut away, mut witness_due) = (false, Instant::now());
-        let mut period = RETRY;
+        let (mut period, mut noting) = (RETRY, None);
         loop {
             // A frozen coordinator must be left well before its silence passes for this node's.
             let heartbeat = self.heartbeat(joined);
@@ -86,16 +89,20 @@ impl Node {
             self.reading.set_rate(orders.repair_rate);
             self.receiving.set_rate(orders.repair_rate);
             self.scans.forget_if_idle();
-            // An older ledger's duties may lack a slice that this epoch's have brought.
-            let switched = orders.duties.epoch != self.standing.lock().duties.epoch;
-            if switched || Instant::now() >= witness_due {
+            // A switch is witnessed at once: an older ledger may lack a slice that it has brought.
+            if orders.duties.epoch != self.standing.lock().duties.epoch {
+                witness_due = Instant::now();
+            }
+            // One at a time, or a disk that hangs would take every thread.
+            if Instant::now() >= witness_due && noting.as_ref().is_none_or(JoinHandle::is_finished)
+            {
                 let (held, volumes) = (orders.duties.held.len(), orders.duties.volumes().len());
                 let holders = joined.code.shards() * volumes.max(1) / held.max(1);
                 witness_due = Instant::now() + jittered(WITNESS_EVERY * holders as u32);
                 // Not waited for: a slow disk must not silence the node.
                 let (store, seen) =
                     (self.store.clone(), witness(joined, orders.duties.epoch, orders.tick));
-                drop(background::spawn(move || store.record_witness(seen)));
+                noting = Some(spawn_blocking(move || store.record_witness(seen)));
             }
             period = orders.heartbeat;
             if self.standing.lock().adopt(orders) {
@@ -108,7 +115,7 @@ impl Node {
 
     fn heartbeat(&self, joined: Joined) -> Heartbeat {
         let standing = self.standing.lock();
-        let (readiness, owed) = standing.readiness(&self.store);
+        let (readiness, owed) = self.readiness(&standing);
         Heartbeat {
             cluster: joined.cluster,
             node: joined.node,
@@ -121,18 +128,17 @@ impl Node {
         }
     }
 
-    /// An editor is waiting, so this doesn't go behind healing.
+    /// For a gateway, whose editor is waiting.
     pub(crate) async fn bear_witness(self: Arc<Self>, seen: Witness) -> Result<(), Refusal> {
         self.joined()?;
         let turn = timeout(WITNESS_WITHIN, self.witnessing.lock()).await;
         let _turn = turn.map_err(|_| Refusal::unavailable("the disk is slow"))?;
-        let store = self.store.clone();
-        unblock(move || store.record_witness(seen)).await?.map_err(Refusal::unavailable)
+        self.note_witness(seen).await
     }
 
     /// Notes on the disk that the ledger has come this far (rule 6).
-    pub(crate) async fn note_witness(&self, seen: Witness) -> Result<(), store::Error> {
+    pub(crate) async fn note_witness(&self, seen: Witness) -> Result<(), Refusal> {
         let store = self.store.clone();
-        background::run(move || store.record_witness(seen)).await
+        unblock(move || store.record_witness(seen)).await?.map_err(Refusal::unavailable)
     }
 }

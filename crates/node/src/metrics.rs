@@ -70,7 +70,7 @@ impl Node {
 
     fn measure(&self, sink: &mut Sink) {
         let stats = self.store.stats();
-        let (readiness, owed) = self.standing.lock().readiness(&self.store);
+        let (readiness, owed) = self.readiness(&self.standing.lock());
         let (owed, unscrubbed) = (owed.iter().sum::<u64>(), self.counts.scrubbed.lock().elapsed());
         sink.by_purpose("disk_read_bytes", "Read from files, cached or not", |p| {
             stats.read_bytes(p)

@@ -13,6 +13,8 @@ use protocol::{
 use store::Store;
 use tokio::time::Instant;
 
+use crate::Node;
+
 /// A disk that has failed a write counts as stuck until one works, or for this long.
 const STUCK_FOR: Duration = Duration::from_secs(30);
 
@@ -91,20 +93,24 @@ impl Standing {
         }
         Some(due)
     }
+}
 
+impl Node {
     /// Which slices are ready, going by the disk alone (rule 3), and how many slivers each of
     /// the others lacks.
-    pub fn readiness(&self, store: &Store) -> (Readiness, Vec<u64>) {
+    pub(crate) fn readiness(&self, standing: &Standing) -> (Readiness, Vec<u64>) {
         let (mut unready, mut slivers) = (vec![], vec![]);
-        for &slice in &self.duties.held {
-            let lacking = |axis| store.lacking(slice, axis, &self.owed[&slice.volume]).len();
+        for &slice in &standing.duties.held {
+            let lacking =
+                |axis| self.store.lacking(slice, axis, &standing.owed[&slice.volume]).len();
             let lacking: u64 = Axis::BOTH.into_iter().map(lacking).sum();
-            if lacking > 0 || self.dropping.contains(&slice) {
+            if lacking > 0 || standing.dropping.contains(&slice) {
                 unready.push(slice);
                 slivers.push(lacking);
             }
         }
-        let stuck = self.write_failed.is_some_and(|when| when.elapsed() < STUCK_FOR);
-        (Readiness { epoch: self.duties.epoch, unready, stuck }, slivers)
+        let failed = standing.write_failed.is_some_and(|when| when.elapsed() < STUCK_FOR);
+        let stuck = failed || self.uploads.check().is_err();
+        (Readiness { epoch: standing.duties.epoch, unready, stuck }, slivers)
     }
 }
