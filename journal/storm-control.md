@@ -128,6 +128,7 @@ behind their helpers and then catch up, at 50 MB/s for a rate of 42. They were 4
 | pay again as answers arrive | holds back new calls, but not the 64 MiB that a stalled peer can deliver at once |
 | read from the socket only at the rate | a thousand small answers all fit in the kernel's buffers, so it would slow the counter and not the network |
 | have only 12 MiB in hand | one slow helper of a thousand holds up a whole batch, and so do decoding and the sync |
-| **keep 64 MiB in hand, of which 12 may be paid for and not yet here; each answer gives its share back** | batches for 1,000 helpers shrink from 6 MB to 4, so calls cost 3.8% and not 2.5%; the rota's period is shorter above 1.5 MB/s |
+| **keep 64 MiB in hand, of which 12 may be paid for and not yet here; each answer gives its share back** | batches for 1,000 helpers shrink from 6 MB to 4, so calls cost 4.2% and not 2.5%; the rota's period is shorter above 1.5 MB/s |
 
-Only the last was built. Its price is that a node can't fetch more than 12 MiB in the time that its peers take to answer: 120 MB/s at 100 ms.
+Only the last was built. Its price is that a node can't fetch more than 12 MiB in the time that its peers take to answer: about 100 MB/s at 100 ms.
+Our first sizes fitted only two batches, since one that is cut at 4 MiB is always a little more.

@@ -19,6 +19,9 @@ const STEP: Duration = Duration::from_millis(400);
 /// Neither the disk nor an editor notices a batch of this size.
 pub const LARGEST_BATCH: usize = 4 << 20;
 
+/// A batch ends with the sliver or the stripe that takes it past this.
+const FULL_BATCH: usize = 3 << 20;
+
 pub struct Throttle {
     rate: AtomicU64,
     /// The budget has been spent up to this moment.
@@ -42,7 +45,7 @@ impl Throttle {
     /// A fraction of a second's worth: enough to be efficient, and little enough that neither the
     /// disk nor an editor notices it.
     pub fn batch_bytes(&self) -> usize {
-        (self.rate() as usize / 16).clamp(1, LARGEST_BATCH)
+        (self.rate() as usize / 16).clamp(1, FULL_BATCH)
     }
 
     /// As much as can be paid for with one wait, up to the largest batch.

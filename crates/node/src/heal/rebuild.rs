@@ -22,9 +22,9 @@ use crate::background;
 /// Batches in flight for each axis of each volume, so that helpers always have one waiting.
 const PIPELINE: usize = 3;
 
-/// A call and its answer cost about 150 bytes, which this many bytes of symbols make under 4%. With more,
+/// A call and its answer cost about 150 bytes, which this many bytes of symbols make 4%. With more,
 /// a batch for a thousand helpers would be too large for three to be on order.
-const BYTES_PER_HELPER: usize = 4000;
+const BYTES_PER_HELPER: usize = 3600;
 
 /// The most that a batch asks any helper to read.
 const SCAN_BYTES: usize = 64 << 20;
