@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::{
     Call, Certificate, ContentId, MultipartId, StripeId,
-    catalog::{Answer, Denial, Edit, Keep, Keeper, Kept, Once, Source},
+    catalog::{Answer, Denial, Edit, Keep, Keeper, Kept, Once, Source, Twin},
     to_coordinator::{Certify, GetCertificate},
 };
 
@@ -32,6 +32,18 @@ impl Client {
         self.found.forget(id);
         self.have_witnessed(kept.moment).await?;
         Ok(kept)
+    }
+
+    /// Asks the nodes about the blob that an upload has turned out to repeat.
+    async fn examine(self: &Arc<Self>, id: ContentId) -> Result<Twin> {
+        self.found.forget(id);
+        self.refresh_view().await?;
+        match self.health(id).await {
+            Ok(health) if !health.is_readable() => Ok(Twin::Lost),
+            // If it has been deleted since, any that takes its place is new.
+            Ok(_) | Err(Error::Denied(_)) => Ok(Twin::Readable),
+            Err(unknown) => Err(unknown),
+        }
     }
 
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
@@ -63,13 +75,19 @@ pub struct Staged {
 impl Staged {
     pub async fn keep(mut self, keeper: Keeper) -> Result<Kept> {
         let Staged { id, multipart, .. } = self;
+        let mut twin = Twin::Unexamined;
         loop {
             let stripes = [&self.earlier[..], &[self.quorum.stripe.id]].concat();
-            let source = Source { stripes, upload: self.claim.id, multipart, last: self.quorum };
+            let source =
+                Source { stripes, upload: self.claim.id, multipart, last: self.quorum, twin };
             let keep = Keep { id, source: Some(source), keeper: keeper.clone() };
             match self.client.keep(keep).await {
                 Err(Error::Denied(Denial::Setback(setback))) => {
                     self.last.recover_from(setback).await?
+                }
+                Err(Error::Denied(Denial::Doubt)) => twin = self.client.examine(id).await?,
+                Err(Error::Denied(Denial::NoSuchPart)) => {
+                    return Err(Error::unavailable("a part was sent again meanwhile"));
                 }
                 kept => return kept,
             }

@@ -9,7 +9,7 @@ use protocol::{Moment, MultipartId, Refusal, StripeId, UploadId, catalog::*};
 
 use crate::{
     once::once,
-    uploads::{certify, choose_stripes, enter_blob, expired, facts_of_blob},
+    uploads::{Fate, certify, choose_stripes, enter_blob, expired, facts_of_blob, fate_of},
 };
 
 pub trait Decide: Edit {
@@ -53,13 +53,16 @@ impl Decide for Keep {
         }
         let created = match source {
             None => txn.size_of(id).await.map(|_| false)?,
-            Some(Source { stripes, upload, multipart, last }) => {
+            Some(source) => {
+                let fate = fate_of(txn, id, &source).await?;
+                let Source { stripes, upload, multipart, last, .. } = source;
                 // Should a check below fail, the stripe is the upload's, like the others.
                 certify(txn, last).await?.map_err(Denial::Setback)?;
                 if let Some(multipart) = multipart {
                     absorb(txn, multipart, upload, &stripes).await?;
                 }
-                enter_blob(txn, upload, id, &stripes).await?
+                enter_blob(txn, upload, id, &stripes, fate).await?;
+                fate == Fate::NewBlob
             }
         };
         if !created {

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use ledger::{Fact, Mirror, Owner, Txn};
 use protocol::{
     Blob, Certificate, CertifiedStripe, ContentId, Lease, Moment, Refusal, StripeId, UploadId,
+    catalog::{Denial, Source, Twin},
     fleet::NoQuorum,
     to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, Setback, View, Watch},
 };
@@ -134,23 +135,46 @@ pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), 
     Ok(Ok(()))
 }
 
-/// Makes a blob of an upload's stripes, and says whether it is new. The caller must keep it.
+/// What becomes of an upload's stripes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    NewBlob,
+    /// Those of its twin stay, since readers may be using them.
+    Dropped,
+    /// The editor has brought the only good copy, and is about to be told that it is safe.
+    Replacement,
+}
+
+/// Changes nothing.
+pub async fn fate_of(txn: &mut Txn, id: ContentId, source: &Source) -> ledger::Result<Fate> {
+    // A blob must fit in one answer, with room to spare. At n = 1,000 this allows a terabyte.
+    let most = wire::MAX_HEAD / 2 / (txn.fleet().code.shards() / 8 + 64);
+    if source.stripes.len() > most {
+        return Err(Refusal::Invalid(format!("a blob may have at most {most} stripes")).into());
+    }
+    let Some(old) = txn.blob(id).await? else { return Ok(Fate::NewBlob) };
+    let fleet = txn.fleet();
+    let volumes = BTreeSet::from_iter(old.stripes.iter().map(|s| s.stripe.id.volume));
+    match source.twin {
+        _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code)) => Ok(Fate::Replacement),
+        Twin::Lost => Ok(Fate::Replacement),
+        Twin::Unexamined if volumes.into_iter().any(|volume| fleet.is_in_doubt(volume)) => {
+            Err(Denial::Doubt.into())
+        }
+        Twin::Unexamined | Twin::Readable => Ok(Fate::Dropped),
+    }
+}
+
+/// Makes a blob of an upload's stripes, if that is their fate. The caller must keep it.
 pub async fn enter_blob(
     txn: &mut Txn,
     upload: UploadId,
     id: ContentId,
     stripes: &[StripeId],
-) -> ledger::Result<bool> {
-    let old = txn.blob(id).await?;
-    // Twins share the first one's stripes, which readers may be using. But if those may be lost,
-    // the editor has brought the only good copy, and is about to be told that it is safe.
-    let is_sound = |old: &Blob| {
-        let volumes = BTreeSet::from_iter(old.stripes.iter().map(|s| s.stripe.id.volume));
-        !volumes.into_iter().any(|volume| txn.fleet().may_have_lost(volume))
-    };
-    if old.as_ref().is_some_and(is_sound) {
-        txn.drop_stripes_of(upload.into()).await?;
-        return Ok(false);
+    fate: Fate,
+) -> ledger::Result<()> {
+    if fate == Fate::Dropped {
+        return txn.drop_stripes_of(upload.into()).await.map(drop);
     }
     if stripes.is_empty() {
         return Err(Refusal::invalid("a blob has at least the stripe with its manifest").into());
@@ -158,11 +182,11 @@ pub async fn enter_blob(
     let stripes = choose_stripes(txn, upload, stripes).await?;
     let size = stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
     let blob = Blob { id, size, stripes };
-    match old {
-        Some(_) => txn.replace_stripes(&blob, upload.into()).await?,
-        None => txn.add_blob(&blob, upload.into()),
+    if fate == Fate::Replacement {
+        return txn.replace_stripes(&blob, upload.into()).await;
     }
-    Ok(old.is_none())
+    txn.add_blob(&blob, upload.into());
+    Ok(())
 }
 
 /// Leaves an upload with exactly these stripes, or refuses if it has lost any.

@@ -106,8 +106,13 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         readiness: Readiness { epoch, unready: vec![stripe().id.slice(Shard(0))], stuck: false },
         vitals: Vitals::default(),
     };
-    let source =
-        Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: None, last: certify() };
+    let source = Source {
+        stripes: vec![stripe().id],
+        upload: UPLOAD,
+        multipart: None,
+        last: certify(),
+        twin: Twin::Unexamined,
+    };
     vec![
         spell(b'c', Join { profile, incarnation, witness: Some(witness) }),
         spell(b'n', witness),
@@ -174,8 +179,13 @@ fn to_catalog() -> Vec<Vec<u8>> {
         subtrees,
         stripes: vec![],
     };
-    let source =
-        Source { stripes: vec![stripe().id], upload: UPLOAD, multipart: Some(id), last: certify() };
+    let source = Source {
+        stripes: vec![stripe().id],
+        upload: UPLOAD,
+        multipart: Some(id),
+        last: certify(),
+        twin: Twin::Lost,
+    };
     let walk = || Walk {
         bucket: bucket(),
         prefix: "a/".into(),

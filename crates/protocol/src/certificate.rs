@@ -15,6 +15,13 @@ pub struct CertifiedStripe {
     pub shards: ShardSet,
 }
 
+impl CertifiedStripe {
+    /// It has, unless a rebuild of the ledger found it on too few shards.
+    pub fn has_quorum(&self, code: Code) -> bool {
+        self.shards.len() >= code.columns()
+    }
+}
+
 /// A blob, as the ledger records it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blob {
@@ -61,7 +68,7 @@ impl Certificate {
         check().map_err(|_| BadCertificate::Signature)?;
 
         let size: u64 = self.stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
-        let quorate = self.stripes.iter().all(|s| s.shards.len() >= self.code.columns());
+        let quorate = self.stripes.iter().all(|s| s.has_quorum(self.code));
         if size != self.size || !quorate {
             return Err(BadCertificate::Inconsistent);
         }

@@ -159,6 +159,12 @@ pub struct BlobHealth {
     pub stripes: Vec<StripeHealth>,
 }
 
+impl BlobHealth {
+    pub fn is_readable(&self) -> bool {
+        self.stripes.iter().all(|stripe| stripe.readable >= self.needed)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StripeHealth {
     /// Shards whose holder has both slivers.

@@ -62,7 +62,7 @@ pub fn code_of(denial: Denial) -> S3ErrorCode {
     match denial {
         // The name has changed since it was looked up, and the next try will see how.
         Denial::NoSuchBlob | Denial::Deleted => S3ErrorCode::ServiceUnavailable,
-        Denial::Setback(_) => S3ErrorCode::ServiceUnavailable,
+        Denial::Setback(_) | Denial::Doubt => S3ErrorCode::ServiceUnavailable,
         Denial::NoSuchBucket => S3ErrorCode::NoSuchBucket,
         Denial::NoSuchKey => S3ErrorCode::NoSuchKey,
         Denial::NoSuchUpload => S3ErrorCode::NoSuchUpload,

@@ -31,7 +31,13 @@ const IN_FLIGHT: usize = 256;
 pub fn keep(upload: &[Certify]) -> Once<Keep> {
     let stripes = upload.iter().map(|call| call.stripe.id).collect();
     let last = upload.last().expect("a blob has a stripe").clone();
-    let source = Some(Source { stripes, upload: upload[0].upload, multipart: None, last });
+    let source = Some(Source {
+        stripes,
+        upload: upload[0].upload,
+        multipart: None,
+        last,
+        twin: protocol::catalog::Twin::Unexamined,
+    });
     Once::new(Keep { id: ContentId(rand::random()), source, keeper: Keeper::Hold("editor".into()) })
 }
 

@@ -155,7 +155,13 @@ impl Gateway {
 
     pub fn record_with(&self, last: Certify, id: ContentId, stripes: &[u32]) -> Once<Keep> {
         let stripes = stripes.iter().map(|&nth| self.stripe(nth)).collect();
-        let source = Some(Source { stripes, upload: last.upload, multipart: None, last });
+        let source = Some(Source {
+            stripes,
+            upload: last.upload,
+            multipart: None,
+            last,
+            twin: protocol::catalog::Twin::Unexamined,
+        });
         Once::new(Keep { id, source, keeper: Keeper::Hold("editor".into()) })
     }
 

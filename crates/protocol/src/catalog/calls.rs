@@ -35,6 +35,8 @@ pub enum Denial {
     Unexpected,
     #[error("the last stripe has to be acknowledged again")]
     Setback(Setback),
+    #[error("the blob exists, but its stripes have to be examined")]
+    Doubt,
 }
 
 pub type Answer<T> = Result<T, Denial>;
@@ -119,6 +121,15 @@ pub struct Source {
     pub multipart: Option<MultipartId>,
     /// One of them that has yet to be certified. That it is done here spares an editor a sync.
     pub last: Certify,
+    pub twin: Twin,
+}
+
+/// What the nodes have said of an older blob with the same ID.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Twin {
+    Unexamined,
+    Readable,
+    Lost,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

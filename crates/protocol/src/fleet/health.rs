@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::{Contents, Fleet, Member};
+use super::{Contents, Fleet, Member, Seat};
 use crate::{NodeId, Volume, report::NodeState};
 
 /// One node's part in the committee.
@@ -69,9 +69,11 @@ impl Fleet {
         self.code.tolerance() as i64 - self.failed_without(volume, |_| false) as i64
     }
 
-    /// Whether so many shards of a volume have failed that some of its stripes may be unreadable.
-    pub fn may_have_lost(&self, volume: Volume) -> bool {
-        self.failed_without(volume, |_| false) > 2 * self.code.tolerance()
+    /// Whether some stripe of a volume might be unreadable. Each had n − f shards, so that takes
+    /// more than f that are not known to have kept theirs.
+    pub fn is_in_doubt(&self, volume: Volume) -> bool {
+        let is_sure = |seat: &&Seat| seat.is_ready() && !self.member(seat.holder).is_dead();
+        self.seats(volume).iter().filter(is_sure).count() < self.code.columns()
     }
 
     /// How many more shards can fail within f, in the worst volume.

@@ -59,18 +59,17 @@ async fn hash(file: Arc<File>, size: u64, bar: ProgressBar) -> Result<ContentId>
     tokio::task::spawn_blocking(hash).await?
 }
 
-/// Holds the blob, if the cluster already has it and can still read it.
+/// Holds the blob, if the cluster already has it and has no need of a fresh copy.
 async fn hold(api: &Api, id: ContentId) -> Result<Option<Saved>> {
     match api.tell(Method::PUT, &format!("/v1/blobs/{id}/hold"), &()).await {
         Err(error) if is_not_found(&error) => return Ok(None),
         held => held?,
     }
     let health: BlobHealth = api.get(&format!("/v1/blobs/{id}/health")).await?;
-    if health.stripes.iter().any(|stripe| stripe.readable < health.needed) {
-        return Ok(None);
-    }
     let certificate: Certificate = api.get(&format!("/v1/blobs/{id}/certificate")).await?;
-    Ok(Some(Saved { id, size: certificate.size, certificate }))
+    let is_safe =
+        health.is_readable() && certificate.stripes.iter().all(|s| s.has_quorum(certificate.code));
+    Ok(is_safe.then_some(Saved { id, size: certificate.size, certificate }))
 }
 
 struct Upload<'a> {

@@ -61,8 +61,14 @@ fn uploading_a_lost_blob_again_brings_it_back(ledger: Ledger) {
     let cluster = Cluster::up_on(ledger, "");
     // `put` sends the second in parts, and only if the cluster needs it.
     let blobs = [Blob::random(3_000_000), Blob::random(20_000_000)];
-    blobs.iter().for_each(|blob| _ = cluster.put(blob));
+    let saved = Vec::from_iter(blobs.iter().map(|blob| cluster.put(blob)));
     cluster.await_healed(&blobs);
+    cluster.operate("repair-rate 20KB").ok();
+    cluster.wipe(&nodes(0..3));
+    cluster.start(&nodes(0..3));
+    eventually("it is beyond f", || cluster.status().margin_shards == -50);
+    assert_eq!(cluster.put(&blobs[1]).certificate, saved[1].certificate, "it could be read");
+
     cluster.wipe(&nodes(0..8));
     cluster.start(&nodes(0..8));
     eventually("the loss is known", || cluster.status().margin_shards == -300);
@@ -73,6 +79,7 @@ fn uploading_a_lost_blob_again_brings_it_back(ledger: Ledger) {
         assert_eq!(cluster.run("put master").ok().trim(), blob.id);
     }
     cluster.read_back(&blobs);
+    cluster.operate("repair-rate 50MB").ok();
     cluster.change();
     assert_healed(&cluster, &blobs);
 }
