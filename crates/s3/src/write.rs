@@ -63,7 +63,8 @@ impl Archive {
         request: S3Request<CopyObjectInput>,
     ) -> Reply<CopyObjectOutput> {
         let S3Request { input, headers, .. } = request;
-        let (name, expect) = (terms::name(&input.bucket, &input.key)?, terms::expect(&headers)?);
+        let (name, mut expect) =
+            (terms::name(&input.bucket, &input.key)?, terms::expect(&headers)?);
         let (from, source, attributes) = self.source(&input.copy_source, &headers).await?;
         let attributes = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
             Some(MetadataDirective::REPLACE) => terms::attributes(&headers, input.metadata)?,
@@ -80,6 +81,13 @@ impl Archive {
             fail!(NotImplemented, "a copy keeps the checksum of its source");
         }
 
+        // Or it would bring back the old bytes, if a put or a delete has come in between.
+        let onto_itself = from == name;
+        if onto_itself {
+            expect.check(Some(&source))?;
+            expect = Expect::Etag(source.etag.clone());
+        }
+
         let object = catalog::Object { modified: SystemTime::now(), multipart: None, ..source };
         let mut result = CopyObjectResult {
             e_tag: etag(&object.etag),
@@ -89,7 +97,12 @@ impl Archive {
         checksum::fill(fields!(result &mut), object.checksum.as_ref());
         let id = object.blob;
         let keeper = Keeper::Name(Naming { name, object, attributes, expect }.into());
-        self.client.keep(Keep { id, source: None, keeper }).await?;
+        match self.client.keep(Keep { id, source: None, keeper }).await {
+            Err(client::Error::Denied(Denial::Unexpected)) if onto_itself => {
+                fail!(ServiceUnavailable, "the object was replaced meanwhile")
+            }
+            kept => _ = kept?,
+        }
         Ok(about(id, CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
     }
 
