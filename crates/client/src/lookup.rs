@@ -82,6 +82,15 @@ impl Client {
         mut blob: Arc<Blob>,
         range: Range<u64>,
     ) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
+        self.open_current(&mut blob, range).await
+    }
+
+    /// The same, and leaves `blob` with the stripes that it is reading.
+    pub(crate) async fn open_current(
+        self: &Arc<Self>,
+        blob: &mut Arc<Blob>,
+        range: Range<u64>,
+    ) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
         drop(self.memory.reading.admit().await?);
         loop {
             let mut download = self.download(blob.clone(), range.clone());
@@ -91,7 +100,7 @@ impl Client {
             };
             // What was remembered may since have been deleted, or even revived.
             match timeout(FRESH_FOR, self.clone().look_up(blob.id)).await {
-                Ok(Ok(revived)) if revived != blob => blob = revived,
+                Ok(Ok(revived)) if revived != *blob => *blob = revived,
                 Ok(Err(denied @ Error::Denied(_))) => return Err(denied),
                 _ => return Err(why),
             }

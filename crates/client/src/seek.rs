@@ -17,13 +17,13 @@ impl Client {
     /// Like [`Client::open`], but a long read fetches far ahead only once it has gone on a while.
     pub async fn seek(
         self: &Arc<Self>,
-        blob: Arc<Blob>,
+        mut blob: Arc<Blob>,
         range: Range<u64>,
     ) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
         let is_long = range.end - range.start > STEPS[STEPS.len() - 1];
         let steps = STEPS.iter().filter(|_| is_long).map(|step| range.start + step);
         let ends: Vec<_> = steps.chain([range.end]).collect();
-        let first = self.open(blob.clone(), range.start..ends[0]).await?;
+        let first = self.open_current(&mut blob, range.start..ends[0]).await?;
         let later: Vec<_> = ends.windows(2).map(|ends| ends[0]..ends[1]).collect();
         let client = self.clone();
         let steps = stream::iter(later).flat_map(move |step| client.download(blob.clone(), step));
