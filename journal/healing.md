@@ -63,5 +63,7 @@ One reader followed a handoff through the code, looking for a sequence of events
 - **A wiped node counted as sound** from the moment that it rejoined, so `maintenance` would take f more. "Not ready" meant both "hasn't said yet",
   which is every seat at a switch, and "lacks stripes". A seat now has three states.
 - **Uploading a lost blob again got a certificate, and its bytes were thrown away,** as any twin's are. Replacing the stripes every time would cut
-  off readers, and asking the nodes would make each twin wait for the slowest. So the ledger replaces them when it counts over 2f shards as failed.
-  That misses rot in over 2f shards of one stripe, until the next switch has those nodes report. `put` of a large file does ask, since it sends nothing otherwise.
+  off readers, and asking the nodes would make each twin wait for the slowest. Our first cure (the ledger replaces them when it counts over 2f shards as
+  failed) was wrong both ways, as a second reader showed. It took a living keeper to have the data. And after a switch under load, over 2f shards can each lack a
+  different stripe for a moment, with none in danger. Now the ledger only says when it is in doubt, and the gateway then asks the nodes about that one blob.
+  The margin still dips in that moment.
