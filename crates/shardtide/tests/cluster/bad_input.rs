@@ -35,6 +35,7 @@ fn wrong_ids_ranges_and_tokens() {
     assert_problem(cluster.request(Method::PUT, &absent.path()).body(other.bytes()), 400);
     assert_problem(cluster.request(Method::PUT, &saved.path()).body(other.bytes()), 400);
     assert_problem(cluster.request(Method::GET, "/v1/blobs/not-an-id"), 400);
+    assert_problem(cluster.request(Method::DELETE, &(saved.path() + "?holder=%00")), 400);
     assert_problem(cluster.request(Method::GET, &absent.path()), 404);
     assert_problem(cluster.request(Method::GET, &other.path()), 404);
     let range = |range| cluster.request(Method::GET, &saved.path()).header("range", range);
