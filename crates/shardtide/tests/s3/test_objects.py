@@ -100,6 +100,24 @@ class Objects(Case):
         self.assertEqual(reels, ["2", "1"])
         self.assertEqual(len(shardtide("stat", content_id(saved))["names"]), 2)
 
+    def test_a_copy_onto_itself_undoes_no_put(self):
+        def touch():
+            try:
+                self.other.copy_object(**self.at("k"), CopySource=self.at("k"), MetadataDirective="REPLACE")
+            except ClientError as error:
+                self.assertEqual(error.response["Error"]["Code"], "ServiceUnavailable")
+
+        def touch_until(put):
+            while not put.done():
+                touch()
+
+        self.put("k", b"first")
+        with ThreadPoolExecutor(5) as pool:
+            for number in range(20):
+                put = pool.submit(self.put, "k", b"%d" % number)
+                list(pool.map(touch_until, [put] * 4))
+                self.assertEqual(self.s3.head_object(**self.at("k"))["ETag"], put.result()["ETag"])
+
     def test_odd_keys_are_kept_apart_and_deleted_together(self):
         keys = ["a//b", "a/./b", "a/../b", "/a", "a/", " a ", "a+b", "a%20b", "a?b#c", "<&>", "ü/😀", "x" * 1024]
         for key in keys + ["line\nend\x01"]:
