@@ -72,8 +72,12 @@ impl Database {
 
     /// Connects to whichever server says that it is the primary. Only a commit proves it.
     pub async fn connect(&self) -> Result<AnyConnection> {
+        self.connect_within(CONNECT_WITHIN).await
+    }
+
+    pub async fn connect_within(&self, patience: Duration) -> Result<AnyConnection> {
         let attempts = self.urls.iter().map(|url| self.connect_to(url).boxed());
-        Ok(timeout(CONNECT_WITHIN, select_ok(attempts)).await??.0)
+        Ok(timeout(patience, select_ok(attempts)).await??.0)
     }
 
     /// Waits for a primary that was promoted later than that of this timeline. One that merely

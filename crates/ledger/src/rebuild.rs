@@ -19,6 +19,9 @@ use crate::{
     txn::{self, Connection},
 };
 
+/// No editor is waiting, and making a new database takes several syncs of a disk that may be busy.
+const PATIENCE: Duration = Duration::from_secs(60);
+
 /// Who else had asked for a blob to be kept is not known, so this holds it for them.
 const HOLDER: &str = "(rebuilt)";
 
@@ -48,7 +51,7 @@ pub struct Archive {
 impl Remains {
     pub async fn open(url: &str) -> Result<Remains> {
         let database = Database::new(url)?;
-        let mut db = database.connect().await?;
+        let mut db = database.connect_within(PATIENCE).await?;
         database.migrate(&mut db).await?;
         let (tick, clock_ms): (i64, i64) =
             query_as("SELECT tick, clock_ms FROM head").fetch_one(&mut db).await?;
@@ -67,7 +70,7 @@ impl Remains {
     /// All of it or none, in one transaction. Tokens, names and holds stay.
     pub async fn replace(self, archive: Archive) -> Result<()> {
         let Archive { fleet, tick, blobs, ownerless, abandoned, last_block } = archive;
-        let mut db = self.database.connect().await?;
+        let mut db = self.database.connect_within(PATIENCE).await?;
         self.database.allow_pauses(&mut db).await?;
         let view = View { tick: Tick(0), fleet: Arc::new(fleet.clone()), access: Arc::default() };
         let mut txn =
