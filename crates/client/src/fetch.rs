@@ -268,8 +268,10 @@ impl<'a> Gather<'a> {
         let (memory, now) = (&self.client.memory, Instant::now());
         let is_busy = memory.reading.is_tight();
         if is_busy {
+            // For nodes that still look well, but only until they no longer would.
             self.wait_longer(wanted, now, |this, row| {
-                row.asked.last().is_some_and(|&node| this.source(node).1)
+                let (peer, well) = this.source(*row.asked.last()?);
+                well.then(|| this.hedge_after.saturating_sub(peer.quiet_for()))
             });
         }
         if self.expect_all(wanted, now, true) {
@@ -285,7 +287,7 @@ impl<'a> Gather<'a> {
         let bytes = 2 * self.certified.stripe.data_len as usize;
         self.room = memory.decoding.try_take(bytes).filter(|_| is_worth_it);
         if self.room.is_none() {
-            self.wait_longer(wanted, now, |_, _| true);
+            self.wait_longer(wanted, now, |this, _| Some(this.hedge_after));
             if self.expect_all(wanted, now, false) {
                 return Ok(false);
             }
@@ -295,10 +297,17 @@ impl<'a> Gather<'a> {
     }
 
     /// Gives more time to rows that have been asked for, if they are worth it.
-    fn wait_longer(&mut self, rows: &[usize], now: Instant, worth: impl Fn(&Self, &Row) -> bool) {
+    fn wait_longer(
+        &mut self,
+        rows: &[usize],
+        now: Instant,
+        worth: impl Fn(&Self, &Row) -> Option<Duration>,
+    ) {
         for &row in rows {
-            if self.rows[row].due.is_some() && worth(self, &self.rows[row]) {
-                self.rows[row].due = Some(now + self.hedge_after);
+            if let Some(due) = self.rows[row].due
+                && let Some(more) = worth(self, &self.rows[row])
+            {
+                self.rows[row].due = Some(due.max(now + more));
             }
         }
     }
