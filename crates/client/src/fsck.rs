@@ -1,20 +1,28 @@
 //! Having the nodes check all that they hold, and adding up what is missing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream};
 use protocol::{
     Axis, ContentId, Losses, NodeId, Shard, StripeSet, Volume,
-    fleet::Fleet,
+    fleet::{Fleet, Seat},
     report::Fsck,
     to_coordinator::{BlobsOf, GetLive, GetStatus},
     to_node::{Audit, Holding, Scrub, Survey},
 };
+use tokio::time::timeout;
 
 use crate::{Client, Result};
 
 /// Stripes traced to their blobs in one call.
 const PAGE: usize = 4096;
+
+/// It is answered from memory, but a wrong guess is a false alarm.
+const AUDIT_WITHIN: Duration = Duration::from_secs(30);
 
 impl Client {
     pub async fn fsck(&self) -> Result<Fsck> {
@@ -24,9 +32,11 @@ impl Client {
         for volume in self.view()?.fleet.volumes() {
             let live = self.call(&GetLive(volume)).await?;
             let fleet = self.view()?.fleet;
-            let mut holdings = self.audit(&fleet, volume, &live).await;
             // The audit goes by a node's index, which only its scrub makes true.
-            holdings.extend(unchecked.iter().map(|&node| (node, vec![])));
+            let nodes = fleet.seats(volume).iter().flat_map(Seat::nodes);
+            let checked = nodes.filter(|node| !unchecked.contains(node)).collect();
+            let survey = Survey { volume, stripes: live.clone() };
+            let holdings = self.audit(&fleet, checked, survey, AUDIT_WITHIN).await;
             let (incomplete, lost) = judge(&fleet, volume, &live, &holdings);
             degraded.append(&mut self.blobs_of(volume, incomplete).await?);
             unreadable.append(&mut self.blobs_of(volume, lost).await?);
@@ -39,7 +49,7 @@ impl Client {
     }
 
     /// Has every node that has slices read them all. Gives those that didn't get to the end.
-    async fn scrub(&self, fleet: &Fleet) -> Vec<NodeId> {
+    async fn scrub(&self, fleet: &Fleet) -> BTreeSet<NodeId> {
         let in_use = fleet.nodes().zip(fleet.shares()).filter(|(_, s)| s.held + s.kept > 0);
         let scrubs = in_use.map(async |((node, member), _)| {
             self.reading.peer(&member.profile.address).call(&Scrub).await.err().map(|_| node)
@@ -47,19 +57,20 @@ impl Client {
         join_all(scrubs).await.into_iter().flatten().collect()
     }
 
+    /// What each of these nodes has, of those that answer in time.
     pub(crate) async fn audit(
         &self,
         fleet: &Fleet,
-        volume: Volume,
-        live: &StripeSet,
+        nodes: BTreeSet<NodeId>,
+        survey: Survey,
+        patience: Duration,
     ) -> BTreeMap<NodeId, Vec<Holding>> {
-        let audit = &Audit(Survey { volume, stripes: live.clone() });
-        let nodes: BTreeSet<_> = fleet.seats(volume).iter().flat_map(|seat| seat.nodes()).collect();
+        let audit = &Audit(survey);
         let ask = |node| async move {
             let peer = self.reading.peer(&fleet.member(node).profile.address);
-            (node, peer.call(audit).await.unwrap_or_default())
+            Some((node, timeout(patience, peer.call(audit)).await.ok()?.ok()?))
         };
-        stream::iter(nodes).map(ask).buffer_unordered(256).collect().await
+        stream::iter(nodes).map(ask).buffer_unordered(256).filter_map(ready).collect().await
     }
 
     async fn blobs_of(&self, volume: Volume, stripes: StripeSet) -> Result<BTreeSet<ContentId>> {
@@ -79,7 +90,11 @@ fn judge(
     holdings: &BTreeMap<NodeId, Vec<Holding>>,
 ) -> (StripeSet, StripeSet) {
     let lacks = |node, shard: Shard, axis| {
-        let holding = holdings[&node].iter().find(|holding| holding.shards.contains(&shard));
+        let holding = holdings
+            .get(&node)
+            .into_iter()
+            .flatten()
+            .find(|holding| holding.shards.contains(&shard));
         holding.map_or(live, |holding| holding.lacks(axis))
     };
     let (mut incomplete, mut losses) = (StripeSet::new(), Losses::default());

@@ -1,47 +1,99 @@
 //! Asking the nodes how much they have of one blob.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use protocol::{
-    Axis, ContentId, NodeId, Shard, StripeId, StripeSet,
-    fleet::Fleet,
+    Axis, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
+    catalog::Twin,
+    fleet::{Fleet, Seat},
     report::{BlobHealth, StripeHealth},
-    to_node::Holding,
+    to_node::{Holding, Survey},
 };
 
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
+
+/// An upload may be waiting, and the answer comes from memory.
+const AUDIT_WITHIN: Duration = Duration::from_secs(5);
+
+/// What the living nodes have said of a blob's stripes.
+struct Findings {
+    fleet: Arc<Fleet>,
+    stripes: Vec<StripeId>,
+    holdings: BTreeMap<Volume, BTreeMap<NodeId, Vec<Holding>>>,
+}
+
+/// What is assumed of a living node that gave no answer.
+#[derive(Clone, Copy, PartialEq)]
+enum Silent {
+    HasNothing,
+    HasAll,
+}
 
 impl Client {
     /// Goes by the nodes' indexes. Only `fsck` and the scrub read the bytes.
     pub async fn health(self: &Arc<Self>, id: ContentId) -> Result<BlobHealth> {
+        Ok(self.findings(id).await?.health(Silent::HasNothing))
+    }
+
+    /// Judges the blob that an upload has turned out to repeat. A guess either way could do harm:
+    /// it would throw away the only good copy, or cut off those who are reading a sound one.
+    pub(crate) async fn examine(self: &Arc<Self>, id: ContentId) -> Result<Twin> {
+        self.found.forget(id);
+        self.refresh_view().await?;
+        let findings = match self.findings(id).await {
+            // It has been deleted since, so any that takes its place is new.
+            Err(Error::Denied(_)) => return Ok(Twin::Readable),
+            findings => findings?,
+        };
+        let is_readable = |silent| findings.health(silent).is_readable();
+        match (is_readable(Silent::HasNothing), is_readable(Silent::HasAll)) {
+            (true, _) => Ok(Twin::Readable),
+            (_, false) => Ok(Twin::Lost(findings.stripes[0])),
+            _ => Err(Error::unavailable("too few nodes say whether they still have this blob")),
+        }
+    }
+
+    async fn findings(self: &Arc<Self>, id: ContentId) -> Result<Findings> {
         let blob = self.find(id).await?;
-        let fleet = self.view()?.fleet;
-        let ids = || blob.stripes.iter().map(|certified| certified.stripe.id);
+        let stripes = Vec::from_iter(blob.stripes.iter().map(|certified| certified.stripe.id));
         let mut volumes = BTreeMap::<_, StripeSet>::new();
-        for id in ids() {
+        for id in &stripes {
             volumes.entry(id.volume).or_default().insert(id.number);
         }
-        let mut holdings = BTreeMap::new();
-        for (volume, stripes) in volumes {
-            holdings.insert(volume, self.audit(&fleet, volume, &stripes).await);
-        }
-        Ok(BlobHealth {
-            shards: fleet.code.shards(),
-            needed: fleet.code.rows(),
-            stripes: ids().map(|id| judge(&fleet, id, &holdings[&id.volume])).collect(),
-        })
+        let fleet = self.view()?.fleet;
+        let audits = volumes.into_iter().map(async |(volume, stripes)| {
+            let nodes = fleet.seats(volume).iter().flat_map(Seat::nodes);
+            let living = nodes.filter(|&node| !fleet.member(node).is_dead()).collect();
+            (volume, self.audit(&fleet, living, Survey { volume, stripes }, AUDIT_WITHIN).await)
+        });
+        let holdings = join_all(audits).await.into_iter().collect();
+        Ok(Findings { fleet, stripes, holdings })
     }
 }
 
-fn judge(fleet: &Fleet, id: StripeId, holdings: &BTreeMap<NodeId, Vec<Holding>>) -> StripeHealth {
-    let has = |node, shard: Shard, axis| {
-        let holding = holdings[&node].iter().find(|holding| holding.shards.contains(&shard));
-        holding.is_some_and(|holding| !holding.lacks(axis).contains(id.number))
-    };
-    let seats = || (0..).map(Shard).zip(fleet.seats(id.volume));
-    let complete =
-        seats().filter(|(shard, seat)| Axis::BOTH.iter().all(|&a| has(seat.holder, *shard, a)));
-    let readable =
-        seats().filter(|(shard, seat)| seat.nodes().any(|node| has(node, *shard, Axis::Primary)));
-    StripeHealth { complete: complete.count(), readable: readable.count() }
+impl Findings {
+    fn health(&self, silent: Silent) -> BlobHealth {
+        BlobHealth {
+            shards: self.fleet.code.shards(),
+            needed: self.fleet.code.rows(),
+            stripes: self.stripes.iter().map(|&id| self.judge(id, silent)).collect(),
+        }
+    }
+
+    fn judge(&self, id: StripeId, silent: Silent) -> StripeHealth {
+        let has = |node, shard: Shard, axis| {
+            let Some(holdings) = self.holdings[&id.volume].get(&node) else {
+                return silent == Silent::HasAll && !self.fleet.member(node).is_dead();
+            };
+            let holding = holdings.iter().find(|holding| holding.shards.contains(&shard));
+            holding.is_some_and(|holding| !holding.lacks(axis).contains(id.number))
+        };
+        let seats = || (0..).map(Shard).zip(self.fleet.seats(id.volume));
+        let complete =
+            seats().filter(|(shard, seat)| Axis::BOTH.iter().all(|&a| has(seat.holder, *shard, a)));
+        let readable = seats()
+            .filter(|(shard, seat)| seat.nodes().any(|node| has(node, *shard, Axis::Primary)));
+        StripeHealth { complete: complete.count(), readable: readable.count() }
+    }
 }

@@ -34,18 +34,6 @@ impl Client {
         Ok(kept)
     }
 
-    /// Asks the nodes about the blob that an upload has turned out to repeat.
-    async fn examine(self: &Arc<Self>, id: ContentId) -> Result<Twin> {
-        self.found.forget(id);
-        self.refresh_view().await?;
-        match self.health(id).await {
-            Ok(health) if !health.is_readable() => Ok(Twin::Lost),
-            // If it has been deleted since, any that takes its place is new.
-            Ok(_) | Err(Error::Denied(_)) => Ok(Twin::Readable),
-            Err(unknown) => Err(unknown),
-        }
-    }
-
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
         let Some((certificate, moment)) = self.call(&GetCertificate(id)).await? else {
             return Err(self.why_absent(id).await);

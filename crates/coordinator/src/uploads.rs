@@ -157,11 +157,11 @@ pub async fn fate_of(txn: &mut Txn, id: ContentId, source: &Source) -> ledger::R
     let volumes = BTreeSet::from_iter(old.stripes.iter().map(|s| s.stripe.id.volume));
     match source.twin {
         _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code)) => Ok(Fate::Replacement),
-        Twin::Lost => Ok(Fate::Replacement),
+        Twin::Lost(first) if first == old.stripes[0].stripe.id => Ok(Fate::Replacement),
         Twin::Unexamined if volumes.into_iter().any(|volume| fleet.is_in_doubt(volume)) => {
             Err(Denial::Doubt.into())
         }
-        Twin::Unexamined | Twin::Readable => Ok(Fate::Dropped),
+        _ => Ok(Fate::Dropped),
     }
 }
 

@@ -184,7 +184,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         upload: UPLOAD,
         multipart: Some(id),
         last: certify(),
-        twin: Twin::Lost,
+        twin: Twin::Lost(stripe().id),
     };
     let walk = || Walk {
         bucket: bucket(),

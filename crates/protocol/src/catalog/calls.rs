@@ -129,7 +129,8 @@ pub struct Source {
 pub enum Twin {
     Unexamined,
     Readable,
-    Lost,
+    /// The one that begins with this stripe. Another upload may have replaced it since.
+    Lost(StripeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -59,8 +59,9 @@ on_both_ledgers!(uploading_a_lost_blob_again_brings_it_back);
 
 fn uploading_a_lost_blob_again_brings_it_back(ledger: Ledger) {
     let cluster = Cluster::up_on(ledger, "");
-    // `put` sends the second in parts, and only if the cluster needs it.
-    let blobs = [Blob::random(3_000_000), Blob::random(20_000_000)];
+    // Each fills nearly all its rows, so no loss falls on empty slivers alone. `put` sends the
+    // second in parts, and only if the cluster needs it.
+    let blobs = [Blob::random(10_000_000), Blob::random(20_000_000)];
     let saved = Vec::from_iter(blobs.iter().map(|blob| cluster.put(blob)));
     cluster.await_healed(&blobs);
     cluster.operate("repair-rate 20KB").ok();
