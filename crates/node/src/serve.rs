@@ -52,13 +52,13 @@ impl Node {
         let Put { epoch, stripe, mut sent, mut sent_before } = call;
         if !sent_before.is_empty() {
             let store = self.store.clone();
-            sent_before = unblock(move || {
+            let keep_same = unblock(move || {
                 let same =
                     |&shard: &Shard| store.describe(stripe.id.slice(shard), stripe.id.number);
                 sent_before.retain(|shard| same(shard) == Some(stripe));
                 sent_before
-            })
-            .await?;
+            });
+            sent_before = self.downloads.watch(keep_same).await??;
         }
         sent.append(&mut sent_before);
         // A release that began before the epoch was noted may have taken them, or be about to.
@@ -102,7 +102,8 @@ impl Node {
         {
             return Ok(fetched(slivers));
         }
-        unblock(move || read(&self.store, &call, Purpose::Download)).await?
+        let store = self.store.clone();
+        self.downloads.watch(unblock(move || read(&store, &call, Purpose::Download))).await??
     }
 
     pub(crate) async fn across(self: Arc<Self>, call: Across, _: Bytes) -> Answer<Vec<Shard>> {
@@ -142,7 +143,7 @@ impl Node {
         &self,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Refusal> {
-        self.reads.watch(background::run(read)).await
+        self.repairs.watch(background::run(read)).await
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
 impl Node {
     async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
         self.joined()?;
-        self.reads.check()?;
+        self.repairs.check()?;
         let mut alike: Vec<Holding> = vec![];
         for slice in self.slices_of(call.volume) {
             let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));

@@ -17,8 +17,14 @@ pub struct Watchdog {
 impl Watchdog {
     /// For other nodes' healing: a few megabytes, with the wait for a thread. A wrong guess only
     /// sends the caller to other nodes until the read ends.
-    pub fn for_reads() -> Watchdog {
+    pub fn for_repairs() -> Watchdog {
         Watchdog { patience: Duration::from_secs(5), overdue: Arc::default() }
+    }
+
+    /// Calls that never ended would in time stop all others on their connection. By this time
+    /// their gateway has given up on them.
+    pub fn for_downloads() -> Watchdog {
+        Watchdog { patience: Duration::from_secs(15), overdue: Arc::default() }
     }
 
     /// Uploads that wait take up the server's memory for calls, and would shut out all others.

@@ -1,6 +1,6 @@
 //! The files of a store, by name, with a bounded number kept open.
 
-use std::{collections::HashMap, fmt, io, mem, sync::Arc};
+use std::{collections::HashMap, fmt, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -85,7 +85,9 @@ impl Folder {
 
     /// Bytes that are missing or unreadable are left out, for the caller's checksum to notice.
     pub fn read(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
-        empty_if_lost(self.get(name, false).and_then(|file| file.read(offset, len, cache)))
+        let file =
+            if cache == Cache::Only { self.get_at_once(name) } else { self.get(name, false) };
+        empty_if_lost(file.and_then(|file| file.read(offset, len, cache)))
     }
 
     pub fn delete(&self, name: Name) -> io::Result<()> {
@@ -102,6 +104,12 @@ impl Folder {
     pub fn close_all(&self) {
         let last_uses = mem::take(&mut *self.open.lock());
         drop(last_uses);
+    }
+
+    /// Opening a file can wait for the disk, and so can whoever has the lock.
+    fn get_at_once(&self, name: Name) -> io::Result<Arc<dyn File>> {
+        let open = self.open.try_lock_for(Duration::from_micros(100));
+        open.and_then(|open| open.get(&name).cloned()).ok_or(io::ErrorKind::WouldBlock.into())
     }
 
     fn get(&self, name: Name, create: bool) -> io::Result<Arc<dyn File>> {
