@@ -5,7 +5,7 @@ late, the alternative is dear: fetch any n − 2f primaries and decode the strip
 editor waits for a silent node. Hedge early, and a busy cluster takes on more work just when it has
 least to spare.
 
-**Tried,** in `Pace::hedge_after`:
+**Tried,** in what is now `Hedging::after`:
 
 - Never (2d29c2c). The read moves on only when the connection is declared dead, after 3 s of silence.
 - After a fixed 10 ms (b123270).
@@ -37,6 +37,18 @@ were waiting for the rest. Stopping every node for 200 ms gives the same 28.8 MB
 It failed again at 1661e5a, with 2.2 MB, which is what the cheaper hedge would add. The test stands as it was. The pace now begins at 200 ms and falls, so the first
 reads wait 0.8 s for a silent node. Those failures were too rare for a pass to prove the cure, and we haven't timed its cost.
 A small read also no longer decodes while more than 2f shards look late, since there is nobody better to ask.
+
+**The cheaper hedge is cheap only for the network.** `three_thousand_slow_connections_keep_nobody_out` failed on a busy machine: the nodes read 5.7 GB, of 5 allowed.
+We guessed that slow readers' pieces had grown. But in three more runs the gateway received only 1.5 to 1.6 GB, while the nodes read 5.5 to 6.3. The rest was about 170 small reads
+that asked the secondaries, which costs them a whole stripe each. The pace follows the mean, and a starved machine has a short mean and long pauses.
+
+| option | why not |
+| --- | --- |
+| wait longer while memory is tight | memory hovers at that very mark, so half the reads would hedge as before |
+| so many hedges a second | any number that serves a frozen node is gigabytes a minute |
+| **early hedges spend credit, of which each fetch earns a quarter of its bytes; after a second of silence they are free** | a gateway that serves only small ranges has eight, and then waits that second |
+
+With it the nodes read 1.5 to 1.6 GB in three runs, on a machine about half as busy.
 
 **Not tried.** Hedging at a percentile of each node's own latency, and a slow node as against a
 silent one.

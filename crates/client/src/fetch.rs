@@ -8,17 +8,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, btree_map::Entry},
     ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
-    Axis, CertifiedStripe, Code, Damaged, NodeId, Shard, Stripe, Tree, fleet::Fleet, to_node::Fetch,
+    Axis, CertifiedStripe, Code, Damaged, NodeId, Shard, Stripe, Tree,
+    fleet::{Fleet, Seat},
+    to_node::Fetch,
 };
 use redstuff::{Layout, SliverIndex};
 use tokio::{
@@ -31,6 +30,7 @@ use crate::{
     Client, Error, PAUSE, Result,
     across::{self, Helpers},
     compute,
+    hedging::SILENT_AFTER,
     memory::Room,
 };
 
@@ -42,30 +42,6 @@ pub const FETCH_WITHIN: Duration = Duration::from_secs(15);
 
 /// With too few slivers to be had, a read is tried again for this long, in case the view is old.
 const READ_PATIENCE: Duration = Duration::from_millis(1500);
-
-/// How long fetches have been taking lately, in microseconds.
-pub struct Pace(AtomicU64);
-
-/// Until it has timed some fetches, a gateway can't tell a late one from a slow fleet. So it begins
-/// by waiting most of a second, as TCP does, and has learnt better within a few hundred fetches.
-impl Default for Pace {
-    fn default() -> Pace {
-        Pace(AtomicU64::new(200_000))
-    }
-}
-
-impl Pace {
-    fn note(&self, took: Duration) {
-        // One very late answer says more about its node than about the rest.
-        let took = took.min(self.hedge_after()).as_micros() as u64;
-        self.0.store((self.0.load(Relaxed) * 63 + took) / 64, Relaxed);
-    }
-
-    /// It grows with the load, so that hedging doesn't add to an overload.
-    fn hedge_after(&self) -> Duration {
-        Duration::from_millis(20) + 4 * Duration::from_micros(self.0.load(Relaxed))
-    }
-}
 
 impl Client {
     /// Gives these bytes of a stripe's body, verified.
@@ -162,6 +138,7 @@ struct Gather<'a> {
     fleet: &'a Fleet,
     certified: &'a CertifiedStripe,
     hedge_after: Duration,
+    began: Instant,
     rows: Vec<Row>,
     /// Each node that has come up, and whether it looks well.
     peers: HashMap<NodeId, (Peer, bool)>,
@@ -203,7 +180,8 @@ impl<'a> Gather<'a> {
             client,
             fleet,
             certified,
-            hedge_after: client.pace.hedge_after(),
+            hedge_after: client.hedging.after(),
+            began: Instant::now(),
             rows: (0..fleet.code.shards()).map(row).collect(),
             peers: HashMap::new(),
             unsent: BTreeMap::new(),
@@ -270,11 +248,18 @@ impl<'a> Gather<'a> {
         if is_busy {
             // For nodes that still look well, but only until they no longer would.
             self.wait_longer(wanted, now, |this, row| {
-                let (peer, well) = this.source(*row.asked.last()?);
+                let (peer, well) = this.source(*row.asked.last()?, this.hedge_after);
                 well.then(|| this.hedge_after.saturating_sub(peer.quiet_for()))
             });
         }
         if self.expect_all(wanted, now, true) {
+            return Ok(false);
+        }
+        let stripe_len = self.certified.stripe.data_len as usize;
+        if self.is_only_late(wanted, now)
+            && !self.client.hedging.afford(stripe_len)
+            && self.keep_waiting(wanted, now)
+        {
             return Ok(false);
         }
         let (code, helpers) = (self.fleet.code, self.helpers());
@@ -284,16 +269,30 @@ impl<'a> Gather<'a> {
         }
         // If so many look late that decoding would need some of them, it would be no sooner.
         let is_worth_it = !is_busy && well >= code.rows();
-        let bytes = 2 * self.certified.stripe.data_len as usize;
+        let bytes = 2 * stripe_len;
         self.room = memory.decoding.try_take(bytes).filter(|_| is_worth_it);
         if self.room.is_none() {
-            self.wait_longer(wanted, now, |this, _| Some(this.hedge_after));
-            if self.expect_all(wanted, now, false) {
+            if self.keep_waiting(wanted, now) {
                 return Ok(false);
             }
             self.room = Some(memory.decoding.take(bytes).await?);
         }
         Ok(true)
+    }
+
+    /// Whether each missing row has a source that may yet answer.
+    fn is_only_late(&self, wanted: &[usize], now: Instant) -> bool {
+        let may_answer = |node| self.source(node, SILENT_AFTER).1;
+        let mut missing = wanted.iter().filter(|&&row| !self.rows[row].is_expected(now));
+        now < self.began + SILENT_AFTER
+            && missing
+                .all(|&row| self.seat_of(row).is_some_and(|(_, seat)| seat.nodes().any(may_answer)))
+    }
+
+    /// Whether the rows can be expected from their own sources, however unwell those look.
+    fn keep_waiting(&mut self, wanted: &[usize], now: Instant) -> bool {
+        self.wait_longer(wanted, now, |this, _| Some(this.hedge_after));
+        self.expect_all(wanted, now, false)
     }
 
     /// Gives more time to rows that have been asked for, if they are worth it.
@@ -320,7 +319,7 @@ impl<'a> Gather<'a> {
             for node in seat.sources(self.certified.epoch) {
                 let helper = match helpers.entry(node) {
                     Entry::Occupied(helper) => helper.into_mut(),
-                    Entry::Vacant(place) => match self.source(node) {
+                    Entry::Vacant(place) => match self.source(node, self.hedge_after) {
                         (peer, true) => place.insert((peer, vec![])),
                         (_, false) => continue,
                     },
@@ -377,14 +376,10 @@ impl<'a> Gather<'a> {
         if row.useless || row.is_expected(now) {
             return !row.useless;
         }
-        let stripe = &self.certified.stripe;
-        let shard = stripe.shard_of(self.fleet.code, SliverIndex(index as u16));
-        let Some(seat) = self.fleet.seats(stripe.id.volume).get(shard.index()) else {
-            return false;
-        };
+        let Some((shard, seat)) = self.seat_of(index) else { return false };
         for node in seat.sources(self.certified.epoch).filter(|node| !row.asked.contains(node)) {
             if !self.peers.contains_key(&node) {
-                self.peers.insert(node, self.source(node));
+                self.peers.insert(node, self.source(node, self.hedge_after));
             }
             if self.peers[&node].1 || !only_well {
                 self.unsent.entry(node).or_default().push(shard);
@@ -397,11 +392,17 @@ impl<'a> Gather<'a> {
         false
     }
 
-    /// A node's link, and whether it looks well at this moment.
-    fn source(&self, node: NodeId) -> (Peer, bool) {
+    fn seat_of(&self, row: usize) -> Option<(Shard, &'a Seat)> {
+        let stripe = &self.certified.stripe;
+        let shard = stripe.shard_of(self.fleet.code, SliverIndex(row as u16));
+        Some((shard, self.fleet.seats(stripe.id.volume).get(shard.index())?))
+    }
+
+    /// A node's link, and whether it looks well: alive, and not silent for this long.
+    fn source(&self, node: NodeId, silence: Duration) -> (Peer, bool) {
         let member = self.fleet.member(node);
         let peer = self.client.reading.peer(&member.profile.address);
-        let well = !member.is_dead() && !peer.is_down() && peer.quiet_for() < self.hedge_after;
+        let well = !member.is_dead() && !peer.is_down() && peer.quiet_for() < silence;
         (peer, well)
     }
 
@@ -417,7 +418,7 @@ impl<'a> Gather<'a> {
                 if let Ok(Ok((fetched, body))) =
                     timeout(FETCH_WITHIN, peer.exchange(&call, vec![])).await
                 {
-                    client.pace.note(began.elapsed());
+                    client.hedging.note_fetch(body.len(), began.elapsed());
                     given = call.unpack(code, &fetched, body).unwrap_or_default();
                 }
                 (shards, given)

@@ -9,6 +9,7 @@ mod download;
 mod fetch;
 mod fsck;
 mod health;
+mod hedging;
 mod keep;
 mod lookup;
 mod manifest;
@@ -94,7 +95,7 @@ pub struct Client {
     session: session::Session,
     memory: memory::Memory,
     found: lookup::Found,
-    pace: fetch::Pace,
+    hedging: hedging::Hedging,
 }
 
 impl Client {
@@ -110,7 +111,7 @@ impl Client {
             session: session::Session::new(),
             memory: memory::Memory::new(memory),
             found: lookup::Found::new(),
-            pace: fetch::Pace::default(),
+            hedging: hedging::Hedging::default(),
         })
     }
 

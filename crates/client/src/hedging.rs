@@ -1,0 +1,53 @@
+//! When a read stops waiting for a holder that is late.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+/// A holder that has been silent for this long is gone round, whatever that costs.
+pub const SILENT_AFTER: Duration = Duration::from_secs(1);
+
+/// Going round a holder has the others read a whole stripe, even for a small read. Doing so sooner
+/// may add one part in this many to what they read, or it would feed the overload that made it late.
+const SHARE: usize = 4;
+
+/// About eight stripes, for the reads that meet a node just as it falls silent.
+const MOST_CREDIT: usize = 200 << 20;
+
+pub struct Hedging(Mutex<State>);
+
+struct State {
+    /// How long fetches have been taking lately.
+    pace: Duration,
+    /// Bytes that early hedges may cost.
+    credit: usize,
+}
+
+/// Until it has timed some fetches, a gateway can't tell a late one from a slow fleet. So it begins
+/// by waiting most of a second, as TCP does, and has learnt better within a few hundred fetches.
+impl Default for Hedging {
+    fn default() -> Hedging {
+        Hedging(Mutex::new(State { pace: Duration::from_millis(200), credit: MOST_CREDIT }))
+    }
+}
+
+impl Hedging {
+    /// It grows with the load.
+    pub fn after(&self) -> Duration {
+        Duration::from_millis(20) + 4 * self.0.lock().pace
+    }
+
+    pub fn note_fetch(&self, bytes: usize, took: Duration) {
+        // One very late answer says more about its node than about the rest.
+        let took = took.min(self.after());
+        let State { pace, credit } = &mut *self.0.lock();
+        *pace = (*pace * 63 + took) / 64;
+        *credit = MOST_CREDIT.min(*credit + bytes / SHARE);
+    }
+
+    /// Spends credit on an early hedge, if there is enough.
+    pub fn afford(&self, bytes: usize) -> bool {
+        let credit = &mut self.0.lock().credit;
+        credit.checked_sub(bytes).map(|left| *credit = left).is_some()
+    }
+}
