@@ -62,9 +62,11 @@ fn refuses_and_deletes_nothing(cluster: &Cluster, newest: &Blob, stored: u64) {
     assert!(cluster.disk_bytes(&nodes(2..22)) > stored / 100 * 99);
 }
 
-/// For tests that kill the nodes before they have settled. Empty folders take far less than this.
+/// For tests that kill the nodes before they have settled. Folders that have been swept still take
+/// 1.5 MB, so the blob has to be well over that.
 fn least_stored(blob: &Blob) -> u64 {
-    2 * blob.len as u64
+    assert!(blob.len > 3_000_000);
+    blob.len as u64
 }
 
 /// Nodes that are refused never get ready, so this command would wait a long time.
@@ -146,7 +148,7 @@ fn a_successor_that_returns_before_any_witness_deletes_nothing() {
 fn a_ledger_that_lacks_only_the_last_blob_is_noticed(ledger: Ledger) {
     let (db, cluster) = up(ledger);
     cluster.add(2);
-    let (before, blob) = (cluster.status(), Blob::random(500_000));
+    let (before, blob) = (cluster.status(), Blob::random(5_000_000));
     let mut doomed = cluster.names();
     doomed.retain(|name| name != "gateway-0");
     db.back_up();
@@ -165,7 +167,7 @@ fn a_ledger_that_lacks_only_the_last_blob_is_noticed(ledger: Ledger) {
 fn it_is_noticed_without_the_gateway_and_f_shards(ledger: Ledger) {
     let (db, cluster) = up(ledger);
     cluster.add(2);
-    let blob = Blob::random(500_000);
+    let blob = Blob::random(5_000_000);
     db.back_up();
     cluster.put(&blob);
     cluster.kill(&cluster.names());

@@ -223,17 +223,17 @@ fn nothing_is_written_to_a_file_that_has_been_deleted() {
             block_on(store.put(slivers(&keys(&[number])), Purpose::Upload)).unwrap();
         }
     };
-    let (before, after) = NUMBERS.split_at(NUMBERS.len() / 2);
-    put(&store, before);
+    let [before, after] = [0..20, 20..40].map(Vec::from_iter);
+    put(&store, &before);
     let names = disk.list().unwrap();
     assert!(names.iter().any(|name| name.starts_with("index")), "a checkpoint has been made");
     for name in names.iter().filter(|name| name.starts_with("log") || name.starts_with("index")) {
         disk.delete(name).unwrap();
     }
-    put(&store, after);
+    put(&store, &after);
     drop(store);
-    let (readable, mut lost) = (scrub(&open(&disk).unwrap()), keys(after));
-    lost.retain(|key| !readable.contains(key));
+    let (store, mut lost) = (open(&disk).unwrap(), keys(&after));
+    lost.retain(|&key| !reads(&store, key, Purpose::Download));
     assert_eq!(lost, []);
 }
 
