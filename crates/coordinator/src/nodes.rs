@@ -55,7 +55,14 @@ impl Coordinator {
             let (now, tick) = (txn.now(), txn.changes());
             txn.fleet_mut().make_room(&call.profile, now, tick);
             let next = txn.fleet().next_incarnation(&call.profile.name);
-            Ok((call.incarnation == next).then(|| txn.fleet_mut().join(call.profile)).ok_or(next))
+            if call.incarnation != next {
+                return Ok(Err(next));
+            }
+            let (node, incarnation) = txn.fleet_mut().join(call.profile);
+            if call.witness.is_none() {
+                txn.fleet_mut().note_empty(node);
+            }
+            Ok(Ok((node, incarnation)))
         });
         let admitted = admit.await?;
         self.mirrored(|mirror| {

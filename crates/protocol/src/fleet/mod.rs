@@ -273,6 +273,13 @@ impl Fleet {
         (node, incarnation)
     }
 
+    /// A node has joined with a new folder, so there is no need to wait for its report.
+    pub fn note_empty(&mut self, node: NodeId) {
+        for seat in self.committee.iter_mut().flatten().filter(|seat| seat.holder == node) {
+            seat.contents = Contents::Lacking;
+        }
+    }
+
     /// Marks nodes to leave at the next switch, or to stay after all. All of them or none.
     pub fn set_leaving(&mut self, names: &[String], leaving: bool) -> Result<(), Refusal> {
         for node in self.find_all(names)? {

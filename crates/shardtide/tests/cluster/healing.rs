@@ -45,10 +45,10 @@ fn an_empty_disk_is_filled_again() {
     cluster.change();
     cluster.wipe(&nodes(0..1));
     cluster.start(&nodes(0..1));
+    assert_eq!(cluster.status().margin_shards, 50, "it counts against f");
 
     await_rebuilding(&cluster, "node-0");
     assert_eq!(cluster.node("node-0").unready_slices, 50, "it vouches for what it lacks");
-    eventually("it counts against f", || cluster.status().margin_shards == 50);
     assert!(cluster.fsck().degraded > 0);
     cluster.read_back(&blobs);
     cluster.operate("repair-rate 50MB").ok();
