@@ -20,9 +20,6 @@ const PIECE_BYTES: usize = 2 << 20;
 const PIECE_SLIVERS: usize = 512;
 /// Each number costs two lookups in the index, so this too is a few milliseconds.
 const PIECE_NUMBERS: usize = 2048;
-/// Callers bound their own memory, but not that of puts they have given up on. With this many
-/// pieces waiting the disk is far behind, and those are dropped.
-const BACKLOG: usize = 128;
 
 pub type Reply = oneshot::Sender<Result<(), Error>>;
 pub type Pending = oneshot::Receiver<Result<(), Error>>;
@@ -93,7 +90,6 @@ impl Queue {
             })
             .unzip();
         self.push(|lanes| {
-            lanes.shed();
             for put in puts {
                 if purpose == Purpose::Upload && !lanes.will_remove_any(&put.slivers) {
                     lanes.fast.push(put);
@@ -169,13 +165,6 @@ impl Lanes {
                 id.slice(sliver.shard) == *slice && numbers.contains(id.number)
             }),
         })
-    }
-
-    fn shed(&mut self) {
-        if self.fast.len() + self.slow.len() >= BACKLOG {
-            self.fast.retain(|put| !put.reply.is_canceled());
-            self.slow.retain(|job| !matches!(job, Job::Put(put) if put.reply.is_canceled()));
-        }
     }
 
     /// Takes jobs of one kind from the front of the slow lane, until they amount to a piece.
