@@ -282,11 +282,15 @@ impl<'a> Gather<'a> {
 
     /// Whether each missing row has a source that may yet answer.
     fn is_only_late(&self, wanted: &[usize], now: Instant) -> bool {
-        let may_answer = |node| self.source(node, SILENT_AFTER).1;
-        let mut missing = wanted.iter().filter(|&&row| !self.rows[row].is_expected(now));
+        let is_late = |&index: &usize| {
+            let (row, seat) = (&self.rows[index], self.seat_of(index));
+            let unasked = seat.into_iter().flat_map(|(_, seat)| seat.nodes());
+            let unasked = unasked.filter(|node| !row.asked.contains(node));
+            let awaited = row.due.and(row.asked.last().copied());
+            unasked.chain(awaited).any(|node| self.source(node, SILENT_AFTER).1)
+        };
         now < self.began + SILENT_AFTER
-            && missing
-                .all(|&row| self.seat_of(row).is_some_and(|(_, seat)| seat.nodes().any(may_answer)))
+            && wanted.iter().filter(|&&row| !self.rows[row].is_expected(now)).all(is_late)
     }
 
     /// Whether the rows can be expected from their own sources, however unwell those look.
