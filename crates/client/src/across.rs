@@ -12,7 +12,7 @@ use redstuff::{Rebuild, SliverIndex};
 use tokio::time::timeout;
 use wire::Peer;
 
-use crate::{compute, fetch::FETCH_WITHIN};
+use crate::{compute, gather::FETCH_WITHIN};
 
 /// Whom to ask, and about which of their secondaries.
 pub type Helpers = BTreeMap<NodeId, (Peer, Vec<Shard>)>;

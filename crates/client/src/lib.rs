@@ -8,6 +8,7 @@ mod deliver;
 mod download;
 mod fetch;
 mod fsck;
+mod gather;
 mod health;
 mod hedging;
 mod keep;

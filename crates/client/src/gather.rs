@@ -1,0 +1,351 @@
+//! Choosing whom to ask for the rows of a stripe, and when to ask others.
+//!
+//! The first n − 2f primary slivers are the payload's rows as they are, so a read fetches the
+//! rows that it touches and decodes nothing. If a row's holders are gone or slow, a small read
+//! asks the secondaries for it. A large one, or one that they fail, fetches any n − 2f primaries
+//! as well. It takes whichever is complete first.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use protocol::{
+    Axis, CertifiedStripe, NodeId, Shard, Stripe,
+    fleet::{Fleet, Seat},
+    to_node::Fetch,
+};
+use redstuff::SliverIndex;
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, timeout, timeout_at},
+};
+use wire::Peer;
+
+use crate::{
+    Client, Error, Result,
+    across::{self, Helpers},
+    hedging::SILENT_AFTER,
+    memory::Room,
+};
+
+/// How long a node that is alive may take over a fetch.
+pub const FETCH_WITHIN: Duration = Duration::from_secs(15);
+
+/// Primary slivers, by sliver number: either all that a read touches, or enough to decode.
+pub struct Rows {
+    pub slivers: Vec<Option<Bytes>>,
+    pub decode: bool,
+    _room: Option<Room>,
+}
+
+/// The slivers that one node was asked for, and those that it gave.
+type Answer = (Vec<Shard>, Vec<(Stripe, Shard, Bytes)>);
+
+/// One attempt to fetch enough primaries.
+pub struct Gather<'a> {
+    client: &'a Arc<Client>,
+    fleet: &'a Fleet,
+    certified: &'a CertifiedStripe,
+    hedge_after: Duration,
+    began: Instant,
+    rows: Vec<Row>,
+    /// Each node that has come up, and whether it looks well.
+    peers: HashMap<NodeId, (Peer, bool)>,
+    unsent: BTreeMap<NodeId, Vec<Shard>>,
+    answers: FuturesUnordered<JoinHandle<Answer>>,
+    /// To decode the stripe in.
+    room: Option<Room>,
+}
+
+#[derive(Clone, Default)]
+struct Row {
+    sliver: Option<Bytes>,
+    asked: Vec<NodeId>,
+    /// Until then, the last node asked is expected to answer.
+    due: Option<Instant>,
+    asked_across: bool,
+    useless: bool,
+}
+
+impl Row {
+    fn is_expected(&self, now: Instant) -> bool {
+        self.sliver.is_some() || self.due.is_some_and(|due| due > now)
+    }
+}
+
+impl<'a> Gather<'a> {
+    pub fn new(
+        client: &'a Arc<Client>,
+        fleet: &'a Fleet,
+        certified: &'a CertifiedStripe,
+        distrusted: &[usize],
+    ) -> Self {
+        let layout = certified.stripe.layout(fleet.code);
+        let row = |index: usize| {
+            let empty = layout.sliver_len(Axis::Primary, SliverIndex(index as u16)) == 0;
+            Row { useless: empty || distrusted.contains(&index), ..Row::default() }
+        };
+        Gather {
+            client,
+            fleet,
+            certified,
+            hedge_after: client.hedging.after(),
+            began: Instant::now(),
+            rows: (0..fleet.code.shards()).map(row).collect(),
+            peers: HashMap::new(),
+            unsent: BTreeMap::new(),
+            answers: FuturesUnordered::new(),
+            room: None,
+        }
+    }
+
+    pub async fn run(mut self, wanted: Vec<usize>) -> Result<Rows> {
+        let (code, stripe) = (self.fleet.code, self.certified.stripe);
+        let needed = stripe.layout(code).primaries_needed();
+        let (mut have, mut reconsider) = (0, Some(Instant::now()));
+        loop {
+            let direct = wanted.iter().all(|&row| self.rows[row].sliver.is_some());
+            if direct || have >= needed {
+                let slivers = self.rows.into_iter().map(|row| row.sliver).collect();
+                return Ok(Rows { slivers, decode: !direct, _room: self.room });
+            }
+            let now = Instant::now();
+            if self.answers.is_empty() || reconsider.is_some_and(|when| when <= now) {
+                if !self.expect_all(&wanted, now, true) && self.may_decode(&wanted, needed).await? {
+                    self.expect_any(needed, Instant::now());
+                }
+                self.send();
+                reconsider =
+                    self.rows.iter().filter_map(|row| row.due).filter(|&due| due > now).min();
+            }
+            if self.answers.is_empty() {
+                let id = stripe.id;
+                return Err(Error::Unavailable(format!(
+                    "only {have} slivers of stripe {id} can be had, of the {needed} that it takes"
+                )));
+            }
+            let until = reconsider.unwrap_or(now + FETCH_WITHIN);
+            let Ok(Some(answer)) = timeout_at(until, self.answers.next()).await else {
+                continue;
+            };
+            let (asked, given) = answer?;
+            if given.len() < asked.len() {
+                reconsider = Some(now);
+            }
+            for shard in asked {
+                self.rows[usize::from(stripe.sliver_on(code, shard).0)].due = None;
+            }
+            for (_, shard, bytes) in given {
+                let row = &mut self.rows[usize::from(stripe.sliver_on(code, shard).0)];
+                have += usize::from(row.sliver.replace(bytes).is_none());
+            }
+        }
+    }
+
+    fn expect_all(&mut self, wanted: &[usize], now: Instant, only_well: bool) -> bool {
+        wanted.iter().filter(|&&row| !self.expect(row, now, only_well)).count() == 0
+    }
+
+    /// Finds room to decode the whole stripe, unless there is a cheaper way to the wanted rows.
+    /// For a small read decoding is a hundred times the work, and would feed an overload.
+    async fn may_decode(&mut self, wanted: &[usize], needed: usize) -> Result<bool> {
+        if self.room.is_some() || 2 * wanted.len() >= needed {
+            return Ok(true);
+        }
+        let (memory, now) = (&self.client.memory, Instant::now());
+        let is_busy = memory.reading.is_tight();
+        if is_busy {
+            // For nodes that still look well, but only until they no longer would.
+            self.wait_longer(wanted, now, |this, row| {
+                let (peer, well) = this.source(*row.asked.last()?, this.hedge_after);
+                well.then(|| this.hedge_after.saturating_sub(peer.quiet_for()))
+            });
+        }
+        if self.expect_all(wanted, now, true) {
+            return Ok(false);
+        }
+        let stripe_len = self.certified.stripe.data_len as usize;
+        if self.is_only_late(wanted, now)
+            && !self.client.hedging.afford(stripe_len)
+            && self.keep_waiting(wanted, now)
+        {
+            return Ok(false);
+        }
+        let (code, helpers) = (self.fleet.code, self.helpers());
+        let well = across::offered(&helpers);
+        if well >= code.columns() && self.ask_across(wanted, now, helpers) {
+            return Ok(false);
+        }
+        // If so many look late that decoding would need some of them, it would be no sooner.
+        let is_worth_it = !is_busy && well >= code.rows();
+        let bytes = 2 * stripe_len;
+        self.room = memory.decoding.try_take(bytes).filter(|_| is_worth_it);
+        if self.room.is_none() {
+            if self.keep_waiting(wanted, now) {
+                return Ok(false);
+            }
+            self.room = Some(memory.decoding.take(bytes).await?);
+        }
+        Ok(true)
+    }
+
+    /// Whether each missing row has a source that may yet answer.
+    fn is_only_late(&self, wanted: &[usize], now: Instant) -> bool {
+        let is_late = |&index: &usize| {
+            let (row, seat) = (&self.rows[index], self.seat_of(index));
+            let unasked = seat.into_iter().flat_map(|(_, seat)| seat.nodes());
+            let unasked = unasked.filter(|node| !row.asked.contains(node));
+            let awaited = row.due.and(row.asked.last().copied());
+            unasked.chain(awaited).any(|node| self.source(node, SILENT_AFTER).1)
+        };
+        now < self.began + SILENT_AFTER
+            && wanted.iter().filter(|&&row| !self.rows[row].is_expected(now)).all(is_late)
+    }
+
+    /// Whether the rows can be expected from their own sources, however unwell those look.
+    fn keep_waiting(&mut self, wanted: &[usize], now: Instant) -> bool {
+        self.wait_longer(wanted, now, |this, _| Some(this.hedge_after));
+        self.expect_all(wanted, now, false)
+    }
+
+    /// Gives more time to rows that have been asked for, if they are worth it.
+    fn wait_longer(
+        &mut self,
+        rows: &[usize],
+        now: Instant,
+        worth: impl Fn(&Self, &Row) -> Option<Duration>,
+    ) {
+        for &row in rows {
+            if let Some(due) = self.rows[row].due
+                && let Some(more) = worth(self, &self.rows[row])
+            {
+                self.rows[row].due = Some(due.max(now + more));
+            }
+        }
+    }
+
+    /// For each shard that has one, a source that looks well.
+    fn helpers(&self) -> Helpers {
+        let mut helpers = Helpers::new();
+        for (shard, seat) in (0..).map(Shard).zip(self.fleet.seats(self.certified.stripe.id.volume))
+        {
+            for node in seat.sources(self.certified.epoch) {
+                let helper = match helpers.entry(node) {
+                    Entry::Occupied(helper) => helper.into_mut(),
+                    Entry::Vacant(place) => match self.source(node, self.hedge_after) {
+                        (peer, true) => place.insert((peer, vec![])),
+                        (_, false) => continue,
+                    },
+                };
+                helper.1.push(shard);
+                break;
+            }
+        }
+        helpers
+    }
+
+    /// Asks the secondaries for the wanted rows that are not expected, unless that has been tried.
+    fn ask_across(&mut self, wanted: &[usize], now: Instant, helpers: Helpers) -> bool {
+        let (code, stripe) = (self.fleet.code, self.certified.stripe);
+        let late = wanted.iter().filter(|&&row| !self.rows[row].is_expected(now));
+        let late: BTreeSet<usize> = late.copied().collect();
+        if late.iter().any(|&row| self.rows[row].asked_across || self.rows[row].useless) {
+            return false;
+        }
+        for &row in &late {
+            // It takes an answer from nearly every node, so it gets longer than one fetch.
+            self.rows[row].due = Some(now + 2 * self.hedge_after);
+            self.rows[row].asked_across = true;
+        }
+        let rows: Vec<u16> = late.into_iter().map(|row| row as u16).collect();
+        self.start(async move {
+            let asked: Vec<_> =
+                rows.iter().map(|&row| stripe.shard_of(code, SliverIndex(row))).collect();
+            let given = across::rows(code, stripe, &rows, helpers).await.unwrap_or_default();
+            let given = asked.iter().zip(given).map(|(&shard, row)| (stripe, shard, row)).collect();
+            (asked, given)
+        });
+        true
+    }
+
+    /// Chooses whom to ask for what, so that enough rows to decode are expected. Nodes that look
+    /// unwell are asked only if the others can't do it.
+    fn expect_any(&mut self, needed: usize, now: Instant) {
+        for only_well in [true, false] {
+            let expected = self.rows.iter().filter(|row| row.is_expected(now)).count();
+            let mut short = needed.saturating_sub(expected);
+            for row in 0..self.rows.len() {
+                if short > 0 && !self.rows[row].is_expected(now) && self.expect(row, now, only_well)
+                {
+                    short -= 1;
+                }
+            }
+        }
+    }
+
+    /// Whether a row is here or on its way, after asking one more node for it if it wasn't.
+    fn expect(&mut self, index: usize, now: Instant, only_well: bool) -> bool {
+        let row = &self.rows[index];
+        if row.useless || row.is_expected(now) {
+            return !row.useless;
+        }
+        let Some((shard, seat)) = self.seat_of(index) else { return false };
+        for node in seat.sources(self.certified.epoch).filter(|node| !row.asked.contains(node)) {
+            if !self.peers.contains_key(&node) {
+                self.peers.insert(node, self.source(node, self.hedge_after));
+            }
+            if self.peers[&node].1 || !only_well {
+                self.unsent.entry(node).or_default().push(shard);
+                let row = &mut self.rows[index];
+                row.asked.push(node);
+                row.due = Some(now + self.hedge_after);
+                return true;
+            }
+        }
+        false
+    }
+
+    fn seat_of(&self, row: usize) -> Option<(Shard, &'a Seat)> {
+        let stripe = &self.certified.stripe;
+        let shard = stripe.shard_of(self.fleet.code, SliverIndex(row as u16));
+        Some((shard, self.fleet.seats(stripe.id.volume).get(shard.index())?))
+    }
+
+    /// A node's link, and whether it looks well: alive, and not silent for this long.
+    fn source(&self, node: NodeId, silence: Duration) -> (Peer, bool) {
+        let member = self.fleet.member(node);
+        let peer = self.client.reading.peer(&member.profile.address);
+        let well = !member.is_dead() && !peer.is_down() && peer.quiet_for() < silence;
+        (peer, well)
+    }
+
+    /// Makes the calls that have been chosen.
+    fn send(&mut self) {
+        let (code, stripe) = (self.fleet.code, self.certified.stripe);
+        for (node, shards) in std::mem::take(&mut self.unsent) {
+            let (client, peer) = (self.client.clone(), self.peers[&node].0.clone());
+            self.start(async move {
+                let began = Instant::now();
+                let call = Fetch { axis: Axis::Primary, wanted: vec![(stripe, shards.clone())] };
+                let mut given = vec![];
+                if let Ok(Ok((fetched, body))) =
+                    timeout(FETCH_WITHIN, peer.exchange(&call, vec![])).await
+                {
+                    client.hedging.note_fetch(body.len(), began.elapsed());
+                    given = call.unpack(code, &fetched, body).unwrap_or_default();
+                }
+                (shards, given)
+            });
+        }
+    }
+
+    /// Calls outlive the read, so that a silent node is seen to stay silent and the next read
+    /// doesn't wait for it too.
+    fn start(&mut self, call: impl Future<Output = Answer> + Send + 'static) {
+        self.answers.push(tokio::spawn(call));
+    }
+}
