@@ -1,7 +1,6 @@
 """What is done to the cluster, act by act. The seed picks its shape, the order and the victims."""
 
 import contextlib
-import json
 import os
 import random
 import threading
@@ -13,6 +12,8 @@ from .clients import HOLDERS, MIB, STRIPE, Client, Crowd
 from .cluster import REPAIR_RATE, Cluster, Stuck, wait_for
 from .disks import Disks
 from .errands import Errands
+from .losses import Losses
+from .races import Races
 from .record import Record, bytes_of, digest, id_of, new_blob, now, size_of
 from .restores import Restores
 from .strains import Strains
@@ -23,43 +24,61 @@ SHAPES = [(10, 40, 8), (10, 1000, 200), (7, 7, 2), (12, 100, 18)]
 # In these only nodes fail, and within f, so nothing may be refused or slow.
 GENTLE = ["leavers_crash", "successors_fail", "disks_go_back", "disks_rot"]
 GENTLE += ["a_long_handoff_loses_its_leavers", "nodes_go_deaf", "ranges_meet_failures"]
-GENTLE += ["files_are_wrecked", "the_whole_fleet_is_replaced"]
+GENTLE += ["files_are_wrecked", "the_whole_fleet_is_replaced", "twins_meet_a_change", "names_hold_nuls"]
 ROUGH = ["others_crash_next", "the_front_fails", "a_gateway_oversleeps", "everything_is_killed", "a_change_sticks"]
 ROUGH += ["transfers_resume", "calls_arrive_late", "the_ledger_is_away"]
 # These take long, and are played only once.
 ONCE = ["uploads_fall_silent", "healing_is_congested", "repair_is_metered", "the_ledger_has_to_be_trusted"]
+ONCE += ["wiped_nodes_count", "objects_are_copied_onto_themselves"]
 # These follow the rest of the acts under load. Nothing may be refused or slow in the first.
 ERRANDS = ["everything_restarts_in_turn", "a_token_is_revoked", "listings_come_in_pages"]
-LAST = ["ranges_meet_2f", "fsck_is_taken_at_its_word", "a_port_is_taken", "more_than_f_die", "uploads_expire"]
-LAST += ["the_ledger_loses_a_switch", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
+LAST = ["ranges_meet_2f", "fsck_is_taken_at_its_word", "uploads_follow_a_deletion", "a_port_is_taken", "more_than_f_die", "uploads_expire"]
+LAST += ["the_ledger_loses_a_switch", "successors_return_first", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
 LAST += ["the_gateways_forget_it_too", "everyone_forgets_it", "the_ledger_loses_a_name", "the_ledger_loses_a_hold"]
 LAST += ["few_nodes_hear_of_a_name", "the_ledger_is_lost_under_load", "everything_rots"]
-NAMES = GENTLE + ROUGH + ONCE + ERRANDS + LAST
+# Each of these has a new cluster.
+LOSSES = ["lost_with_the_dead", "lost_with_wiped_disks", "lost_and_superseded"]
+NAMES = GENTLE + ROUGH + ONCE + ERRANDS + LAST + LOSSES
 
 
 def play(program, seed, folder, names, ledger):
     record = Record(folder / "record.jsonl")
     threading.Thread(target=take_pulse, args=(record,), daemon=True).start()
-    cluster = Cluster(program, folder / "cluster", record)
-    stage = Stage(cluster, ledgers.KINDS[ledger](cluster), record, seed, folder / "scratch")
-    try:
+    (folder / "scratch").mkdir()
+
+    @contextlib.contextmanager
+    def new_stage(name, rng):
+        cluster = Cluster(program, folder / name, record)
+        stage = Stage(cluster, ledgers.KINDS[ledger](cluster), record, seed, rng, folder / "scratch")
+        try:
+            yield stage
+        except Stuck as why:
+            record.add("broke-off", why=str(why), said=cluster.run("status", "--json").stdout)
+        finally:
+            cluster.down()
+            stage.ledger.close()
+
+    with new_stage("cluster", random.Random(seed)) as stage:
         stage.set_up()
         stage.crowd.work()
         script = 2 * (GENTLE + ROUGH) + ONCE
-        for name in stage.rng.sample(script, len(script)) + ERRANDS:
-            if name in names:
-                stage.act(name)
-                stage.act("recover")
+        try:
+            for name in stage.rng.sample(script, len(script)) + ERRANDS:
+                if name in names:
+                    stage.act(name)
+                    stage.act("recover")
+        finally:
+            stage.crowd.resting.set()
         stage.act("take_stock")
         for name in LAST:
             if name in names:
                 stage.act(name)
-        record.add("end")
-    except Stuck as why:
-        record.add("broke-off", why=str(why), said=stage.cluster.run("status", "--json").stdout)
-    finally:
-        stage.cluster.down()
-        stage.ledger.close()
+    for name in LOSSES:
+        if name in names:
+            with new_stage(f"cluster-{name}", random.Random(f"{seed}/{name}")) as stage:
+                stage.set_up(me=name)
+                stage.act(name)
+    record.add("end")
 
 
 def take_pulse(record):
@@ -71,13 +90,12 @@ def take_pulse(record):
             record.add("starved", t0=t0)
 
 
-class Stage(Disks, Errands, Restores, Strains):
-    def __init__(self, cluster, ledger, record, seed, scratch):
+class Stage(Disks, Errands, Losses, Races, Restores, Strains):
+    def __init__(self, cluster, ledger, record, seed, rng, scratch):
         self.cluster, self.ledger, self.record, self.seed, self.scratch = cluster, ledger, record, seed, scratch
-        self.rng = random.Random(seed)
-        scratch.mkdir()
+        self.rng = rng
 
-    def set_up(self):
+    def set_up(self, me="stage"):
         nodes, n, f = SHAPES[self.seed % len(SHAPES)]
         self.cluster.up("--nodes", nodes, "--shards", n, "--tolerate", f, "--gateways", 3, "--coordinators", 2,
                         "--dead-after", "4s", "--repair-rate", REPAIR_RATE, *self.ledger.flags)
@@ -87,7 +105,8 @@ class Stage(Disks, Errands, Restores, Strains):
         tokens = {name: self.cluster.ask("token", "create", name, "--role", role)["token"] for name, role in roles.items()}
         self.record.add("begin", seed=self.seed, nodes=nodes, n=n, f=f, grace=grace, ledger=type(self.ledger).__name__)
         self.crowd = Crowd(self.seed, self.cluster.file(), self.record, tokens)
-        self.me = Client(self.crowd, "stage")
+        self.me = Client(self.crowd, me)
+        self.public_key = self.status()["public_keys"][0]
         wait_for("a bucket", lambda: self.me.web.s3("PUT").status in (200, 409))
         for size in (0, STRIPE, STRIPE + 1):
             self.me.put(new_blob(self.rng, size))
@@ -145,6 +164,14 @@ class Stage(Disks, Errands, Restores, Strains):
         after = wait_for("the change to finish", finished, bound + 60)["epoch"]
         self.record.add("change", t0=t0, t1=last_seen_changing, bound=bound if bounded else None, epochs=[epoch, after])
 
+    @contextlib.contextmanager
+    def repair_taking(self, seconds):
+        """The repair rate is such that it would take this long to fill the fullest node."""
+        fullest = max(node["stored_bytes"] for node in self.status()["nodes"])
+        self.cluster.ask("repair-rate", f"{max(1, fullest // (1000 * seconds))}KB")
+        yield
+        self.cluster.ask("repair-rate", REPAIR_RATE)
+
     def recover(self):
         """Coming back doesn't undo a failure, so the next act gets a new epoch."""
         wait_for("the nodes to heal", lambda: (s := self.status())["margin_shards"] == s["tolerate"])
@@ -154,12 +181,12 @@ class Stage(Disks, Errands, Restores, Strains):
     def come_clean(self):
         wait_for("a clean fsck", lambda: self.cluster.run("fsck").returncode == 0)
 
-    def read_back(self, must_work, blobs=None):
+    def read_back(self, must_work, blobs=None, client=None):
         blobs = sorted(set(self.crowd.archive if blobs is None else blobs))
 
         def read(blob):
             deadline = now() + 15
-            while not self.me.read(blob).ok and must_work and now() < deadline:
+            while not (client or self.me).read(blob).ok and must_work and now() < deadline:
                 time.sleep(0.5)
 
         t0 = now()
@@ -218,14 +245,11 @@ class Stage(Disks, Errands, Restores, Strains):
         """At the usual rate the bound is mostly its constant, and a crash may come after the copying."""
         leavers = self.victims()
         self.replace(leavers)
-        fullest = max(node["stored_bytes"] for node in self.status()["nodes"])
-        self.cluster.ask("repair-rate", f"{fullest // 8000}KB")
-        with self.change():
+        with self.repair_taking(8), self.change():
             for leaver in leavers:
                 self.pause(3)
                 self.cluster.kill(leaver)
                 self.cluster.wipe(leaver)
-        self.cluster.ask("repair-rate", REPAIR_RATE)
 
     def nodes_go_deaf(self):
         """Nobody can reach two nodes during a change, though they still tell the coordinators that they are well."""
@@ -341,12 +365,9 @@ class Stage(Disks, Errands, Restores, Strains):
         for blob in self.crowd.raced:
             self.me.standing(blob)
         self.read_back(True)
-        key, path = self.status()["public_keys"][0], self.scratch / "certificate.json"
         for certificate in [self.crowd.certificates[blob] for blob in self.some_blobs(20)]:
-            for forged, paper in ((False, certificate), (True, certificate | {"size": certificate["size"] + 1})):
-                path.write_text(json.dumps(paper))
-                verdict = self.cluster.run("verify", path, "--key", key, SHARDTIDE_ENDPOINT="http://127.0.0.1:1")
-                self.record.add("verify", forged=forged, code=verdict.returncode)
+            self.verify(certificate)
+            self.verify(certificate | {"size": certificate["size"] + 1}, forged=True)
 
     def uploads_expire(self):
         """Finishing races expiry. Either may win, but a blob that is certified has to stay."""

@@ -171,7 +171,7 @@ class Client:
 
     def read_name(self, key):
         answer = self.web.s3("GET", key)
-        self.web.note("name-read", answer, key=key, got=[len(answer.body), digest(answer.body)], s3=True)
+        return self.web.note("name-read", answer, key=key, got=[len(answer.body), digest(answer.body)], s3=True)
 
     def wrote(self, answer, key, blob, etag, condition):
         self.web.note("name-write", answer, key=key, blob=blob, id=id_of(blob), etag=etag, condition=condition, s3=True)

@@ -115,6 +115,14 @@ class Cluster:
         """These hear calls on the connections that they have, and their answers are dropped."""
         return self.dropping(f"ip saddr . tcp sport {self.addresses(names)}")
 
+    def uninformed(self, *names):
+        """These hear nothing more from the coordinators, which take no new connections."""
+        links = subprocess.check_output(["ss", "-Htnp"], text=True).splitlines()
+        owners, coordinators = [f"pid={self.process(name)['pid']}," for name in names], self.addresses(self.names("coordinator"))
+        ports = {line.split()[3].rpartition(":")[2] for line in links if any(owner in line for owner in owners)}
+        old = f"ip saddr . tcp sport {coordinators} tcp dport {{ {', '.join(ports)} }}"
+        return self.dropping(f"{old} drop; ip daddr . tcp dport {coordinators} tcp flags syn")
+
     def addresses(self, names):
         listeners = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
         owners = [f"pid={self.process(name)['pid']}," for name in names]

@@ -8,7 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import REPAIR_RATE, wait_for
-from .record import now
+from .record import now, size_of
 from .web import exchange
 
 WAYS = ("delete", "truncate", "zero")
@@ -63,6 +63,62 @@ class Disks:
             self.cluster.start(*others)
         self.come_clean()
         self.recover()
+
+    def uploads_follow_a_deletion(self):
+        """Two nodes lose every log and index. With f other shards frozen they must acknowledge, and later be read."""
+        self.fill_until_indexed()
+        self.come_clean()
+        nodes = self.victims(6)
+        harmed, asleep, others = nodes[:2], nodes[2:4], nodes[4:]
+        for name in harmed:
+            files = [path for kind in KINDS for path in self.cluster.disk(name).glob(f"{kind}-*")]
+            self.record.add("wreck", name=name, way="delete", files=[path.name for path in files])
+            for path in files:
+                path.unlink(missing_ok=True)
+        self.cluster.freeze(*asleep)
+        with ThreadPoolExecutor(8) as pool:
+            blobs = [blob for blob in (self.me.fresh_blob() for _ in range(200)) if size_of(blob)]
+            wait_for("an upload", lambda: self.me.put(blobs[0]).ok)
+            saved = [blob for blob, answer in zip(blobs, pool.map(self.me.put, blobs)) if answer.ok]
+        self.cluster.kill(*nodes)
+        self.cluster.start(*harmed)
+        self.read_back(True, saved)
+        self.cluster.start(*asleep, *others)
+        self.come_clean()
+        self.recover()
+
+    def wiped_nodes_count(self):
+        """They heal slowly, and restart meanwhile. With those that ask for maintenance they are three, and so beyond f."""
+        nodes, count = self.victims(3), self.rng.choice([1, 2])
+        wiped, others = nodes[:count], nodes[count:]
+        archived = sum(map(size_of, set(self.crowd.archive)))
+
+        def look():
+            """The archive stays, and each shard holds its part of that twice over."""
+            status = self.status()
+            held = [node["stored_bytes"] / (2 * archived * node["shards"] / status["shards"]) for node in status["nodes"] if node["name"] in wiped]
+            return {"healed": min(held), "margin": status["margin_shards"], "f": status["tolerate"]}
+
+        with self.repair_taking(300):
+            self.cluster.kill(*wiped)
+            self.return_empty(wiped)
+            wait_for("the empty disks to show", lambda: look()["healed"] < 0.5)
+            for turn in range(16):
+                if turn == 8:
+                    self.mend(wiped)
+                granted = self.cluster.run("maintenance", *others, "--for", "1m").returncode == 0
+                self.record.add("margin", **look(), granted=granted)
+                if granted:
+                    self.cluster.ask("maintenance", *others, "--end")
+                self.pause(0.6)
+
+        def healed():
+            self.record.add("margin", **(seen := look()), granted=False)
+            return seen["margin"] == seen["f"]
+
+        wait_for("the nodes to heal", healed)
+        self.cluster.ask("maintenance", *others, "--for", "1m")
+        self.cluster.ask("maintenance", *others, "--end")
 
     def fill_until_indexed(self):
         """A node writes its index files only after thousands of slivers."""

@@ -108,6 +108,18 @@ def a_restored_ledger_refuses(events):
 
 
 @check
+def a_restored_ledger_deletes_nothing(events):
+    """Successors that held nothing have shown nothing."""
+    return [e for e in of(events, "returned-first") if not any(e["before"]) or any(after < before for before, after in zip(e["before"], e["after"]))]
+
+
+@check
+def the_unhealed_count_against_f(events):
+    """A node with less than its part of the archive hasn't healed. Maintenance is asked for only while repair all but stands still."""
+    return [event for event in of(events, "margin") if event["granted"] or event["healed"] < 1 and event["margin"] >= event["f"]]
+
+
+@check
 def an_unvouched_ledger_is_not_advanced(events):
     return [event for event in of(events, "advance") if event["status"] > 0 and event["status"] != 503]
 
@@ -153,7 +165,7 @@ def revoked_tokens_fail(events):
 @check
 def only_retryable_errors(events):
     deserved = {"bad-put": (400, 403), "name-write": (404, 412), "put": (), "keep": (), "part": (), "parts": (), "name-list": (), "name-delete": (), "order": (), "setting": ()}
-    deserved["revoked"] = (401, 403)
+    deserved |= {"revoked": (401, 403), "nonsense": (400, 404), "self-copy": (404,)}
     for event in events:
         status = event.get("status", 0)
         if status < 300:

@@ -1,10 +1,12 @@
 """The acts in which the ledger is put back to a backup, and then rebuilt."""
 
 import contextlib
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+from .clients import STRIPE
 from .cluster import Stuck, wait_for
 from .record import id_of, new_blob, now
 from .web import BUCKET, exchange
@@ -112,6 +114,36 @@ class Restores:
         self.read_back(True, self.some_blobs(40) + [blob] * saved)
         self.recover()
 
+    def successors_return_first(self):
+        """They take a blob's first stripes without hearing of the switch, and die too soon to witness its certificate.
+        By the backup they should hold nothing."""
+        blob = new_blob(self.rng, 3 * STRIPE)
+        successors = self.replace(self.victims())
+        self.pause(3)
+
+        def stored():
+            pages = [exchange(self.cluster.process(name)["metrics"], "GET", "/metrics", {}).body.decode() for name in successors]
+            return [float(re.search(r"^shardtide_stored_bytes (\S+)$", page, re.M)[1]) for page in pages]
+
+        def return_first():
+            self.cluster.start(*successors)
+            time.sleep(10)
+            self.record.add("returned-first", before=before, after=stored())
+
+        with ThreadPoolExecutor(1) as pool, self.ledger_restored(EVERYONE, lambda: self.me.read(blob), first=return_first):
+            with self.cluster.uninformed(*successors):
+                self.cluster.ask("epoch", "advance")
+                time.sleep(1.2)  # For the gateways to hear of it.
+                upload = pool.submit(self.me.put, blob, silence=(3 * STRIPE - 1, 5))
+                wait_for("the successors to be written to", lambda: all(stored()), 4)
+                time.sleep(0.5)  # For that to be synced.
+                before = stored()
+                self.cluster.kill(*successors)
+            if not upload.result().ok:
+                raise Stuck("an upload within f was refused")
+        self.read_back(True, [blob])
+        self.recover()
+
     def the_ledger_has_to_be_trusted(self):
         """With over 2f shards away and the coordinators restarted, only `--trust-ledger` lets uploads work again."""
         away, coordinators, epoch = self.victims(5), self.cluster.names("coordinator"), self.status()["epoch"]
@@ -130,22 +162,26 @@ class Restores:
         self.me.web.note("advance", answer)
 
     @contextlib.contextmanager
-    def ledger_restored(self, stopping, ask, seconds=4, few_awake=False, newcomers=()):
-        """The ledger forgets what the body does. Clients `ask` for that, and upload, until it is rebuilt. Only then do `newcomers` return."""
+    def ledger_restored(self, stopping, ask, seconds=4, few_awake=False, newcomers=(), first=None):
+        """The ledger forgets what the body does. Clients `ask` for that, and upload, until it is rebuilt. Only then do `newcomers` return.
+        `first` runs before any node returns."""
         backup, coordinators = self.scratch / "backup", self.cluster.names("coordinator")
         # A gateway that has never looked a blob up has only the ledger to go by.
         front = coordinators + (self.cluster.names("gateway") if stopping != COORDINATORS else [])
-        nodes = self.rng.sample(names := self.nodes("retiring" if newcomers else "active"), len(names)) if stopping == EVERYONE else []
+        names = self.nodes("retiring" if newcomers else "active") + (self.nodes("retiring") if first else [])
+        nodes = self.rng.sample(names, len(names)) if stopping == EVERYONE else []
         retired = self.nodes("retired")
         self.ledger.back_up(backup)
         if few_awake:
             self.cluster.freeze(*nodes[:-2])
-        elif nodes and self.rng.random() < 0.5:
+        elif nodes and not first and self.rng.random() < 0.5:
             self.cluster.freeze(*nodes[:2])  # The first to return will have seen nothing.
         yield
         self.cluster.kill(*front, *nodes, *newcomers)
         self.ledger.restore(backup)
         self.cluster.start(*front)
+        if first:
+            first()
         done = threading.Event()
 
         def keep(asking):
