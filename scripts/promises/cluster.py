@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -172,6 +173,12 @@ class Cluster:
 
     def ended_by_themselves(self):
         return [name for name in self.names() if not mentions(*self.identity(name))]
+
+    def stored_on(self, name):
+        page = exchange(self.process(name)["metrics"], "GET", "/metrics", {}).body.decode()
+        if not (gauge := re.search(r"^shardtide_stored_bytes (\S+)$", page, re.M)):
+            raise Stuck(f"{name} has no metrics")
+        return float(gauge[1])
 
     def disk(self, name):
         return Path(self.process(name)["data_dir"])

@@ -94,15 +94,15 @@ class Disks:
         archived = sum(map(size_of, set(self.crowd.archive)))
 
         def look():
-            """The archive stays, and each shard holds its part of that twice over."""
+            """The archive stays, and each shard holds its part of that twice over. `status` has a node's bytes only as of its last heartbeat."""
             status = self.status()
-            held = [node["stored_bytes"] / (2 * archived * node["shards"] / status["shards"]) for node in status["nodes"] if node["name"] in wiped]
-            return {"healed": min(held), "margin": status["margin_shards"], "f": status["tolerate"]}
+            due = {node["name"]: 2 * archived * node["shards"] / status["shards"] for node in status["nodes"]}
+            healed = min(self.cluster.stored_on(name) / due[name] for name in wiped)
+            return {"healed": healed, "margin": status["margin_shards"], "f": status["tolerate"]}
 
         with self.repair_taking(300):
             self.cluster.kill(*wiped)
             self.return_empty(wiped)
-            wait_for("the empty disks to show", lambda: look()["healed"] < 0.5)
             for turn in range(16):
                 if turn == 8:
                     self.mend(wiped)

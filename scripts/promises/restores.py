@@ -1,7 +1,6 @@
 """The acts in which the ledger is put back to a backup, and then rebuilt."""
 
 import contextlib
-import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -122,8 +121,7 @@ class Restores:
         self.pause(3)
 
         def stored():
-            pages = [exchange(self.cluster.process(name)["metrics"], "GET", "/metrics", {}).body.decode() for name in successors]
-            return [float(re.search(r"^shardtide_stored_bytes (\S+)$", page, re.M)[1]) for page in pages]
+            return list(map(self.cluster.stored_on, successors))
 
         def return_first():
             self.cluster.start(*successors)
