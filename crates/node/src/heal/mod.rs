@@ -1,8 +1,8 @@
 //! The healing loop: one for handoffs, missed writes, wiped or restored disks and bit rot.
 //!
 //! Each pass compares what the ledger says this node should hold with what it does, asks its
-//! peers what they have, and then copies what somebody has and rebuilds what nobody has. Only how long
-//! it has got nowhere is carried from pass to pass, so after any failure, restart or switch,
+//! peers what they have, and then copies what somebody has and rebuilds what nobody has. Only how
+//! long it has got nowhere is carried from pass to pass, so after any failure, restart or switch,
 //! starting over *is* resuming.
 
 mod atlas;
