@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 pub const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 /// Going round a holder has the others read a whole stripe, even for a small read. Doing so sooner
-/// may add one part in this many to what they read, or it would feed the overload that made it late.
+/// may add only one part in this many to what they read, or it would feed an overload.
 const SHARE: usize = 4;
 
 /// About eight stripes, for the reads that meet a node just as it falls silent.

@@ -223,7 +223,7 @@ fn nothing_is_written_to_a_file_that_has_been_deleted() {
             block_on(store.put(slivers(&keys(&[number])), Purpose::Upload)).unwrap();
         }
     };
-    let [before, after] = [0..20, 20..40].map(Vec::from_iter);
+    let (before, after) = (Vec::from_iter(0..20), Vec::from_iter((20..40).chain([1024, u32::MAX])));
     put(&store, &before);
     let names = disk.list().unwrap();
     assert!(names.iter().any(|name| name.starts_with("index")), "a checkpoint has been made");
@@ -232,9 +232,13 @@ fn nothing_is_written_to_a_file_that_has_been_deleted() {
     }
     put(&store, &after);
     drop(store);
-    let (store, mut lost) = (open(&disk).unwrap(), keys(&after));
-    lost.retain(|&key| !reads(&store, key, Purpose::Download));
-    assert_eq!(lost, []);
+    let store = open(&disk).unwrap();
+    for key in keys(&before) {
+        assert_eq!(reads(&store, key, Purpose::Scrub), holds(&store, key), "{key:?}");
+    }
+    for key in keys(&after) {
+        assert!(reads(&store, key, Purpose::Scrub) && holds(&store, key), "{key:?} is lost");
+    }
 }
 
 #[test]
