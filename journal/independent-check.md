@@ -306,3 +306,41 @@ one gap is left, open only to holders of the secret: lists of absent slivers are
 
 **`a_scrub_finds_whatever_a_read_would` was corrected rightly,** since that damage came after the pass. But it passed a scrub that forgets sound slivers,
 or that reads through the cache. Other tests now fail for each. A pass can't loop: every step moves on by a block, or takes from a finite set.
+
+## A run through every act
+
+The checker now has 48 acts and 26 checks. **On a24c6c5 one run, on SQLite, went through them all.** The runs on PostgreSQL and Patroni
+didn't, and the acts that they lack were played apart. No run gave a wrong byte, denied or lost a blob, or refused or stalled a request within f.
+
+| new promise | act | on the build from before the fixes |
+| --- | --- | --- |
+| A wiped node counts against f until it has healed, and maintenance is refused. | `wiped_nodes_count` | fails |
+| A master lost beyond f comes back if it is uploaded again, by HTTP, `put` or S3. | three that begin `lost_` | the one that was tried fails |
+| Twins cut no download, and their certificates verify. | `twins_meet_a_change` | passes |
+| An object's copy onto itself undoes no put. | `objects_are_copied_onto_themselves` | fails |
+| A successor that returns first to a restored ledger deletes nothing. | `successors_return_first` | fails |
+| What a node acknowledges after its files were deleted survives its restart. | `uploads_follow_a_deletion` | fails |
+| A NUL in a name harms nobody. | `names_hold_nuls` | fails |
+
+| seed | ledger | nodes, n, f | acts | requests | result |
+| --- | --- | --- | --- | --- | --- |
+| 600 | SQLite | 10, 40, 8 | all | 128,435 | **1**; the other 25 checks kept |
+| 601 | PostgreSQL | 10, 1,000, 200 | the 44 in random order | 143,540 | **1**; stopped at 29 GB of memory, before everything was read back |
+| 609 | PostgreSQL | 10, 1,000, 200 | the three errands | 7,469 | kept |
+| 605 | PostgreSQL | 10, 1,000, 200 | the last 20 | 24,584 | kept |
+| 602 | Patroni | 7, 7, 2 | all but 14 of the last 20 | 218,258 | **1 and 2** |
+| 607 | Patroni | 12, 100, 18 | the last 20 | 15,468 | kept |
+
+The load reached 80. On seed 600 the longest request that may not stall took 3.8 s, no change used more than 56% of its bound, and
+`--doctor` caught all 34 forgeries.
+
+1. **A node that returned empty within dead-after counted as sound for under a second,** and `maintenance` was granted beyond f.
+   Mended in 411e091. The act alone failed on seeds 591 and 593, and passes on both at 1a81059.
+2. **Open: `fsck` wasn't clean 90 s after two nodes lost every file,** and the run broke off. The wait is probably too short, since each had at least 1.7 GB
+   to rebuild at 20 MB/s. They weren't seen to finish, and the limit is unchanged.
+
+At first `wiped_nodes_count` took a node's bytes from `status`, which is a heartbeat behind, and raised a false alarm. It now asks the node
+and no longer waits for `status` to show the empty disk, which is how it found the first fault.
+
+Two changed tests were too weak. `least_stored` asked for 1 MB where swept folders take 1.5, and
+`nothing_is_written_to_a_file_that_has_been_deleted` had stopped comparing the index with the reads. Both are mended.

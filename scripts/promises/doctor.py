@@ -21,6 +21,10 @@ def forgeries(events):
     gentle_put = good("put", lambda e: id(e) in gentle)
     raced_name_read = good("name-read", lambda e: id(e) in gentle and judge.lost_a_race(e, events))
     overwritten = good("name-list", lambda e: e["etags"] and e["etags"] != [first_etags[e["key"]]])
+
+    def counted(event):
+        return event["op"] == "margin" and event["healed"] < 1 and event["margin"] < event["f"] and not event["granted"]
+
     return [
         (judge.right_bytes, download, lambda e: {"got": [e["got"][0], "0" * 24]}),
         (judge.right_bytes, good("name-read"), lambda e: {"got": [e["got"][0] - 1, e["got"][1]]}),
@@ -30,8 +34,8 @@ def forgeries(events):
         (judge.saved_only_with_a_quorum, good("put"), lambda e: {"id": "0" * 64}),
         (judge.a_restored_ledger_refuses, any_of("edit"), lambda e: {"status": 200, "doomed": True}),
         (judge.a_restored_ledger_deletes_nothing, any_of("returned-first"), lambda e: {"after": [held - 1 for held in e["before"]]}),
-        (judge.the_unhealed_count_against_f, any_of("margin"), lambda e: {"margin": e["f"]}),
-        (judge.the_unhealed_count_against_f, any_of("margin"), lambda e: {"granted": True}),
+        (judge.the_unhealed_count_against_f, counted, lambda e: {"margin": e["f"]}),
+        (judge.the_unhealed_count_against_f, counted, lambda e: {"granted": True}),
         (judge.an_unvouched_ledger_is_not_advanced, any_of("advance"), lambda e: {"status": 200}),
         (judge.gateways_keep_their_ports, any_of("ports"), lambda e: {"after": e["after"][::-1]}),
         (judge.repair_keeps_to_its_rate, any_of("meter"), lambda e: {"readings": [[0, 0, 0], [10, 10, 13 * e["rate"] + judge.BATCHES_BYTES]]}),
