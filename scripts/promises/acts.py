@@ -1,6 +1,7 @@
 """What is done to the cluster, act by act. The seed picks its shape, the order and the victims."""
 
 import contextlib
+import json
 import os
 import random
 import threading
@@ -174,12 +175,18 @@ class Stage(Disks, Errands, Losses, Races, Restores, Strains):
 
     def recover(self):
         """Coming back doesn't undo a failure, so the next act gets a new epoch."""
-        wait_for("the nodes to heal", lambda: (s := self.status())["margin_shards"] == s["tolerate"])
+        self.wait_for_repair("the nodes to heal", lambda: (s := self.status())["margin_shards"] == s["tolerate"])
         with self.change():
             pass
 
     def come_clean(self):
-        wait_for("a clean fsck", lambda: self.cluster.run("fsck").returncode == 0)
+        self.wait_for_repair("a clean fsck", lambda: self.cluster.run("fsck").returncode == 0)
+
+    def wait_for_repair(self, what, condition):
+        """As long as for anything else, unless the repair rate itself asks for more: 1.5 times what the fullest node takes."""
+        change = self.status()["change"] or json.loads(self.cluster.run("epoch", "plan", "--json").stdout or "{}")
+        fullest_takes = (change.get("bound_seconds", 0) - 13.5) / 2.8  # The bound is dead-after + 2.8 T + 9.5.
+        wait_for(what, condition, max(90, 1.5 * fullest_takes))
 
     def read_back(self, must_work, blobs=None, client=None):
         blobs = sorted(set(self.crowd.archive if blobs is None else blobs))
@@ -332,7 +339,7 @@ class Stage(Disks, Errands, Losses, Races, Restores, Strains):
         self.cluster.ask("epoch", "advance", "--supersede")
         self.pause(3)
         self.cluster.start(*away[1:])
-        wait_for("the change to finish", lambda: not self.status()["changing"])
+        self.wait_for_repair("the change to finish", lambda: not self.status()["changing"])
         self.recover()
         # Later acts count on the fleet's size.
         spare = len(self.nodes("active")) - SHAPES[self.seed % len(SHAPES)][0]

@@ -116,7 +116,7 @@ class Disks:
             self.record.add("margin", **(seen := look()), granted=False)
             return seen["margin"] == seen["f"]
 
-        wait_for("the nodes to heal", healed)
+        self.wait_for_repair("the nodes to heal", healed)
         self.cluster.ask("maintenance", *others, "--for", "1m")
         self.cluster.ask("maintenance", *others, "--end")
 

@@ -153,7 +153,7 @@ class Restores:
         self.cluster.ask("epoch", "advance", "--from", epoch, "--supersede", "--trust-ledger")
         wait_for("an upload", lambda: self.me.put(new_blob(self.rng, 100_000)).ok, 20)
         self.cluster.start(*away)
-        wait_for("the change to finish", lambda: not self.status()["changing"])
+        self.wait_for_repair("the change to finish", lambda: not self.status()["changing"])
 
     def advance_in_vain(self):
         answer = self.me.web.native("POST", "/v1/epoch/advance", headers={"content-type": "application/json"}, body=b'{"supersede":true}')
@@ -217,7 +217,7 @@ class Restores:
             raise Stuck(f"ledger rebuild: {rebuilt.stderr}")
         self.record.add("ports", before=self.crowd.cluster_file["gateways"], after=self.cluster.file()["gateways"])
         self.cluster.killed.difference_update(nodes, newcomers)
-        wait_for("the rebuild's change to finish", lambda: not self.status()["changing"])
+        self.wait_for_repair("the rebuild's change to finish", lambda: not self.status()["changing"])
         time.sleep(3)  # A local rebuild starts the retired nodes too, and they need a moment to join.
         states = {node["name"]: node["state"] for node in self.status()["nodes"]}
         self.record.add("rebuilt", retired={name: states.get(name) for name in retired})
