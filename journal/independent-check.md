@@ -253,7 +253,7 @@ excused: each got a 503 because its blob "was certified only this moment".
 
 ## The last round
 
-This time the source was read too, for the scrub and three changed tests. **It found five faults. Four are mended, and one is open. No run went
+This time the source was read too, for the scrub and three changed tests. **It found five faults. Four were mended then, and one since. No run went
 through every act:** on this machine one would have taken 40 minutes or more. The host withheld about 35% of the processors, and the load reached 557.
 No run on these commits gave a wrong byte or denied a blob, and none refused or stalled a request, or missed a change's bound, within f.
 
@@ -291,9 +291,9 @@ because the act uploaded before the gateways had heard of the switch. With that 
 3. **A node that lost 800,000 slivers forgot them 64 to a commit,** and wrote 142 MB of log. Mended in 61dacaf. The act then took 63 s where it had broken
    off at 162, but the damage that it drew was not the same: a zeroed log and deleted indexes, for two deleted logs.
 4. **A drill took other clusters' claims on ports,** since it shares `/tmp` and can't see their folders in `/dev/shm`. Mended in 1661e5a.
-5. **Open: two rebuilders got 41 and 49 MB ahead of a rate of 42 MB/s,** over some seconds. The check allows 16 MiB for "a few batches". A batch is paid
+5. **Two rebuilders got 41 and 49 MB ahead of a rate of 42 MB/s,** over some seconds. The check allows 16 MiB for "a few batches". A batch is paid
    for when it is asked for, and 64 MiB may be under way, so a node that has fallen behind catches up. Counted from the start, both stayed about 130 MB
-   behind. The check's limit is unchanged, and can fail again. It held in the four other metered changes.
+   behind. It held in the four other metered changes. [Mended since](storm-control.md#getting-ahead-of-the-rate), with the check's limit unchanged.
 
 ### Three changed tests
 
@@ -336,11 +336,32 @@ The load reached 80. On seed 600 the longest request that may not stall took 3.8
 
 1. **A node that returned empty within dead-after counted as sound for under a second,** and `maintenance` was granted beyond f.
    Mended in 411e091. The act alone failed on seeds 591 and 593, and passes on both at 1a81059.
-2. **Open: `fsck` wasn't clean 90 s after two nodes lost every file,** and the run broke off. The wait is probably too short, since each had at least 1.7 GB
-   to rebuild at 20 MB/s. They weren't seen to finish, and the limit is unchanged.
+2. **`fsck` wasn't clean 90 s after two nodes lost every file,** and the run broke off. The wait is probably too short, since each had at least 1.7 GB
+   to rebuild at 20 MB/s. They weren't seen to finish; see below.
 
 At first `wiped_nodes_count` took a node's bytes from `status`, which is a heartbeat behind, and raised a false alarm. It now asks the node
 and no longer waits for `status` to show the empty disk, which is how it found the first fault.
 
 Two changed tests were too weak. `least_stored` asked for 1 MB where swept folders take 1.5, and
 `nothing_is_written_to_a_file_that_has_been_deleted` had stopped comparing the index with the reads. Both are mended.
+
+## On the release
+
+The same program was run again on 1a81059, after the last fix, each run on a VM of 8 cores. **Two runs went through every act and kept all 26 checks.**
+No run gave a wrong byte, denied or lost a blob, or refused or stalled a request within f.
+
+| seed | ledger | nodes, n, f | acts | requests | result |
+| --- | --- | --- | --- | --- | --- |
+| 611 | PostgreSQL | 12, 100, 18 | all | 108,598 | kept |
+| 612 | Patroni | 10, 40, 8 | all | 111,434 | kept |
+| 610 | SQLite | 7, 7, 2 | most under load | 164,483 | **broke off:** a change took over 90 s, of a bound of 261 |
+| 610, with the new wait | SQLite | 7, 7, 2 | all, up to the restores | 236,794 | **broke off:** the VM's 27 GB were full, and seven nodes ended |
+| 610, on a new cluster | SQLite | 7, 7, 2 | the last eleven | 9,249 | kept |
+| 602, with the new wait | Patroni | 7, 7, 2 | unknown | | the VM was lost with the record, probably for want of memory |
+
+**The fixed wait of 90 s was wrong.** On seven shards the archive grows until the repair rate itself takes 88 s over one node. The wait is now 1.5 times that,
+or 90 s if that is more; the checks of the promised bound are unchanged. A reviewer found our first version too lax, since it went by `stored_bytes`, which
+[stays too high](../docs/guarantees.md#keeping-and-reading) after a lost index, and asked for the present one. With it, the act that broke off in run 602 took 110 s.
+
+The seven nodes had just joined, and ended when they were restarted with the disk full or nearly so. We deleted their logs before reading them, so
+that cause is a guess. The act passed on the new cluster, and in every other run that reached it.
