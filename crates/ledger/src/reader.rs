@@ -19,6 +19,11 @@ use crate::{Error, Owner, Result, blobs, database::Database, decode, holds, key,
 
 const CONNECTIONS: usize = 8;
 
+/// At a switch every new holder asks about every volume at once. Those thousands of reads queue
+/// apart, for this many of the connections, so that editors' lookups don't wait behind them.
+const FOR_HEALING: usize = 3;
+const HEALING_WAITS: Duration = Duration::from_secs(10);
+
 /// A lookup that takes longer than this is better asked of another server.
 const READ_WITHIN: Duration = Duration::from_secs(3);
 
@@ -29,6 +34,7 @@ pub struct Reader {
     database: Database,
     idle: Mutex<Vec<AnyConnection>>,
     slots: Semaphore,
+    healing: Semaphore,
     replaced: Notify,
 }
 
@@ -38,6 +44,7 @@ impl Reader {
             database,
             idle: Mutex::default(),
             slots: Semaphore::new(CONNECTIONS),
+            healing: Semaphore::new(FOR_HEALING),
             replaced: Notify::new(),
         }
     }
@@ -97,7 +104,15 @@ impl Reader {
         self.replaced.notify_waiters();
     }
 
-    pub(crate) async fn read<T>(
+    pub(crate) async fn read_for_healing<T>(
+        &self,
+        read: impl FnOnce(&mut AnyConnection) -> BoxFuture<'_, Result<T>>,
+    ) -> Result<T> {
+        let _turn = timeout(HEALING_WAITS, self.healing.acquire()).await?;
+        self.read(read).await
+    }
+
+    async fn read<T>(
         &self,
         read: impl FnOnce(&mut AnyConnection) -> BoxFuture<'_, Result<T>>,
     ) -> Result<T> {
