@@ -347,7 +347,7 @@ Two changed tests were too weak. `least_stored` asked for 1 MB where swept folde
 
 ## On the release
 
-The same program was run again on 1a81059, after the last fix, each run on a VM of 8 cores. **Two runs went through every act and kept all 26 checks.**
+The same program was run again on 1a81059, which lacks only the fix in c91b5e0, each run on a VM of 8 cores. **Two runs went through every act and kept all 26 checks.**
 No run gave a wrong byte, denied or lost a blob, or refused or stalled a request within f.
 
 | seed | ledger | nodes, n, f | acts | requests | result |

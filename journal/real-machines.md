@@ -93,6 +93,17 @@ Twice three machines with 8% of the nodes left, one was cut, and every bar was k
 - **Our mistake:** 151 nodes on a machine. The 101st wants the first one's metrics port, so only 100 started on each, as their logs said.
   `scripts/fleet-trial` went on with those that were up, as it is meant to.
 
+## Lookups queued behind healing
+
+The wait after a switch came back far worse, on a slower VM: reads of 10 s, and an upload of 13.5. So we tried our old reading of it, and took the coordinator off the
+primary's VM. Uploads were then fine, but reads still waited 6.6 s, with no VM of the ledger over 80% busy. **The guess was wrong:** it wasn't the view, or only the processor.
+
+At a switch each of 162 new holders has the ledger describe its stripes in each of its volumes, some 2,600 reads at once. They shared a coordinator's eight connections with
+editors' lookups, first come first served, and the 3 s limit counted the queue. A read that timed out in mid-query closed its connection, so PostgreSQL was also starting new backends.
+
+Healing now queues apart for three of the eight, and that wait isn't in the 3 s (c91b5e0). In [one run](../docs/benchmarks-machines.md#the-release-on-2000-nodes) the p99 of ranges in the change was
+134 ms, where four runs before had 1,108 to 9,389, and the change took as long as ever. A pool of its own would have done the same with more connections; we didn't build it. No test covers it yet.
+
 ## Slow disks
 
 With disks at 23 MiB/s, half taken by uploads, the change made uploads no slower. The new machine's disk was at its limit from start to end, and it rebuilt at about 12 MB/s
