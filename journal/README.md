@@ -10,6 +10,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [certificate](certificate.md): what a certificate says, and how a stripe is verified.
 - [store](store.md): a node's disk, with one sync for an upload and little memory for a sliver.
 - [page-cache](page-cache.md): why the log is written through the page cache, and not around it.
+- [huge-pages](huge-pages.md): what halved uploads on one machine, and why nothing uses pages of 2 MiB.
 - [scrub](scrub.md): checking a disk in the order of its log, without trusting the log to be whole.
 - [transport](transport.md): plain frames over TLS, and what a call, a byte and a connection cost.
 

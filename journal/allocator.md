@@ -13,11 +13,11 @@ sizes, and not the seconds. About 13 MB of each node's RSS is the program's text
 | mimalloc as it comes | 26 | 57, 55 | 10k, 10k | 4.4, 4.8 | 604, 704 |
 | mimalloc, no huge pages | 16 | 41, 39 | 167k, 197k | 4.7, 4.8 | 531, 571 |
 | the same, purging at once (one run) | 16 | 20 | 3,996k | 21.3 | 354 |
-| **huge pages for gateways only, and tidying** | 16 | 33, 34 | 11k, 9k | 5.7, 4.6 | 690, 604 |
+| huge pages for gateways only, and tidying | 16 | 33, 34 | 11k, 9k | 5.7, 4.6 | 690, 604 |
 
 mimalloc asks for transparent huge pages, which removes the gateway's faults and takes an idle node
 over its budget. Its own switch is read before `main`, so the program uses `prctl` instead: off as
-its first act, and on again in a gateway.
+its first act. A gateway used to turn them on again, until [that proved costly](huge-pages.md).
 
 A node that has been busy doesn't shrink back. I guessed that freed memory was waiting for a purge
 that only activity triggers, and had each worker collect before it sleeps, at most once a second.

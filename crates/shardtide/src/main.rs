@@ -63,7 +63,7 @@ enum Command {
 }
 
 fn main() {
-    memory::use_huge_pages(false);
+    memory::refuse_huge_pages();
     process::raise_file_limit();
     let outcome = config::parse().and_then(|command| match command {
         Command::Demo => block_on(demo::run()),

@@ -9,9 +9,10 @@ use std::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Huge pages spare a busy process most of its page faults, and cost an idle one 10 MB.
-pub fn use_huge_pages(wanted: bool) {
-    nix::sys::prctl::set_thp_disable(!wanted).ok();
+/// The allocator asks for them. They cost an idle process 10 MB, and on a virtual machine they can
+/// double a busy one's processor time (`journal/huge-pages.md`).
+pub fn refuse_huge_pages() {
+    nix::sys::prctl::set_thp_disable(true).ok();
 }
 
 /// Keeps freed memory through the pauses between uploads, which would otherwise fault it in anew.

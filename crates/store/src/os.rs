@@ -20,6 +20,11 @@ use crate::disk::{BLOCK, Cache, Disk, File};
 
 const TMPFS: FsWord = 0x0102_1994;
 
+/// The cache takes pages as large as the write, and this keeps it from taking huge ones. A virtual
+/// machine gives those back to its host when they are free, and is slow to get them again
+/// (`journal/huge-pages.md`).
+const WRITE_AT_ONCE: usize = 1 << 20;
+
 pub struct OsDisk {
     path: PathBuf,
     /// The lock is on the folder itself, so that no copy of the folder can carry it.
@@ -126,7 +131,8 @@ impl File for OsFile {
             parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
         let mut left = &mut parts[..];
         while !left.is_empty() {
-            let written = retry_on_intr(|| pwritev(&self.cached, left, offset))?;
+            let some = first_bytes(left, WRITE_AT_ONCE);
+            let written = retry_on_intr(|| pwritev(&self.cached, &some, offset))?;
             IoSlice::advance_slices(&mut left, written);
             offset += written as u64;
         }
@@ -156,6 +162,15 @@ impl File for OsFile {
             found => Ok(Some(found?)),
         }
     }
+}
+
+fn first_bytes<'a>(parts: &'a [IoSlice], mut room: usize) -> Vec<IoSlice<'a>> {
+    let fit = |part: &'a IoSlice| {
+        let len = part.len().min(room);
+        room -= len;
+        (len > 0).then(|| IoSlice::new(&part[..len]))
+    };
+    parts.iter().map_while(fit).collect()
 }
 
 fn read_cached(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {

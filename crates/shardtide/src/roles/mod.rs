@@ -164,7 +164,6 @@ impl Gateway {
         let ram = nix::sys::sysinfo::sysinfo()?.ram_total();
         let memory = memory.map_or((ram / 4).min(4_000_000_000), |bytes| bytes.0).try_into()?;
         let config = gateway::Config { coordinators, memory, tls };
-        memory::use_huge_pages(true);
         memory::keep_freed_memory();
         let mut runtime = service.runtime();
         // They only compute, and each keeps its own encoders and its own heap.
