@@ -1,10 +1,6 @@
 //! Having the nodes check all that they hold, and adding up what is missing.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    future::ready,
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use protocol::{
@@ -12,11 +8,10 @@ use protocol::{
     fleet::{Fleet, Seat},
     report::Fsck,
     to_coordinator::{BlobsOf, GetLive, GetStatus},
-    to_node::{Audit, Holding, Scrub, Survey},
+    to_node::{Scrub, Survey},
 };
-use tokio::time::timeout;
 
-use crate::{Client, Result};
+use crate::{Client, Result, audit::Holdings};
 
 /// Stripes traced to their blobs in one call.
 const PAGE: usize = 4096;
@@ -57,22 +52,6 @@ impl Client {
         join_all(scrubs).await.into_iter().flatten().collect()
     }
 
-    /// What each of these nodes has, of those that answer in time.
-    pub(crate) async fn audit(
-        &self,
-        fleet: &Fleet,
-        nodes: BTreeSet<NodeId>,
-        survey: Survey,
-        patience: Duration,
-    ) -> BTreeMap<NodeId, Vec<Holding>> {
-        let audit = &Audit(survey);
-        let ask = |node| async move {
-            let peer = self.reading.peer(&fleet.member(node).profile.address);
-            Some((node, timeout(patience, peer.call(audit)).await.ok()?.ok()?))
-        };
-        stream::iter(nodes).map(ask).buffer_unordered(256).filter_map(ready).collect().await
-    }
-
     async fn blobs_of(&self, volume: Volume, stripes: StripeSet) -> Result<BTreeSet<ContentId>> {
         let (mut blobs, mut pages) = (BTreeSet::new(), stream::iter(stripes).chunks(PAGE));
         while let Some(page) = pages.next().await {
@@ -87,16 +66,9 @@ fn judge(
     fleet: &Fleet,
     volume: Volume,
     live: &StripeSet,
-    holdings: &BTreeMap<NodeId, Vec<Holding>>,
+    holdings: &Holdings,
 ) -> (StripeSet, StripeSet) {
-    let lacks = |node, shard: Shard, axis| {
-        let holding = holdings
-            .get(&node)
-            .into_iter()
-            .flatten()
-            .find(|holding| holding.shards.contains(&shard));
-        holding.map_or(live, |holding| holding.lacks(axis))
-    };
+    let lacks = |node, shard, axis| holdings.lacks(node, shard, axis).unwrap_or(live);
     let (mut incomplete, mut losses) = (StripeSet::new(), Losses::default());
     for (shard, seat) in (0..).map(Shard).zip(fleet.seats(volume)) {
         for axis in Axis::BOTH {

@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use protocol::{
-    Axis, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
+    Axis, ContentId, Shard, StripeId, StripeSet, Volume,
     catalog::Twin,
     fleet::{Fleet, Seat},
     report::{BlobHealth, StripeHealth},
-    to_node::{Holding, Survey},
+    to_node::Survey,
 };
 
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, audit::Holdings};
 
 /// An upload may be waiting, and the answer comes from memory.
 const AUDIT_WITHIN: Duration = Duration::from_secs(5);
@@ -20,7 +20,7 @@ const AUDIT_WITHIN: Duration = Duration::from_secs(5);
 struct Findings {
     fleet: Arc<Fleet>,
     stripes: Vec<StripeId>,
-    holdings: BTreeMap<Volume, BTreeMap<NodeId, Vec<Holding>>>,
+    holdings: BTreeMap<Volume, Holdings>,
 }
 
 /// What is assumed of a living node that gave no answer.
@@ -46,11 +46,12 @@ impl Client {
             Err(Error::Denied(_)) => return Ok(Twin::Readable),
             findings => findings?,
         };
-        let is_readable = |silent| findings.health(silent).is_readable();
-        match (is_readable(Silent::HasNothing), is_readable(Silent::HasAll)) {
-            (true, _) => Ok(Twin::Readable),
-            (_, false) => Ok(Twin::Lost(findings.stripes[0])),
-            _ => Err(Error::unavailable("too few nodes say whether they still have this blob")),
+        if findings.health(Silent::HasNothing).is_readable() {
+            Ok(Twin::Readable)
+        } else if findings.health(Silent::HasAll).is_readable() {
+            Err(Error::unavailable("too few nodes say whether they still have this blob"))
+        } else {
+            Ok(Twin::Lost(findings.stripes[0]))
         }
     }
 
@@ -82,12 +83,9 @@ impl Findings {
     }
 
     fn judge(&self, id: StripeId, silent: Silent) -> StripeHealth {
-        let has = |node, shard: Shard, axis| {
-            let Some(holdings) = self.holdings[&id.volume].get(&node) else {
-                return silent == Silent::HasAll && !self.fleet.member(node).is_dead();
-            };
-            let holding = holdings.iter().find(|holding| holding.shards.contains(&shard));
-            holding.is_some_and(|holding| !holding.lacks(axis).contains(id.number))
+        let has = |node, shard, axis| match self.holdings[&id.volume].lacks(node, shard, axis) {
+            Some(lacks) => !lacks.contains(id.number),
+            None => silent == Silent::HasAll && !self.fleet.member(node).is_dead(),
         };
         let seats = || (0..).map(Shard).zip(self.fleet.seats(id.volume));
         let complete =

@@ -3,6 +3,7 @@
 //! It is a member of the cluster, and keeps nothing that matters. Gateways are built on it.
 
 mod across;
+mod audit;
 mod content_hash;
 mod deliver;
 mod download;
