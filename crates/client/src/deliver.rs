@@ -16,7 +16,9 @@ use tokio::{
 };
 use wire::Peer;
 
-use crate::{Client, Error, LEDGER_PATIENCE, PAUSE, Result, compute, session::Ticket};
+use crate::{
+    Client, Error, LEDGER_PATIENCE, PAUSE, Result, SILENT_AFTER, compute, session::Ticket,
+};
 
 /// How long holders that are alive may take over their acknowledgements.
 const ACKNOWLEDGE_WITHIN: Duration = Duration::from_secs(20);
@@ -24,9 +26,6 @@ const ACKNOWLEDGE_WITHIN: Duration = Duration::from_secs(20);
 /// With more than f shards failing, a stripe is tried again for this long. That rides out a
 /// restart, or a switch that this gateway hasn't heard of.
 const QUORUM_PATIENCE: Duration = Duration::from_millis(1500);
-
-/// A straggler that has been silent for this long is left to heal itself.
-const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 /// One stripe on its way to the nodes, through however many epochs that takes.
 pub struct Delivery {

@@ -26,9 +26,8 @@ use tokio::{
 use wire::Peer;
 
 use crate::{
-    Client, Error, Result,
+    Client, Error, Result, SILENT_AFTER,
     across::{self, Helpers},
-    hedging::SILENT_AFTER,
     memory::Room,
 };
 

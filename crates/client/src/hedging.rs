@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// A holder that has been silent for this long is gone round, whatever that costs.
-pub const SILENT_AFTER: Duration = Duration::from_secs(1);
-
 /// Going round a holder has the others read a whole stripe, even for a small read. Doing so sooner
 /// may add only one part in this many to what they read, or it would feed an overload.
 const SHARE: usize = 4;
@@ -23,6 +20,12 @@ struct State {
     credit: usize,
 }
 
+impl State {
+    fn after(&self) -> Duration {
+        Duration::from_millis(20) + 4 * self.pace
+    }
+}
+
 /// Until it has timed some fetches, a gateway can't tell a late one from a slow fleet. So it begins
 /// by waiting most of a second, as TCP does, and has learnt better within a few hundred fetches.
 impl Default for Hedging {
@@ -34,15 +37,14 @@ impl Default for Hedging {
 impl Hedging {
     /// It grows with the load.
     pub fn after(&self) -> Duration {
-        Duration::from_millis(20) + 4 * self.0.lock().pace
+        self.0.lock().after()
     }
 
     pub fn note_fetch(&self, bytes: usize, took: Duration) {
+        let mut state = self.0.lock();
         // One very late answer says more about its node than about the rest.
-        let took = took.min(self.after());
-        let State { pace, credit } = &mut *self.0.lock();
-        *pace = (*pace * 63 + took) / 64;
-        *credit = MOST_CREDIT.min(*credit + bytes / SHARE);
+        state.pace = (state.pace * 63 + took.min(state.after())) / 64;
+        state.credit = MOST_CREDIT.min(state.credit + bytes / SHARE);
     }
 
     /// Spends credit on an early hedge, if there is enough.

@@ -43,6 +43,10 @@ use wire::{AnyOf, Network};
 /// How long a call waits for the ledger to come back, which covers a failover.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
 
+/// A holder that has been silent for this long is given up on. A read goes round it, whatever that
+/// costs, and an upload that has its quorum leaves it to heal itself.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
+
 /// Between tries at something that has just failed.
 const PAUSE: Duration = Duration::from_millis(100);
 
