@@ -17,11 +17,6 @@ use crate::{compute, gather::FETCH_WITHIN};
 /// Whom to ask, and about which of their secondaries.
 pub type Helpers = BTreeMap<NodeId, (Peer, Vec<Shard>)>;
 
-/// How many secondaries they have between them.
-pub fn offered(helpers: &Helpers) -> usize {
-    helpers.values().map(|(_, shards)| shards.len()).sum()
-}
-
 /// The rows, in order, unless too few helpers answer. They are as unverified as any sliver.
 pub async fn rows(
     code: Code,
@@ -30,7 +25,7 @@ pub async fn rows(
     helpers: Helpers,
 ) -> Option<Vec<Bytes>> {
     let layout = stripe.layout(code);
-    let mut offered = offered(&helpers);
+    let mut offered: usize = helpers.values().map(|(_, shards)| shards.len()).sum();
     let ask = |(peer, shards)| ask(peer, Across { stripe, shards, rows: rows.into() });
     let mut answers: FuturesUnordered<_> = helpers.into_values().map(ask).collect();
 

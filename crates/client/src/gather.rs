@@ -6,7 +6,7 @@
 //! as well. It takes whichever is complete first.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
 };
@@ -155,8 +155,32 @@ impl<'a> Gather<'a> {
         if self.room.is_some() || 2 * wanted.len() >= needed {
             return Ok(true);
         }
-        let (memory, now) = (&self.client.memory, Instant::now());
+        let (code, memory, now) = (self.fleet.code, &self.client.memory, Instant::now());
         let is_busy = memory.reading.is_tight();
+        if self.wait_for_holders(wanted, now, is_busy) {
+            return Ok(false);
+        }
+        let well = self.well_sources();
+        if well.len() >= code.columns() && self.ask_across(wanted, now, &well) {
+            return Ok(false);
+        }
+        let bytes = 2 * self.certified.stripe.data_len as usize;
+        // If so many look late that decoding would need some of them, it would be no sooner.
+        if !is_busy && well.len() >= code.rows() {
+            self.room = memory.decoding.try_take(bytes);
+        }
+        if self.room.is_none() {
+            if self.keep_waiting(wanted, now) {
+                return Ok(false);
+            }
+            self.room = Some(memory.decoding.take(bytes).await?);
+        }
+        Ok(true)
+    }
+
+    /// Whether the rows are to come from their own sources after all: because this gateway is busy
+    /// and those look well, or because they are only late and a hedge can't be afforded.
+    fn wait_for_holders(&mut self, wanted: &[usize], now: Instant, is_busy: bool) -> bool {
         if is_busy {
             // For nodes that still look well, but only until they no longer would.
             self.wait_longer(wanted, now, |this, row| {
@@ -165,31 +189,11 @@ impl<'a> Gather<'a> {
             });
         }
         if self.expect_all(wanted, now, true) {
-            return Ok(false);
+            return true;
         }
-        let stripe_len = self.certified.stripe.data_len as usize;
-        if self.is_only_late(wanted, now)
-            && !self.client.hedging.afford(stripe_len)
+        self.is_only_late(wanted, now)
+            && !self.client.hedging.afford(self.certified.stripe.data_len as usize)
             && self.keep_waiting(wanted, now)
-        {
-            return Ok(false);
-        }
-        let (code, helpers) = (self.fleet.code, self.helpers());
-        let well = across::offered(&helpers);
-        if well >= code.columns() && self.ask_across(wanted, now, helpers) {
-            return Ok(false);
-        }
-        // If so many look late that decoding would need some of them, it would be no sooner.
-        let is_worth_it = !is_busy && well >= code.rows();
-        let bytes = 2 * stripe_len;
-        self.room = memory.decoding.try_take(bytes).filter(|_| is_worth_it);
-        if self.room.is_none() {
-            if self.keep_waiting(wanted, now) {
-                return Ok(false);
-            }
-            self.room = Some(memory.decoding.take(bytes).await?);
-        }
-        Ok(true)
     }
 
     /// Whether each missing row has a source that may yet answer.
@@ -228,27 +232,20 @@ impl<'a> Gather<'a> {
     }
 
     /// For each shard that has one, a source that looks well.
-    fn helpers(&self) -> Helpers {
-        let mut helpers = Helpers::new();
-        for (shard, seat) in (0..).map(Shard).zip(self.fleet.seats(self.certified.stripe.id.volume))
-        {
-            for node in seat.sources(self.certified.epoch) {
-                let helper = match helpers.entry(node) {
-                    Entry::Occupied(helper) => helper.into_mut(),
-                    Entry::Vacant(place) => match self.source(node, self.hedge_after) {
-                        (peer, true) => place.insert((peer, vec![])),
-                        (_, false) => continue,
-                    },
-                };
-                helper.1.push(shard);
-                break;
-            }
-        }
-        helpers
+    fn well_sources(&self) -> Vec<(Shard, NodeId)> {
+        let mut judged = HashMap::new();
+        let mut is_well = |&node: &NodeId| {
+            *judged.entry(node).or_insert_with(|| self.source(node, self.hedge_after).1)
+        };
+        let seats = (0..).map(Shard).zip(self.fleet.seats(self.certified.stripe.id.volume));
+        let source = |(shard, seat): (Shard, &Seat)| {
+            Some((shard, seat.sources(self.certified.epoch).find(&mut is_well)?))
+        };
+        seats.filter_map(source).collect()
     }
 
     /// Asks the secondaries for the wanted rows that are not expected, unless that has been tried.
-    fn ask_across(&mut self, wanted: &[usize], now: Instant, helpers: Helpers) -> bool {
+    fn ask_across(&mut self, wanted: &[usize], now: Instant, of: &[(Shard, NodeId)]) -> bool {
         let (code, stripe) = (self.fleet.code, self.certified.stripe);
         let late = wanted.iter().filter(|&&row| !self.rows[row].is_expected(now));
         let late: BTreeSet<usize> = late.copied().collect();
@@ -259,6 +256,10 @@ impl<'a> Gather<'a> {
             // It takes an answer from nearly every node, so it gets longer than one fetch.
             self.rows[row].due = Some(now + 2 * self.hedge_after);
             self.rows[row].asked_across = true;
+        }
+        let mut helpers = Helpers::new();
+        for &(shard, node) in of {
+            helpers.entry(node).or_insert_with(|| (self.peer(node), vec![])).1.push(shard);
         }
         let rows: Vec<u16> = late.into_iter().map(|row| row as u16).collect();
         self.start(async move {
@@ -314,10 +315,13 @@ impl<'a> Gather<'a> {
         Some((shard, self.fleet.seats(stripe.id.volume).get(shard.index())?))
     }
 
+    fn peer(&self, node: NodeId) -> Peer {
+        self.client.reading.peer(&self.fleet.member(node).profile.address)
+    }
+
     /// A node's link, and whether it looks well: alive, and not silent for this long.
     fn source(&self, node: NodeId, silence: Duration) -> (Peer, bool) {
-        let member = self.fleet.member(node);
-        let peer = self.client.reading.peer(&member.profile.address);
+        let (member, peer) = (self.fleet.member(node), self.peer(node));
         let well = !member.is_dead() && !peer.is_down() && peer.quiet_for() < silence;
         (peer, well)
     }
