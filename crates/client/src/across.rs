@@ -7,12 +7,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use protocol::{Axis, Code, NodeId, Shard, Stripe, to_node::Across};
+use protocol::{
+    Axis, Code, NodeId, Shard, Stripe,
+    to_node::{Across, Fetch},
+};
 use redstuff::{Rebuild, SliverIndex};
 use tokio::time::timeout;
 use wire::Peer;
 
-use crate::{compute, gather::FETCH_WITHIN};
+use crate::compute;
 
 /// Whom to ask, and about which of their secondaries.
 pub type Helpers = BTreeMap<NodeId, (Peer, Vec<Shard>)>;
@@ -51,7 +54,7 @@ pub async fn rows(
 
 /// How many shards a helper was asked about, those that it had, and their symbols.
 async fn ask(peer: Peer, call: Across) -> (usize, Vec<Shard>, Bytes) {
-    let answer = timeout(FETCH_WITHIN, peer.exchange(&call, vec![])).await;
+    let answer = timeout(Fetch::WITHIN, peer.exchange(&call, vec![])).await;
     let (given, symbols) = answer.ok().and_then(Result::ok).unwrap_or_default();
     (call.shards.len(), given, symbols)
 }

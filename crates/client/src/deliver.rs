@@ -20,9 +20,6 @@ use crate::{
     Client, Error, LEDGER_PATIENCE, PAUSE, Result, SILENT_AFTER, compute, session::Ticket,
 };
 
-/// How long holders that are alive may take over their acknowledgements.
-const ACKNOWLEDGE_WITHIN: Duration = Duration::from_secs(20);
-
 /// With more than f shards failing, a stripe is tried again for this long. That rides out a
 /// restart, or a switch that this gateway hasn't heard of.
 const QUORUM_PATIENCE: Duration = Duration::from_millis(1500);
@@ -179,8 +176,7 @@ impl Client {
         answer_to: mpsc::UnboundedSender<Answer>,
     ) {
         let bytes = parcel.len();
-        let mut call =
-            std::pin::pin!(timeout(ACKNOWLEDGE_WITHIN, peer.exchange(&put, vec![parcel])));
+        let mut call = std::pin::pin!(timeout(Put::WITHIN, peer.exchange(&put, vec![parcel])));
         tokio::select! {
             biased;
             reply = &mut call => {

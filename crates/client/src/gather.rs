@@ -31,9 +31,6 @@ use crate::{
     memory::Room,
 };
 
-/// How long a node that is alive may take over a fetch.
-pub const FETCH_WITHIN: Duration = Duration::from_secs(15);
-
 /// Primary slivers, by sliver number: either all that a read touches, or enough to decode.
 pub struct Rows {
     pub slivers: Vec<Option<Bytes>>,
@@ -127,7 +124,7 @@ impl<'a> Gather<'a> {
                     "only {have} slivers of stripe {id} can be had, of the {needed} that it takes"
                 )));
             }
-            let until = reconsider.unwrap_or(now + FETCH_WITHIN);
+            let until = reconsider.unwrap_or(now + Fetch::WITHIN);
             let Ok(Some(answer)) = timeout_at(until, self.answers.next()).await else {
                 continue;
             };
@@ -336,7 +333,7 @@ impl<'a> Gather<'a> {
                 let call = Fetch { axis: Axis::Primary, wanted: vec![(stripe, shards.clone())] };
                 let mut given = vec![];
                 if let Ok(Ok((fetched, body))) =
-                    timeout(FETCH_WITHIN, peer.exchange(&call, vec![])).await
+                    timeout(Fetch::WITHIN, peer.exchange(&call, vec![])).await
                 {
                     client.hedging.note_fetch(body.len(), began.elapsed());
                     given = call.unpack(code, &fetched, body).unwrap_or_default();

@@ -5,7 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use protocol::Refusal;
+use protocol::{
+    Refusal,
+    to_node::{Fetch, Put},
+};
 use tokio::time::timeout;
 
 pub struct Watchdog {
@@ -24,13 +27,13 @@ impl Watchdog {
     /// Calls that never ended would in time stop all others on their connection. By this time
     /// their gateway has given up on them.
     pub fn for_downloads() -> Watchdog {
-        Watchdog { patience: Duration::from_secs(15), overdue: Arc::default() }
+        Watchdog { patience: Fetch::WITHIN, overdue: Arc::default() }
     }
 
     /// Uploads that wait take up the server's memory for calls, and would shut out all others.
     /// By this time their gateway has given up on them.
     pub fn for_uploads() -> Watchdog {
-        Watchdog { patience: Duration::from_secs(20), overdue: Arc::default() }
+        Watchdog { patience: Put::WITHIN, overdue: Arc::default() }
     }
 
     pub fn check(&self) -> Result<(), Refusal> {

@@ -1,5 +1,7 @@
 //! The calls that a node serves.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,11 @@ pub struct Put {
     pub sent_before: Vec<Shard>,
 }
 
+impl Put {
+    /// How long a node that is alive may take to acknowledge. Then both ends give up.
+    pub const WITHIN: Duration = Duration::from_secs(20);
+}
+
 /// Reads slivers for an editor.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fetch {
@@ -43,6 +50,9 @@ pub struct Fetch {
 }
 
 impl Fetch {
+    /// How long a node that is alive may take over this, or an [`Across`]. Then both ends give up.
+    pub const WITHIN: Duration = Duration::from_secs(15);
+
     pub fn bytes(&self, code: Code) -> usize {
         self.wanted.iter().map(|(stripe, shards)| stripe.bytes_on(code, self.axis, shards)).sum()
     }
