@@ -102,7 +102,8 @@ At a switch each of 162 new holders has the ledger describe its stripes in each 
 editors' lookups, first come first served, and the 3 s limit counted the queue. A read that timed out in mid-query closed its connection, so PostgreSQL was also starting new backends.
 
 Healing now queues apart for three of the eight, and that wait isn't in the 3 s (c91b5e0). In [one run](../docs/benchmarks-machines.md#the-release-on-2000-nodes) the p99 of ranges in the change was
-134 ms, where four runs before had 1,108 to 9,389, and the change took as long as ever. A pool of its own would have done the same with more connections; we didn't build it. No test covers it yet.
+134 ms, where four runs before had 1,108 to 9,389, and the change took as long as ever. A pool of its own would have done the same with more connections; we didn't build it. `fsck`'s reads have since joined that queue, and
+`a_lookup_passes_bulk_reads_that_are_stuck` fails if either kind leaves it.
 
 ## Slow disks
 

@@ -25,8 +25,7 @@ struct Described {
 impl Ledger {
     /// Those of these stripes that are live, in order.
     pub async fn describe(&self, volume: Volume, numbers: StripeSet) -> Result<Vec<Stripe>> {
-        let found =
-            self.reader().read_for_healing(|db| describe(db, volume, numbers).boxed()).await?;
+        let found = self.reader().read_in_bulk(|db| describe(db, volume, numbers).boxed()).await?;
         if !found.new_digests.is_empty() {
             let save = self.decide(|txn| {
                 found.new_digests.into_iter().for_each(|(lease, it)| txn.save_digest(lease, it));

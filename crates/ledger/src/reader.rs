@@ -19,10 +19,11 @@ use crate::{Error, Owner, Result, blobs, database::Database, decode, holds, key,
 
 const CONNECTIONS: usize = 8;
 
-/// At a switch every new holder asks about every volume at once. Those thousands of reads queue
-/// apart, for this many of the connections, so that editors' lookups don't wait behind them.
-const FOR_HEALING: usize = 3;
-const HEALING_WAITS: Duration = Duration::from_secs(10);
+/// At a switch every new holder asks about every volume at once, and `fsck` asks about thousands of
+/// stripes at a time. Such reads queue apart, for this many of the connections, so that editors'
+/// lookups don't wait behind them.
+const FOR_BULK: usize = 3;
+const BULK_WAITS: Duration = Duration::from_secs(10);
 
 /// A lookup that takes longer than this is better asked of another server.
 const READ_WITHIN: Duration = Duration::from_secs(3);
@@ -34,7 +35,7 @@ pub struct Reader {
     database: Database,
     idle: Mutex<Vec<AnyConnection>>,
     slots: Semaphore,
-    healing: Semaphore,
+    bulk: Semaphore,
     replaced: Notify,
 }
 
@@ -44,7 +45,7 @@ impl Reader {
             database,
             idle: Mutex::default(),
             slots: Semaphore::new(CONNECTIONS),
-            healing: Semaphore::new(FOR_HEALING),
+            bulk: Semaphore::new(FOR_BULK),
             replaced: Notify::new(),
         }
     }
@@ -59,7 +60,7 @@ impl Reader {
         volume: Volume,
         numbers: StripeSet,
     ) -> Result<Vec<(Stripe, Owner)>> {
-        self.read(|db| stripes(db, volume, numbers).boxed()).await
+        self.read_in_bulk(|db| stripes(db, volume, numbers).boxed()).await
     }
 
     /// This list and the two below miss nothing up to `since`, a tick that a transaction has just
@@ -104,11 +105,11 @@ impl Reader {
         self.replaced.notify_waiters();
     }
 
-    pub(crate) async fn read_for_healing<T>(
+    pub(crate) async fn read_in_bulk<T>(
         &self,
         read: impl FnOnce(&mut AnyConnection) -> BoxFuture<'_, Result<T>>,
     ) -> Result<T> {
-        let _turn = timeout(HEALING_WAITS, self.healing.acquire()).await?;
+        let _turn = timeout(BULK_WAITS, self.bulk.acquire()).await?;
         self.read(read).await
     }
 

@@ -9,7 +9,7 @@ use ledger::{
 };
 use protocol::{
     Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, History, Receipt, Refusal, Sealed,
-    StripeId, Tick, Volume,
+    StripeId, StripeSet, Tick, Volume,
     catalog::Denial,
     fleet::{Fleet, Settings},
 };
@@ -23,6 +23,7 @@ on_both_databases!(
     a_failed_transaction_leaves_nothing,
     a_write_that_fails_at_the_commit_leaves_nothing,
     no_text_is_taken_for_sql,
+    a_lookup_passes_bulk_reads_that_are_stuck,
     the_clock_stands_still_while_the_ledger_is_down,
     a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either,
 );
@@ -132,6 +133,29 @@ async fn no_text_is_taken_for_sql(db: &Scratch) {
         txn.standing(id).boxed()
     });
     assert_eq!(standing.await.unwrap().holds, [HOLDER]);
+}
+
+async fn a_lookup_passes_bulk_reads_that_are_stuck(db: &Scratch) {
+    let (ledger, id) = (open(db).await, ContentId([1; 32]));
+    let blob = Blob { id, size: 0, stripes: vec![] };
+    let added = blob.clone();
+    let add = ledger.decide(move |txn| {
+        txn.add_blob(&added, Owner::Nobody);
+        Ok(())
+    });
+    add.await.unwrap();
+
+    // Of each kind, more than there are connections. Polled once and never again, a read keeps its
+    // connection or its place in the queue, and doesn't even time out.
+    let numbers = || StripeSet::from_iter(0..10);
+    let mut stuck = vec![];
+    for _ in 0..20 {
+        stuck.push(ledger.describe(Volume(0), numbers()).map(drop).boxed());
+        stuck.push(ledger.reader().stripes(Volume(0), numbers()).map(drop).boxed());
+    }
+    stuck.retain_mut(|read| read.now_or_never().is_none());
+
+    assert_eq!(ledger.reader().blob(id).await.unwrap(), Some(blob));
 }
 
 async fn the_clock_stands_still_while_the_ledger_is_down(db: &Scratch) {
