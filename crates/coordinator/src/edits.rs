@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use futures::FutureExt;
-use ledger::{Fact, Owner, Result, Txn};
+use ledger::{Fact, Owner, Result, Text, Txn};
 use protocol::{Moment, MultipartId, Refusal, StripeId, UploadId, catalog::*};
 
 use crate::{
@@ -47,9 +47,12 @@ impl Decide for Keep {
 
     async fn decide(self, txn: &mut Txn) -> Result<Kept> {
         let Keep { id, source, keeper } = self;
-        if let Keeper::Name(naming) = &keeper {
-            txn.require_bucket(&naming.name.bucket).await?;
-            naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref())?;
+        match &keeper {
+            Keeper::Hold(holder) => _ = Text::new(holder)?,
+            Keeper::Name(naming) => {
+                txn.require_bucket(&naming.name.bucket).await?;
+                naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref())?;
+            }
         }
         let created = match source {
             None => txn.size_of(id).await.map(|_| false)?,
@@ -69,7 +72,7 @@ impl Decide for Keep {
             txn.keep_again(id);
         }
         match keeper {
-            Keeper::Hold(holder) => txn.add_hold(id, &holder),
+            Keeper::Hold(holder) => txn.add_hold(id, Text::new(&holder)?),
             Keeper::Name(naming) => {
                 let object = Object { blob: id, ..naming.object };
                 txn.put_object(&naming.name, &object, &naming.attributes).await?

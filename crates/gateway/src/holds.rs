@@ -34,12 +34,8 @@ pub struct Whose {
 }
 
 impl Whose {
-    fn or(self, own: &Grant) -> Result<Option<String>, Problem> {
-        // PostgreSQL refuses a NUL, and with it everybody's decisions in the same transaction.
-        if self.holder.as_ref().is_some_and(|name| name.contains(char::is_control)) {
-            return Err(Problem::new(StatusCode::BAD_REQUEST, "no token can have that name"));
-        }
-        Ok((!self.all).then(|| self.holder.unwrap_or_else(|| own.name.clone())))
+    fn or(self, own: &Grant) -> Option<String> {
+        (!self.all).then(|| self.holder.unwrap_or_else(|| own.name.clone()))
     }
 }
 
@@ -57,7 +53,7 @@ pub async fn drop_hold(
     Path(id): Path<ContentId>,
     Query(whose): Query<Whose>,
 ) -> Answer<Standing> {
-    let holder = whose.or(&writer.0)?;
+    let holder = whose.or(&writer.0);
     if holder.as_ref() != Some(&writer.0.name) && writer.0.role < Role::Admin {
         return Err(Problem::new(StatusCode::FORBIDDEN, "only an admin may drop others' holds"));
     }
@@ -116,7 +112,7 @@ pub async fn list(
     reader: Reader,
     Query(Which { holder, all, after }): Query<Which>,
 ) -> Answer<Vec<Listed>> {
-    let holder = Whose { holder, all }.or(&reader.0)?;
+    let holder = Whose { holder, all }.or(&reader.0);
     Ok(Json(gateway.client.ask(&ListBlobs { holder, after }).await?))
 }
 

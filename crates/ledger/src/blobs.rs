@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use protocol::{Blob, CertifiedStripe, ContentId, StripeId, Tick};
 use sqlx::{AnyConnection, query_as};
 
-use crate::{Error, Fact, Owner, Result, Txn, decode, dialogue::Rows, encode, key, sql::sql};
+use crate::{Error, Fact, Owner, Result, Text, Txn, decode, dialogue::Rows, encode, key, sql::sql};
 
 /// A blob's row, and those of its stripes that have been found.
 struct Pieces {
@@ -128,7 +128,7 @@ impl Txn {
         Ok(self.db.fact(Fact::last_kept(id)).await?.first().map(|(_, tick)| Tick(*tick as u64)))
     }
 
-    pub fn add_hold(&mut self, id: ContentId, holder: &str) {
+    pub fn add_hold(&mut self, id: ContentId, holder: Text) {
         self.reprieve(id);
         self.db.write(sql!(
             "INSERT INTO holds VALUES ($1, $2) ON CONFLICT DO NOTHING",

@@ -11,23 +11,23 @@ use protocol::{
 };
 use sqlx::{AnyConnection, query_as};
 
-use crate::{Fact, Owner, Result, Txn, decode, dialogue::parse, sql::sql};
+use crate::{Fact, Owner, Result, Text, Txn, decode, dialogue::parse, sql::sql};
 
 /// Of a blob's holds, and of its names.
 const SHOWN: i64 = 100;
 
 pub async fn list(
     db: &mut AnyConnection,
-    holder: Option<String>,
+    holder: Option<Text>,
     after: Option<ContentId>,
 ) -> Result<Vec<Listed>> {
     let after = after.map_or(vec![], |id| id.0.into());
-    let rows = match holder {
+    let rows = match &holder {
         Some(holder) => query_as(
             "SELECT id, size FROM holds JOIN blobs ON id = blob
              WHERE holder = $1 AND blob > $2 ORDER BY blob LIMIT $3",
         )
-        .bind(holder),
+        .bind(holder.as_str()),
         None => query_as("SELECT id, size FROM blobs WHERE id > $1 ORDER BY id LIMIT $2"),
     };
     let rows: Vec<(Vec<u8>, i64)> = rows.bind(after).bind(PAGE as i64).fetch_all(db).await?;
@@ -91,7 +91,7 @@ impl Txn {
         let dropped = self.db.first::<()>(sql!(
             "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder) RETURNING 1",
             id.0,
-            holder.as_deref(),
+            holder.as_deref().map(Text::new).transpose()?,
         ));
         // A token that had no hold has no say, even over a blob that nothing is known to keep.
         if dropped.await?.is_some() || holder.is_none() {

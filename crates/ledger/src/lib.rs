@@ -34,6 +34,7 @@ pub use reader::Reader;
 pub use rebuild::{Archive, Remains};
 pub use sequencer::Ledger;
 use serde::{Serialize, de::DeserializeOwned};
+pub use sql::Text;
 pub use stripes::Owner;
 pub use txn::Txn;
 

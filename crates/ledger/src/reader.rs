@@ -15,7 +15,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Error, Owner, Result, blobs, database::Database, decode, holds, key, walk};
+use crate::{Error, Owner, Result, Text, blobs, database::Database, decode, holds, key, walk};
 
 const CONNECTIONS: usize = 8;
 
@@ -66,7 +66,8 @@ impl Reader {
     /// This list and the two below miss nothing up to `since`, a tick that a transaction has just
     /// proved the newest. They take too long to be read under the lock.
     pub async fn blobs(&self, since: Tick, list: ListBlobs) -> Result<Vec<Listed>> {
-        self.read_since(since, move |db| holds::list(db, list.holder, list.after).boxed()).await
+        let holder = list.holder.as_deref().map(Text::new).transpose()?;
+        self.read_since(since, move |db| holds::list(db, holder, list.after).boxed()).await
     }
 
     pub async fn objects(&self, since: Tick, list: ListObjects) -> Result<Page<Object>> {

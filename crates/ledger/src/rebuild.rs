@@ -12,7 +12,7 @@ use protocol::{
 use sqlx::{query_as, query_scalar};
 
 use crate::{
-    Owner, Result, Txn,
+    Owner, Result, Text, Txn,
     database::Database,
     leases::LeaseRow,
     sql::sql,
@@ -104,7 +104,7 @@ impl Remains {
         for blob in &blobs {
             let owner = Owner::Blob(blob.id);
             txn.add_blob(blob, owner);
-            txn.add_hold(blob.id, HOLDER);
+            txn.add_hold(blob.id, Text::new(HOLDER)?);
             txn.db.send_if_long().await?;
             stripes.extend(blob.stripes.iter().map(|s| (s.stripe.id, (owner, s))));
         }

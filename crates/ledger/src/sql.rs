@@ -3,7 +3,9 @@
 //!
 //! A value is written only as a number or in hexadecimal, so none can be taken for SQL.
 
-use crate::dialect::Dialect;
+use protocol::Refusal;
+
+use crate::{Result, dialect::Dialect};
 
 /// A statement with `$1`, `$2`, … up to `$9`, and the values for them.
 macro_rules! sql {
@@ -25,6 +27,23 @@ pub enum Value {
     Number(i64),
     Bytes(Vec<u8>),
     Text(String),
+}
+
+/// Text from outside that either database will take. Only the program's own can go without it.
+pub struct Text(String);
+
+impl Text {
+    /// PostgreSQL would fail on a NUL, and with it everybody's decisions in the same transaction.
+    pub fn new(text: &str) -> Result<Text> {
+        if text.contains('\0') {
+            return Err(Refusal::invalid("a name can't have a NUL").into());
+        }
+        Ok(Text(text.into()))
+    }
+
+    pub(crate) fn as_str(&self) -> &str {
+        &self.0
+    }
 }
 
 impl Sql {
@@ -82,9 +101,15 @@ impl<const N: usize> From<[u8; N]> for Value {
     }
 }
 
-impl From<&str> for Value {
-    fn from(text: &str) -> Value {
+impl From<&'static str> for Value {
+    fn from(text: &'static str) -> Value {
         Value::Text(text.into())
+    }
+}
+
+impl From<Text> for Value {
+    fn from(Text(text): Text) -> Value {
+        Value::Text(text)
     }
 }
 

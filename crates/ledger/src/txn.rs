@@ -55,7 +55,7 @@ pub struct Txn {
 }
 
 impl Fact {
-    pub fn document(name: &str) -> Fact {
+    pub fn document(name: &'static str) -> Fact {
         Fact::keyed("documents", sql!("SELECT body, 0 FROM documents WHERE name = $1", name))
     }
 }
@@ -147,7 +147,7 @@ impl Txn {
         Arc::make_mut(&mut self.view.access)
     }
 
-    pub async fn document<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
+    pub async fn document<T: DeserializeOwned>(&mut self, name: &'static str) -> Result<Option<T>> {
         self.value(Fact::document(name)).await
     }
 
@@ -171,7 +171,7 @@ impl Txn {
     ///
     /// It takes a trip of its own, so that it goes as a parameter: the fleet is large, and the
     /// tokens' hashes must not be in a statement, which the database may log.
-    pub async fn set_document(&mut self, name: &str, value: &impl Serialize) -> Result<()> {
+    pub async fn set_document(&mut self, name: &'static str, value: &impl Serialize) -> Result<()> {
         query("INSERT INTO documents VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET body = $2")
             .bind(name)
             .bind(encode(value))

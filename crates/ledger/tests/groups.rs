@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
-use ledger::{Error, Fact, Ledger, Owner, Result, Txn, on_both_databases, testing::Scratch};
+use ledger::{Error, Fact, Ledger, Owner, Result, Text, Txn, on_both_databases, testing::Scratch};
 use protocol::{
     Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, MultipartId, Receipt, Sealed,
     Session, StripeId, SubtreeHasher, UploadId, Volume,
@@ -74,7 +74,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
         3 if txn.blob(id).await?.is_none() => {
             let stripes = stripes_of(txn, upload(b)).await?;
             txn.add_blob(&Blob { id, size: serial.into(), stripes }, upload(b));
-            txn.add_hold(id, "editor");
+            txn.add_hold(id, Text::new("editor")?);
         }
         4 => drop(txn.drop_stripes_of(upload(a)).await?),
         5 => match stripes_of(txn, upload(a)).await?.first() {

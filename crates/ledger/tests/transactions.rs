@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
 use ledger::{
-    Archive, Error, Ledger, Owner, Remains, on_both_databases,
+    Archive, Error, Ledger, Owner, Remains, Text, on_both_databases,
     testing::{Postgres, Scratch},
 };
 use protocol::{
@@ -129,7 +129,7 @@ async fn no_text_is_taken_for_sql(db: &Scratch) {
     let (ledger, id) = (open(db).await, ContentId([1; 32]));
     let standing = ledger.transact(vec![], move |txn| {
         txn.add_blob(&Blob { id, size: 0, stripes: vec![] }, Owner::Nobody);
-        txn.add_hold(id, HOLDER);
+        txn.add_hold(id, Text::new(HOLDER).unwrap());
         txn.standing(id).boxed()
     });
     assert_eq!(standing.await.unwrap().holds, [HOLDER]);

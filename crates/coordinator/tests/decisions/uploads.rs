@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use futures::future::join_all;
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    ContentId, Epoch, Moment, Refusal, Stock, StripeSet, catalog::Denial, to_coordinator::*,
+    ContentId, Epoch, Moment, Refusal, Stock, StripeSet,
+    catalog::{Denial, DropHolds, GetStanding, Keeper, ListBlobs, Once},
+    to_coordinator::*,
 };
 
 use crate::rig::{Desk, Gateway, NEVER, VOLUME, cluster, eventually};
@@ -20,6 +22,7 @@ on_both_databases!(
     a_call_whose_answer_was_lost_can_be_repeated,
     a_last_stripe_is_held_to_the_same_rules_as_any,
     twin_uploads_make_one_blob,
+    a_holder_with_a_nul_is_refused_and_changes_nothing,
     a_certificate_asks_for_witnesses_only_of_its_own_blob,
     an_abandoned_upload_becomes_garbage_once_its_lease_closes,
     a_silent_gateway_loses_its_uploads_and_not_its_blobs,
@@ -149,6 +152,22 @@ async fn twin_uploads_make_one_blob(db: &Scratch) {
         answers[0].certificate.as_ref().unwrap().stripes.iter().map(|s| s.stripe.id).collect();
     assert_eq!(order, [winner.stripe(2), winner.stripe(0)]);
     assert_eq!(desks[0].live().await, winner.numbers(&[0, 2]));
+}
+
+async fn a_holder_with_a_nul_is_refused_and_changes_nothing(db: &Scratch) {
+    let [a, _] = cluster(db, NEVER).await;
+    let (gateway, holder) = (a.gateway().await, || String::from("editor\0"));
+    let mut keep = gateway.record(0, BLOB, &[0]);
+    keep.1.keeper = Keeper::Hold(holder());
+    assert!(matches!(a.call(&keep).await, Err(Refusal::Invalid(_))));
+    assert_eq!(a.ask(&GetStanding(BLOB)).await.unwrap_err(), Denial::NoSuchBlob);
+
+    a.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
+    let dropped = a.call(&Once::new(DropHolds(BLOB, Some(holder())))).await;
+    assert!(matches!(dropped, Err(Refusal::Invalid(_))), "{dropped:?}");
+    let listed = a.call(&ListBlobs { holder: Some(holder()), after: None }).await;
+    assert!(matches!(listed, Err(Refusal::Invalid(_))), "{listed:?}");
+    assert_eq!(a.ask(&GetStanding(BLOB)).await.unwrap().holds, ["editor"]);
 }
 
 async fn a_certificate_asks_for_witnesses_only_of_its_own_blob(db: &Scratch) {
