@@ -265,19 +265,17 @@ impl Fleet {
             None => self.members.push(member),
         }
         // Its disk may be empty now, whatever it reported before.
-        self.committee
-            .iter_mut()
-            .flatten()
-            .filter(|seat| seat.holder == node)
-            .for_each(Seat::doubt);
+        self.seats_held_by(node).for_each(Seat::doubt);
         (node, incarnation)
     }
 
     /// A node has joined with a new folder, so there is no need to wait for its report.
     pub fn note_empty(&mut self, node: NodeId) {
-        for seat in self.committee.iter_mut().flatten().filter(|seat| seat.holder == node) {
-            seat.contents = Contents::Lacking;
-        }
+        self.seats_held_by(node).for_each(|seat| seat.contents = Contents::Lacking);
+    }
+
+    fn seats_held_by(&mut self, node: NodeId) -> impl Iterator<Item = &mut Seat> {
+        self.committee.iter_mut().flatten().filter(move |seat| seat.holder == node)
     }
 
     /// Marks nodes to leave at the next switch, or to stay after all. All of them or none.
