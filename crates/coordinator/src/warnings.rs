@@ -1,6 +1,6 @@
 //! What an operator should know, and what to do about it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use protocol::{
     Epoch, NodeId, Tick,
@@ -61,6 +61,14 @@ pub fn about(fleet: &Fleet, margin: i64, nodes_can_fail: usize) -> Vec<String> {
         ));
     } else if nodes_can_fail == 0 {
         warnings.push("No more nodes can fail. Mend those that have, or advance the epoch.".into());
+    } else if let Some((shards, domain)) = fullest_domain(fleet)
+        && shards > f
+    {
+        warnings.push(format!(
+            "The cluster can't survive losing the failure domain {domain}: it holds {shards} of the \
+             {n} shards, and only {f} may fail. It takes at least {} domains of like size.",
+            n.div_ceil(f)
+        ));
     }
     let stuck: Vec<_> =
         fleet.nodes().filter(|(_, m)| m.stuck && !m.is_dead()).map(|n| n.0).collect();
@@ -68,6 +76,18 @@ pub fn about(fleet: &Fleet, margin: i64, nodes_can_fail: usize) -> Vec<String> {
         warnings.push(format!("Writes fail on {}. Check the disks.", names(fleet, &stuck)));
     }
     warnings
+}
+
+/// The most shards of one volume that any failure domain holds, and which that is.
+fn fullest_domain(fleet: &Fleet) -> Option<(usize, &str)> {
+    let count = |volume| {
+        let mut shards = BTreeMap::<&str, usize>::new();
+        for seat in fleet.seats(volume) {
+            *shards.entry(&fleet.member(seat.holder).profile.domain).or_default() += 1;
+        }
+        shards.into_iter().map(|(domain, shards)| (shards, domain))
+    };
+    fleet.volumes().flat_map(count).max()
 }
 
 pub fn names(fleet: &Fleet, nodes: &[NodeId]) -> String {

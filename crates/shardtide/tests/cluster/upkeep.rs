@@ -88,6 +88,17 @@ fn status_warns_of_a_fleet_that_cannot_be_planned_for() {
     warns("can't be planned: with 4 nodes left");
 }
 
+#[test]
+fn status_warns_of_a_rack_that_cannot_be_lost_until_there_are_enough() {
+    let cluster = Cluster::up("--nodes 5 --rack-size 2 --shards 8 --tolerate 2");
+    let warnings = cluster.status().warnings;
+    assert!(warnings.len() == 1 && warnings[0].contains("failure domain rack-"), "{warnings:?}");
+
+    cluster.add(3);
+    cluster.change();
+    assert_eq!(cluster.status().warnings, [""; 0]);
+}
+
 /// As docs/operating.md says: one process at a time, and a gateway only when the load balancer
 /// has left it.
 #[test]
