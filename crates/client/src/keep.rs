@@ -65,6 +65,7 @@ impl Staged {
         let Staged { id, multipart, .. } = self;
         let mut twin = Twin::Unexamined;
         loop {
+            self.check_earlier().await?;
             let stripes = [&self.earlier[..], &[self.quorum.stripe.id]].concat();
             let source =
                 Source { stripes, upload: self.claim.id, multipart, last: self.quorum, twin };
@@ -81,6 +82,16 @@ impl Staged {
             }
             self.quorum = self.last.reach_quorum().await?;
         }
+    }
+
+    /// A slow upload may have outlasted a loss. Nearly every upload passes here, so it goes by
+    /// the margin, and not by doubt, which any large change raises.
+    async fn check_earlier(&self) -> Result<()> {
+        let at_risk = !self.earlier.is_empty() && self.client.view()?.fleet.margin() < 0;
+        if at_risk && !self.client.lost_among(&self.earlier).await?.is_empty() {
+            return Err(Error::unavailable("some of the upload was lost after it had been saved"));
+        }
+        Ok(())
     }
 
     /// Keeps it by a hold in a token's name. Gives its certificate, and whether it is new.

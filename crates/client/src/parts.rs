@@ -44,7 +44,7 @@ impl Client {
         Ok(PartUpload { client, multipart, number, size, hasher, upload })
     }
 
-    /// An upload and all its parts, in order.
+    /// An upload and its surviving parts, in order.
     pub async fn parts(&self, id: MultipartId) -> Result<(Multipart, Vec<Part>)> {
         let mut parts: Vec<Part> = vec![];
         loop {
@@ -53,9 +53,22 @@ impl Client {
             let last = page.len() < PAGE;
             parts.extend(page);
             if last {
-                return Ok((multipart, parts));
+                return Ok((multipart, self.surviving(parts).await?));
             }
         }
+    }
+
+    /// Leaves out the parts that have been lost, so that the editor sends them again.
+    pub async fn surviving(&self, mut parts: Vec<Part>) -> Result<Vec<Part>> {
+        let fleet = self.refresh_view().await?.fleet;
+        let stripes = parts.iter().flat_map(|part| &part.stripes).map(|s| s.stripe.id);
+        let lost = self.lost_among(&Vec::from_iter(stripes)).await?;
+        // None could be sent now in any case, and they may come back with their nodes.
+        if !lost.is_empty() && fleet.most_shards_with(|_, m| m.is_dead()) > fleet.code.tolerance() {
+            return Err(Error::unavailable("too many of the nodes that have the parts are away"));
+        }
+        parts.retain(|part| !part.stripes.iter().any(|s| lost.contains(&s.stripe.id)));
+        Ok(parts)
     }
 
     /// Works out the content ID of these parts, and saves the manifest that makes them a blob.

@@ -62,7 +62,8 @@ pub async fn drop_hold(
 
 /// Hold a blob that exists
 ///
-/// This restores one that is in its grace period.
+/// This restores one that is in its grace period. It works while the blob's nodes are away, so it
+/// doesn't show that the blob can be read: its health does.
 #[utoipa::path(
     put, path = "/v1/blobs/{id}/hold", params(("id" = ContentId, Path)),
     responses((status = 200, body = Standing)),

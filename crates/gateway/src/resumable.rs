@@ -67,6 +67,8 @@ pub async fn save_part(
 }
 
 /// See which parts of a blob this token has saved
+///
+/// Any that the nodes have lost since are left out.
 #[utoipa::path(
     get, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
     responses((status = 200, body = [SavedPart])),
@@ -91,7 +93,8 @@ pub struct Finish {
 
 /// Make a blob of the parts, and hold it
 ///
-/// If they don't hash to the ID, the answer is 400 and they are dropped.
+/// If one is missing or has been lost, the answer is 409. If they don't hash to the ID, it is 400
+/// and they are dropped.
 #[utoipa::path(
     post, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
     responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),

@@ -138,7 +138,7 @@ impl Archive {
         let last = parts.last().map_or(after, |part| part.number);
         let beyond = GetMultipart { id, after: last, limit: 1 };
         let truncated = parts.len() == limit && !self.client.ask(&beyond).await?.1.is_empty();
-        let parts = parts.into_iter().map(|found| {
+        let parts = self.client.surviving(parts).await?.into_iter().map(|found| {
             let mut part = Part {
                 part_number: Some(found.number as i32),
                 size: Some(found.size as i64),

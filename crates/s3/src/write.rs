@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use futures::{StreamExt, stream};
 use protocol::catalog::{
     self, DeleteObjects, Denial, Expect, GetBucket, GetObject, Keep, Keeper, Name, Naming, PAGE,
+    Twin,
 };
 use s3s::{S3Request, S3Response, dto::*};
 
@@ -79,6 +80,10 @@ impl Archive {
                 != source.checksum.as_ref().map(|c| c.algorithm)
         {
             fail!(NotImplemented, "a copy keeps the checksum of its source");
+        }
+
+        if let Twin::Lost(_) = self.client.examine(source.blob).await? {
+            fail!(ServiceUnavailable, "too few nodes have the source's bytes");
         }
 
         // Or it would bring back the old bytes, if a put or a delete has come in between.

@@ -185,6 +185,7 @@ pub async fn send(request: RequestBuilder) -> Result<Response> {
     let why = response.json().await.map_or(status.to_string(), |Problem { detail }| detail);
     Err(match status {
         StatusCode::NOT_FOUND | StatusCode::GONE => Failure::NotFound(why).into(),
+        StatusCode::CONFLICT => Failure::Conflict(why).into(),
         // The last two come from a load balancer whose gateway has gone.
         StatusCode::SERVICE_UNAVAILABLE | StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => {
             later(why)

@@ -5,7 +5,7 @@ use protocol::Refusal;
 pub const EXIT_CODES: &str =
     "Exit codes: 0 done, 1 failed, 2 bad usage, 3 not found, 75 try again later.";
 
-/// Any other error exits with 1.
+/// A conflict exits with 1, as any other error does.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error("{0}")]
@@ -14,6 +14,8 @@ pub enum Failure {
     NotFound(String),
     #[error("{0}")]
     Later(String),
+    #[error("{0}")]
+    Conflict(String),
 }
 
 pub fn usage(why: impl ToString) -> anyhow::Error {
@@ -31,6 +33,10 @@ pub fn may_pass(error: &anyhow::Error) -> bool {
 
 pub fn is_not_found(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Failure::NotFound(_)))
+}
+
+pub fn is_conflict(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::Conflict(_)))
 }
 
 /// Reports an error on one line, which is how `local` finds it in a child's log.

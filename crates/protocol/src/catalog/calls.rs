@@ -23,7 +23,7 @@ pub enum Denial {
     NoSuchKey,
     #[error("there is no such upload: it has been completed or aborted, or has expired")]
     NoSuchUpload,
-    #[error("a part is missing, or has been replaced")]
+    #[error("a part is missing, or has been replaced or lost")]
     NoSuchPart,
     #[error("the bucket exists")]
     BucketExists,

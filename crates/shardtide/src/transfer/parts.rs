@@ -23,7 +23,7 @@ use serde_json::json;
 use super::CHUNK;
 use crate::{
     api::{Api, Gateway, send},
-    failure::is_not_found,
+    failure::{is_conflict, is_not_found},
 };
 
 /// The most that an interruption loses of each request. It fits in one stripe.
@@ -38,7 +38,10 @@ pub async fn upload(api: &Api, file: File, size: u64, bar: &ProgressBar) -> Resu
     if let Some(saved) = hold(api, id).await? {
         return Ok(saved);
     }
-    let saved = match (Upload { api, file, size, id, bar }).resume().await {
+    let upload = Upload { api, file, size, id, bar };
+    let saved = match upload.resume().await {
+        // Some parts were lost while the others were being sent.
+        Err(error) if is_conflict(&error) => upload.resume().await?,
         // The upload is over: an answer was lost, or the same file was being put twice.
         Err(error) if is_not_found(&error) => hold(api, id).await?.ok_or(error)?,
         saved => saved?,
@@ -53,7 +56,6 @@ async fn hash(file: Arc<File>, size: u64, bar: ProgressBar) -> Result<ContentId>
         let mut hasher = blake3::Hasher::new();
         (&*file).rewind()?;
         hasher.update_reader(bar.wrap_read(&*file).take(size))?;
-        bar.reset();
         Ok(ContentId(hasher.finalize().into()))
     };
     tokio::task::spawn_blocking(hash).await?
@@ -84,6 +86,7 @@ impl Upload<'_> {
     async fn resume(&self) -> Result<Saved> {
         let path = format!("/v1/uploads/{}", self.id);
         let saved: Vec<SavedPart> = self.api.get(&path).await?;
+        self.bar.reset();
         let len = self.size.div_ceil(Multipart::MOST_PARTS.into()).next_multiple_of(PART);
         let starts = (0..self.size).step_by(len as usize);
         let parts = (1..).zip(starts.map(|start| start..self.size.min(start + len)));

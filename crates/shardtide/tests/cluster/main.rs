@@ -16,6 +16,7 @@ mod failover;
 mod failures;
 mod handoff;
 mod healing;
+mod lost_bytes;
 mod lost_ledger;
 mod openapi;
 mod operating;

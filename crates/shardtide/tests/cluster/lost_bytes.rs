@@ -1,0 +1,212 @@
+//! Beyond f bytes are lost, and nobody may then be told that they are safe.
+
+use std::{
+    fs,
+    io::{self, BufRead, BufReader, Write},
+    process::Stdio,
+    thread,
+};
+
+use protocol::{catalog::SavedPart, report::NodeState};
+use reqwest::{
+    Method,
+    blocking::{Body, Response},
+};
+use serde_json::json;
+
+use crate::harness::{Blob, Cluster, Running, assert_try_later, eventually, nodes, shell};
+
+/// As `put` cuts them.
+const PART: usize = 16 << 20;
+
+/// Empties the first nodes, and has them rejoin. Three leave every stripe readable, and eight none.
+fn empty(cluster: &Cluster, count: usize) {
+    cluster.operate("repair-rate 20KB").ok();
+    cluster.wipe(&nodes(0..count));
+    cluster.start(&nodes(0..count));
+    eventually("it is known", || cluster.status().margin_shards <= 100 - 50 * count as i64);
+}
+
+/// A resumable upload of three parts, whose file is `master`.
+struct Upload<'a> {
+    cluster: &'a Cluster,
+    blob: Blob,
+}
+
+impl Upload<'_> {
+    fn new(cluster: &Cluster) -> Upload<'_> {
+        let blob = Blob::random(3 * PART);
+        fs::write(cluster.path("master"), blob.bytes()).unwrap();
+        Upload { cluster, blob }
+    }
+
+    fn path(&self) -> String {
+        format!("/v1/uploads/{}", self.blob.id)
+    }
+
+    fn send(&self, number: usize) {
+        let request = self.cluster.request(Method::PUT, &format!("{}/parts/{number}", self.path()));
+        let bytes = self.blob.bytes()[(number - 1) * PART..][..PART].to_vec();
+        assert_eq!(request.body(bytes).send().unwrap().status(), 204);
+    }
+
+    fn list(&self) -> Response {
+        self.cluster.request(Method::GET, &self.path()).send().unwrap()
+    }
+
+    fn listed(&self) -> Vec<u32> {
+        self.list().json::<Vec<SavedPart>>().unwrap().iter().map(|part| part.number).collect()
+    }
+
+    fn finish(&self) -> Response {
+        self.cluster.request(Method::POST, &self.path()).json(&json!({"parts": 3})).send().unwrap()
+    }
+}
+
+/// Runs a script that has these words for the objects of one bucket, and never retries.
+#[track_caller]
+fn s3(cluster: &Cluster, script: &str) -> String {
+    let words = r#"
+        export AWS_MAX_ATTEMPTS=1
+        begin() { aws s3api create-multipart-upload --bucket reels --key whole \
+            --query UploadId --output text > upload; }
+        upload() { aws s3api "$@" --bucket reels --key whole --upload-id $(<upload); }
+        send() { head -c 10M /dev/urandom > part$1
+            upload upload-part --part-number $1 --body part$1 --query ETag --output text > etag$1; }
+        listed() { upload list-parts --query 'Parts[].PartNumber' --output text | xargs; }
+        finish() { upload complete-multipart-upload --multipart-upload \
+            "Parts=[{PartNumber=1,ETag=$(<etag1)},{PartNumber=2,ETag=$(<etag2)}]"; }
+        copy() { aws s3api copy-object --copy-source reels/$1 --bucket reels --key $2; }
+        refused() { if "${@:2}" 2> why; then exit 1; fi; grep "($1)" why; }
+    "#;
+    shell(cluster, &format!("{words}{script}"))
+}
+
+#[test]
+fn parts_that_were_lost_are_neither_listed_nor_certified() {
+    let cluster = Cluster::up("");
+    let upload = Upload::new(&cluster);
+    upload.send(1);
+    upload.send(2);
+    empty(&cluster, 3);
+    upload.send(3);
+    assert_eq!(upload.listed(), [1, 2, 3], "they can be read");
+
+    cluster.kill(&nodes(12..20));
+    cluster.await_state(&nodes(12..20), NodeState::Dead);
+    assert_try_later(upload.finish());
+    cluster.start(&nodes(12..20));
+    cluster.await_state(&nodes(12..20), NodeState::Active);
+    assert_eq!(upload.listed(), [1, 2, 3], "they were only away");
+
+    empty(&cluster, 8);
+    upload.send(3);
+    assert_eq!(upload.finish().status(), 409);
+    assert_eq!(cluster.get(&upload.blob).status(), 404);
+    assert_eq!(upload.listed(), [3]);
+    assert_eq!(cluster.run("put master").ok().trim(), upload.blob.id);
+    cluster.read_back(&[upload.blob]);
+}
+
+#[test]
+fn put_sends_again_what_is_lost_while_it_runs() {
+    let cluster = Cluster::up("");
+    let upload = Upload::new(&cluster);
+    upload.send(1);
+    // Meanwhile it can learn that the first part is there, but can't save the others.
+    cluster.kill(&nodes(17..20));
+    cluster.await_state(&nodes(17..20), NodeState::Dead);
+    eventually("the part is listed", || upload.list().status() == 200);
+    let mut put = cluster.command("put master");
+    let mut put = Running::of(put.stdout(Stdio::null()).stderr(Stdio::piped()));
+    let mut said = BufReader::new(put.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.next().unwrap().contains("can't be written"));
+
+    empty(&cluster, 8);
+    cluster.start(&nodes(17..20));
+    let said = Vec::from_iter(said);
+    assert!(put.0.wait().unwrap().success(), "{said:?}");
+    cluster.read_back(&[upload.blob]);
+}
+
+#[test]
+fn an_upload_that_outlasts_a_loss_is_not_certified() {
+    let cluster = Cluster::up("");
+    let (blob, written) = (Blob::random(Blob::stripe() + 2_000_000), "sliver_written_bytes");
+    let bytes = blob.bytes();
+    let (early, late) = bytes.split_at(Blob::stripe() + 1_000_000);
+    let (body, mut editor) = io::pipe().unwrap();
+    let put = cluster.request(Method::PUT, "/v1/blobs").body(Body::new(body));
+    let put = thread::spawn(|| put.send().unwrap());
+    editor.write_all(early).unwrap();
+    let has_it = |name: &String| cluster.count(name, written, "upload") > 0;
+    eventually("the first stripe is saved", || nodes(0..20).iter().all(has_it));
+
+    empty(&cluster, 8);
+    editor.write_all(late).unwrap();
+    drop(editor);
+    assert_try_later(put.join().unwrap());
+    assert_eq!(cluster.get(&blob).status(), 404);
+    cluster.put(&blob);
+    cluster.read_back(&[blob]);
+}
+
+#[test]
+fn s3_asks_again_for_parts_that_were_lost() {
+    let cluster = Cluster::up("");
+    s3(&cluster, "aws s3 mb s3://reels; begin; send 1; send 2");
+    empty(&cluster, 8);
+    let script = "
+        refused InvalidPart finish
+        send 2
+        refused InvalidPart finish
+        test \"$(listed)\" = 2
+        send 1
+        finish
+        aws s3 cp s3://reels/whole - | cmp - <(cat part1 part2)";
+    s3(&cluster, script);
+}
+
+#[test]
+fn a_lost_blob_can_be_held_but_not_copied() {
+    let cluster = Cluster::up("");
+    let blob = Blob::random(10_000_000);
+    fs::write(cluster.path("master"), blob.bytes()).unwrap();
+    let put = "aws s3api put-object --bucket reels --key master --body master";
+    s3(&cluster, &format!("aws s3 mb s3://reels; {put}"));
+    empty(&cluster, 3);
+    s3(&cluster, "copy master early");
+
+    empty(&cluster, 8);
+    let script = "
+        echo sound | aws s3 cp - s3://reels/old
+        refused ServiceUnavailable copy master old
+        test $(aws s3 cp s3://reels/old -) = sound
+        begin
+        refused ServiceUnavailable upload upload-part-copy --part-number 1 --copy-source reels/master";
+    s3(&cluster, script);
+    assert!(cluster.run(&format!("restore {}", blob.id)).ok().contains("held by"));
+    s3(&cluster, &format!("{put}; copy master late; aws s3 cp s3://reels/late - | cmp - master"));
+}
+
+/// Such a change puts every volume in doubt, so the nodes are asked.
+#[test]
+fn within_f_parts_and_copies_get_through_a_large_change() {
+    let cluster = Cluster::up("");
+    let (mut blobs, upload) = (cluster.fill(), Upload::new(&cluster));
+    (1..=3).for_each(|number| upload.send(number));
+    s3(&cluster, "aws s3 mb s3://reels; begin; send 1; send 2");
+    cluster.replace(&nodes(0..8));
+    cluster.under_load(&mut blobs, |traffic| {
+        cluster.begin_held_change();
+        cluster.kill(&nodes(0..1));
+        cluster.freeze(&nodes(19..20));
+        assert_eq!(upload.listed(), [1, 2, 3]);
+        assert_eq!(upload.finish().status(), 201);
+        s3(&cluster, "test \"$(listed)\" = '1 2'; finish; copy whole again");
+        traffic.go_on();
+        cluster.let_finish();
+    });
+    cluster.read_back(&[upload.blob]);
+    s3(&cluster, "aws s3 cp s3://reels/again - | cmp - <(cat part1 part2)");
+}
