@@ -1,5 +1,7 @@
 //! Failures that scripts tell apart, and their exit codes.
 
+use std::io::{self, Write};
+
 use protocol::Refusal;
 
 pub const EXIT_CODES: &str =
@@ -42,7 +44,8 @@ pub fn is_conflict(error: &anyhow::Error) -> bool {
 /// Reports an error on one line, which is how `local` finds it in a child's log.
 pub fn exit_code(outcome: anyhow::Result<()>) -> i32 {
     let Err(error) = outcome else { return 0 };
-    eprintln!("error: {error:#}");
+    // If the log's disk is full, the code is all that can be said, and a panic would change it.
+    writeln!(io::stderr(), "error: {error:#}").ok();
     match error.downcast_ref() {
         Some(Failure::Usage(_)) => 2,
         Some(Failure::NotFound(_)) => 3,

@@ -308,8 +308,9 @@ impl Folder {
 
     /// A file that only its owner can read, and that has no name yet.
     fn draft(&self, contents: &[u8]) -> Result<NamedTempFile> {
-        let mut file = NamedTempFile::new_in(&self.dir)?;
-        file.write_all(contents)?;
+        let unwritable = || format!("can't write in {}", self.dir.display());
+        let mut file = NamedTempFile::new_in(&self.dir).with_context(unwritable)?;
+        file.as_file_mut().write_all(contents).with_context(unwritable)?;
         Ok(file)
     }
 

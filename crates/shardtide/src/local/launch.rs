@@ -3,8 +3,8 @@
 use std::{
     env,
     fs::{self, File},
-    path::PathBuf,
-    process::Stdio,
+    path::{Path, PathBuf},
+    process::{ExitStatus, Stdio},
     time::Duration,
 };
 
@@ -33,7 +33,13 @@ pub async fn launch(folder: &mut Folder, indices: &[usize]) -> Result<Starting> 
     };
     let spawned = spawned.await;
     // Even after a failure, or `local down` would miss what did start.
-    folder.save()?;
+    if let Err(error) = folder.save() {
+        // No later command could find them, and they would keep their folders and their ports.
+        for (_, child) in &mut children {
+            child.kill().await?;
+        }
+        return Err(error);
+    }
     spawned?;
     let describe =
         |(index, child)| (folder.process(index).name.clone(), folder.log_file(index), child);
@@ -50,14 +56,13 @@ impl Starting {
         let mut launched = Launched::default();
         for (name, log, mut child) in self.0 {
             let mut announcement = child.stdout.take().expect("it is piped");
-            let last_words = || format!("{name}: {}", last_line(log));
             match timeout_at(give_up, announcement.read_u8()).await {
                 Ok(Ok(_)) => {}
                 Ok(Err(_)) => {
-                    child.wait().await?;
-                    launched.ended.push(last_words());
+                    let status = child.wait().await?;
+                    launched.ended.push(format!("{name}: {}", why_it_ended(status, &log)));
                 }
-                Err(_) => launched.slow.push(last_words()),
+                Err(_) => launched.slow.push(format!("{name}: {}", last_line(&log))),
             }
         }
         Ok(launched)
@@ -82,10 +87,22 @@ async fn spawn(folder: &mut Folder, index: usize) -> Result<Child> {
     Ok(child)
 }
 
-fn last_line(log: PathBuf) -> String {
-    let text = fs::read(&log).unwrap_or_default();
+fn why_it_ended(status: ExitStatus, log: &Path) -> String {
+    let line = last_line(log);
+    match line.strip_prefix("error: ") {
+        Some(error) => error.into(),
+        // It had an error to report, so that line is from before.
+        None if status.code() == Some(1) => {
+            format!("it couldn't write why to {}; is the disk full?", log.display())
+        }
+        None => line,
+    }
+}
+
+fn last_line(log: &Path) -> String {
+    let text = fs::read(log).unwrap_or_default();
     match String::from_utf8_lossy(&text).lines().next_back() {
-        Some(line) => line.trim_start_matches("error: ").into(),
+        Some(line) => line.into(),
         None => format!("{} is empty", log.display()),
     }
 }
@@ -118,5 +135,23 @@ fn complain(what: &str, processes: &[String]) -> Result<()> {
             let named = many[..many.len().min(NAMED)].join("\n  ");
             bail!("{what}: {} processes, among them\n  {named}", many.len())
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn an_old_line_is_not_given_as_the_error_that_a_full_log_could_not_take() {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let why = |text| {
+            fs::write(&log, text).unwrap();
+            why_it_ended(ExitStatus::from_raw(1 << 8), log.path())
+        };
+        assert_eq!(why("INFO stopping\nerror: the port is taken\n"), "the port is taken");
+        assert!(why("INFO stopping\n").ends_with("is the disk full?"));
     }
 }

@@ -48,6 +48,8 @@ impl Service {
         // `s3s` logs a client's every mistake, even a missing key, as an error.
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,s3s=off".into());
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        // A line that can't be written is dropped. Complaining of it, to the same file, would panic.
+        let log = log.log_internal_errors(false);
         match self.log_json {
             true => log.json().flatten_event(true).init(),
             false => log.with_ansi(io::stderr().is_terminal()).init(),

@@ -14,6 +14,7 @@ mod console;
 mod deletion;
 mod failover;
 mod failures;
+mod full_disk;
 mod handoff;
 mod healing;
 mod lost_bytes;
