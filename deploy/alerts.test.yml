@@ -81,7 +81,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: n1 }
             exp_annotations:
-              summary: A node's disk takes no writes. Free some space, or retire the node.
+              summary: A node's disk takes no writes, or hangs. Free some space, or retire the node.
       - { eval_time: 4m, alertname: ShardtideScrubOverdue }
       - eval_time: 8m
         alertname: ShardtideScrubOverdue

@@ -48,7 +48,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: A node's disk takes no writes. Free some space, or retire the node.
+          summary: A node's disk takes no writes, or hangs. Free some space, or retire the node.
 
       - alert: ShardtideScrubOverdue
         expr: shardtide_scrub_age_seconds > 45 * 86400

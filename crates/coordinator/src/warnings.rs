@@ -73,7 +73,8 @@ pub fn about(fleet: &Fleet, margin: i64, nodes_can_fail: usize) -> Vec<String> {
     let stuck: Vec<_> =
         fleet.nodes().filter(|(_, m)| m.stuck && !m.is_dead()).map(|n| n.0).collect();
     if !stuck.is_empty() {
-        warnings.push(format!("Writes fail on {}. Check the disks.", names(fleet, &stuck)));
+        let stuck = names(fleet, &stuck);
+        warnings.push(format!("Writes fail on {stuck}, or reads hang. Check the disks."));
     }
     warnings
 }

@@ -27,7 +27,7 @@ function describe(node) {
     `${node.name}, at ${node.address} in ${node.domain}`,
     `${node.state}; ${count(node.shards, "shard")}; ${size(node.stored_bytes)} of ${size(node.capacity)}`,
     node.unready_slices > 0 && `${count(node.unready_slices, "slice")} unready`,
-    node.stuck && "its disk takes no writes",
+    node.stuck && "its disk takes no writes, or hangs",
     node.dead_seconds !== null && `dead for ${time(node.dead_seconds)}`,
     node.maintenance_seconds !== null && `maintenance ends in ${time(node.maintenance_seconds)}`,
   ].filter(Boolean).join("\n");

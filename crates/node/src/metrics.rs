@@ -79,7 +79,7 @@ impl Node {
         sink.gauge("stored_bytes", "Slivers on this node", stats.stored_bytes as f64);
         sink.gauge("capacity_bytes", "What this node may store", self.profile.capacity as f64);
         sink.gauge("owed_slivers", "Slivers to fetch before it is ready", owed as f64);
-        sink.gauge("stuck", "Whether its disk takes no writes", u8::from(readiness.stuck).into());
+        sink.gauge("stuck", "Whether writes fail or reads hang", u8::from(readiness.stuck).into());
         sink.gauge(
             "scrub_age_seconds",
             "Since a pass ended, or the start",

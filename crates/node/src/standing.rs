@@ -13,7 +13,7 @@ use protocol::{
 use store::Store;
 use tokio::time::Instant;
 
-use crate::Node;
+use crate::{Node, watchdog::READ_HUNG_AFTER};
 
 /// A disk that has failed a write counts as stuck until one works, or for this long.
 const STUCK_FOR: Duration = Duration::from_secs(30);
@@ -110,7 +110,8 @@ impl Node {
             }
         }
         let failed = standing.write_failed.is_some_and(|when| when.elapsed() < STUCK_FOR);
-        let stuck = failed || self.uploads.check().is_err();
+        let hung = self.uploads.check().is_err() || self.store.longest_read() >= READ_HUNG_AFTER;
+        let stuck = failed || hung;
         (Readiness { epoch: standing.duties.epoch, unready, stuck }, slivers)
     }
 }

@@ -8,17 +8,21 @@ use std::{io, ops::Range, sync::Arc, time::Duration};
 use client::Client;
 use node::Node;
 use protocol::{
+    Axis, ContentId, Shard,
     report::Fsck,
     to_coordinator::{GetStatus, Retire},
+    to_node::Fetch,
 };
 use rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
 use store::{Cache, Disk, File, OsDisk};
 use tokio::{
-    sync::{OwnedRwLockWriteGuard, RwLock},
+    sync::{OwnedRwLockWriteGuard, RwLock, oneshot},
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 use wire::Network;
+
+static BLOB: [u8; 100_000] = [7; _];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Io {
@@ -71,6 +75,9 @@ impl Disk for Gated<OsDisk> {
 
 impl File for Gated<Arc<dyn File>> {
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<bytes::Bytes> {
+        if self.gated == Io::Read && cache == Cache::Only {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         self.pass(Io::Read)?;
         self.inner.read(offset, len, cache)
     }
@@ -129,6 +136,7 @@ async fn fsck_ends_and_counts_a_hung_disk_as_empty() {
     with_a_sick_leaver(Io::Read, Some, async |client| {
         let found = timeout(Duration::from_secs(60), client.fsck()).await.expect("it ends");
         assert_eq!(found.unwrap(), Fsck { blobs: 1, degraded: 1, unreadable: 0 });
+        await_margin(client, 0).await;
     })
     .await;
 }
@@ -152,12 +160,53 @@ async fn a_node_whose_syncs_hang_says_so_and_can_be_replaced() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_node_whose_reads_hang_counts_against_f_until_they_end() {
+    let (keep, kept) = oneshot::channel();
+    let hang = |locked| keep.send(locked).err();
+    with_a_sick_leaver(Io::Read, hang, async |client| {
+        await_margin(client, 1).await;
+        assert!(!fetch_from_leaver(client, 1).await);
+        await_margin(client, 0).await;
+        assert!(client.call(&GetStatus).await.unwrap().nodes[0].stuck);
+        drop(kept);
+        await_margin(client, 1).await;
+        assert!(fetch_from_leaver(client, 1).await);
+    })
+    .await;
+}
+
+/// A call for many reads is overdue for longer than a disk may hang, but each of them ends.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_node_whose_reads_are_only_slow_does_not_count_against_f() {
+    let slow_down = |mut locked: Locked| {
+        tokio::spawn(async move {
+            loop {
+                sleep(Duration::from_secs(5)).await;
+                // Queues behind the reads that are waiting, and ahead of the next.
+                let again = Locked::rwlock(&locked).clone().write_owned();
+                (locked, ()) = futures::join!(again, async move { drop(locked) });
+            }
+        });
+        None
+    };
+    with_a_sick_leaver(Io::Read, slow_down, async |client| {
+        await_margin(client, 1).await;
+        assert!(!fetch_from_leaver(client, 9).await, "the call was to be overdue");
+        while !fetch_from_leaver(client, 1).await {
+            assert_eq!(client.call(&GetStatus).await.unwrap().nodes_can_fail, 1);
+            sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+}
+
 type Locked = OwnedRwLockWriteGuard<bool>;
 
 /// Saves a blob, sickens the disk of the node called `leaver`, and starts one to succeed it.
 async fn with_a_sick_leaver(
     gated: Io,
-    sicken: fn(Locked) -> Option<Locked>,
+    sicken: impl FnOnce(Locked) -> Option<Locked>,
     then: impl AsyncFnOnce(&Arc<Client>),
 ) {
     let (dir, secrets) = (tempfile::tempdir().unwrap(), SECRET.into());
@@ -184,7 +233,7 @@ async fn with_a_sick_leaver(
     });
     client.call(&ADVANCE).await.unwrap();
     client.refresh_view().await.unwrap();
-    save(&client, vec![7; 100_000]).await;
+    save(&client, BLOB.into()).await;
     while client.fsck().await.unwrap().degraded > 0 {}
 
     let _hung = sicken(leavers_gate.write_owned().await);
@@ -196,6 +245,25 @@ async fn save(client: &Arc<Client>, bytes: Vec<u8>) {
     let mut upload = client.upload().await.unwrap();
     upload.write(bytes.into()).await.unwrap();
     upload.stage(None).await.unwrap().hold("editor".into()).await.unwrap();
+}
+
+/// Makes the leaver read a sliver so many times in one call. Says whether it answered.
+async fn fetch_from_leaver(client: &Arc<Client>, times: usize) -> bool {
+    let id = ContentId(*blake3::hash(&BLOB).as_bytes());
+    let stripe = client.find(id).await.unwrap().stripes[0].stripe;
+    let wanted = vec![(stripe, Vec::from_iter((0..4).map(Shard))); times];
+    let address = &client.call(&GetStatus).await.unwrap().nodes[0].address;
+    let leaver = Network::new(&SECRET.into()).peer(address);
+    leaver.call(&Fetch { axis: Axis::Primary, wanted }).await.is_ok()
+}
+
+async fn await_margin(client: &Client, nodes_can_fail: usize) {
+    let reached = async {
+        while client.call(&GetStatus).await.unwrap().nodes_can_fail != nodes_can_fail {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), reached).await.expect("`status` gives the true margin");
 }
 
 async fn hand_over(client: &Arc<Client>) {

@@ -98,7 +98,7 @@ pub struct NodeStatus {
     pub unready_slices: usize,
     /// It has been told to retire.
     pub leaving: bool,
-    /// Its disk takes no writes.
+    /// Its disk takes no writes, or hangs on a read.
     pub stuck: bool,
     /// How long it has counted as gone, retired or not.
     pub dead_seconds: Option<u64>,

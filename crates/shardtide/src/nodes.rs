@@ -64,7 +64,7 @@ pub struct Filter {
     /// Only those in these states
     #[arg(long = "state", value_name = "STATE", value_delimiter = ',', value_parser = states())]
     states: Vec<NodeState>,
-    /// Only those that hold shards and are dead, can't write, or have slivers to fetch
+    /// Only those that hold shards and are dead, have a stuck disk, or have slivers to fetch
     #[arg(long)]
     unready: bool,
 }
@@ -117,7 +117,7 @@ fn note(node: &NodeStatus) -> String {
     let notes = [
         node.dead_seconds.map(|seconds| format!("dead for {}", time(seconds as f64))),
         node.maintenance_seconds.map(|left| format!("maintenance ends in {}", time(left as f64))),
-        node.stuck.then(|| "can't write".into()),
+        node.stuck.then(|| "disk stuck".into()),
         (node.leaving && node.state == NodeState::Dead).then(|| "leaving".into()),
         (node.unready_slices > 0).then(|| format!("{} slices unready", node.unready_slices)),
     ];

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::{Shard, Slice, Volume};
 
-use crate::disk::{Cache, Disk, File, empty_if_lost};
+use crate::{
+    disk::{Cache, Disk, File, empty_if_lost},
+    stopwatch::Stopwatch,
+};
 
 /// Enough for every slice of a node and its newest segments, well within the usual limit of 1,024.
 const OPEN_FILES: usize = 256;
@@ -55,13 +58,14 @@ impl Name {
 
 pub struct Folder {
     pub disk: Box<dyn Disk>,
+    pub reads: Stopwatch,
     /// Locked across opening and deleting, so that it never holds a file that we have deleted.
     open: Mutex<HashMap<Name, Arc<dyn File>>>,
 }
 
 impl Folder {
     pub fn new(disk: impl Disk) -> Folder {
-        Folder { disk: Box::new(disk), open: Mutex::default() }
+        Folder { disk: Box::new(disk), reads: Stopwatch::default(), open: Mutex::default() }
     }
 
     /// Our files. Others, such as `lost+found`, are left alone.
@@ -85,9 +89,11 @@ impl Folder {
 
     /// Bytes that are missing or unreadable are left out, for the caller's checksum to notice.
     pub fn read(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
-        let file =
-            if cache == Cache::Only { self.get_at_once(name) } else { self.get(name, false) };
-        empty_if_lost(file.and_then(|file| file.read(offset, len, cache)))
+        let read = |file: Arc<dyn File>| file.read(offset, len, cache);
+        empty_if_lost(match cache {
+            Cache::Only => self.get_at_once(name).and_then(read),
+            _ => self.reads.time(|| self.get(name, false).and_then(read)),
+        })
     }
 
     pub fn delete(&self, name: Name) -> io::Result<()> {

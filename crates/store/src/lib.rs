@@ -28,11 +28,12 @@ mod register;
 mod reserve;
 mod scrub;
 mod stats;
+mod stopwatch;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::{io, sync::Arc, thread};
+use std::{io, sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
 use protocol::{Axis, Purpose, Shard, Slice, Stripe, StripeSet, Witness};
@@ -220,6 +221,12 @@ impl Store {
 
     pub fn stats(&self) -> Stats {
         self.0.shared.counters.stats(self.0.shared.index.stored_bytes())
+    }
+
+    /// How long the oldest read that is under way has waited for the disk. That is one read of
+    /// one file, however many a call makes, and however long it waited for a thread.
+    pub fn longest_read(&self) -> Duration {
+        self.0.shared.folder.reads.longest()
     }
 
     /// The size of the file system.

@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use crate::{
     Store,
     disk::{BLOCK, Cache, File, empty_if_lost},
-    folder::Name,
+    folder::{Folder, Name},
     index::{Key, Lookup},
     read::Reader,
     record::{Position, Record},
@@ -49,9 +49,10 @@ impl Scrub {
     }
 
     fn begin(&self, segment: u32) -> Option<Walk> {
-        let file = self.store.0.shared.folder.open(Name::Segment(segment)).ok()??;
+        let folder = self.store.0.shared.folder.clone();
+        let file = folder.open(Name::Segment(segment)).ok()??;
         let size = file.size().ok()?;
-        let window = Window { file, len: self.read_len, asked: 0..0, bytes: Bytes::new() };
+        let window = Window { folder, file, len: self.read_len, asked: 0..0, bytes: Bytes::new() };
         Some(Walk { segment, left: 0..size, window })
     }
 
@@ -151,6 +152,7 @@ impl Walk {
 
 /// The stretch of a file that was read last.
 struct Window {
+    folder: Arc<Folder>,
     file: Arc<dyn File>,
     len: usize,
     asked: Range<u64>,
@@ -162,7 +164,8 @@ impl Window {
     fn read(&mut self, wanted: Range<u64>) -> io::Result<Bytes> {
         if wanted.start < self.asked.start || wanted.end > self.asked.end {
             let len = self.len.max((wanted.end - wanted.start) as usize);
-            self.bytes = empty_if_lost(self.file.read(wanted.start, len, Cache::Bypass))?;
+            let read = || self.file.read(wanted.start, len, Cache::Bypass);
+            self.bytes = empty_if_lost(self.folder.reads.time(read))?;
             self.asked = wanted.start..wanted.start + len as u64;
         }
         let at = |offset| self.bytes.len().min((offset - self.asked.start) as usize);

@@ -48,7 +48,7 @@ pub struct Readiness {
     pub epoch: Epoch,
     /// Held slices that lack a stripe certified before the epoch began. In order.
     pub unready: Vec<Slice>,
-    /// Its disk takes no writes, so they will stay that way.
+    /// Its disk takes no writes or hangs on a read, so they may stay that way.
     pub stuck: bool,
 }
 

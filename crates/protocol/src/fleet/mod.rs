@@ -81,7 +81,7 @@ pub struct Member {
     pub rests_until: Option<Duration>,
     /// What has been observed.
     pub dead_since: Option<Duration>,
-    /// It is alive, but says that its disk takes no writes.
+    /// It is alive, but says that its disk takes no writes, or hangs on a read.
     pub stuck: bool,
 }
 
@@ -90,7 +90,7 @@ impl Member {
         self.dead_since.is_some()
     }
 
-    /// Alive, and able to write.
+    /// Alive, and with a disk that works.
     pub fn is_sound(&self) -> bool {
         !self.is_dead() && !self.stuck
     }
