@@ -109,6 +109,12 @@ pub struct Holdings {
     pub bytes: u64,
 }
 
+impl Holdings {
+    pub fn mean_len(&self) -> u64 {
+        self.bytes / self.held.iter().map(StripeSet::len).sum::<u64>().max(1)
+    }
+}
+
 #[derive(Default)]
 struct Shelf {
     holdings: Holdings,

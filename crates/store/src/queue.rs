@@ -12,6 +12,7 @@ use protocol::{Purpose, Slice, StripeSet};
 use crate::{
     Error, Sliver,
     index::{Key, Lookup},
+    record::Position,
 };
 
 /// About a millisecond of a disk's time: the most repair that an upload waits behind.
@@ -53,6 +54,7 @@ enum Job {
 #[derive(Default)]
 pub struct Turn {
     pub doubts: Vec<Doubt>,
+    pub to_examine: Vec<Position>,
     pub uploads: Vec<Put>,
     pub repairs: Vec<Put>,
     pub removals: Vec<Remove>,
@@ -76,6 +78,7 @@ pub struct Queue {
 #[derive(Default)]
 struct Lanes {
     doubts: Vec<Doubt>,
+    to_examine: Vec<Position>,
     fast: Vec<Put>,
     slow: VecDeque<Job>,
     closed: bool,
@@ -121,6 +124,11 @@ impl Queue {
         wait.recv().ok();
     }
 
+    /// Tells the writer of a record that has space to give.
+    pub fn examine(&self, record: Position) {
+        self.push(|lanes| lanes.to_examine.push(record));
+    }
+
     /// Drops what is waiting and all that comes later, which their callers see as an error.
     pub fn close(&self) {
         *self.lanes.lock() = Lanes { closed: true, ..Lanes::default() };
@@ -135,7 +143,8 @@ impl Queue {
             return None;
         }
         let (doubts, uploads) = (mem::take(&mut lanes.doubts), mem::take(&mut lanes.fast));
-        let mut turn = Turn { doubts, uploads, ..Turn::default() };
+        let to_examine = mem::take(&mut lanes.to_examine);
+        let mut turn = Turn { doubts, to_examine, uploads, ..Turn::default() };
         if chores != Chores::Pressing {
             lanes.take_slow(&mut turn);
         }
@@ -154,7 +163,8 @@ impl Queue {
 
 impl Lanes {
     fn is_idle(&self) -> bool {
-        !self.closed && self.doubts.is_empty() && self.fast.is_empty() && self.slow.is_empty()
+        let Lanes { doubts, to_examine, fast, slow, closed } = self;
+        !closed && doubts.is_empty() && to_examine.is_empty() && fast.is_empty() && slow.is_empty()
     }
 
     fn will_remove_any(&self, slivers: &[Sliver]) -> bool {

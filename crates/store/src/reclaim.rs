@@ -78,12 +78,23 @@ impl Reclaimer {
     }
 }
 
+/// Whether examining the record would punch anything out of its segment, `file`.
+pub fn has_space_to_give(shared: &Shared, file: &dyn File, record: &Record) -> io::Result<bool> {
+    for hole in unused_blocks(shared, record)? {
+        if has_data(file, &hole)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Asking is far cheaper than punching, even where there is a hole already.
 fn punch(file: &dyn File, hole: Range<u64>) -> io::Result<()> {
-    match file.next_data(hole.start)? {
-        Some(data) if data < hole.end => file.punch(hole),
-        _ => Ok(()),
-    }
+    if has_data(file, &hole)? { file.punch(hole) } else { Ok(()) }
+}
+
+fn has_data(file: &dyn File, blocks: &Range<u64>) -> io::Result<bool> {
+    Ok(file.next_data(blocks.start)?.is_some_and(|data| data < blocks.end))
 }
 
 /// The runs of blocks that no held sliver touches. The header stays until the last one goes.

@@ -3,6 +3,8 @@
 //! A stripe's slivers are small and lie among other volumes', so reading them by name would take
 //! a seek for each. A scrub walks the log in long reads instead, and ticks off those that it finds
 //! sound. It judges nothing: the rest are read by name, which forgets them if they are rotten.
+//!
+//! It also comes upon what nothing else can find: the old copies of slivers whose entries were lost.
 
 use std::{collections::BTreeMap, io, iter, ops::Range, sync::Arc};
 
@@ -16,6 +18,7 @@ use crate::{
     folder::{Folder, Name},
     index::{Key, Lookup},
     read::Reader,
+    reclaim,
     record::{Position, Record},
 };
 
@@ -79,7 +82,7 @@ impl Scrub {
             return Ok(Some(0));
         };
         walk.left.start = record.extent().end;
-        let (mut checked, mut doubtful) = (0, Vec::new());
+        let (mut checked, mut doubtful, mut has_old_copies) = (0, Vec::new(), false);
         for (key, entry) in record.entries() {
             match shared.find(key, Purpose::Scrub)? {
                 Lookup::Found(found) if found == entry => {
@@ -92,12 +95,37 @@ impl Scrub {
                     }
                 }
                 Lookup::Rotten => doubtful.push(key),
-                Lookup::Found(_) | Lookup::Absent => {}
+                Lookup::Found(_) => has_old_copies = true,
+                Lookup::Absent => {}
             }
         }
         shared.counters.read(Purpose::Scrub).add(checked as u64);
+        if has_old_copies && reclaim::has_space_to_give(shared, &*walk.window.file, &record)? {
+            checked += self.offer_space(&record, &mut walk.window)?;
+        }
         // At once, since the end of the pass may be weeks away, and a restart may come first.
         Ok(Some(checked + Reader::new(shared, Purpose::Scrub).check(doubtful, usize::MAX)))
+    }
+
+    /// Has the record's unused blocks given back, but only if every sliver that would go with them
+    /// reads well from another place. One that was forgotten and hasn't been healed may be the last
+    /// copy anywhere. Gives the bytes that it read.
+    fn offer_space(&self, record: &Record, window: &mut Window) -> io::Result<usize> {
+        let (shared, mut read) = (&self.store.0.shared, 0);
+        for (key, entry) in record.entries() {
+            let here = window.read(entry.extent())?;
+            let is_gone = here.len() == entry.len as usize && !entry.matches(&here);
+            if is_gone || shared.find(key, Purpose::Scrub)? == Lookup::Found(entry) {
+                continue;
+            }
+            let shard = [key.slice.shard];
+            match &self.store.read(&entry.stripe, key.axis, &shard, Purpose::Scrub)[0] {
+                Some(elsewhere) => read += elsewhere.len(),
+                None => return Ok(read),
+            }
+        }
+        shared.queue.examine(record.position);
+        Ok(read)
     }
 
     fn read_leftovers(&mut self) -> Option<usize> {

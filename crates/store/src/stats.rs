@@ -9,7 +9,7 @@ const PURPOSES: usize = Purpose::ALL.len();
 /// All but `stored_bytes` count from when the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// The bytes of the slivers held.
+    /// The bytes of the slivers held. A slice that has lost entries is estimated, until it empties.
     pub stored_bytes: u64,
     /// Slivers found rotten, and forgotten.
     pub rotten: u64,

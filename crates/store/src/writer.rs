@@ -12,7 +12,7 @@ use protocol::{Axis, Purpose, Root, Slice, StripeSet};
 use crate::{
     Error, Shared, Sliver,
     checkpoint::Checkpoints,
-    index::{Key, Lookup},
+    index::{Holdings, Key, Lookup},
     log::Log,
     queue::{Chores, Doubt, Put, Remove, Reply},
     reclaim::Reclaimer,
@@ -42,6 +42,7 @@ impl Writer {
     pub fn take_turn(&mut self) -> bool {
         let Some(turn) = self.shared.queue.next_turn(self.chores()) else { return false };
         turn.doubts.into_iter().for_each(|doubt| self.settle(doubt));
+        self.reclaimer.examine(turn.to_examine);
         self.put(turn.uploads);
         self.put(turn.repairs);
         self.remove(turn.removals);
@@ -220,13 +221,17 @@ impl Writer {
                 numbers: [0, 1].map(|axis| &numbers[axis] & &holdings.held[axis]),
                 bytes_left: holdings.bytes,
             });
+            let mean_len = self.shared.index.with(slice, Holdings::mean_len);
             for (axis, numbers) in Axis::BOTH.into_iter().zip(&mut removal.numbers) {
                 numbers.optimize();
                 for key in numbers.iter().map(|number| Key { slice, number, axis }) {
+                    // A lost entry doesn't say how long its sliver was, nor where.
+                    let mut len = mean_len;
                     if let Lookup::Found(entry) = self.shared.find(key, Purpose::Control)? {
-                        removal.bytes_left = removal.bytes_left.saturating_sub(entry.len.into());
+                        len = entry.len.into();
                         records.insert(entry.record);
                     }
+                    removal.bytes_left = removal.bytes_left.saturating_sub(len);
                 }
             }
             if !removal.numbers.iter().all(StripeSet::is_empty) {

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod lost_index;
 mod memory;
 mod order;
 
