@@ -12,6 +12,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [page-cache](page-cache.md): why the log is written through the page cache, and not around it.
 - [huge-pages](huge-pages.md): what halved uploads on one machine, and why nothing uses pages of 2 MiB.
 - [scrub](scrub.md): checking a disk in the order of its log, without trusting the log to be whole.
+- [sick-disks](sick-disks.md): a disk that fills with the logs on it, one that hangs on reads, and the space behind a lost index.
 - [transport](transport.md): plain frames over TLS, and what a call, a byte and a connection cost.
 
 **Changing the fleet**

@@ -364,4 +364,4 @@ or 90 s if that is more; the checks of the promised bound are unchanged. A revie
 [stays too high](../docs/guarantees.md#keeping-and-reading) after a lost index, and asked for the present one. With it, the act that broke off in run 602 took 110 s.
 
 The seven nodes had just joined, and ended when they were restarted with the disk full or nearly so. We deleted their logs before reading them, so
-that cause is a guess. The act passed on the new cluster, and in every other run that reached it.
+that cause was a guess. It has [since been reproduced](sick-disks.md#a-full-disk), and mended. The act passed on the new cluster, and in every other run that reached it.

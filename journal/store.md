@@ -81,8 +81,8 @@ seed fixes the workload, but not every interleaving.
 
 ## Known limits
 
-- A rotten index entry no longer says where its sliver was. The space comes back with the next removal from that record, and
-  `stored_bytes` counts it until the slice is empty.
+- A rotten index entry no longer says where its sliver was, nor how long. The space comes back with the next removal from that record, or
+  [with a scrub](sick-disks.md#a-lost-index) once it has been healed, and `stored_bytes` is an estimate until the slice is empty.
 - Damage that takes both copies of a header, such as a lost sector, leaks that record's space. If it is after the last checkpoint
   it also loses the record: its slivers must be healed, or its removal is undone and a scrub has to find what was punched out.
 - Punching is taken to be atomic. If a power cut kept half of one, those blocks could leak.
