@@ -1,6 +1,7 @@
 //! The coordinators' decisions, called for as nodes and gateways do, on both kinds of database.
 
 mod forgetting;
+mod left_running;
 mod repeats;
 mod restored;
 mod rig;

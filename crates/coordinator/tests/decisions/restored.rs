@@ -9,7 +9,7 @@ use protocol::{
 
 use crate::rig::{Desk, NEVER, NODES, VOLUME, cluster, eventually};
 
-const BLOB: ContentId = ContentId([7; 32]);
+pub const BLOB: ContentId = ContentId([7; 32]);
 
 on_both_databases!(
     a_new_coordinator_holds_calls_until_the_nodes_are_heard,
@@ -46,7 +46,7 @@ async fn restore_and_restart(db: &Scratch) -> (Desk, Joined) {
     (desk, seen)
 }
 
-fn says_restored<T>(answer: Result<T, Refusal>) -> bool {
+pub fn says_restored<T>(answer: Result<T, Refusal>) -> bool {
     matches!(answer, Err(Refusal::Unavailable(why)) if why.contains("ledger rebuild"))
 }
 

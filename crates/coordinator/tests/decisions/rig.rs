@@ -1,6 +1,6 @@
 //! Real coordinators on one database, and callers that speak for nodes and gateways.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use coordinator::{Config, Coordinator};
 use ledger::testing::Scratch;
@@ -25,6 +25,7 @@ pub const NEVER: Duration = Duration::from_secs(3600);
 
 /// One coordinator. Dropping it stops it.
 pub struct Desk {
+    coordinator: Arc<Coordinator>,
     peer: Peer,
     _running: DropGuard,
 }
@@ -52,15 +53,32 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
 
 impl Desk {
     pub async fn open(db: &Scratch, dead_after: Duration) -> Desk {
+        Desk::open_at(db.url(), dead_after).await
+    }
+
+    pub async fn open_at(ledger: String, dead_after: Duration) -> Desk {
         let secrets = Secrets::from(SECRET);
         let settings = Settings { repair_rate: 1 << 20, dead_after, auto_epoch: None };
-        let config = Config { ledger: db.url(), code: Code::new(NODES, 2).unwrap(), settings };
+        let config = Config { ledger, code: Code::new(NODES, 2).unwrap(), settings };
         let opened = Coordinator::open(config, &secrets, Network::new(&secrets)).await.unwrap();
+        Desk::run(opened).await
+    }
+
+    pub async fn run(coordinator: Arc<Coordinator>) -> Desk {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let peer = Network::new(&secrets).peer(&listener.local_addr().unwrap().to_string());
+        let address = listener.local_addr().unwrap().to_string();
+        let peer = Network::new(&Secrets::from(SECRET)).peer(&address);
         let stop = CancellationToken::new();
-        tokio::spawn(opened.run(listener, stop.clone()));
-        Desk { peer, _running: stop.drop_guard() }
+        tokio::spawn(coordinator.clone().run(listener, stop.clone()));
+        Desk { coordinator, peer, _running: stop.drop_guard() }
+    }
+
+    /// It makes no rounds until it is run again, and keeps its memory and its connections.
+    pub async fn pause(self) -> Arc<Coordinator> {
+        drop(self._running);
+        // Its last round may be under way.
+        sleep(Duration::from_millis(500)).await;
+        self.coordinator
     }
 
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply, Refusal> {

@@ -144,6 +144,37 @@ fn a_successor_that_returns_before_any_witness_deletes_nothing() {
     assert!(before > 0 && stored() == before, "{} bytes are left of {before}", stored());
 }
 
+/// The same, for a coordinator that was left running, and has seen nothing that the backup lacks.
+/// On SQLite it might be frozen with the lock.
+#[test]
+fn a_coordinator_that_slept_through_a_restore_has_nothing_deleted() {
+    let db = Scratch::postgres();
+    let cluster = Cluster::up(&format!("--coordinators 2 --ledger {}", db.url()));
+    let (sleeper, successor) = (["coordinator-1".into()], cluster.replace(&nodes(0..1)));
+    let (folder, unaware) = (cluster.process(&successor[0]).data_dir, cluster.path("unaware"));
+    cluster.freeze(&sleeper);
+    // Its callers leave it, so that it wakes to no heartbeat that gives the backup away.
+    sleep(DEAD_AFTER);
+    cluster.snapshot(&successor[0], &unaware);
+    db.back_up();
+    cluster.change();
+    let blobs = cluster.fill();
+    cluster.await_healed(&blobs);
+    let stored = || cluster.gauge(&successor[0], "stored_bytes", "");
+    let before = stored();
+
+    cluster.kill(&Vec::from_iter(cluster.names().into_iter().filter(|name| *name != sleeper[0])));
+    db.restore();
+    for name in ["identity-0", "identity-1"] {
+        fs::copy(unaware.join(name), folder.join(name)).unwrap();
+    }
+    cluster.thaw(&sleeper);
+    cluster.start(&["gateway-0".into(), successor[0].clone()]);
+    sleep(DEAD_AFTER);
+    assert!(before > 0 && stored() == before, "{} bytes are left of {before}", stored());
+    assert_eq!(cluster.get(&blobs[5]).status(), 503);
+}
+
 /// No node has had a heartbeat since.
 fn a_ledger_that_lacks_only_the_last_blob_is_noticed(ledger: Ledger) {
     let (db, cluster) = up(ledger);

@@ -1,0 +1,145 @@
+//! A coordinator that is left running while the ledger goes back, and that has itself seen none
+//! of what was lost (rule 6).
+
+use futures::future::join_all;
+use ledger::{
+    on_both_databases,
+    testing::{Postgres, Scratch},
+};
+use protocol::{Refusal, catalog::ListBlobs, to_coordinator::*};
+
+use crate::{
+    restored::{BLOB, says_restored},
+    rig::{Desk, Gateway, NEVER, NODES, cluster, eventually},
+};
+
+on_both_databases!(
+    it_denies_nothing,
+    it_has_nothing_deleted_and_seats_nobody,
+    a_witness_shows_it_however_busy_it_has_been_since,
+    a_pause_and_a_backup_take_no_witnesses,
+);
+
+/// Records a blob, and gives what a node has seen by then.
+async fn save(desk: Desk, gateway: &Gateway) -> Joined {
+    desk.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
+    let seen = desk.join(0, None).await.unwrap();
+    desk.pause().await;
+    seen
+}
+
+/// Between two of its rounds, another coordinator records a blob and the ledger loses it.
+async fn miss_a_blob(db: &Scratch) -> (Desk, Gateway, Joined) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = b.gateway().await;
+    let a = a.pause().await;
+    db.back_up();
+    let seen = save(b, &gateway).await;
+    db.restore();
+    (Desk::run(a).await, gateway, seen)
+}
+
+async fn it_denies_nothing(db: &Scratch) {
+    let (desk, _, seen) = miss_a_blob(db).await;
+    let (lookup, certificate) = (Lookup(BLOB), GetCertificate(BLOB));
+    let list = ListBlobs { holder: None, after: None };
+    let answers = tokio::join!(desk.call(&lookup), desk.call(&certificate), desk.call(&list));
+    assert!(matches!(answers, (Err(_), Err(_), Err(_))), "{answers:?}");
+    assert!(says_restored(desk.heartbeat(seen).await));
+}
+
+async fn it_has_nothing_deleted_and_seats_nobody(db: &Scratch) {
+    let (desk, gateway, _) = miss_a_blob(db).await;
+    // That would make garbage of the blob's stripe.
+    let close = Renew { leases: vec![], ..gateway.renew() };
+    let advance = Advance { supersede: true, ..Advance::default() };
+    let answers = tokio::join!(desk.call(&close), desk.call(&advance));
+    assert!(matches!(answers, (Err(_), Err(_))), "{answers:?}");
+
+    let restarted = desk.join(1, None).await.unwrap();
+    assert!(!desk.heartbeat(restarted).await.unwrap().unwrap().trusted);
+}
+
+async fn a_witness_shows_it_however_busy_it_has_been_since(db: &Scratch) {
+    let (desk, _, seen) = miss_a_blob(db).await;
+    for _ in 0..20 {
+        desk.join(NODES, None).await.unwrap();
+    }
+    assert!(says_restored(desk.heartbeat(seen).await));
+}
+
+/// No node is heard here, so a coordinator that waited for them would refuse.
+async fn a_pause_and_a_backup_take_no_witnesses(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = b.gateway().await;
+    let a = a.pause().await;
+    db.back_up();
+    save(b, &gateway).await;
+    let a = Desk::run(a).await;
+    a.ask(&gateway.record(1, BLOB, &[1])).await.unwrap();
+}
+
+/// A ledger that is slow ends transactions, and their connections with them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_connection_takes_no_witnesses() {
+    let db = Scratch::postgres();
+    let [desk, _] = cluster(&db, NEVER).await;
+    let gateway = desk.gateway().await;
+    db.execute(
+        "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+         WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()",
+    );
+    eventually(async || desk.call(&GetStatus).await.is_ok()).await;
+    desk.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
+}
+
+async fn nodes_return(desk: &Desk) {
+    join_all((0..NODES).map(async |node| desk.join(node, None).await.unwrap())).await;
+}
+
+/// Has a standby take over between two of a coordinator's rounds, once `meanwhile` has done to
+/// the primary what the standby will lack.
+async fn fail_over<T>(meanwhile: impl AsyncFnOnce(Desk, &Gateway) -> T) -> (Postgres, Desk, T) {
+    let db = Scratch::postgres();
+    let Scratch::Postgres(old) = &db else { unreachable!() };
+    let [_, b] = cluster(&db, NEVER).await;
+    let (gateway, new) = (b.gateway().await, old.standby());
+    db.execute("ALTER SYSTEM SET synchronous_standby_names = '*'");
+    db.execute("SELECT pg_reload_conf()");
+    let a = Desk::open_at(Postgres::url_of(&[old.folder(), new.folder()]), NEVER).await;
+    nodes_return(&a).await;
+    assert_eq!(a.ask(&Lookup(BLOB)).await, None);
+
+    let a = a.pause().await;
+    db.execute("ALTER SYSTEM RESET synchronous_standby_names");
+    db.execute("SELECT pg_reload_conf()");
+    new.promote();
+    let outcome = meanwhile(b, &gateway).await;
+    drop(db);
+    let a = Desk::run(a).await;
+    eventually(async || a.call(&GetStatus).await.is_ok()).await;
+    (new, a, outcome)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_lacks_the_last_blob_is_noticed() {
+    let (_server, desk, seen) = fail_over(save).await;
+    let answer = desk.call(&Lookup(BLOB)).await;
+    assert!(matches!(answer, Err(Refusal::Unavailable(_))), "{answer:?}");
+    assert!(says_restored(desk.heartbeat(seen).await));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_an_ordinary_failover_calls_are_held_and_not_refused() {
+    let (_server, desk, upload) = fail_over(async |_, gateway| gateway.record(0, BLOB, &[0])).await;
+    let heartbeats = async {
+        loop {
+            nodes_return(&desk).await;
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        answer = desk.ask(&upload) => assert!(answer.unwrap().created),
+        () = heartbeats => {}
+    }
+}
