@@ -81,8 +81,7 @@ impl Coordinator {
     }
 
     async fn list_blobs(self: Arc<Self>, list: ListBlobs) -> Reply<Vec<Listed>> {
-        self.require_witnesses().await?;
-        let now = self.current(|mirror| mirror.tick()).await?;
+        let now = self.prove(vec![], |txn| async move { Ok(txn.tick()) }.boxed()).await?;
         Ok(Ok(self.ledger.reader().blobs(now, list).await?))
     }
 

@@ -14,13 +14,14 @@ mod outlook;
 mod retention;
 mod rounds;
 mod status;
+mod trust;
 mod uploads;
 mod warnings;
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::BoxFuture};
-use ledger::{Fact, Ledger, Mirror, Txn};
+use futures::FutureExt;
+use ledger::{Ledger, Mirror};
 use parking_lot::Mutex;
 use protocol::{
     AckKey, ClusterId, Code, Notary, Refusal, Secrets, Tick,
@@ -146,17 +147,6 @@ impl Coordinator {
             witness.await?;
         }
         Ok(())
-    }
-
-    /// A transaction on a ledger that is the primary and no backup, so that even a no is certain
-    /// (rules 5 and 6).
-    async fn prove<T: Send + 'static>(
-        &self,
-        facts: Vec<Fact>,
-        decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, ledger::Result<T>> + Send + 'static,
-    ) -> ledger::Result<T> {
-        self.require_witnesses().await?;
-        self.ledger.transact(facts, decide).await
     }
 
     /// Answers from the mirror, once it has all that was committed before this call.

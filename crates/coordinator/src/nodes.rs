@@ -9,7 +9,7 @@ use protocol::{
     to_coordinator::{Describe, GetRoster, Heartbeat, Join, Joined, Orders, Roster},
 };
 
-use crate::Coordinator;
+use crate::{Coordinator, trust::Trust};
 
 /// Every node's duties, worked out once for each view and not once for each heartbeat.
 #[derive(Default)]
@@ -88,15 +88,15 @@ impl Coordinator {
         }
         self.require_tick(call.tick).await?;
         self.require_tick(call.witnessed).await?;
-        let trusted = self.rounds.lock().is_witnessed();
-        let orders = self.mirrored(|mirror| self.orders(mirror, &call, trusted))?;
+        let trust = self.rounds.lock().trust;
+        let orders = self.mirrored(|mirror| self.orders(mirror, &call, trust))?;
         if orders.is_some() {
             self.rounds.lock().hear(call);
         }
         Ok(orders)
     }
 
-    fn orders(&self, mirror: &Mirror, call: &Heartbeat, trusted: bool) -> Option<Orders> {
+    fn orders(&self, mirror: &Mirror, call: &Heartbeat, trust: Trust) -> Option<Orders> {
         let view = mirror.view();
         view.fleet.members.get(call.node.index()).filter(|m| m.incarnation == call.incarnation)?;
         let duties = {
@@ -114,7 +114,7 @@ impl Coordinator {
             tick: mirror.tick(),
             stock: stock.collect(),
             duties,
-            trusted,
+            trusted: trust.covers(mirror.instance()),
             repair_rate: view.fleet.settings.repair_rate,
             heartbeat: view.fleet.settings.heartbeat(),
         })

@@ -45,10 +45,11 @@ impl Coordinator {
     }
 
     pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, Refusal> {
-        let bytes = self.mirrored(slice_bytes)?;
+        let bytes = self.current(slice_bytes).await?;
         // A restored ledger could otherwise seat witnesses who know no better (rule 6).
-        let believed = call.trust_ledger || self.require_witnesses().await.is_ok();
+        let witnessed = if call.trust_ledger { None } else { self.await_witnesses().await.ok() };
         let advance = self.ledger.decide(move |txn| {
+            let believed = call.trust_ledger || witnessed == Some(txn.instance());
             let epoch = txn.fleet().epoch;
             match call.from.unwrap_or(epoch) {
                 from if from < epoch => Ok(from.next()),

@@ -5,24 +5,18 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::FutureExt;
 use ledger::{Fact, Txn};
-use protocol::{
-    Epoch, Incarnation, NodeId, PublicKey, Refusal, Tick, fleet::Readiness,
-    to_coordinator::Heartbeat,
-};
+use protocol::{Incarnation, NodeId, PublicKey, Tick, fleet::Readiness, to_coordinator::Heartbeat};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Coordinator,
     census::{self, Census, Heard},
     operators, retention,
+    trust::Trust,
 };
 
 /// Also the longest that a coordinator takes to learn of what another has decided.
 const ROUND: Duration = Duration::from_millis(200);
-
-/// A new coordinator holds calls for this long, so that restarting one after another fails none. It
-/// covers a heartbeat, and the census by which another coordinator passes that on.
-const WITNESSES_WITHIN: Duration = Duration::from_secs(4);
 
 /// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
 /// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
@@ -35,10 +29,7 @@ pub struct Rounds {
     ticks_on_disk: BTreeMap<NodeId, Tick>,
     pub census: Census,
     census_taken: Instant,
-    /// The ledger's time at this coordinator's first census, which may count older joins as new.
-    started: Option<Duration>,
-    /// Since then, enough nodes have found the ledger no older than what they remember.
-    witnessed: bool,
+    pub trust: Trust,
 }
 
 impl Rounds {
@@ -49,13 +40,8 @@ impl Rounds {
             ticks_on_disk: BTreeMap::new(),
             census: Census::default(),
             census_taken: Instant::now(),
-            started: None,
-            witnessed: false,
+            trust: Trust::default(),
         }
-    }
-
-    pub fn is_witnessed(&self) -> bool {
-        self.witnessed
     }
 
     pub fn hear(&mut self, heartbeat: Heartbeat) {
@@ -73,7 +59,7 @@ struct Round {
     ticks_on_disk: BTreeMap<NodeId, Tick>,
     /// `None` if no census is due.
     heard: Option<Heard>,
-    witnessed: bool,
+    trust: Trust,
     slice_bytes: Vec<u64>,
 }
 
@@ -93,51 +79,27 @@ impl Coordinator {
     }
 
     pub(crate) async fn make_round(&self) -> ledger::Result<()> {
-        let slice_bytes = operators::slice_bytes(&self.ledger.mirror());
-        let census_every = self.ledger.mirror().view().fleet.settings.heartbeat();
         let round = {
+            let mirror = self.ledger.mirror();
+            let slice_bytes = operators::slice_bytes(&mirror);
             let mut rounds = self.rounds.lock();
-            let census_due = !rounds.witnessed || rounds.census_taken.elapsed() >= census_every;
+            let census_due = rounds.trust.is_in_question(&mirror)
+                || rounds.census_taken.elapsed() >= mirror.view().fleet.settings.heartbeat();
             Round {
                 key: self.notary.public_key(),
                 readiness: std::mem::take(&mut rounds.readiness),
                 ticks_on_disk: std::mem::take(&mut rounds.ticks_on_disk),
                 heard: census_due.then(|| std::mem::take(&mut rounds.heard)),
-                witnessed: rounds.witnessed,
+                trust: rounds.trust,
                 slice_bytes,
             }
         };
-        if let Some(census) =
+        if let Some((census, trust)) =
             self.ledger.transact(round.facts(), |txn| round.decide(txn).boxed()).await?
         {
             self.progress(&self.ledger.mirror(), &census);
-            let (fleet, now) =
-                self.mirrored(|mirror| (mirror.view().fleet.clone(), mirror.now()))?;
             let mut rounds = self.rounds.lock();
-            let started = *rounds.started.get_or_insert(now);
-            let recent = |node: NodeId| census.get(node.index()).is_some_and(|s| s.at > started);
-            rounds.witnessed = rounds.witnessed || fleet.is_witnessed(recent);
-            (rounds.census, rounds.census_taken) = (census, Instant::now());
-        }
-        Ok(())
-    }
-
-    /// Waits until the nodes have had their chance to show that the ledger was restored, since a
-    /// restored one would deny blobs and lease numbers a second time (rule 6).
-    pub(crate) async fn require_witnesses(&self) -> Result<(), Refusal> {
-        let began = Instant::now();
-        while !self.rounds.lock().witnessed {
-            if self.mirrored(|mirror| mirror.view().fleet.epoch)? == Epoch(0) {
-                return Err(Refusal::unavailable(
-                    "the cluster has no committee yet; start its nodes and advance the epoch",
-                ));
-            }
-            if began.elapsed() > WITNESSES_WITHIN {
-                return Err(Refusal::unavailable(
-                    "this coordinator has not yet heard from enough nodes",
-                ));
-            }
-            sleep(ROUND / 10).await;
+            (rounds.census, rounds.census_taken, rounds.trust) = (census, Instant::now(), trust);
         }
         Ok(())
     }
@@ -152,19 +114,24 @@ impl Round {
         facts
     }
 
-    async fn decide(self, txn: &mut Txn) -> ledger::Result<Option<Census>> {
+    async fn decide(self, txn: &mut Txn) -> ledger::Result<Option<(Census, Trust)>> {
         let now = txn.now();
         let census = match &self.heard {
-            Some(heard) => Some(census::take(txn, heard).await?),
+            Some(heard) => {
+                let census = census::take(txn, heard).await?;
+                let trust = self.trust.after(&census, txn);
+                Some((census, trust))
+            }
             None => None,
         };
+        let trusted = self.trust.covers(txn.instance());
         let fleet = txn.fleet_mut();
         if !fleet.keys.contains(&self.key) {
             fleet.keys.push(self.key);
         }
         fleet.report(&self.readiness);
         fleet.note_witnessed(&self.ticks_on_disk);
-        if !self.witnessed {
+        if !trusted {
             return Ok(census);
         }
         fleet.settle(now);

@@ -11,6 +11,9 @@ pub struct Dialect {
     /// Takes the lock, moves the ledger's clock on, and reads the head. The clock gains at most a
     /// second from one transaction to the next, so neither an outage nor a wrong wall clock makes
     /// nodes dead or sessions old.
+    ///
+    /// Its last column is the [`Instance`](crate::Instance). SQLite counts a restore as a change of
+    /// the schema. PostgreSQL restores a dump into new files, and anything else takes a new server.
     pub lock: &'static str,
     /// Whether `lock` takes the machine's uptime as `$1`. An embedded database's own clock is that
     /// of each coordinator in turn, and two that disagreed would gain a second at every turn.
@@ -31,7 +34,8 @@ pub const SQLITE: Dialect = Dialect {
     lock:
         "UPDATE head SET wall_ms = now.ms, clock_ms = clock_ms + min(max(now.ms - wall_ms, 0), 1000)
            FROM (SELECT $1 AS ms) AS now
-           RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
+           RETURNING tick, view_tick, clock_ms, blobs, bytes, restored,
+                     (SELECT schema_version FROM pragma_schema_version)",
     goes_by_uptime: true,
     fails_over: false,
     begin_migration: "BEGIN IMMEDIATE",
@@ -50,7 +54,9 @@ pub const POSTGRES: Dialect = Dialect {
     lock: "UPDATE head SET wall_ms = greatest(now.ms, least(wall_ms, now.ms + 10000)),
                            clock_ms = clock_ms + least(greatest(now.ms - wall_ms, 0), 1000)
            FROM (SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint AS ms) AS now
-           RETURNING tick, view_tick, clock_ms, blobs, bytes, restored",
+           RETURNING tick, view_tick, clock_ms, blobs, bytes, restored,
+                     (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint
+                     + pg_relation_filenode(head.tableoid)::bigint",
     goes_by_uptime: false,
     fails_over: true,
     begin_migration: "BEGIN; SELECT pg_advisory_xact_lock(0)",

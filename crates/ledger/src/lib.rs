@@ -36,7 +36,7 @@ pub use sequencer::Ledger;
 use serde::{Serialize, de::DeserializeOwned};
 pub use sql::Text;
 pub use stripes::Owner;
-pub use txn::Txn;
+pub use txn::{Instance, Txn};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

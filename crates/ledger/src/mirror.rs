@@ -8,7 +8,7 @@ use std::{
 use protocol::{Stock, StockDelta, StripeSet, Tick, Volume, to_coordinator::View};
 use tokio::time::Instant;
 
-use crate::{leases::LeaseRow, txn::Head};
+use crate::{Instance, leases::LeaseRow, txn::Head};
 
 /// The ledger as of one committed transaction. It may be old, but it was true.
 pub struct Mirror {
@@ -56,6 +56,10 @@ impl Mirror {
                 volume.stock.closed.insert(lease.block);
             }
         }
+    }
+
+    pub fn instance(&self) -> Instance {
+        self.head.instance
     }
 
     pub fn tick(&self) -> Tick {

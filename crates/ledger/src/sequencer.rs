@@ -215,15 +215,19 @@ impl Shared {
                 Connection::new(db)
             }
         };
-        let (view, known) = {
+        let (view, known, instance) = {
             let mirror = self.mirror.read();
-            (mirror.view.clone(), mirror.tick())
+            (mirror.view.clone(), mirror.tick(), mirror.instance())
         };
         let mut txn = Txn::begin(&self.database, db, view, known, foreseen).await?;
         if txn.fleet().history.was_rebuilt_after(known) {
             return Err(Error::Unusable("it has been rebuilt; restart this coordinator".into()));
         }
         txn.witness(known);
+        // It may lack ticks that only other coordinators have seen, and must not use them again.
+        if txn.instance() != instance && !txn.head.restored {
+            txn.skip_ticks();
+        }
         Ok(txn)
     }
 

@@ -17,8 +17,15 @@ use crate::{
     sql::sql,
 };
 
+/// Which copy of the ledger this is. A restore or a failover makes another, which may lack what
+/// this one has committed. It is the database's own word, since no row could tell: a backup has
+/// the same rows as the ledger had.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Instance(i64);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Head {
+    pub instance: Instance,
     pub tick: Tick,
     pub now: Duration,
     pub blobs: u64,
@@ -74,10 +81,11 @@ impl Txn {
         statements.extend(leases.is_empty().then(leases::open));
         db.foresee(foreseen);
         let found = db.exchange(statements).await?;
-        let head: Option<(i64, i64, i64, i64, i64, i64)> = parse(&found[0])?.pop();
-        let (tick, view_tick, clock_ms, blobs, bytes, restored) =
+        let head: Option<(i64, i64, i64, i64, i64, i64, i64)> = parse(&found[0])?.pop();
+        let (tick, view_tick, clock_ms, blobs, bytes, restored, instance) =
             head.ok_or(sqlx::Error::RowNotFound)?;
         let head = Head {
+            instance: Instance(instance),
             tick: Tick(tick as u64),
             now: Duration::from_millis(clock_ms as u64),
             blobs: blobs as u64,
@@ -98,6 +106,10 @@ impl Txn {
             txn.view_began = txn.view.clone();
         }
         Ok(txn)
+    }
+
+    pub fn instance(&self) -> Instance {
+        self.head.instance
     }
 
     /// The ledger's own time.

@@ -29,8 +29,8 @@ pub struct Moment {
 /// Which ticks are this ledger's own.
 ///
 /// A restored ledger goes on ticking, and would soon pass every tick that could give it away. So
-/// each coordinator that starts skips a great many, and whoever has seen one of those has seen
-/// another history.
+/// each coordinator skips a great many when it starts or finds the ledger replaced, and whoever
+/// has seen one of those has seen another history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
     gaps: Vec<Range<Tick>>,
