@@ -1,13 +1,19 @@
 //! A ledger that is restored from an old backup, or lost, and `ledger rebuild`.
 
-use std::{fs, net::TcpStream, thread::sleep};
+use std::{
+    fs,
+    net::TcpStream,
+    thread::{self, sleep},
+};
 
 use ledger::testing::Scratch;
 use protocol::report::{NodeState, Status};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, DEAD_AFTER, Ledger, Ran, Running, eventually, nodes, shell};
+use crate::harness::{
+    Blob, Cluster, DEAD_AFTER, Ledger, Ran, Running, assert_try_later, eventually, nodes, shell,
+};
 
 on_both_ledgers!(
     a_restored_ledger_is_noticed_and_rebuilt,
@@ -173,6 +179,48 @@ fn a_coordinator_that_slept_through_a_restore_has_nothing_deleted() {
     sleep(DEAD_AFTER);
     assert!(before > 0 && stored() == before, "{} bytes are left of {before}", stored());
     assert_eq!(cluster.get(&blobs[5]).status(), 503);
+}
+
+/// It wakes to a busy gateway, whose calls would take the ledger past the ticks that were lost.
+#[test]
+fn a_coordinator_that_slept_through_a_restore_under_load_denies_nothing() {
+    let db = Scratch::postgres();
+    let cluster = Cluster::up(&format!("--coordinators 2 --ledger {}", db.url()));
+    let (sleeper, blob) = (["coordinator-1".into()], Blob::random(5_000_000));
+    cluster.freeze(&sleeper);
+    sleep(DEAD_AFTER);
+    db.back_up();
+    cluster.put(&blob);
+    cluster.kill(&["coordinator-0".into(), "gateway-0".into()]);
+    cluster.freeze(&nodes(0..20));
+    db.restore();
+    cluster.thaw(&sleeper);
+    cluster.start(&["gateway-0".into()]);
+    thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| assert_try_later(cluster.try_put(&Blob::random(1000)).unwrap()));
+            scope.spawn(|| assert_try_later(cluster.get(&blob)));
+        }
+        sleep(DEAD_AFTER / 2);
+        cluster.thaw(&nodes(0..20));
+    });
+    cluster.run("ledger rebuild --dir cluster").ok();
+    cluster.read_back(&[blob]);
+}
+
+/// To a coordinator, a table that has moved to a new file is a restore. This one lacks nothing.
+#[test]
+fn witnessing_anew_refuses_nothing_though_f_shards_have_just_died() {
+    let db = Scratch::postgres();
+    let cluster = Cluster::up(&format!("--coordinators 2 --ledger {}", db.url()));
+    cluster.under_load(&mut vec![], |traffic| {
+        cluster.kill(&nodes(0..2));
+        for _ in 0..3 {
+            db.execute("VACUUM FULL head");
+            assert_eq!(cluster.get(&Blob::random(9)).status(), 404);
+            traffic.go_on();
+        }
+    });
 }
 
 /// No node has had a heartbeat since.
