@@ -9,7 +9,7 @@ Nodes note the ledger's tick on their disks, and a ledger that is shown a tick t
 A new coordinator denies nothing and leases nothing until enough nodes have been heard.
 
 **Our first rule, "a later tick than mine", was wrong.** A restored ledger goes on ticking: each join is a tick, and a fleet that
-restarts makes thousands. It soon passes the ticks that would give it away. Now each coordinator that starts skips a random
+restarts makes thousands. It soon passes the ticks that would give it away. Now each coordinator that starts, or [finds the ledger replaced](#a-coordinator-that-is-left-running), skips a random
 2^32 to 2^38 ticks and the ledger remembers the gap, so a tick from the lost history falls in a gap however late it is shown.
 The two `however_busy_it_has_been_since` tests fail without that. A random ID for each start would do as well, but would have to
 travel with every tick; a gap needs no new field in any call.
@@ -118,3 +118,36 @@ without the cure, none of its 3.7 MB was left after 3 s.
 
 The second also covers whatever else such a ledger might have a node delete. We had gated every answer to editors on the witnesses, and
 assumed that a node's own memory was gate enough for orders.
+
+## A coordinator that is left running
+
+A running coordinator noticed a restore by the ticks that it had seen itself. If another had committed since its last round, and the backup
+was no older than that round, it had seen nothing that was lost. That is a fifth of a second, which is just what a lagging standby loses, or
+as long as the coordinator is frozen. Having once heard its witnesses, it then did three kinds of harm, each now with a test that failed:
+
+- It denied the blobs, closed their leases, and would seat another committee.
+- Its orders were trusted, so a successor that had restarted emptied itself: none of 3.7 MB was left after 3 s.
+- **It skipped no ticks**, since only a start did that. After twenty transactions the lost tick was one of its own, and no witness could give the
+  ledger away any more. We had written that the harm ended with the next heartbeats, and it needn't have ended at all.
+
+No row can show such a restore, since the ledger really was like that. Something else has to raise the doubt.
+
+| option | why not, or what it costs |
+| --- | --- |
+| a gap in the rounds, a failed one, or a new connection | a slow ledger makes all three, and uploads would wait just then. And a quick `.restore` on SQLite makes none |
+| the same, but only denials and deletions wait | an upload has its witnesses note a newer tick over the one that would have given the ledger away |
+| hear the nodes before every denial and deletion | a heartbeat for each 404 and each S3 listing, always |
+| **ask the database which instance it is, in the statement that takes the lock** | no trip, and no false alarm from slowness; it misses what the database itself doesn't know of |
+
+On SQLite that is the schema's version, which a restore raises. On PostgreSQL it is when the server started, and the file of the `head` table.
+A coordinator that finds another instance does what a new one does: it skips ticks in that same transaction, and waits for witnesses.
+Trust names its instance, and is checked inside each transaction, because the one that finds the change may be an editor's. That decision
+is handed back unmade and tried again, so nothing is refused for it.
+
+`VACUUM FULL head` makes a new instance without an outage, and so shows the cost alone. With 20 nodes, 3 coordinators and a heartbeat of 1 s,
+on a busy machine, an upload sent just after it took 0.29 to 1.38 s in 20 tries, with a median of 0.72 s, against 7 ms just before.
+Each coordinator takes a census in every round for its first 4 s with an instance, or one that came later could wait a second heartbeat for it.
+The three failover tests went on after 9.2, 10.0 and 11.8 s, which is within what they took before.
+
+[The guarantees](../docs/guarantees.md#the-ledger) list what is left. The upload that is answered across a restore would take a transaction
+for every `Attest`, which is two more trips in every upload.
