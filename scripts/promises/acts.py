@@ -14,10 +14,12 @@ from .cluster import REPAIR_RATE, Cluster, Stuck, wait_for
 from .disks import Disks
 from .errands import Errands
 from .losses import Losses
+from .machines import RACK_SIZE, Machines, own_disk
 from .races import Races
 from .record import Record, bytes_of, digest, id_of, new_blob, now, size_of
 from .restores import Restores
 from .strains import Strains
+from .unfinished import Unfinished
 
 # Nodes, n and f. Each lets two nodes fail.
 SHAPES = [(10, 40, 8), (10, 1000, 200), (7, 7, 2), (12, 100, 18)]
@@ -36,10 +38,13 @@ ERRANDS = ["everything_restarts_in_turn", "a_token_is_revoked", "listings_come_i
 LAST = ["ranges_meet_2f", "fsck_is_taken_at_its_word", "uploads_follow_a_deletion", "a_port_is_taken", "more_than_f_die", "uploads_expire"]
 LAST += ["the_ledger_loses_a_switch", "successors_return_first", "the_ledger_goes_back", "the_ledger_loses_a_moment"]
 LAST += ["the_gateways_forget_it_too", "everyone_forgets_it", "the_ledger_loses_a_name", "the_ledger_loses_a_hold"]
-LAST += ["few_nodes_hear_of_a_name", "the_ledger_is_lost_under_load", "everything_rots"]
+LAST += ["few_nodes_hear_of_a_name", "the_ledger_is_lost_under_load"]
+LAST += ["nothing_stops_for_a_restore", "a_coordinator_sleeps_through_a_restore", "a_standby_lacks_a_blob", "everything_rots"]
 # Each of these has a new cluster.
-LOSSES = ["lost_with_the_dead", "lost_with_wiped_disks", "lost_and_superseded"]
-NAMES = GENTLE + ROUGH + ONCE + ERRANDS + LAST + LOSSES
+APART = ["lost_with_the_dead", "lost_with_wiped_disks", "lost_and_superseded"]
+APART += ["parts_go_with_the_dead", "parts_go_with_wiped_disks", "parts_go_and_are_superseded"]
+APART += ["the_disk_fills", "indexes_are_lost", "leavers_return_empty", "racks_are_too_few"]
+NAMES = GENTLE + ROUGH + ONCE + ERRANDS + LAST + APART
 
 
 def play(program, seed, folder, names, ledger):
@@ -74,10 +79,11 @@ def play(program, seed, folder, names, ledger):
         for name in LAST:
             if name in names:
                 stage.act(name)
-    for name in LOSSES:
+    for name in APART:
         if name in names:
-            with new_stage(f"cluster-{name}", random.Random(f"{seed}/{name}")) as stage:
-                stage.set_up(me=name)
+            disk = own_disk(folder / f"cluster-{name}") if name == "the_disk_fills" else contextlib.nullcontext()
+            with disk, new_stage(f"cluster-{name}", random.Random(f"{seed}/{name}")) as stage:
+                stage.set_up(me=name, flags=("--rack-size", RACK_SIZE) if name == "racks_are_too_few" else ())
                 stage.act(name)
     record.add("end")
 
@@ -91,15 +97,15 @@ def take_pulse(record):
             record.add("starved", t0=t0)
 
 
-class Stage(Disks, Errands, Losses, Races, Restores, Strains):
+class Stage(Disks, Errands, Losses, Machines, Races, Restores, Strains, Unfinished):
     def __init__(self, cluster, ledger, record, seed, rng, scratch):
         self.cluster, self.ledger, self.record, self.seed, self.scratch = cluster, ledger, record, seed, scratch
         self.rng = rng
 
-    def set_up(self, me="stage"):
+    def set_up(self, me="stage", flags=()):
         nodes, n, f = SHAPES[self.seed % len(SHAPES)]
         self.cluster.up("--nodes", nodes, "--shards", n, "--tolerate", f, "--gateways", 3, "--coordinators", 2,
-                        "--dead-after", "4s", "--repair-rate", REPAIR_RATE, *self.ledger.flags)
+                        "--dead-after", "4s", "--repair-rate", REPAIR_RATE, *self.ledger.flags, *flags)
         grace = self.rng.choice([0, 0, 1])
         self.cluster.ask("retention", "--grace", f"{grace}s")
         roles = {name: "write" for name in HOLDERS} | {"reader": "read"}

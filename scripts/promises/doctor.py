@@ -32,6 +32,13 @@ def forgeries(events):
         (judge.still_readable, lambda e: download(e) and read_back["t0"] < e["t0"] < read_back["t1"], lambda e: {"status": 503}),
         (judge.saved_only_with_a_quorum, any_of("begin"), lambda e: {"f": e["f"] - 1}),
         (judge.saved_only_with_a_quorum, good("put"), lambda e: {"id": "0" * 64}),
+        (judge.nothing_lost_is_certified, any_of("lost-parts"), lambda e: {"verdict": 201}),
+        (judge.nothing_lost_is_certified, any_of("lost-parts"), lambda e: {"listed": [1, 2, 3]}),
+        (judge.nothing_lost_is_certified, any_of("lost-copy"), lambda e: {"status": 200}),
+        (judge.nothing_lost_is_certified, any_of("outlasted"), lambda e: {"status": 201, "margins": [-1, -1]}),
+        (judge.the_margin_counts_every_loss, any_of("lost-shards"), lambda e: {"margin": e["f"]}),
+        (judge.a_lost_index_costs_no_space, any_of("space"), lambda e: {"grown": e["others_grown"] + e["before"] // 10}),
+        (judge.heavy_racks_are_warned_of, any_of("racks"), lambda e: {"warned": not e["warned"]}),
         (judge.a_restored_ledger_refuses, any_of("edit"), lambda e: {"status": 200, "doomed": True}),
         (judge.a_restored_ledger_deletes_nothing, any_of("returned-first"), lambda e: {"after": [held - 1 for held in e["before"]]}),
         (judge.the_unhealed_count_against_f, counted, lambda e: {"margin": e["f"]}),
@@ -59,6 +66,7 @@ def forgeries(events):
         (judge.stalls_are_bounded, gentle_put, lambda e: {"slow": -judge.STALL_SECONDS}),
         (judge.changes_keep_their_bound, lambda e: e["op"] == "change" and e["bound"], lambda e: {"t1": e["t0"] + e["bound"] + 1}),
         (judge.no_process_dies, any_of("act"), lambda e: {"ended": ["node-0"]}),
+        (judge.no_process_dies, any_of("full"), lambda e: {"ended": ["node-0"]}),
         (judge.the_run_ends, any_of("begin"), lambda e: {"op": "broke-off"}),
     ]
 

@@ -103,6 +103,31 @@ def saved_only_with_a_quorum(events):
 
 
 @check
+def nothing_lost_is_certified(events):
+    """Lost parts are neither listed nor completed. A copy of a lost object is put off, and so is a PUT that ends with the fleet beyond f."""
+    yield from (e for e in of(events, "lost-parts") if (e["verdict"], e["listed"]) != (e["deserved"], e["kept"]))
+    yield from (e for e in of(events, "lost-copy") if e["status"] != 503)
+    yield from (e for e in of(events, "outlasted") if e["status"] != 503 and max(e["margins"]) < 0)
+
+
+@check
+def the_margin_counts_every_loss(events):
+    """Coming back doesn't undo a failure, and a leaver is needed until the change has finished."""
+    return [event for event in of(events, "lost-shards") if event["margin"] > event["f"] - event["lost"] or event.get("granted")]
+
+
+@check
+def a_lost_index_costs_no_space(events):
+    """A twentieth is allowed, for the new index and for blocks that old and new records share."""
+    return [event for event in of(events, "space") if event["grown"] - event["others_grown"] > event["before"] / 20]
+
+
+@check
+def heavy_racks_are_warned_of(events):
+    return [event for event in of(events, "racks") if event["warned"] != event["too_few"]]
+
+
+@check
 def a_restored_ledger_refuses(events):
     return [event for event in of(events, "edit") if event["doomed"] and succeeded(event)]
 
@@ -256,7 +281,7 @@ def changes_keep_their_bound(events):
 
 @check
 def no_process_dies(events):
-    return [act for act in of(events, "act") if act["ended"]]
+    return [event for event in of(events, "act", "full") if event["ended"]]
 
 
 @check

@@ -7,6 +7,7 @@ import signal
 import sqlite3
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from .cluster import wait_for
@@ -30,6 +31,20 @@ class Sqlite:
         for path in self.file.parent.glob("ledger.db*"):
             path.unlink()
         backup.rename(self.file)
+
+    def restore_in_use(self, backup):
+        """As `.restore` does."""
+        with contextlib.closing(sqlite3.connect(backup)) as old, contextlib.closing(sqlite3.connect(self.file, timeout=30)) as database:
+            old.backup(database)
+        backup.unlink()
+
+    @contextlib.contextmanager
+    def locked(self):
+        """A coordinator that is frozen meanwhile doesn't hold the lock."""
+        with contextlib.closing(sqlite3.connect(self.file, timeout=30)) as database:
+            database.execute("BEGIN IMMEDIATE")
+            yield
+            time.sleep(0.1)  # For the signal to arrive.
 
     @contextlib.contextmanager
     def away(self):
@@ -72,6 +87,8 @@ class Postgres:
         subprocess.run([BIN / "pg_restore", "--clean", "--if-exists", "--dbname", self.URL, backup], check=True)
         backup.unlink()
 
+    restore_in_use, locked = restore, contextlib.nullcontext
+
     @contextlib.contextmanager
     def away(self):
         self.record.add("signal", signal="SIGQUIT", names=["postgres"])
@@ -84,6 +101,24 @@ class Postgres:
     def close(self):
         self.crash()
         shutil.rmtree(self.folder)
+
+
+class Standby:
+    """A copy of a server's files, which takes its place."""
+
+    def __init__(self, server):
+        self.server = server
+
+    def back_up(self, to):
+        subprocess.run([BIN / "pg_basebackup", "--checkpoint=fast", f"--pgdata={to}", f"--dbname={self.server.URL}"], check=True)
+
+    def restore_in_use(self, backup):
+        self.server.crash()
+        shutil.rmtree(self.server.folder)
+        shutil.move(backup, self.server.folder)
+        if self.server.user:
+            subprocess.run(["chown", "-R", self.server.user, self.server.folder], check=True)
+        self.server.start()
 
 
 class Patroni(Postgres):

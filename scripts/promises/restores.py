@@ -7,11 +7,12 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from .clients import STRIPE
 from .cluster import Stuck, wait_for
+from .ledgers import Postgres, Standby
 from .record import id_of, new_blob, now
 from .web import BUCKET, exchange
 
 # Who stops at the instant at which the ledger is lost.
-COORDINATORS, FRONT, EVERYONE = "coordinators", "front", "everyone"
+NOBODY, COORDINATORS, FRONT, EVERYONE = "nobody", "coordinators", "front", "everyone"
 
 
 class Restores:
@@ -42,6 +43,33 @@ class Restores:
 
     def everyone_forgets_it(self):
         self.the_ledger_loses_a_moment(EVERYONE)
+
+    def nothing_stops_for_a_restore(self):
+        """Clients read all the while."""
+        before = len(self.crowd.archive)
+
+        def ask():
+            self.me.read(self.me.rng.choice(self.crowd.archive[before - 1 :]))
+
+        with self.meanwhile(2 * [ask]), self.ledger_restored(NOBODY, ask, running=self.cluster.names("coordinator")):
+            for _ in range(10):
+                self.me.upload()
+        self.read_back(True, self.crowd.archive[before:])
+
+    def a_coordinator_sleeps_through_a_restore(self, ledger=None):
+        """It has seen nothing that the backup lacks, and wakes when all who have are down."""
+        blob, sleeper = new_blob(self.rng, 100_000), self.rng.choice(self.cluster.names("coordinator"))
+        self.pause(3)
+        with self.ledger.locked():
+            self.cluster.freeze(sleeper)
+        with self.ledger_restored(EVERYONE, lambda: self.me.read(blob), running=[sleeper], ledger=ledger):
+            wait_for("an upload", lambda: self.me.put(blob).ok)
+        self.read_back(True, [blob])
+
+    def a_standby_lacks_a_blob(self):
+        """Patroni would promote no such standby, and SQLite has none."""
+        if type(self.ledger) is Postgres:
+            self.a_coordinator_sleeps_through_a_restore(Standby(self.ledger))
 
     def the_ledger_is_lost_under_load(self):
         """The backup is made, and everything is killed, while eight clients upload flat out."""
@@ -160,24 +188,30 @@ class Restores:
         self.me.web.note("advance", answer)
 
     @contextlib.contextmanager
-    def ledger_restored(self, stopping, ask, seconds=4, few_awake=False, newcomers=(), first=None):
+    def ledger_restored(self, stopping, ask, seconds=4, few_awake=False, newcomers=(), first=None, running=(), ledger=None):
         """The ledger forgets what the body does. Clients `ask` for that, and upload, until it is rebuilt. Only then do `newcomers` return.
-        `first` runs before any node returns."""
-        backup, coordinators = self.scratch / "backup", self.cluster.names("coordinator")
+        `first` runs before any node returns. The coordinators in `running` aren't stopped."""
+        backup, ledger = self.scratch / "backup", ledger or self.ledger
+        coordinators = [name for name in self.cluster.names("coordinator") if name not in running]
         # A gateway that has never looked a blob up has only the ledger to go by.
-        front = coordinators + (self.cluster.names("gateway") if stopping != COORDINATORS else [])
+        front = coordinators + (self.cluster.names("gateway") if stopping in (FRONT, EVERYONE) else [])
         names = self.nodes("retiring" if newcomers else "active") + (self.nodes("retiring") if first else [])
         nodes = self.rng.sample(names, len(names)) if stopping == EVERYONE else []
         retired = self.nodes("retired")
-        self.ledger.back_up(backup)
+        ledger.back_up(backup)
         if few_awake:
             self.cluster.freeze(*nodes[:-2])
         elif nodes and not first and self.rng.random() < 0.5:
             self.cluster.freeze(*nodes[:2])  # The first to return will have seen nothing.
         yield
         self.cluster.kill(*front, *nodes, *newcomers)
-        self.ledger.restore(backup)
-        self.cluster.start(*front)
+        if running:
+            ledger.restore_in_use(backup)
+            self.cluster.thaw(*running)
+        else:
+            ledger.restore(backup)
+        if front:
+            self.cluster.start(*front)
         if first:
             first()
         done = threading.Event()
