@@ -87,6 +87,11 @@ impl Folder {
         unless_missing(self.get(name, false))
     }
 
+    /// Whether the file is there, and isn't only being held open by us.
+    pub fn has(&self, name: Name) -> io::Result<bool> {
+        self.open(name)?.map_or(Ok(false), |file| file.has_name())
+    }
+
     /// Bytes that are missing or unreadable are left out, for the caller's checksum to notice.
     pub fn read(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
         let read = |file: Arc<dyn File>| file.read(offset, len, cache);

@@ -108,20 +108,28 @@ impl Scrub {
     }
 
     /// Has the record's unused blocks given back, but only if every sliver that would go with them
-    /// reads well from another place. One that was forgotten and hasn't been healed may be the last
-    /// copy anywhere. Gives the bytes that it read.
+    /// reads well from another place that will last. One that was forgotten and hasn't been healed
+    /// may be the last copy anywhere. Gives the bytes that it read.
     fn offer_space(&self, record: &Record, window: &mut Window) -> io::Result<usize> {
         let (shared, mut read) = (&self.store.0.shared, 0);
         for (key, entry) in record.entries() {
             let here = window.read(entry.extent())?;
             let is_gone = here.len() == entry.len as usize && !entry.matches(&here);
-            if is_gone || shared.find(key, Purpose::Scrub)? == Lookup::Found(entry) {
+            if is_gone {
+                continue;
+            }
+            let Lookup::Found(new) = shared.find(key, Purpose::Scrub)? else { return Ok(read) };
+            if new == entry {
                 continue;
             }
             let shard = [key.slice.shard];
             match &self.store.read(&entry.stripe, key.axis, &shard, Purpose::Scrub)[0] {
                 Some(elsewhere) => read += elsewhere.len(),
                 None => return Ok(read),
+            }
+            // A file that somebody has deleted since the pass opened it reads as well as any.
+            if !shared.folder.has(Name::Segment(new.record.segment))? {
+                return Ok(read);
             }
         }
         shared.queue.examine(record.position);

@@ -1,7 +1,7 @@
 //! The copies that a lost index leaves behind in the log.
 
 use super::*;
-use crate::{BLOCK, Cache, Disk, folder::Name};
+use crate::{BLOCK, Cache, Disk, Scrub, folder::Name};
 
 /// Every entry is saved as soon as it is made.
 fn open(disk: &MemoryDisk) -> Store {
@@ -15,9 +15,13 @@ fn put(store: &Store, keys: &[Key]) {
     }
 }
 
-/// A pass, and the writer's work on what it finds. A removal is answered only after that.
 fn scrub(store: &Store) {
-    store.scrub(20_000).for_each(drop);
+    finish(store, store.scrub(20_000));
+}
+
+/// A pass, and the writer's work on what it finds. A removal is answered only after that.
+fn finish(store: &Store, pass: Scrub) {
+    pass.for_each(drop);
     block_on(store.remove(slice(9), [0].into())).ok();
 }
 
@@ -84,6 +88,25 @@ fn a_forgotten_sliver_stays_in_the_log_until_another_copy_can_be_read() {
     disk.list().unwrap().iter().filter(is_new).for_each(|name| disk.delete(name).unwrap());
     scrub(&store);
     assert!(copies(&disk, &unhealed).iter().all(|&count| count == 1));
+}
+
+/// Its file can still be read, but only for as long as it stays open.
+#[test]
+fn a_new_copy_that_is_deleted_during_a_scrub_does_not_cost_the_old_one() {
+    let (disk, all) = (MemoryDisk::new(0), all_keys());
+    let (store, lost) = without_indexes(&disk, &SHARDS, &all);
+    drop(store);
+    let before = disk.list().unwrap();
+    let store = open(&disk);
+    put(&store, &lost);
+
+    let pass = store.scrub(20_000);
+    assert!(lost.iter().all(|&key| reads(&store, key, Purpose::Scrub)));
+    let is_new = |name: &&String| name.starts_with("log") && !before.contains(name);
+    disk.list().unwrap().iter().filter(is_new).for_each(|name| disk.delete(name).unwrap());
+    assert!(copies(&disk, &lost).iter().all(|&count| count == 1));
+    finish(&store, pass);
+    assert!(copies(&disk, &lost).iter().all(|&count| count == 1), "a last copy was punched");
 }
 
 #[test]
