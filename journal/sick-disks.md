@@ -33,6 +33,14 @@ A node whose syncs hang said so in its heartbeats, and counted against f. One wh
 - **Time each read of a file, and count it while one has taken 20 s.** Chosen. It takes a lock twice for each read that may block, and
   nothing for an editor's read from the cache. The heartbeat's flag is the same one.
 
+Sharing the flag was a mistake at first. A change counts a stuck holder only if it isn't ready, which is right for a full disk. So when three of four
+successors copied their shards and then hung, the change finished, and let go of the only copies that could be read.
+
+- **Count every stuck holder in a change.** With over f shards on full disks, the change that is to relieve them could never finish. Not built.
+- **A second flag.** It would change the heartbeat, the stored fleet and the state machine. Not built.
+- **A node whose reads hang says that none of its slices is ready.** Chosen. Readiness is a level that a node may take back, so the rules are as they were.
+  Readers also ask its keepers first. A hang that nothing has met yet still goes unseen.
+
 ## A lost index
 
 A lost entry was all that said where its sliver lay. So the sliver was forgotten and healed, and no removal ever led back to the old record.
@@ -41,6 +49,7 @@ But the scrub walks every record, and the reclaimer is safe to run on any. So th
 The simple rule is to name every record that has blocks which the index doesn't need. But if somebody deleted the indexes of a whole fleet,
 those blocks would be the only copies, and the scrub would destroy them. So it names a record only if each sliver that would go has just been read, and
 found good, in its new place. A sliver that is deleted between its loss and that scrub therefore keeps the whole record. We prefer that leak.
+The new place must also still have its name: a log file that is deleted during the pass reads well for as long as we hold it open, and at first that cost the old copy.
 
 `stored_bytes` can't be put right exactly without reading all of a slice's index while nothing changes it. A lost entry is taken to have had the slice's mean length.
 

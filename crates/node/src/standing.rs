@@ -99,19 +99,21 @@ impl Node {
     /// Which slices are ready, going by the disk alone (rule 3), and how many slivers each of
     /// the others lacks.
     pub(crate) fn readiness(&self, standing: &Standing) -> (Readiness, Vec<u64>) {
+        // Old copies are released on this word, and ours can't stand in for them while they can't
+        // be read. A disk that only takes no writes still serves what it has.
+        let reads_hang = self.store.longest_read() >= READ_HUNG_AFTER;
         let (mut unready, mut slivers) = (vec![], vec![]);
         for &slice in &standing.duties.held {
             let lacking =
                 |axis| self.store.lacking(slice, axis, &standing.owed[&slice.volume]).len();
             let lacking: u64 = Axis::BOTH.into_iter().map(lacking).sum();
-            if lacking > 0 || standing.dropping.contains(&slice) {
+            if lacking > 0 || reads_hang || standing.dropping.contains(&slice) {
                 unready.push(slice);
                 slivers.push(lacking);
             }
         }
         let failed = standing.write_failed.is_some_and(|when| when.elapsed() < STUCK_FOR);
-        let hung = self.uploads.check().is_err() || self.store.longest_read() >= READ_HUNG_AFTER;
-        let stuck = failed || hung;
+        let stuck = failed || self.uploads.check().is_err() || reads_hang;
         (Readiness { epoch: standing.duties.epoch, unready, stuck }, slivers)
     }
 }

@@ -6,15 +6,17 @@ mod rig;
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use client::Client;
+use futures::future::join_all;
 use node::Node;
 use protocol::{
     Axis, ContentId, Shard,
-    report::Fsck,
+    report::{Fsck, NodeState, Status},
     to_coordinator::{GetStatus, Retire},
     to_node::Fetch,
 };
 use rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
 use store::{Cache, Disk, File, OsDisk};
+use tempfile::TempDir;
 use tokio::{
     sync::{OwnedRwLockWriteGuard, RwLock, oneshot},
     time::{sleep, timeout},
@@ -23,6 +25,8 @@ use tokio_util::sync::CancellationToken;
 use wire::Network;
 
 static BLOB: [u8; 100_000] = [7; _];
+/// The first node to join.
+const LEAVER: usize = 0;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Io {
@@ -166,12 +170,12 @@ async fn a_node_whose_reads_hang_counts_against_f_until_they_end() {
     let hang = |locked| keep.send(locked).err();
     with_a_sick_leaver(Io::Read, hang, async |client| {
         await_margin(client, 1).await;
-        assert!(!fetch_from_leaver(client, 1).await);
+        assert!(!fetch(client, LEAVER, 1).await);
         await_margin(client, 0).await;
         assert!(client.call(&GetStatus).await.unwrap().nodes[0].stuck);
         drop(kept);
         await_margin(client, 1).await;
-        assert!(fetch_from_leaver(client, 1).await);
+        assert!(fetch(client, LEAVER, 1).await);
     })
     .await;
 }
@@ -192,8 +196,8 @@ async fn a_node_whose_reads_are_only_slow_does_not_count_against_f() {
     };
     with_a_sick_leaver(Io::Read, slow_down, async |client| {
         await_margin(client, 1).await;
-        assert!(!fetch_from_leaver(client, 9).await, "the call was to be overdue");
-        while !fetch_from_leaver(client, 1).await {
+        assert!(!fetch(client, LEAVER, 9).await, "the call was to be overdue");
+        while !fetch(client, LEAVER, 1).await {
             assert_eq!(client.call(&GetStatus).await.unwrap().nodes_can_fail, 1);
             sleep(Duration::from_millis(100)).await;
         }
@@ -201,7 +205,84 @@ async fn a_node_whose_reads_are_only_slow_does_not_count_against_f() {
     .await;
 }
 
+/// Three of four successors hang once they are ready, so only the leavers can give the blob.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn old_copies_stay_while_their_ready_successors_hang_on_reads() {
+    // So long that the change waits for its last successor until the others have been noticed.
+    let cluster = Cluster::start(Duration::from_secs(300)).await;
+    let (client, leavers) = (&cluster.client, ["a", "b", "c", "d"]);
+    for name in leavers {
+        cluster.add(name, Io::Read).await;
+    }
+    cluster.save_blob().await;
+    let mut gates = vec![];
+    for name in ["e", "f", "g"] {
+        gates.push(cluster.add(name, Io::Read).await);
+    }
+    let last_is_late = cluster.add("h", Io::Sync).await.write_owned().await;
+    client.order(Retire { names: leavers.map(String::from).into(), undo: false }).await.unwrap();
+    client.call(&ADVANCE).await.unwrap();
+    await_status(client, |status| status.nodes[4..7].iter().all(|n| n.unready_slices == 0)).await;
+
+    let hung = join_all(gates.iter().map(|gate| gate.write())).await;
+    assert_eq!(join_all((4..7).map(|node| fetch(client, node, 1))).await, [false; 3]);
+    await_status(client, |status| status.nodes[4..7].iter().all(|node| node.stuck)).await;
+    drop(last_is_late);
+    let status = await_status(client, |status| {
+        status.nodes[7].unready_slices == 0 && status.change.as_ref().is_none_or(|c| c.blocked)
+    })
+    .await;
+    assert!(status.changing, "the change finished with over f shards unreadable");
+    assert!(status.nodes[..4].iter().all(|node| node.state == NodeState::Retiring));
+
+    drop(hung);
+    await_retirement(client, 4).await;
+}
+
 type Locked = OwnedRwLockWriteGuard<bool>;
+
+struct Cluster {
+    dir: TempDir,
+    network: Network,
+    stop: CancellationToken,
+    coordinators: Vec<String>,
+    client: Arc<Client>,
+}
+
+impl Cluster {
+    async fn start(dead_after: Duration) -> Cluster {
+        let dir = tempfile::tempdir().unwrap();
+        let (network, stop) = (Network::new(&SECRET.into()), CancellationToken::new());
+        let coordinators = start_coordinator(dir.path(), dead_after, &network, &stop).await;
+        let client = Client::new(network.clone(), &coordinators, 1 << 28);
+        Cluster { dir, network, stop, coordinators, client }
+    }
+
+    /// Starts a node, and gives the gate of its disk.
+    async fn add(&self, name: &str, gated: Io) -> Arc<RwLock<bool>> {
+        let (config, listener) =
+            place_node(self.dir.path(), name.into(), self.coordinators.clone()).await;
+        let gate = Arc::<RwLock<bool>>::default();
+        let disk = Gated { inner: OsDisk::new(&config.data_dir), gated, gate: gate.clone() };
+        let node = Node::open_on(disk, config, &SECRET.into(), self.network.clone()).unwrap();
+        tokio::spawn(node.clone().run(listener, self.stop.clone()));
+        node.wait_until_joined().await;
+        gate
+    }
+
+    /// Forms the first committee, and has all of it store the blob.
+    async fn save_blob(&self) {
+        let client = &self.client;
+        tokio::spawn({
+            let client = client.clone();
+            async move { client.run().await }
+        });
+        client.call(&ADVANCE).await.unwrap();
+        client.refresh_view().await.unwrap();
+        save(client, BLOB.into()).await;
+        while client.fsck().await.unwrap().degraded > 0 {}
+    }
+}
 
 /// Saves a blob, sickens the disk of the node called `leaver`, and starts one to succeed it.
 async fn with_a_sick_leaver(
@@ -209,36 +290,16 @@ async fn with_a_sick_leaver(
     sicken: impl FnOnce(Locked) -> Option<Locked>,
     then: impl AsyncFnOnce(&Arc<Client>),
 ) {
-    let (dir, secrets) = (tempfile::tempdir().unwrap(), SECRET.into());
-    let (network, stop) = (Network::new(&secrets), CancellationToken::new());
-    let dead_after = Duration::from_secs(10);
-    let coordinators = start_coordinator(dir.path(), dead_after, &network, &stop).await;
-    let start = async |name: &str| {
-        let (config, listener) = place_node(dir.path(), name.into(), coordinators.clone()).await;
-        let gate = Arc::<RwLock<bool>>::default();
-        let disk = Gated { inner: OsDisk::new(&config.data_dir), gated, gate: gate.clone() };
-        let node = Node::open_on(disk, config, &secrets, network.clone()).unwrap();
-        tokio::spawn(node.clone().run(listener, stop.clone()));
-        node.wait_until_joined().await;
-        gate
-    };
-    let leavers_gate = start("leaver").await;
+    let cluster = Cluster::start(Duration::from_secs(10)).await;
+    let leavers_gate = cluster.add("leaver", gated).await;
     for name in ["b", "c", "d"] {
-        start(name).await;
+        cluster.add(name, gated).await;
     }
-    let client = Client::new(network.clone(), &coordinators, 1 << 28);
-    tokio::spawn({
-        let client = client.clone();
-        async move { client.run().await }
-    });
-    client.call(&ADVANCE).await.unwrap();
-    client.refresh_view().await.unwrap();
-    save(&client, BLOB.into()).await;
-    while client.fsck().await.unwrap().degraded > 0 {}
+    cluster.save_blob().await;
 
     let _hung = sicken(leavers_gate.write_owned().await);
-    start("successor").await;
-    then(&client).await;
+    cluster.add("successor", gated).await;
+    then(&cluster.client).await;
 }
 
 async fn save(client: &Arc<Client>, bytes: Vec<u8>) {
@@ -247,23 +308,31 @@ async fn save(client: &Arc<Client>, bytes: Vec<u8>) {
     upload.stage(None).await.unwrap().hold("editor".into()).await.unwrap();
 }
 
-/// Makes the leaver read a sliver so many times in one call. Says whether it answered.
-async fn fetch_from_leaver(client: &Arc<Client>, times: usize) -> bool {
+/// Makes a node read a sliver so many times in one call. Says whether it answered.
+async fn fetch(client: &Arc<Client>, node: usize, times: usize) -> bool {
     let id = ContentId(*blake3::hash(&BLOB).as_bytes());
     let stripe = client.find(id).await.unwrap().stripes[0].stripe;
     let wanted = vec![(stripe, Vec::from_iter((0..4).map(Shard))); times];
-    let address = &client.call(&GetStatus).await.unwrap().nodes[0].address;
-    let leaver = Network::new(&SECRET.into()).peer(address);
-    leaver.call(&Fetch { axis: Axis::Primary, wanted }).await.is_ok()
+    let address = &client.call(&GetStatus).await.unwrap().nodes[node].address;
+    let peer = Network::new(&SECRET.into()).peer(address);
+    peer.call(&Fetch { axis: Axis::Primary, wanted }).await.is_ok()
 }
 
 async fn await_margin(client: &Client, nodes_can_fail: usize) {
+    await_status(client, |status| status.nodes_can_fail == nodes_can_fail).await;
+}
+
+async fn await_status(client: &Client, is_due: impl Fn(&Status) -> bool) -> Status {
     let reached = async {
-        while client.call(&GetStatus).await.unwrap().nodes_can_fail != nodes_can_fail {
+        loop {
+            let status = client.call(&GetStatus).await.unwrap();
+            if is_due(&status) {
+                return status;
+            }
             sleep(Duration::from_millis(100)).await;
         }
     };
-    timeout(Duration::from_secs(60), reached).await.expect("`status` gives the true margin");
+    timeout(Duration::from_secs(60), reached).await.expect("`status` shows it")
 }
 
 async fn hand_over(client: &Arc<Client>) {

@@ -46,7 +46,8 @@ impl Change {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Readiness {
     pub epoch: Epoch,
-    /// Held slices that lack a stripe certified before the epoch began. In order.
+    /// Held slices that lack a stripe certified before the epoch began, or all of them while its
+    /// disk hangs on a read. In order.
     pub unready: Vec<Slice>,
     /// Its disk takes no writes or hangs on a read, so they may stay that way.
     pub stuck: bool,
