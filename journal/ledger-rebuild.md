@@ -139,10 +139,16 @@ No row can show such a restore, since the ledger really was like that. Something
 | hear the nodes before every denial and deletion | a heartbeat for each 404 and each S3 listing, always |
 | **ask the database which instance it is, in the statement that takes the lock** | no trip, and no false alarm from slowness; it misses what the database itself doesn't know of |
 
-On SQLite that is the schema's version, which a restore raises. On PostgreSQL it is when the server started, and the file of the `head` table.
+On SQLite that is the schema's version, which a restore raises. On PostgreSQL it is when the server started, the database's oid, and the file of the
+`head` table.
 A coordinator that finds another instance does what a new one does: it skips ticks in that same transaction, and waits for witnesses.
 Trust names its instance, and is checked inside each transaction, because the one that finds the change may be an editor's. That decision
 is handed back unmade and tried again, so nothing is refused for it.
+
+We first left the oid out, and a clone (`CREATE DATABASE … TEMPLATE`) that was renamed into place passed for the ledger: its files have the same
+numbers. Asking for it takes the lock's statement from 0.09 to 0.13 ms (`pgbench`, a busy machine, no sync).
+We also overlooked that the ledger's clock stands for up to 10 s on a server whose own is behind. No heartbeat then came after the
+change, and everything was refused. Now the transaction that finds a new instance has the clock run on from that server's time.
 
 `VACUUM FULL head` makes a new instance without an outage, and so shows the cost alone. With 20 nodes, 3 coordinators and a heartbeat of 1 s,
 on a busy machine, an upload sent just after it took 0.29 to 1.38 s in 20 tries, with a median of 0.72 s, against 7 ms just before.

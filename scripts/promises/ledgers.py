@@ -84,7 +84,8 @@ class Postgres:
         subprocess.run([BIN / "pg_dump", "--format=custom", f"--file={to}", self.URL], check=True)
 
     def restore(self, backup):
-        subprocess.run([BIN / "pg_restore", "--clean", "--if-exists", "--dbname", self.URL, backup], check=True)
+        options = ["--single-transaction", "--clean", "--if-exists"]
+        subprocess.run([BIN / "pg_restore", *options, "--dbname", self.URL, backup], check=True)
         backup.unlink()
 
     restore_in_use, locked = restore, contextlib.nullcontext

@@ -55,7 +55,8 @@ impl Client {
     async fn blobs_of(&self, volume: Volume, stripes: StripeSet) -> Result<BTreeSet<ContentId>> {
         let (mut blobs, mut pages) = (BTreeSet::new(), stream::iter(stripes).chunks(PAGE));
         while let Some(page) = pages.next().await {
-            blobs.extend(self.call(&BlobsOf(volume, page.into_iter().collect())).await?);
+            // It queues with the reads that healing makes, and may be turned away.
+            blobs.extend(self.call_patiently(&BlobsOf(volume, page.into_iter().collect())).await?);
         }
         Ok(blobs)
     }

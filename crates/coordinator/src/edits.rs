@@ -48,6 +48,7 @@ impl Decide for Keep {
     async fn decide(self, txn: &mut Txn) -> Result<Kept> {
         let Keep { id, source, keeper } = self;
         match &keeper {
+            // The hold is added last, when it is too late to refuse its name.
             Keeper::Hold(holder) => _ = Text::new(holder)?,
             Keeper::Name(naming) => {
                 txn.require_bucket(&naming.name.bucket).await?;

@@ -45,6 +45,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, Refusal> {
+        // This finds a new instance, if there is one, so that its witnesses are the ones awaited.
         let bytes = self.current(slice_bytes).await?;
         // A restored ledger could otherwise seat witnesses who know no better (rule 6).
         let witnessed = if call.trust_ledger { None } else { self.await_witnesses().await.ok() };

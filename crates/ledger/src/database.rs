@@ -138,6 +138,13 @@ impl Database {
         Ok(sql!(self.dialect.lock, uptime.tv_sec * 1000 + uptime.tv_nsec / 1_000_000))
     }
 
+    /// Has the ledger's clock run on from now, even if this server's is behind the last one's.
+    pub fn adopt_clock(&self, db: &mut Dialogue) {
+        if let Some(statement) = self.dialect.adopt_clock {
+            db.write(sql!(statement));
+        }
+    }
+
     pub async fn migrate(&self, db: &mut AnyConnection) -> Result<()> {
         raw_sql(self.dialect.begin_migration).execute(&mut *db).await?;
         raw_sql("CREATE TABLE IF NOT EXISTS migrations (version BIGINT PRIMARY KEY)")

@@ -12,9 +12,14 @@ pub struct Dialect {
     /// second from one transaction to the next, so neither an outage nor a wrong wall clock makes
     /// nodes dead or sessions old.
     ///
-    /// Its last column is the [`Instance`](crate::Instance). SQLite counts a restore as a change of
-    /// the schema. PostgreSQL restores a dump into new files, and anything else takes a new server.
+    /// Its last three columns are the [`Instance`](crate::Instance). SQLite counts a restore as a
+    /// change of the schema. PostgreSQL restores a dump into new files and a clone into a new
+    /// database, and anything else takes a new server.
     pub lock: &'static str,
+    /// For a new instance, if `lock` holds the ledger's clock still while its own is behind the
+    /// last it saw. Witnesses count only once the ledger's clock has moved. It must not jump
+    /// either, or heartbeats from before a restore would seem to have come after it.
+    pub adopt_clock: Option<&'static str>,
     /// Whether `lock` takes the machine's uptime as `$1`. An embedded database's own clock is that
     /// of each coordinator in turn, and two that disagreed would gain a second at every turn.
     pub goes_by_uptime: bool,
@@ -35,7 +40,8 @@ pub const SQLITE: Dialect = Dialect {
         "UPDATE head SET wall_ms = now.ms, clock_ms = clock_ms + min(max(now.ms - wall_ms, 0), 1000)
            FROM (SELECT $1 AS ms) AS now
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored,
-                     (SELECT schema_version FROM pragma_schema_version)",
+                     (SELECT schema_version FROM pragma_schema_version), 0, 0",
+    adopt_clock: None,
     goes_by_uptime: true,
     fails_over: false,
     begin_migration: "BEGIN IMMEDIATE",
@@ -55,8 +61,13 @@ pub const POSTGRES: Dialect = Dialect {
                            clock_ms = clock_ms + least(greatest(now.ms - wall_ms, 0), 1000)
            FROM (SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint AS ms) AS now
            RETURNING tick, view_tick, clock_ms, blobs, bytes, restored,
-                     (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint
-                     + pg_relation_filenode(head.tableoid)::bigint",
+                     (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
+                     (SELECT oid::bigint FROM pg_database WHERE datname = current_database()),
+                     pg_relation_filenode(head.tableoid)::bigint",
+    adopt_clock: Some(
+        "UPDATE head
+         SET wall_ms = least(wall_ms, (extract(epoch FROM clock_timestamp()) * 1000)::bigint)",
+    ),
     goes_by_uptime: false,
     fails_over: true,
     begin_migration: "BEGIN; SELECT pg_advisory_xact_lock(0)",

@@ -224,9 +224,10 @@ impl Shared {
             return Err(Error::Unusable("it has been rebuilt; restart this coordinator".into()));
         }
         txn.witness(known);
-        // It may lack ticks that only other coordinators have seen, and must not use them again.
         if txn.instance() != instance && !txn.head.restored {
+            // It may lack ticks that only other coordinators have seen, and must not reuse them.
             txn.skip_ticks();
+            self.database.adopt_clock(&mut txn.db);
         }
         Ok(txn)
     }

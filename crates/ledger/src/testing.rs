@@ -141,6 +141,19 @@ impl Postgres {
         self.run("pg_ctl", &["promote", "--wait"]);
     }
 
+    /// Runs a statement about the database as a whole, for which all its connections must end.
+    pub fn execute_from_outside(&self, sql: &str) {
+        let url = self.url().replace("/postgres?", "/template1?");
+        let statements = [
+            "ALTER DATABASE postgres ALLOW_CONNECTIONS false",
+            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+             WHERE datname = 'postgres'",
+            sql,
+            "ALTER DATABASE postgres ALLOW_CONNECTIONS true",
+        ];
+        statements.iter().for_each(|sql| self.run("psql", &["--command", sql, &url]));
+    }
+
     /// Has its socket.
     pub fn folder(&self) -> &Path {
         self.dir.path()

@@ -21,7 +21,7 @@ use crate::{
 /// this one has committed. It is the database's own word, since no row could tell: a backup has
 /// the same rows as the ledger had.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Instance(i64);
+pub struct Instance([i64; 3]);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Head {
@@ -32,6 +32,9 @@ pub struct Head {
     pub bytes: u64,
     pub restored: bool,
 }
+
+/// What the statement that takes the lock returns.
+type LockRow = (i64, i64, i64, i64, i64, i64, i64, i64, i64);
 
 /// A connection between transactions, with all the open leases as its last one left them.
 pub struct Connection {
@@ -81,11 +84,11 @@ impl Txn {
         statements.extend(leases.is_empty().then(leases::open));
         db.foresee(foreseen);
         let found = db.exchange(statements).await?;
-        let head: Option<(i64, i64, i64, i64, i64, i64, i64)> = parse(&found[0])?.pop();
-        let (tick, view_tick, clock_ms, blobs, bytes, restored, instance) =
+        let head: Option<LockRow> = parse(&found[0])?.pop();
+        let (tick, view_tick, clock_ms, blobs, bytes, restored, first, second, third) =
             head.ok_or(sqlx::Error::RowNotFound)?;
         let head = Head {
-            instance: Instance(instance),
+            instance: Instance([first, second, third]),
             tick: Tick(tick as u64),
             now: Duration::from_millis(clock_ms as u64),
             blobs: blobs as u64,

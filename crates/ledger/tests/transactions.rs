@@ -166,6 +166,21 @@ async fn the_clock_stands_still_while_the_ledger_is_down(db: &Scratch) {
     assert_eq!(after - before, Duration::from_secs(1));
 }
 
+/// A jump would make heartbeats from before a restore look as if they came after it.
+#[tokio::test]
+async fn on_a_new_instance_that_is_behind_the_clock_neither_stands_nor_jumps() {
+    let db = Scratch::postgres();
+    let ledger = open(&db).await;
+    db.execute("UPDATE head SET wall_ms = wall_ms + 60000");
+    db.execute("VACUUM FULL head");
+    let now = async || ledger.decide(|txn| Ok(txn.now())).await.unwrap();
+    let (began, found) = (std::time::Instant::now(), now().await);
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    let gained = now().await - found;
+    let passed = began.elapsed() + Duration::from_millis(1); // The ledger rounds its time.
+    assert!(Duration::ZERO < gained && gained <= passed, "{gained:?} in {passed:?}");
+}
+
 async fn a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &Scratch) {
     let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 5 });
     let shared = CertifiedStripe { stripe, epoch: Epoch(1), shards: Default::default() };

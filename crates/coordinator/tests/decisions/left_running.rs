@@ -93,8 +93,43 @@ async fn a_new_connection_takes_no_witnesses() {
     desk.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
 }
 
+/// The clone is on the same server, and its files have the same names.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_clone_that_is_swapped_in_is_noticed() {
+    let db = Scratch::postgres();
+    let Scratch::Postgres(server) = &db else { unreachable!() };
+    let [a, b] = cluster(&db, NEVER).await;
+    let gateway = b.gateway().await;
+    let a = a.pause().await;
+    server.execute_from_outside("CREATE DATABASE clone TEMPLATE postgres");
+    eventually(async || b.call(&GetStatus).await.is_ok()).await;
+    let seen = save(b, &gateway).await;
+    server.execute_from_outside(
+        "ALTER DATABASE postgres RENAME TO old; ALTER DATABASE clone RENAME TO postgres",
+    );
+    let a = Desk::run(a).await;
+    eventually(async || a.call(&GetStatus).await.is_ok()).await;
+
+    let answer = a.call(&Lookup(BLOB)).await;
+    assert!(matches!(answer, Err(Refusal::Unavailable(_))), "{answer:?}");
+    assert!(says_restored(a.heartbeat(seen).await));
+}
+
 async fn nodes_return(desk: &Desk) {
     join_all((0..NODES).map(async |node| desk.join(node, None).await.unwrap())).await;
+}
+
+async fn while_nodes_are_heard<T>(desk: &Desk, work: impl Future<Output = T>) -> T {
+    let heartbeats = async {
+        loop {
+            nodes_return(desk).await;
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        never = heartbeats => never,
+    }
 }
 
 /// Has a standby take over between two of a coordinator's rounds, once `meanwhile` has done to
@@ -132,14 +167,14 @@ async fn a_standby_that_lacks_the_last_blob_is_noticed() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_an_ordinary_failover_calls_are_held_and_not_refused() {
     let (_server, desk, upload) = fail_over(async |_, gateway| gateway.record(0, BLOB, &[0])).await;
-    let heartbeats = async {
-        loop {
-            nodes_return(&desk).await;
-            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
-        }
-    };
-    tokio::select! {
-        answer = desk.ask(&upload) => assert!(answer.unwrap().created),
-        () = heartbeats => {}
-    }
+    assert!(while_nodes_are_heard(&desk, desk.ask(&upload)).await.unwrap().created);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_instance_whose_clock_is_behind_refuses_nothing() {
+    let db = Scratch::postgres();
+    let [desk, _] = cluster(&db, NEVER).await;
+    db.execute("UPDATE head SET wall_ms = wall_ms + 60000");
+    db.execute("VACUUM FULL head");
+    assert_eq!(while_nodes_are_heard(&desk, desk.ask(&Lookup(BLOB))).await, None);
 }
