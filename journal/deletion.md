@@ -26,16 +26,17 @@ what a repeated upload asks: is a volume in doubt, and if so, do the nodes have 
 
 - **A lost part is hidden, not dropped.** Listing and completing read parts through one function, so a lost one is just missing, which
   clients already understand. Dropping it would take a new edit, and would be wrong if a dead keeper came back. While over f shards are with
-  dead nodes the answer is 503, since `InvalidPart` makes an S3 client abandon an upload that may be whole.
+  dead nodes the answer is 503, since `InvalidPart` makes an S3 client abandon an upload that may be whole. At first only dead holders
+  counted, and an intact upload got 409 when its keepers were cut off just after a switch.
 - **The gateway decides that there is doubt,** from a fresh view, where for twins the ledger does. Listing has no `Keep` to be refused in,
   and a completion that reads a lost part back to hash it would never reach one.
-- **Doubt is common within f:** every switch raises it, and a change that moves over f shards keeps it up. So the nodes get 250 ms at first,
-  and only what that leaves open waits 5 s for a frozen one. For the same reason a plain upload goes by the margin, not by doubt. That
+- **Doubt is common within f:** every switch raises it, and a change that moves over f shards keeps it up. So the audit ends once n − 2f shards have
+  every stripe, and only otherwise waits 5 s for a frozen node. A node that is too busy for repairs must still answer it. For the same reason a plain upload goes by the margin, not by doubt. That
   misses a loss of new holders in mid-change while their keepers live; the alternative was an audit for every large upload in every large change.
 - **A hold is never refused.** It is what saves a blob in grace while its nodes are away, and nothing tells away from gone.
 
 Listing three parts on 20 nodes of a busy machine took a median of 2.4 ms when healthy, 3.3 ms in a change that replaced eight nodes, and 255 ms
-with a node frozen too and not yet dead. It has not been timed on a large fleet.
+with a node frozen too and not yet dead. That was a first pass of 250 ms, which the early end has replaced. It has not been timed on a large fleet.
 
 ## Repeats
 

@@ -9,20 +9,44 @@ use std::{
 use futures::{StreamExt, stream};
 use protocol::{
     Axis, NodeId, Shard, StripeSet,
-    fleet::Fleet,
+    fleet::{Fleet, Seat},
     to_node::{Audit, Holding, Survey},
 };
 use tokio::time::timeout;
 
 use crate::Client;
 
+/// How long an audit goes on.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Until {
+    AllHaveAnswered,
+    /// Or until enough shards have every stripe. Within f, a frozen node then isn't waited for.
+    Readable,
+}
+
 /// What the nodes have said of some stripes of one volume.
 pub struct Holdings {
     stripes: StripeSet,
     answers: BTreeMap<NodeId, Vec<Holding>>,
+    /// Shards whose holder, or one of whose keepers, has the primary of every stripe.
+    whole: BTreeSet<Shard>,
 }
 
 impl Holdings {
+    /// Whether the same shards will do for all the stripes, so that none need be judged alone.
+    pub fn are_plainly_readable(&self, fleet: &Fleet) -> bool {
+        self.whole.len() >= fleet.code.rows()
+    }
+
+    fn add(&mut self, seats: &[Seat], node: NodeId, answer: Vec<Holding>) {
+        let sits_at = |shard: &&Shard| {
+            seats.get(shard.index()).is_some_and(|seat| seat.nodes().any(|it| it == node))
+        };
+        let whole = answer.iter().filter(|holding| holding.lacks_primary.is_empty());
+        self.whole.extend(whole.flat_map(|holding| &holding.shards).filter(sits_at));
+        self.answers.insert(node, answer);
+    }
+
     /// Those of the stripes whose sliver a node lacks, or `None` if it has not said.
     pub fn lacks(&self, node: NodeId, shard: Shard, axis: Axis) -> Option<&StripeSet> {
         let holding = self.answers.get(&node)?.iter().find(|it| it.shards.contains(&shard));
@@ -38,13 +62,22 @@ impl Client {
         nodes: BTreeSet<NodeId>,
         survey: Survey,
         patience: Duration,
+        until: Until,
     ) -> Holdings {
+        let seats = fleet.seats(survey.volume);
         let (stripes, audit) = (survey.stripes.clone(), &Audit(survey));
         let ask = |node| async move {
             let peer = self.reading.peer(&fleet.member(node).profile.address);
             Some((node, timeout(patience, peer.call(audit)).await.ok()?.ok()?))
         };
-        let answers = stream::iter(nodes).map(ask).buffer_unordered(256).filter_map(ready);
-        Holdings { stripes, answers: answers.collect().await }
+        let mut answers = stream::iter(nodes).map(ask).buffer_unordered(256).filter_map(ready);
+        let mut holdings = Holdings { stripes, answers: BTreeMap::new(), whole: BTreeSet::new() };
+        while let Some((node, answer)) = answers.next().await {
+            holdings.add(seats, node, answer);
+            if until == Until::Readable && holdings.are_plainly_readable(fleet) {
+                break;
+            }
+        }
+        holdings
     }
 }

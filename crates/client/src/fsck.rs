@@ -11,7 +11,10 @@ use protocol::{
     to_node::{Scrub, Survey},
 };
 
-use crate::{Client, Result, audit::Holdings};
+use crate::{
+    Client, Result,
+    audit::{Holdings, Until},
+};
 
 /// Stripes traced to their blobs in one call.
 const PAGE: usize = 4096;
@@ -31,7 +34,8 @@ impl Client {
             let nodes = fleet.seats(volume).iter().flat_map(Seat::nodes);
             let checked = nodes.filter(|node| !unchecked.contains(node)).collect();
             let survey = Survey { volume, stripes: live.clone() };
-            let holdings = self.audit(&fleet, checked, survey, AUDIT_WITHIN).await;
+            let holdings =
+                self.audit(&fleet, checked, survey, AUDIT_WITHIN, Until::AllHaveAnswered).await;
             let (incomplete, lost) = judge(&fleet, volume, &live, &holdings);
             degraded.append(&mut self.blobs_of(volume, incomplete).await?);
             unreadable.append(&mut self.blobs_of(volume, lost).await?);

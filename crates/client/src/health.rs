@@ -8,25 +8,24 @@ use std::{
 
 use futures::future::join_all;
 use protocol::{
-    Axis, ContentId, Shard, StripeId, StripeSet, Volume,
+    Axis, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
     catalog::Twin,
     fleet::{Fleet, Seat},
     report::{BlobHealth, StripeHealth},
     to_node::Survey,
 };
 
-use crate::{Client, Error, Result, audit::Holdings};
+use crate::{
+    Client, Error, Result,
+    audit::{Holdings, Until},
+};
 
 /// An upload may be waiting, and the answer comes from memory.
 const AUDIT_WITHIN: Duration = Duration::from_secs(5);
 
-/// Any large change is in doubt. Within f the prompt nodes settle it, so a frozen one isn't
-/// waited for at first.
-const GLANCE: Duration = Duration::from_millis(250);
-
 /// What the living nodes have said of some stripes.
-struct Findings {
-    fleet: Arc<Fleet>,
+struct Findings<'a> {
+    fleet: &'a Fleet,
     stripes: Vec<StripeId>,
     holdings: BTreeMap<Volume, Holdings>,
 }
@@ -41,10 +40,11 @@ enum Silent {
 impl Client {
     /// Goes by the nodes' indexes. Only `fsck` and the scrub read the bytes.
     pub async fn health(self: &Arc<Self>, id: ContentId) -> Result<BlobHealth> {
-        let findings = self.findings(self.stripes_of(id).await?, AUDIT_WITHIN).await?;
-        let code = findings.fleet.code;
-        let stripes = findings.stripes.iter().map(|&id| findings.judge(id, Silent::HasNothing));
-        Ok(BlobHealth { shards: code.shards(), needed: code.rows(), stripes: stripes.collect() })
+        let stripes = self.stripes_of(id).await?;
+        let fleet = self.view()?.fleet;
+        let findings = self.findings(&fleet, stripes, Until::AllHaveAnswered).await;
+        let stripes = findings.stripes.iter().map(|&id| findings.health(id)).collect();
+        Ok(BlobHealth { shards: fleet.code.shards(), needed: fleet.code.rows(), stripes })
     }
 
     /// Judges the blob that an upload or a copy repeats. A guess either way could do harm: it
@@ -57,60 +57,83 @@ impl Client {
             Err(Error::Denied(_)) => return Ok(Twin::Readable),
             stripes => stripes?,
         };
-        let lost = self.lost_among(&stripes).await?;
+        let lost = self.lost_among(&self.view()?.fleet, &stripes).await?;
         Ok(if lost.is_empty() { Twin::Readable } else { Twin::Lost(stripes[0]) })
     }
 
     /// The stripes that can't be read. No node is asked about a volume that is not in doubt.
-    pub(crate) async fn lost_among(&self, stripes: &[StripeId]) -> Result<BTreeSet<StripeId>> {
-        let fleet = self.view()?.fleet;
+    pub(crate) async fn lost_among(
+        &self,
+        fleet: &Fleet,
+        stripes: &[StripeId],
+    ) -> Result<BTreeSet<StripeId>> {
         let in_doubt = BTreeSet::from_iter(fleet.volumes().filter(|&v| fleet.is_in_doubt(v)));
         let suspects = stripes.iter().copied().filter(|id| in_doubt.contains(&id.volume));
-        let glance = self.findings(suspects.collect(), GLANCE).await?;
-        let suspects = glance.unreadable(Silent::HasNothing);
-        let findings = self.findings(suspects.collect(), AUDIT_WITHIN).await?;
-        if findings.unreadable(Silent::HasNothing).ne(findings.unreadable(Silent::HasAll)) {
+        let findings = self.findings(fleet, suspects.collect(), Until::Readable).await;
+        let mut lost = BTreeSet::from_iter(findings.stripes.iter().copied());
+        lost.retain(|&id| !findings.is_readable(id, Silent::HasNothing));
+        if lost.iter().any(|&id| findings.is_readable(id, Silent::HasAll)) {
             return Err(Error::unavailable("too few nodes say whether they still have the bytes"));
         }
-        Ok(findings.unreadable(Silent::HasAll).collect())
+        Ok(lost)
     }
 
     async fn stripes_of(self: &Arc<Self>, id: ContentId) -> Result<Vec<StripeId>> {
         Ok(self.find(id).await?.stripes.iter().map(|certified| certified.stripe.id).collect())
     }
 
-    async fn findings(&self, stripes: Vec<StripeId>, patience: Duration) -> Result<Findings> {
+    async fn findings<'a>(
+        &self,
+        fleet: &'a Fleet,
+        stripes: Vec<StripeId>,
+        until: Until,
+    ) -> Findings<'a> {
         let mut volumes = BTreeMap::<_, StripeSet>::new();
         for id in &stripes {
             volumes.entry(id.volume).or_default().insert(id.number);
         }
-        let fleet = self.view()?.fleet;
         let audits = volumes.into_iter().map(async |(volume, stripes)| {
             let nodes = fleet.seats(volume).iter().flat_map(Seat::nodes);
             let living = nodes.filter(|&node| !fleet.member(node).is_dead()).collect();
-            (volume, self.audit(&fleet, living, Survey { volume, stripes }, patience).await)
+            let survey = Survey { volume, stripes };
+            (volume, self.audit(fleet, living, survey, AUDIT_WITHIN, until).await)
         });
         let holdings = join_all(audits).await.into_iter().collect();
-        Ok(Findings { fleet, stripes, holdings })
+        Findings { fleet, stripes, holdings }
     }
 }
 
-impl Findings {
-    fn unreadable(&self, silent: Silent) -> impl Iterator<Item = StripeId> {
+impl Findings<'_> {
+    fn is_readable(&self, id: StripeId, silent: Silent) -> bool {
         let needed = self.fleet.code.rows();
-        self.stripes.iter().copied().filter(move |&id| self.judge(id, silent).readable < needed)
+        self.holdings[&id.volume].are_plainly_readable(self.fleet)
+            || self.primaries(id, silent).take(needed).count() == needed
     }
 
-    fn judge(&self, id: StripeId, silent: Silent) -> StripeHealth {
-        let has = |node, shard, axis| match self.holdings[&id.volume].lacks(node, shard, axis) {
+    fn health(&self, id: StripeId) -> StripeHealth {
+        let silent = Silent::HasNothing;
+        let complete = self.seats(id).filter(|&(shard, seat)| {
+            Axis::BOTH.iter().all(|&axis| self.has(seat.holder, id, shard, axis, silent))
+        });
+        StripeHealth { complete: complete.count(), readable: self.primaries(id, silent).count() }
+    }
+
+    /// The shards whose primary some node has.
+    fn primaries(&self, id: StripeId, silent: Silent) -> impl Iterator<Item = Shard> {
+        self.seats(id).filter_map(move |(shard, seat)| {
+            let has = |node| self.has(node, id, shard, Axis::Primary, silent);
+            seat.nodes().any(has).then_some(shard)
+        })
+    }
+
+    fn seats(&self, id: StripeId) -> impl Iterator<Item = (Shard, &Seat)> {
+        (0..).map(Shard).zip(self.fleet.seats(id.volume))
+    }
+
+    fn has(&self, node: NodeId, id: StripeId, shard: Shard, axis: Axis, silent: Silent) -> bool {
+        match self.holdings[&id.volume].lacks(node, shard, axis) {
             Some(lacks) => !lacks.contains(id.number),
             None => silent == Silent::HasAll && !self.fleet.member(node).is_dead(),
-        };
-        let seats = || (0..).map(Shard).zip(self.fleet.seats(id.volume));
-        let complete =
-            seats().filter(|(shard, seat)| Axis::BOTH.iter().all(|&a| has(seat.holder, *shard, a)));
-        let readable = seats()
-            .filter(|(shard, seat)| seat.nodes().any(|node| has(node, *shard, Axis::Primary)));
-        StripeHealth { complete: complete.count(), readable: readable.count() }
+        }
     }
 }

@@ -87,8 +87,11 @@ impl Staged {
     /// A slow upload may have outlasted a loss. Nearly every upload passes here, so it goes by
     /// the margin, and not by doubt, which any large change raises.
     async fn check_earlier(&self) -> Result<()> {
-        let at_risk = !self.earlier.is_empty() && self.client.view()?.fleet.margin() < 0;
-        if at_risk && !self.client.lost_among(&self.earlier).await?.is_empty() {
+        if self.earlier.is_empty() {
+            return Ok(());
+        }
+        let fleet = self.client.view()?.fleet;
+        if fleet.margin() < 0 && !self.client.lost_among(&fleet, &self.earlier).await?.is_empty() {
             return Err(Error::unavailable("some of the upload was lost after it had been saved"));
         }
         Ok(())

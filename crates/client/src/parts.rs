@@ -1,7 +1,7 @@
 //! Uploads that come in parts. A part is a run of stripes, and the blob is its parts' stripes
 //! and one more with the manifest, so putting it together writes nothing else.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -62,9 +62,11 @@ impl Client {
     pub async fn surviving(&self, mut parts: Vec<Part>) -> Result<Vec<Part>> {
         let fleet = self.refresh_view().await?.fleet;
         let stripes = parts.iter().flat_map(|part| &part.stripes).map(|s| s.stripe.id);
-        let lost = self.lost_among(&Vec::from_iter(stripes)).await?;
-        // None could be sent now in any case, and they may come back with their nodes.
-        if !lost.is_empty() && fleet.most_shards_with(|_, m| m.is_dead()) > fleet.code.tolerance() {
+        let lost = self.lost_among(&fleet, &Vec::from_iter(stripes)).await?;
+        // They may come back with their nodes. This is the view that the nodes were asked by, so
+        // one that has died since was taken for silent, and not for empty.
+        let volumes = BTreeSet::from_iter(lost.iter().map(|id| id.volume));
+        if volumes.into_iter().any(|volume| fleet.shards_away(volume) > fleet.code.tolerance()) {
             return Err(Error::unavailable("too many of the nodes that have the parts are away"));
         }
         parts.retain(|part| !part.stripes.iter().any(|s| lost.contains(&s.stripe.id)));

@@ -101,7 +101,7 @@ impl Node {
     pub(crate) fn readiness(&self, standing: &Standing) -> (Readiness, Vec<u64>) {
         // Old copies are released on this word, and ours can't stand in for them while they can't
         // be read. A disk that only takes no writes still serves what it has.
-        let reads_hang = self.store.longest_read() >= READ_HUNG_AFTER;
+        let reads_hang = self.reads_hang();
         let (mut unready, mut slivers) = (vec![], vec![]);
         for &slice in &standing.duties.held {
             let lacking =
@@ -115,5 +115,9 @@ impl Node {
         let failed = standing.write_failed.is_some_and(|when| when.elapsed() < STUCK_FOR);
         let stuck = failed || self.uploads.check().is_err() || reads_hang;
         (Readiness { epoch: standing.duties.epoch, unready, stuck }, slivers)
+    }
+
+    pub(crate) fn reads_hang(&self) -> bool {
+        self.store.longest_read() >= READ_HUNG_AFTER
     }
 }

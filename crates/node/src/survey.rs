@@ -1,4 +1,4 @@
-//! Telling a peer that heals, or `fsck`, which slivers are here. It is answered from memory.
+//! Telling a peer that heals, a gateway or `fsck` which slivers are here. It is answered from memory.
 
 use std::sync::Arc;
 
@@ -12,12 +12,18 @@ use protocol::{
 use crate::{
     Node,
     answer::{AnswerMany, each},
+    watchdog::hung,
 };
 
 impl Node {
+    /// A peer that heals had better go elsewhere as soon as a repair is overdue here.
     async fn survey(self: Arc<Self>, call: Survey) -> Result<Vec<Holding>, Refusal> {
-        self.joined()?;
         self.repairs.check()?;
+        self.holdings(call)
+    }
+
+    fn holdings(&self, call: Survey) -> Result<Vec<Holding>, Refusal> {
+        self.joined()?;
         let mut alike: Vec<Holding> = vec![];
         for slice in self.slices_of(call.volume) {
             let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));
@@ -47,8 +53,9 @@ impl Node {
         each(calls, |call| self.clone().survey(call).map_ok(|found| (found, vec![]))).await
     }
 
+    /// An editor may be refused for want of this answer, so a node that is only busy gives it.
     pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, Refusal> {
-        self.survey(call.0).await
+        if self.reads_hang() { Err(hung()) } else { self.holdings(call.0) }
     }
 
     /// The slices of a volume that have anything on this disk, in order.

@@ -12,7 +12,7 @@ use protocol::{
     Axis, ContentId, Shard,
     report::{Fsck, NodeState, Status},
     to_coordinator::{GetStatus, Retire},
-    to_node::Fetch,
+    to_node::{Fetch, Salvage},
 };
 use rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
 use store::{Cache, Disk, File, OsDisk};
@@ -22,7 +22,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
-use wire::Network;
+use wire::{Network, Peer};
 
 static BLOB: [u8; 100_000] = [7; _];
 /// The first node to join.
@@ -173,6 +173,7 @@ async fn a_node_whose_reads_hang_counts_against_f_until_they_end() {
         assert!(!fetch(client, LEAVER, 1).await);
         await_margin(client, 0).await;
         assert!(client.call(&GetStatus).await.unwrap().nodes[0].stuck);
+        assert_eq!(readable_shards(client).await, 3);
         drop(kept);
         await_margin(client, 1).await;
         assert!(fetch(client, LEAVER, 1).await);
@@ -183,17 +184,6 @@ async fn a_node_whose_reads_hang_counts_against_f_until_they_end() {
 /// A call for many reads is overdue for longer than a disk may hang, but each of them ends.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_node_whose_reads_are_only_slow_does_not_count_against_f() {
-    let slow_down = |mut locked: Locked| {
-        tokio::spawn(async move {
-            loop {
-                sleep(Duration::from_secs(5)).await;
-                // Queues behind the reads that are waiting, and ahead of the next.
-                let again = Locked::rwlock(&locked).clone().write_owned();
-                (locked, ()) = futures::join!(again, async move { drop(locked) });
-            }
-        });
-        None
-    };
     with_a_sick_leaver(Io::Read, slow_down, async |client| {
         await_margin(client, 1).await;
         assert!(!fetch(client, LEAVER, 9).await, "the call was to be overdue");
@@ -237,6 +227,17 @@ async fn old_copies_stay_while_their_ready_successors_hang_on_reads() {
 
     drop(hung);
     await_retirement(client, 4).await;
+}
+
+/// It still serves downloads, so what it has must count when parts or a copy are judged.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_node_that_is_too_busy_for_repairs_still_says_what_it_has() {
+    with_a_sick_leaver(Io::Read, slow_down, async |client| {
+        let (leaver, fetch) = reads_of(client, LEAVER, 9).await;
+        assert!(leaver.call(&Salvage(fetch)).await.is_err(), "the call was to be overdue");
+        assert_eq!(readable_shards(client).await, 4);
+    })
+    .await;
 }
 
 type Locked = OwnedRwLockWriteGuard<bool>;
@@ -284,6 +285,19 @@ impl Cluster {
     }
 }
 
+/// Lets the waiting reads through every five seconds.
+fn slow_down(mut locked: Locked) -> Option<Locked> {
+    tokio::spawn(async move {
+        loop {
+            sleep(Duration::from_secs(5)).await;
+            // Queues behind the reads that are waiting, and ahead of the next.
+            let again = Locked::rwlock(&locked).clone().write_owned();
+            (locked, ()) = futures::join!(again, async move { drop(locked) });
+        }
+    });
+    None
+}
+
 /// Saves a blob, sickens the disk of the node called `leaver`, and starts one to succeed it.
 async fn with_a_sick_leaver(
     gated: Io,
@@ -308,14 +322,26 @@ async fn save(client: &Arc<Client>, bytes: Vec<u8>) {
     upload.stage(None).await.unwrap().hold("editor".into()).await.unwrap();
 }
 
-/// Makes a node read a sliver so many times in one call. Says whether it answered.
-async fn fetch(client: &Arc<Client>, node: usize, times: usize) -> bool {
-    let id = ContentId(*blake3::hash(&BLOB).as_bytes());
-    let stripe = client.find(id).await.unwrap().stripes[0].stripe;
+fn blob_id() -> ContentId {
+    ContentId(*blake3::hash(&BLOB).as_bytes())
+}
+
+async fn readable_shards(client: &Arc<Client>) -> usize {
+    client.health(blob_id()).await.unwrap().stripes[0].readable
+}
+
+/// A node, and a call that makes it read a sliver so many times.
+async fn reads_of(client: &Arc<Client>, node: usize, times: usize) -> (Peer, Fetch) {
+    let stripe = client.find(blob_id()).await.unwrap().stripes[0].stripe;
     let wanted = vec![(stripe, Vec::from_iter((0..4).map(Shard))); times];
     let address = &client.call(&GetStatus).await.unwrap().nodes[node].address;
-    let peer = Network::new(&SECRET.into()).peer(address);
-    peer.call(&Fetch { axis: Axis::Primary, wanted }).await.is_ok()
+    (Network::new(&SECRET.into()).peer(address), Fetch { axis: Axis::Primary, wanted })
+}
+
+/// Says whether it answered.
+async fn fetch(client: &Arc<Client>, node: usize, times: usize) -> bool {
+    let (peer, fetch) = reads_of(client, node, times).await;
+    peer.call(&fetch).await.is_ok()
 }
 
 async fn await_margin(client: &Client, nodes_can_fail: usize) {

@@ -109,7 +109,7 @@ pub struct Survey {
     pub stripes: StripeSet,
 }
 
-/// A survey for `fsck`.
+/// A survey for `fsck` or a gateway. A node answers it even when it is too busy for repairs.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Audit(pub Survey);
 

@@ -76,6 +76,15 @@ impl Fleet {
         self.seats(volume).iter().filter(is_sure).count() < self.code.columns()
     }
 
+    /// How many shards of a volume may have stripes that only a dead node has.
+    pub fn shards_away(&self, volume: Volume) -> usize {
+        let is_dead = |node: &NodeId| self.member(*node).is_dead();
+        let is_away = |seat: &&Seat| {
+            is_dead(&seat.holder) || !seat.is_ready() && seat.keepers.iter().any(is_dead)
+        };
+        self.seats(volume).iter().filter(is_away).count()
+    }
+
     /// How many more shards can fail within f, in the worst volume.
     pub fn margin(&self) -> i64 {
         self.volumes().map(|volume| self.margin_of(volume)).min().unwrap_or(0)

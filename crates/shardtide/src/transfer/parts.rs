@@ -39,9 +39,12 @@ pub async fn upload(api: &Api, file: File, size: u64, bar: &ProgressBar) -> Resu
         return Ok(saved);
     }
     let upload = Upload { api, file, size, id, bar };
-    let saved = match upload.resume().await {
+    let outcome = match upload.resume().await {
         // Some parts were lost while the others were being sent.
-        Err(error) if is_conflict(&error) => upload.resume().await?,
+        Err(error) if is_conflict(&error) => upload.resume().await,
+        outcome => outcome,
+    };
+    let saved = match outcome {
         // The upload is over: an answer was lost, or the same file was being put twice.
         Err(error) if is_not_found(&error) => hold(api, id).await?.ok_or(error)?,
         saved => saved?,

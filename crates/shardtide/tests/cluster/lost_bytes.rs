@@ -108,6 +108,25 @@ fn parts_that_were_lost_are_neither_listed_nor_certified() {
     cluster.read_back(&[upload.blob]);
 }
 
+/// The new holders are alive, and say that they have nothing.
+#[test]
+fn parts_are_not_lost_while_their_keepers_are_away() {
+    let cluster = Cluster::up("");
+    let (upload, keepers) = (Upload::new(&cluster), nodes(0..8));
+    (1..=3).for_each(|number| upload.send(number));
+    cluster.replace(&keepers);
+    cluster.begin_held_change();
+    cluster.kill(&keepers);
+    cluster.await_state(&keepers, NodeState::Dead);
+    assert_try_later(upload.finish());
+    assert_try_later(upload.list());
+
+    cluster.start(&keepers);
+    cluster.await_state(&keepers, NodeState::Retiring);
+    assert_eq!(upload.finish().status(), 201);
+    cluster.read_back(&[upload.blob]);
+}
+
 #[test]
 fn put_sends_again_what_is_lost_while_it_runs() {
     let cluster = Cluster::up("");
