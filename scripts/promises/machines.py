@@ -116,6 +116,23 @@ class Machines:
             self.cluster.ask("repair-rate", REPAIR_RATE)
         self.read_back(True)
 
+    def reads_hang(self):
+        """`fsck` meets a disk that answers no read for over 20 s. Nothing is uploaded, since a hung upload counts too."""
+        self.masters()
+        (name,), reads = self.victims(1), "pread64,preadv"
+        lost = self.status()["shards"] // len(self.nodes("active"))
+        flags = ["-qqf", "-o/dev/null", f"--trace={reads}", f"--inject={reads}:delay_enter=30s", f"--attach={self.cluster.process(name)['pid']}"]
+        with subprocess.Popen(["strace", *flags]) as strace:
+            time.sleep(1)
+            fsck = self.cluster.spawn("fsck")
+            time.sleep(25)
+            status = self.status()
+            self.record.add("lost-shards", lost=lost, margin=status["margin_shards"], f=status["tolerate"])
+            strace.terminate()
+        fsck.communicate()
+        self.recover()
+        self.read_back(True)
+
     def racks_are_too_few(self):
         """With under n/f racks one must hold over f shards. With that many of one size none may, and any can die."""
 

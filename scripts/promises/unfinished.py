@@ -10,6 +10,7 @@ from .cluster import Stuck, wait_for
 from .record import bytes_of, id_of, new_blob, now
 from .web import BUCKET
 
+# A much smaller stripe doesn't fill its matrix, and may outlast the loss of over 2f shards.
 PART = 5 * MIB
 # Long enough for the loss to have shown, and for uploads to work again.
 SILENCE_SECONDS = 20
@@ -76,9 +77,9 @@ class Unfinished:
 
     def lose_uploads(self, show_the_loss):
         """Of each kind in parts, one loses everything and one its middle. So does a PUT its beginning, and `put` what it has sent."""
-        source, slow = new_blob(self.rng, 100_000), new_blob(self.rng, 3 * STRIPE)
+        source, slow = new_blob(self.rng, PART), new_blob(self.rng, 3 * STRIPE)
         wait_for("an object", lambda: self.me.write_name(f"source-{source}", source).ok)
-        uploads = {kind(self.me, new_blob(self.rng, 2 * PART + 9000)): lost for kind in (Resumable, Multipart) for lost in ([1, 2, 3], [2])}
+        uploads = {kind(self.me, new_blob(self.rng, 3 * PART)): lost for kind in (Resumable, Multipart) for lost in ([1, 2, 3], [2])}
         for upload, lost in uploads.items():
             self.send_parts(upload, lost)
         master, child = self.stop_a_put()
