@@ -32,7 +32,7 @@ what a repeated upload asks: is a volume in doubt, and if so, do the nodes have 
   and a completion that reads a lost part back to hash it would never reach one.
 - **Doubt is common within f:** every switch raises it, and a change that moves over f shards keeps it up. So the audit ends once n − 2f shards have
   every stripe, and only otherwise waits 5 s for a frozen node. A node that is too busy for repairs must still answer it. For the same reason a plain upload goes by the margin, not by doubt. That
-  misses a loss of new holders in mid-change while their keepers live; the alternative was an audit for every large upload in every large change.
+  misses new holders that return with an old disk in mid-change; the alternative was an audit for every large upload in every large change.
 - **A hold is never refused.** It is what saves a blob in grace while its nodes are away, and nothing tells away from gone.
 
 Listing three parts on 20 nodes of a busy machine took a median of 2.4 ms when healthy, 3.3 ms in a change that replaced eight nodes, and 255 ms

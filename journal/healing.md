@@ -61,9 +61,24 @@ One reader followed a handoff through the code, looking for a sequence of events
 - **A hung sync filled the node's memory for calls.** Its uploads never returned, a successor's larger calls waited behind them for ever, and the
   node went on counting as sound. A timeout alone would have let those calls through once in 20 s. So while one upload is overdue the rest are refused.
 - **A wiped node counted as sound** from the moment that it rejoined, so `maintenance` would take f more. "Not ready" meant both "hasn't said yet",
-  which is every seat at a switch, and "lacks stripes". A seat now has three states.
+  which is every seat at a switch, and "lacks stripes". A seat got a third state.
 - **Uploading a lost blob again got a certificate, and its bytes were thrown away,** as any twin's are. Replacing the stripes every time would cut
   off readers, and asking the nodes would make each twin wait for the slowest. Our first cure (the ledger replaces them when it counts over 2f shards as
   failed) was wrong both ways, as a second reader showed. It took a living keeper to have the data. And after a switch under load, over 2f shards can each lack a
   different stripe for a moment, with none in danger. Now the ledger only says when it is in doubt, and the gateway then asks the nodes about that one blob.
   The margin still dips in that moment.
+
+## The margin during a handoff
+
+[The independent check](independent-check.md) found that a leaver which returned empty in mid-change left the margin at f. We had counted a seat as
+sound while any keeper lived. So `maintenance` took f more, and beyond f a slow upload was certified though its beginning was gone.
+
+| option | |
+| --- | --- |
+| Strike the node from the keepers | The obvious one, and it loses data. A disk that failed to mount looks empty. Back with its real folder, the node would drop the only copies, as no longer its to keep. |
+| A flag for each keeper | More exact, but a seat that goes back to its keeper needs rules of its own, and every stored seat changes. |
+| **A fourth state** | `Arriving` says that nothing is known to be lost, and `Lacking` that something is. Only the holder's healing ends the second. |
+
+We built only the last. A reader of it found three more ways to the same fault: a sound keeper hid the loss of a second one, a dead node that was replaced and then
+returned passed for whole, and a rebuilt ledger forgot which slices nobody had. The price is gloom: a seat that lacks one stripe at the switch counts until its
+successor has them all. An old disk at either end of a handoff still isn't counted, since keepers don't report, and a new holder lacks stripes in any case.

@@ -188,7 +188,7 @@ mod tests {
         let seat = |shard: u32| {
             let (moved, since) = (shard < 4, Epoch(2));
             let holder = NodeId(if moved { 10 + shard / 2 } else { shard / 4 });
-            let contents = if moved { Contents::Lacking } else { Contents::Complete };
+            let contents = if moved { Contents::Arriving } else { Contents::Complete };
             Seat { holder, since, contents, keepers: vec![NodeId(0); usize::from(moved)] }
         };
         fleet.committee.push((0..40).map(seat).collect());

@@ -55,13 +55,11 @@ pub fn recover(
     let mut anybody = (0..stocktake.nodes.len() as u32).map(NodeId).cycle();
     let mut seat = |slice| {
         let mut having = stocktake.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
-        let holder = having.next().or_else(|| anybody.next()).expect("some node was a witness");
-        Seat {
-            holder,
-            since: Epoch(0),
-            contents: Contents::Unconfirmed,
-            keepers: having.rev().collect(),
-        }
+        let (holder, contents) = match having.next() {
+            Some(holder) => (holder, Contents::Unconfirmed),
+            None => (anybody.next().expect("some node was a witness"), Contents::Lacking),
+        };
+        Seat { holder, since: Epoch(0), contents, keepers: having.rev().collect() }
     };
     for volume in (0..volumes as u16).map(Volume) {
         let shards = (0..seen.code.shards() as u16).map(Shard);

@@ -155,9 +155,7 @@ impl Fleet {
             for (seat, &holder) in seats.iter_mut().zip(holders) {
                 seat.doubt(); // Rule 3: moved or not, every slice reports anew.
                 if seat.holder != holder {
-                    seat.keepers.retain(|&keeper| keeper != holder);
-                    seat.keepers.push(seat.holder);
-                    (seat.holder, seat.since, seat.contents) = (holder, since, Contents::Lacking);
+                    seat.hand_to(holder, since, &self.members[seat.holder.index()]);
                 }
             }
         }
@@ -195,6 +193,7 @@ impl Fleet {
             for (shard, seat) in (0..).map(Shard).zip(seats) {
                 if let Some(unready) = unready[seat.holder.index()] {
                     seat.contents = match unready.binary_search(&Slice { volume, shard }) {
+                        Ok(_) if seat.contents == Contents::Arriving => Contents::Arriving,
                         Ok(_) => Contents::Lacking,
                         Err(_) => Contents::Complete,
                     };

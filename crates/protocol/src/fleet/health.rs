@@ -51,12 +51,17 @@ impl Fleet {
     }
 
     /// How many shards of a volume would have failed, were these nodes away too. A shard has
-    /// failed if its holder is dead or stuck, or if no living node has its older stripes.
+    /// failed if its holder is dead or stuck, or if some of its older stripes are with no sound node.
     fn failed_without(&self, volume: Volume, away: impl Fn(NodeId) -> bool) -> usize {
-        let alive = |node: &NodeId| !self.member(*node).is_dead() && !away(*node);
+        let sound = |node: &NodeId| self.member(*node).is_sound() && !away(*node);
         let failed = self.seats(volume).iter().filter(|seat| {
-            let lost = seat.contents == Contents::Lacking && !seat.keepers.iter().any(alive);
-            lost || !alive(&seat.holder) || self.member(seat.holder).stuck
+            let lost = match seat.contents {
+                Contents::Unconfirmed | Contents::Complete => false,
+                Contents::Lacking => true,
+                // Each may be alone in having what was written in its tenure.
+                Contents::Arriving => !seat.keepers.iter().all(sound),
+            };
+            lost || !sound(&seat.holder)
         });
         failed.count()
     }

@@ -115,8 +115,10 @@ pub enum Contents {
     Unconfirmed,
     /// It has said so, in this epoch and this run.
     Complete,
-    /// It is new to the seat, or has said that it lacks some.
+    /// Some were lost or missed, by this holder or one before it. That counts against f.
     Lacking,
+    /// It is new to the seat, and for all that is known the keepers have what it lacks.
+    Arriving,
 }
 
 impl Seat {
@@ -129,6 +131,16 @@ impl Seat {
         if self.is_ready() {
             self.contents = Contents::Unconfirmed;
         }
+    }
+
+    /// A failure is handed on with the seat, and only the new holder's healing ends it. Should the
+    /// old one return, it would lack what was written while it was away.
+    fn hand_to(&mut self, holder: NodeId, since: Epoch, from: &Member) {
+        let failed = self.contents == Contents::Lacking || !from.is_sound();
+        self.contents = if failed { Contents::Lacking } else { Contents::Arriving };
+        self.keepers.retain(|&keeper| keeper != holder);
+        self.keepers.push(self.holder);
+        (self.holder, self.since) = (holder, since);
     }
 
     /// The holder, and then the keepers from the most recent.
@@ -265,17 +277,22 @@ impl Fleet {
             None => self.members.push(member),
         }
         // Its disk may be empty now, whatever it reported before.
-        self.seats_held_by(node).for_each(Seat::doubt);
+        let seats = self.committee.iter_mut().flatten();
+        seats.filter(|seat| seat.holder == node).for_each(Seat::doubt);
         (node, incarnation)
     }
 
     /// A node has joined with a new folder, so there is no need to wait for its report.
+    ///
+    /// It stays a keeper all the same. Its disk may merely have failed to mount, and when it came
+    /// back with that, it would drop the copies that it was no longer told to keep.
     pub fn note_empty(&mut self, node: NodeId) {
-        self.seats_held_by(node).for_each(|seat| seat.contents = Contents::Lacking);
-    }
-
-    fn seats_held_by(&mut self, node: NodeId) -> impl Iterator<Item = &mut Seat> {
-        self.committee.iter_mut().flatten().filter(move |seat| seat.holder == node)
+        for seat in self.committee.iter_mut().flatten() {
+            let relied_on = seat.contents == Contents::Arriving && seat.keepers.contains(&node);
+            if seat.holder == node || relied_on {
+                seat.contents = Contents::Lacking;
+            }
+        }
     }
 
     /// Marks nodes to leave at the next switch, or to stay after all. All of them or none.

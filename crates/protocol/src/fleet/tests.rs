@@ -50,6 +50,13 @@ fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
     fleet.settle(NOW);
 }
 
+fn unready(fleet: &mut Fleet, node: u32) {
+    let node = NodeId(node);
+    let unready = fleet.duties().swap_remove(node.index()).held;
+    let readiness = Readiness { epoch: fleet.epoch, unready, stuck: false };
+    fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
+}
+
 fn kill(fleet: &mut Fleet, nodes: impl IntoIterator<Item = usize>) {
     nodes.into_iter().for_each(|node| fleet.members[node].dead_since = Some(NOW));
 }
@@ -192,9 +199,7 @@ fn a_node_that_returns_empty_counts_as_failed_until_it_has_healed() {
     let mut fleet = formed();
     let wiped = add(&mut fleet, "n3");
     assert_eq!(fleet.margin(), 4, "a restart alone is no failure");
-    let unready = fleet.duties().swap_remove(wiped.index()).held;
-    let readiness = Readiness { epoch: fleet.epoch, unready, stuck: false };
-    fleet.report(&[(wiped, (fleet.member(wiped).incarnation, readiness))].into());
+    unready(&mut fleet, wiped.0);
     assert_eq!(fleet.margin(), 2);
     assert!(fleet.rest(&["n0".into(), "n1".into()], NOW, NOW).is_err());
 
@@ -203,6 +208,64 @@ fn a_node_that_returns_empty_counts_as_failed_until_it_has_healed() {
     assert_eq!(fleet.margin(), 2, "neither another restart nor a switch mends it");
     ready(&mut fleet, [3]);
     assert_eq!(fleet.margin(), 4);
+}
+
+#[test]
+fn either_end_of_a_handoff_counts_as_failed_if_it_returns_empty() {
+    for name in ["n0", "n10"] {
+        let mut fleet = changing();
+        unready(&mut fleet, 10);
+        assert_eq!(fleet.margin(), 4, "a handoff alone is no failure");
+        let wiped = add(&mut fleet, name);
+        fleet.note_empty(wiped);
+        unready(&mut fleet, 10);
+        assert_eq!(fleet.margin(), 2, "{name}");
+        assert_eq!(fleet.duties(), changing().duties(), "the real disk may yet come back");
+        ready(&mut fleet, [10]);
+        assert_eq!(fleet.margin(), 4);
+    }
+}
+
+#[test]
+fn a_leaver_that_returns_empty_after_its_handoff_is_no_failure() {
+    let mut fleet = changing();
+    ready(&mut fleet, [10]);
+    fleet.note_empty(NodeId(0));
+    assert_eq!(fleet.margin(), 4);
+}
+
+#[test]
+fn replacing_a_failed_node_mends_nothing_until_its_successor_has_healed() {
+    let failures: [fn(&mut Fleet); 3] = [
+        |fleet| fleet.note_empty(NodeId(0)),
+        |fleet| fleet.members[0].stuck = true,
+        |fleet| kill(fleet, [0]),
+    ];
+    for fail in failures {
+        let mut fleet = formed();
+        fail(&mut fleet);
+        add(&mut fleet, "n10");
+        fleet.set_leaving(&["n0".into()], true).unwrap();
+        advance(&mut fleet);
+        add(&mut fleet, "n0");
+        unready(&mut fleet, 10);
+        assert_eq!(fleet.margin(), 2);
+        ready(&mut fleet, [10]);
+        assert_eq!(fleet.margin(), 4);
+    }
+}
+
+#[test]
+fn one_keeper_does_not_stand_in_for_another() {
+    for keeper in [0, 10] {
+        let mut fleet = changing();
+        add(&mut fleet, "n11");
+        fleet.set_leaving(&["n10".into()], true).unwrap();
+        advance(&mut fleet);
+        assert_eq!(fleet.margin(), 4);
+        kill(&mut fleet, [keeper]);
+        assert_eq!(fleet.margin(), 2, "n{keeper}");
+    }
 }
 
 #[test]

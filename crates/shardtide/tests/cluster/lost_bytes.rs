@@ -127,6 +127,27 @@ fn parts_are_not_lost_while_their_keepers_are_away() {
     cluster.read_back(&[upload.blob]);
 }
 
+/// As when their disks fail to mount after a power cut.
+#[test]
+fn keepers_that_start_empty_count_against_f_and_keep_what_they_later_find() {
+    let cluster = Cluster::up("");
+    let (blobs, keepers) = (cluster.fill(), nodes(0..8));
+    cluster.replace(&keepers);
+    cluster.begin_held_change();
+    keepers.iter().for_each(|name| cluster.snapshot(name, &cluster.path(name)));
+    cluster.wipe(&keepers);
+    cluster.start(&keepers);
+    cluster.await_state(&keepers, NodeState::Retiring);
+    eventually("it is known", || cluster.status().margin_shards <= -300);
+    cluster.run("maintenance node-19 --for 1m").fails(1, "would be away");
+
+    keepers.iter().for_each(|name| cluster.swap_disk(name, &cluster.path(name)));
+    cluster.start(&keepers);
+    cluster.let_finish();
+    cluster.read_back(&blobs);
+    eventually("it is mended", || cluster.status().margin_shards == 100);
+}
+
 #[test]
 fn put_sends_again_what_is_lost_while_it_runs() {
     let cluster = Cluster::up("");
@@ -148,26 +169,48 @@ fn put_sends_again_what_is_lost_while_it_runs() {
     cluster.read_back(&[upload.blob]);
 }
 
-#[test]
-fn an_upload_that_outlasts_a_loss_is_not_certified() {
-    let cluster = Cluster::up("");
+/// Uploads a blob whose first stripe is saved before the loss, and its second after it.
+fn outlast(cluster: &Cluster, holders: &[String], loss: impl FnOnce()) {
     let (blob, written) = (Blob::random(Blob::stripe() + 2_000_000), "sliver_written_bytes");
     let bytes = blob.bytes();
     let (early, late) = bytes.split_at(Blob::stripe() + 1_000_000);
     let (body, mut editor) = io::pipe().unwrap();
     let put = cluster.request(Method::PUT, "/v1/blobs").body(Body::new(body));
+    let written = |name: &String| cluster.count(name, written, "upload");
+    let before = Vec::from_iter(holders.iter().map(written));
     let put = thread::spawn(|| put.send().unwrap());
     editor.write_all(early).unwrap();
-    let has_it = |name: &String| cluster.count(name, written, "upload") > 0;
-    eventually("the first stripe is saved", || nodes(0..20).iter().all(has_it));
+    let have_it = || holders.iter().zip(&before).all(|(name, &before)| written(name) > before);
+    eventually("the first stripe is saved", have_it);
 
-    empty(&cluster, 8);
+    loss();
     editor.write_all(late).unwrap();
     drop(editor);
     assert_try_later(put.join().unwrap());
     assert_eq!(cluster.get(&blob).status(), 404);
     cluster.put(&blob);
     cluster.read_back(&[blob]);
+}
+
+#[test]
+fn an_upload_that_outlasts_a_loss_is_not_certified() {
+    let cluster = Cluster::up("");
+    outlast(&cluster, &nodes(0..20), || empty(&cluster, 8));
+}
+
+/// Their keepers are sound, but never had the upload.
+#[test]
+fn an_upload_that_outlasts_the_loss_of_new_holders_is_not_certified() {
+    let cluster = Cluster::up("");
+    let (_, successors) = (cluster.fill(), nodes(20..28));
+    cluster.replace(&nodes(0..8));
+    cluster.begin_held_change();
+    outlast(&cluster, &nodes(8..28), || {
+        cluster.wipe(&successors);
+        cluster.start(&successors);
+        cluster.await_state(&successors, NodeState::Active);
+        eventually("it is known", || cluster.status().margin_shards <= -300);
+    });
 }
 
 #[test]
