@@ -73,8 +73,12 @@ pub fn signal(pids: &[Pid], signal: Signal) {
 impl Process {
     /// As `ps` shows it; `None` once its last thread has ended.
     fn state(&self) -> Option<char> {
-        // Its pid may be a stranger's by now. A process that is ending has no command line.
-        let command = fs::read_to_string(format!("/proc/{}/cmdline", self.pid)).ok()?;
+        // Its pid may be a stranger's by now. A process that is ending has no command line, and
+        // could lose it between two reads, which would leave a piece that passes for a stranger's.
+        let mut command = [0; 4096];
+        let file = fs::File::open(format!("/proc/{}/cmdline", self.pid)).ok()?;
+        let len = file.read_at(&mut command, 0).ok()?;
+        let command = String::from_utf8_lossy(&command[..len]);
         let config = self.data_dir.ancestors().nth(2)?.join(format!("config/{}.toml", self.name));
         if !command.is_empty() && !command.contains(config.to_str()?) {
             return None;
