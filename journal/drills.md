@@ -110,7 +110,7 @@ fault in them that [readers then found](healing.md#found-by-reading). Those need
 Seeds 831..860 passed at c91b5e0, eight at a time on one machine: 116 changes and 820 faults.
 
 **Open.** Seed 5 failed once in `scripts/test`, on the same code in a development build: a 26 MB upload took 10.03 s, of 10 allowed. A release build was using every core, and
-requests on all three gateways took 2.5 s before any fault was dealt. We haven't shown that this was the whole cause.
+requests on all three gateways took 2.5 s before any fault was dealt. In its history even a read of the empty blob took 1.6 s, and a 25 MB upload 4 s, before any fault. We haven't shown that this was the whole cause.
 
 ## Choices
 

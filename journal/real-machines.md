@@ -105,6 +105,16 @@ Healing now queues apart for three of the eight, and that wait isn't in the 3 s 
 134 ms, where four runs before had 1,108 to 9,389, and the change took as long as ever. A pool of its own would have done the same with more connections; we didn't build it. `fsck`'s reads have since joined that queue, and
 `a_lookup_passes_bulk_reads_that_are_stuck` fails if either kind leaves it.
 
+## 250 machines
+
+[Two runs](../docs/benchmarks-machines.md#2000-nodes-on-machines-of-one-core) put the 2,000 nodes on one-core VMs, 17 and then 9 to a core. The target has two.
+
+- **The change didn't slow uploads** in either, and no upload failed.
+- **Traffic for each byte rebuilt missed its bar:** 1.825 at 17 nodes a core, and 1.293 at 9. Crowding alone doesn't explain it, since VMs of four cores gave 1.15 at 22 nodes a core.
+  In the first run survivors read half as much again, which suggests calls that timed out and were
+  made anew. We didn't trace that, and the bar stands.
+- **Our mistake:** we filled the first fleet faster than it could take, and began the calm by the clock. Its five stalls are those of an overload.
+
 ## Slow disks
 
 With disks at 23 MiB/s, half taken by uploads, the change made uploads no slower. The new machine's disk was at its limit from start to end, and it rebuilt at about 12 MB/s
