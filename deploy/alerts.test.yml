@@ -18,14 +18,14 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: Over half of f has failed. Bring the nodes back, or advance the epoch.
+              summary: Over half of f has failed. Bring the nodes back or advance the epoch, and let them heal.
       - { eval_time: 19m, alertname: ShardtideMarginGone }
       - eval_time: 22m
         alertname: ShardtideMarginGone
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: No more shards can fail within f. Bring the nodes back, or advance the epoch.
+              summary: No more shards can fail within f. Bring the nodes back or advance the epoch, and let them heal.
 
   - name: a change is called late before it reaches its bound
     interval: 1m

@@ -11,14 +11,14 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: Over half of f has failed. Bring the nodes back, or advance the epoch.
+          summary: Over half of f has failed. Bring the nodes back or advance the epoch, and let them heal.
 
       - alert: ShardtideMarginGone
         expr: min by (cluster) (shardtide_margin_shards) <= 0 and on (cluster) shardtide_epoch > 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: No more shards can fail within f. Bring the nodes back, or advance the epoch.
+          summary: No more shards can fail within f. Bring the nodes back or advance the epoch, and let them heal.
 
       - alert: ShardtideChangeLate
         expr: >

@@ -80,5 +80,6 @@ sound while any keeper lived. So `maintenance` took f more, and beyond f a slow 
 | **A fourth state** | `Arriving` says that nothing is known to be lost, and `Lacking` that something is. Only the holder's healing ends the second. |
 
 We built only the last. A reader of it found three more ways to the same fault: a sound keeper hid the loss of a second one, a dead node that was replaced and then
-returned passed for whole, and a rebuilt ledger forgot which slices nobody had. The price is gloom: a seat that lacks one stripe at the switch counts until its
+returned passed for whole, and a rebuilt ledger forgot which slices nobody had. A second reader found that `nodes_can_fail` weighed a node by what it held, and not by
+what it had yet to hand over. Both figures now come from one rule, `Seat::relies_on`. The price is gloom: a seat that lacks one stripe at the switch counts until its
 successor has them all. An old disk at either end of a handoff still isn't counted, since keepers don't report, and a new holder lacks stripes in any case.

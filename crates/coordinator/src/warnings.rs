@@ -51,7 +51,8 @@ pub fn about(fleet: &Fleet, margin: i64, nodes_can_fail: usize) -> Vec<String> {
         warnings.push("There is no committee yet. Start the nodes, then advance the epoch.".into());
     } else if margin < 0 {
         warnings.push(format!(
-            "More than {f} shards of a volume have failed. Mend their nodes, or advance the epoch."
+            "More than {f} shards of a volume have failed. Mend or replace their nodes, and let \
+             them heal."
         ));
     } else if nodes_can_fail == 0 && margin == f as i64 {
         warnings.push(format!(
@@ -60,7 +61,9 @@ pub fn about(fleet: &Fleet, margin: i64, nodes_can_fail: usize) -> Vec<String> {
             n.div_ceil(f)
         ));
     } else if nodes_can_fail == 0 {
-        warnings.push("No more nodes can fail. Mend those that have, or advance the epoch.".into());
+        warnings.push(
+            "No more nodes can fail until those that have are back or replaced, and healed.".into(),
+        );
     } else if let Some((shards, domain)) = fullest_domain(fleet)
         && shards > f
     {

@@ -55,11 +55,14 @@ pub fn recover(
     let mut anybody = (0..stocktake.nodes.len() as u32).map(NodeId).cycle();
     let mut seat = |slice| {
         let mut having = stocktake.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
-        let (holder, contents) = match having.next() {
-            Some(holder) => (holder, Contents::Unconfirmed),
-            None => (anybody.next().expect("some node was a witness"), Contents::Lacking),
+        let (fullest, keepers) = (having.next(), Vec::from_iter(having.rev()));
+        let contents = match fullest {
+            None => Contents::Lacking,
+            Some(_) if keepers.is_empty() => Contents::Unconfirmed,
+            Some(_) => Contents::Arriving,
         };
-        Seat { holder, since: Epoch(0), contents, keepers: having.rev().collect() }
+        let holder = fullest.or_else(|| anybody.next()).expect("some node was a witness");
+        Seat { holder, since: Epoch(0), contents, keepers }
     };
     for volume in (0..volumes as u16).map(Volume) {
         let shards = (0..seen.code.shards() as u16).map(Shard);

@@ -50,20 +50,14 @@ impl Fleet {
         shares
     }
 
-    /// How many shards of a volume would have failed, were these nodes away too. A shard has
-    /// failed if its holder is dead or stuck, or if some of its older stripes are with no sound node.
+    /// Whether a shard would have failed, were these nodes away too.
+    fn has_failed(&self, seat: &Seat, away: impl Fn(NodeId) -> bool) -> bool {
+        seat.contents == Contents::Lacking
+            || seat.relies_on().any(|node| away(node) || !self.member(node).is_sound())
+    }
+
     fn failed_without(&self, volume: Volume, away: impl Fn(NodeId) -> bool) -> usize {
-        let sound = |node: &NodeId| self.member(*node).is_sound() && !away(*node);
-        let failed = self.seats(volume).iter().filter(|seat| {
-            let lost = match seat.contents {
-                Contents::Unconfirmed | Contents::Complete => false,
-                Contents::Lacking => true,
-                // Each may be alone in having what was written in its tenure.
-                Contents::Arriving => !seat.keepers.iter().all(sound),
-            };
-            lost || !sound(&seat.holder)
-        });
-        failed.count()
+        self.seats(volume).iter().filter(|seat| self.has_failed(seat, &away)).count()
     }
 
     pub(super) fn most_failed_without(&self, away: impl Fn(NodeId) -> bool) -> usize {
@@ -99,8 +93,9 @@ impl Fleet {
     pub fn nodes_can_fail(&self) -> usize {
         let can_fail = |volume| {
             let mut shards = BTreeMap::<NodeId, i64>::new();
-            for seat in self.seats(volume).iter().filter(|s| !self.member(s.holder).is_dead()) {
-                *shards.entry(seat.holder).or_default() += 1;
+            let sound = self.seats(volume).iter().filter(|seat| !self.has_failed(seat, |_| false));
+            for node in sound.flat_map(Seat::relies_on) {
+                *shards.entry(node).or_default() += 1;
             }
             let mut shards: Vec<_> = shards.into_values().collect();
             shards.sort_unstable();

@@ -143,6 +143,12 @@ impl Seat {
         (self.holder, self.since) = (holder, since);
     }
 
+    /// The nodes whose failure is the shard's. Until a new holder has everything, each keeper may
+    /// be alone in having what was written in its tenure.
+    fn relies_on(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().filter(|&node| node == self.holder || self.contents == Contents::Arriving)
+    }
+
     /// The holder, and then the keepers from the most recent.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         [self.holder].into_iter().chain(self.keepers.iter().rev().copied())

@@ -256,6 +256,18 @@ fn replacing_a_failed_node_mends_nothing_until_its_successor_has_healed() {
 }
 
 #[test]
+fn a_node_weighs_as_much_as_it_holds_and_has_yet_to_hand_over() {
+    let mut fleet = formed();
+    for i in 10..20 {
+        add(&mut fleet, &format!("n{i}"));
+    }
+    advance(&mut fleet);
+    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (4, 2));
+    ready(&mut fleet, 0..20);
+    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (4, 4));
+}
+
+#[test]
 fn one_keeper_does_not_stand_in_for_another() {
     for keeper in [0, 10] {
         let mut fleet = changing();
