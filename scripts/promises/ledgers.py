@@ -83,12 +83,20 @@ class Postgres:
     def back_up(self, to):
         subprocess.run([BIN / "pg_dump", "--format=custom", f"--file={to}", self.URL], check=True)
 
-    def restore(self, backup):
+    def restore(self, backup, tries=1):
         options = ["--single-transaction", "--clean", "--if-exists"]
-        subprocess.run([BIN / "pg_restore", *options, "--dbname", self.URL, backup], check=True)
+        done = subprocess.run([BIN / "pg_restore", *options, "--dbname", self.URL, backup], stderr=subprocess.PIPE, text=True)
+        print(done.stderr, end="", flush=True)
+        if tries > 1 and "deadlock detected" in done.stderr:
+            return self.restore(backup, tries - 1)
+        done.check_returncode()
         backup.unlink()
 
-    restore_in_use, locked = restore, contextlib.nullcontext
+    def restore_in_use(self, backup):
+        """With coordinators at work it may end in a deadlock, and then it has changed nothing."""
+        self.restore(backup, tries=5)
+
+    locked = contextlib.nullcontext
 
     @contextlib.contextmanager
     def away(self):
