@@ -35,6 +35,7 @@ def forgeries(events):
         (judge.nothing_lost_is_certified, any_of("lost-parts"), lambda e: {"verdict": 201}),
         (judge.nothing_lost_is_certified, any_of("lost-parts"), lambda e: {"listed": [1, 2, 3]}),
         (judge.nothing_lost_is_certified, any_of("lost-copy"), lambda e: {"status": 200}),
+        (judge.nothing_lost_is_certified, any_of("parts-away"), lambda e: {"status": 409}),
         (judge.nothing_lost_is_certified, any_of("outlasted"), lambda e: {"status": 201, "margins": [-1, -1]}),
         (judge.the_margin_counts_every_loss, any_of("lost-shards"), lambda e: {"margin": e["f"]}),
         (judge.a_lost_index_costs_no_space, any_of("space"), lambda e: {"grown": e["others_grown"] + e["before"] // 10}),

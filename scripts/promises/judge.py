@@ -104,9 +104,10 @@ def saved_only_with_a_quorum(events):
 
 @check
 def nothing_lost_is_certified(events):
-    """Lost parts are neither listed nor completed. A copy of a lost object is put off, and so is a PUT that ends with the fleet beyond f."""
+    """Lost parts are neither listed nor completed. A copy of a lost object is put off, and so are parts that are with the dead,
+    and a PUT that ends with the fleet beyond f."""
     yield from (e for e in of(events, "lost-parts") if (e["verdict"], e["listed"]) != (e["deserved"], e["kept"]))
-    yield from (e for e in of(events, "lost-copy") if e["status"] != 503)
+    yield from (e for e in of(events, "lost-copy", "parts-away") if e["status"] != 503)
     yield from (e for e in of(events, "outlasted") if e["status"] != 503 and max(e["margins"]) < 0)
 
 

@@ -32,11 +32,17 @@ class Resumable:
         return self.web.note("part", self.web.native("PUT", f"{self.path}/parts/{number}", body=part_of(self.blob, number))).ok
 
     def listed(self):
-        answer = self.web.note("part", self.web.native("GET", self.path))
+        answer = self.web.note("part", self.listing())
         return answer.ok and {"listed": [part["number"] for part in answer.json()]}
 
     def complete(self):
         return self.client.finish(self.blob, 3)
+
+    def listing(self):
+        return self.web.native("GET", self.path)
+
+    def begin_again(self):
+        wait_for("an abort", lambda: self.web.note("part", self.web.native("DELETE", self.path)).ok, 15)
 
 
 class Multipart:
@@ -46,13 +52,16 @@ class Multipart:
 
     def __init__(self, client, blob):
         self.web, self.blob, self.key = client.web, blob, f"unfinished-{blob}"
+        self.begin()
+
+    def begin(self):
         self.upload = {"uploadId": wait_for("an upload to begin", lambda: self.web.s3("POST", self.key, {"uploads": ""}).tags("UploadId"))[0]}
 
     def send(self, number):
         return self.web.note("part", self.web.s3("PUT", self.key, self.upload | {"partNumber": number}, body=part_of(self.blob, number)), s3=True).ok
 
     def listed(self):
-        answer = self.web.note("part", self.web.s3("GET", self.key, self.upload), s3=True)
+        answer = self.web.note("part", self.listing(), s3=True)
         return answer.ok and {"listed": list(map(int, answer.tags("PartNumber")))}
 
     def complete(self):
@@ -60,10 +69,17 @@ class Multipart:
         parts = "".join(f'<Part><PartNumber>{number}</PartNumber><ETag>"{md5}"</ETag></Part>' for number, md5 in sums.items())
         return self.web.s3("POST", self.key, self.upload, body=f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode())
 
+    def listing(self):
+        return self.web.s3("GET", self.key, self.upload)
+
+    def begin_again(self):
+        wait_for("an abort", lambda: self.web.note("part", self.web.s3("DELETE", self.key, self.upload), s3=True).ok, 15)
+        self.begin()
+
 
 class Unfinished:
     def parts_go_with_the_dead(self):
-        self.lose_uploads(self.supersede)
+        self.lose_uploads(self.supersede, stay_dead=True)
 
     def parts_go_with_wiped_disks(self):
         self.lose_uploads(self.return_empty)
@@ -75,7 +91,7 @@ class Unfinished:
 
         self.lose_uploads(show)
 
-    def lose_uploads(self, show_the_loss):
+    def lose_uploads(self, show_the_loss, stay_dead=False):
         """Of each kind in parts, one loses everything and one its middle. So does a PUT its beginning, and `put` what it has sent."""
         source, slow = new_blob(self.rng, PART), new_blob(self.rng, 3 * STRIPE)
         wait_for("an object", lambda: self.me.write_name(f"source-{source}", source).ok)
@@ -101,11 +117,16 @@ class Unfinished:
         self.copy_in_vain(source)
         with self.meanwhile([self.me.upload]):
             for upload, lost in uploads.items():
-                self.complete_in_vain(upload, lost)
+                (self.be_put_off if stay_dead else self.complete_in_vain)(upload, lost)
                 self.send_parts(upload, lost)
                 wait_for("the upload to complete", lambda: upload.complete().ok, 15)
                 self.read_back(True, [upload.blob])
             out, err = child.communicate()
+            if stay_dead and child.returncode == 75:
+                self.record.add("put-gave-up", err=err)
+                Resumable(self.me, master).begin_again()
+                child = self.cluster.spawn("put", self.scratch / "master")
+                out, err = child.communicate()
             self.record.add("cli-put", blob=master, id=id_of(master), code=child.returncode, out=out, err=err, got=None)
             self.read_back(True, [master])
         for blob in (source, slow, *self.crowd.archive[:3]):
@@ -138,6 +159,16 @@ class Unfinished:
         wait_for("a verdict", lambda: answers.append(upload.complete()) or 0 < answers[-1].status != 503, 15)
         verdict = (answers[-1].tags("Code") or [answers[-1].status])[0]
         self.record.add("lost-parts", verdict=verdict, deserved=upload.refusal, kept=kept, **wait_for("the parts", upload.listed, 15))
+
+    def be_put_off(self, upload, lost):
+        """The dead may yet return, so nothing may be certified, listed or called lost. One that has lost everything is then aborted."""
+        self.send_parts(upload, sorted({1, 2, 3} - set(lost)))
+        for _ in range(15):
+            for ask in (upload.complete, upload.listing):
+                self.me.web.note("parts-away", ask(), s3=isinstance(upload, Multipart))
+            time.sleep(0.2)
+        if len(lost) == 3:
+            upload.begin_again()
 
     def copy_in_vain(self, source):
         """Onto a new name, and onto one that has a sound object. A hold has to work all the same."""
