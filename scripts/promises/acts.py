@@ -43,7 +43,7 @@ LAST += ["nothing_stops_for_a_restore", "a_coordinator_sleeps_through_a_restore"
 # Each of these has a new cluster.
 APART = ["lost_with_the_dead", "lost_with_wiped_disks", "lost_and_superseded"]
 APART += ["parts_go_with_the_dead", "parts_go_with_wiped_disks", "parts_go_and_are_superseded"]
-APART += ["the_disk_fills", "indexes_are_lost", "leavers_return_empty", "reads_hang", "racks_are_too_few"]
+APART += ["the_disk_fills", "indexes_are_lost", "leavers_return_empty", "the_fleet_doubles", "reads_hang", "racks_are_too_few"]
 NAMES = GENTLE + ROUGH + ONCE + ERRANDS + LAST + APART
 
 

@@ -38,6 +38,7 @@ def forgeries(events):
         (judge.nothing_lost_is_certified, any_of("parts-away"), lambda e: {"status": 409}),
         (judge.nothing_lost_is_certified, any_of("outlasted"), lambda e: {"status": 201, "margins": [-1, -1]}),
         (judge.the_margin_counts_every_loss, any_of("lost-shards"), lambda e: {"margin": e["f"]}),
+        (judge.nodes_can_fail_is_true, any_of("spared"), lambda e: {"lost": e["f"] + 1}),
         (judge.a_lost_index_costs_no_space, any_of("space"), lambda e: {"grown": e["others_grown"] + e["before"] // 10}),
         (judge.heavy_racks_are_warned_of, any_of("racks"), lambda e: {"warned": not e["warned"]}),
         (judge.a_restored_ledger_refuses, any_of("edit"), lambda e: {"status": 200, "doomed": True}),

@@ -118,6 +118,12 @@ def the_margin_counts_every_loss(events):
 
 
 @check
+def nodes_can_fail_is_true(events):
+    """Nothing had failed, so some node can."""
+    return [event for event in of(events, "spared") if not event["nodes"] or event["lost"] > event["f"] or event["margin"] < 0]
+
+
+@check
 def a_lost_index_costs_no_space(events):
     """A twentieth is allowed, for the new index and for blocks that old and new records share."""
     return [event for event in of(events, "space") if event["grown"] - event["others_grown"] > event["before"] / 20]

@@ -116,6 +116,26 @@ class Machines:
             self.cluster.ask("repair-rate", REPAIR_RATE)
         self.read_back(True)
 
+    def the_fleet_doubles(self):
+        """Until the change has finished, an old node has as much to lose as before. As many of them die as `status` says can."""
+        self.masters()
+        old = {node["name"]: node["shards"] for node in self.status()["nodes"]}
+        joiners = self.cluster.local("add", len(old))
+        wait_for("new nodes to join", lambda: set(joiners) <= set(self.nodes("joining")))
+        self.cluster.ask("repair-rate", "10KB")
+        with self.meanwhile([self.me.upload], every=0.5), self.change(bounded=False):
+            time.sleep(3)
+            status = self.status()
+            spared = sorted(old, key=old.get, reverse=True)[: status["nodes_can_fail"]]
+            self.cluster.kill(*spared)
+            wait_for("the deaths to be seen", lambda: set(spared) <= set(self.nodes("dead")))
+            lost, margin = sum(map(old.get, spared)), self.status()["margin_shards"]
+            self.record.add("spared", nodes=len(spared), lost=lost, margin=margin, f=status["tolerate"], changing=status["changing"])
+            self.read_back(True)
+            self.cluster.start(*spared)
+            self.cluster.ask("repair-rate", REPAIR_RATE)
+        self.read_back(True)
+
     def reads_hang(self):
         """`fsck` meets a disk that answers no read for over 20 s. Nothing is uploaded, since a hung upload counts too."""
         self.masters()
