@@ -6,7 +6,7 @@ random mutations, under a 1 GB cap on memory. `scripts/fuzz parsers` and `script
 under libFuzzer. Frames, the store's files and `Range` have property tests in their own crates.
 
 Two processes for 4 minutes each, on a busy machine, tried 6.5 million inputs on the parsers and
-152,000 on the servers, and found nothing. Everything below was found by reading, and has a test.
+152,000 on the servers, and found nothing. Everything in the table was found by reading, and has a test.
 Small inputs don't find the first: it takes a long list or a huge set.
 
 | what was wrong | now |
@@ -18,7 +18,11 @@ Small inputs don't find the first: it takes a long list or a huge set.
 | A panic in one decision ended the ledger's loop, and the coordinator said "overloaded" for ever. | It fails that transaction alone. |
 | A node with a hung disk still beat and answered surveys. Its successor waited for ever, and healed nothing else. | The node gives up on the read, and refuses surveys until it ends. |
 
-A timeout in the caller would not do for the last: it can't tell a hung disk from a long wait for the
+The random mutations have found one fault, once, in a run of the test command long after. The store knew a stripe by its root alone, and `Across`
+padded its symbols to the length that the caller claimed: 537 MB there, and up to 1.4 GB for each shard. Now a read names the whole stripe, lengths and all.
+After that, 14.7 million mutated calls found nothing.
+
+A timeout in the caller would not do for the hung disk: it can't tell a hung disk from a long wait for the
 helper's repair rate, and its next pass would choose the same helper.
 
 Members are trusted not to lie. One that claims a tick from the future stops the ledger, as rule 6

@@ -6,10 +6,10 @@ use cap::Cap;
 use fuzz::Rig;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
 use protocol::{
-    Axis, Epoch, Incarnation, Many, Refusal, Runs, Sealed, Session, Shard, StripeId, StripeSet,
-    Tick, Volume,
+    Axis, Epoch, Incarnation, Many, Refusal, Runs, Sealed, Session, Shard, Stripe, StripeId,
+    StripeSet, Tick, Volume,
     to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
-    to_node::{Fetch, Handoff, Put, Symbols},
+    to_node::{Across, Fetch, Handoff, Put, Symbols},
 };
 
 /// For all the clusters here together. To go beyond it is to abort.
@@ -97,6 +97,19 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
     let absent = Symbols { volume, axis, stripes, from, targets: vec![], lost: Runs::default() };
     assert_invalid(rig.call(&rig.node, &Many(vec![absent; 2048])));
     rig.assert_sound();
+}
+
+#[test]
+fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
+    let (rig, shards) = (Rig::start(), vec![Shard(0)]);
+    let stripe =
+        Sealed::new(vec![0; 10_000], None).named(StripeId { volume: Volume(0), number: 0 });
+    let put = Put { epoch: Epoch(1), stripe, sent: shards.clone(), sent_before: vec![] };
+    rig.call(&rig.node, &put).unwrap();
+
+    let across = |stripe| Across { stripe, shards: shards.clone(), rows: vec![0, 1] };
+    assert_eq!(rig.call(&rig.node, &across(stripe)).unwrap(), shards);
+    assert_eq!(rig.call(&rig.node, &across(Stripe { data_len: u32::MAX, ..stripe })).unwrap(), []);
 }
 
 #[test]

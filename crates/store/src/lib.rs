@@ -160,7 +160,7 @@ impl Store {
 
     /// The slivers of these shards, checked. Blocks.
     ///
-    /// `None` stands for one that is absent, of another root, unreadable or rotten. A rotten one
+    /// `None` stands for one that is absent, of another stripe, unreadable or rotten. A rotten one
     /// is forgotten, so that it shows as lacking and can be put again.
     pub fn read(
         &self,

@@ -80,7 +80,7 @@ impl Reader<'_> {
         let mut wanted = Vec::with_capacity(shards.len());
         for (place, &shard) in shards.iter().enumerate() {
             let key = Key::new(stripe.id, shard, axis);
-            let entry = self.find(key).filter(|entry| entry.stripe.root == stripe.root);
+            let entry = self.find(key).filter(|entry| entry.stripe == *stripe);
             wanted.extend(entry.map(|entry| Wanted { place, key, entry }));
         }
         wanted.sort_unstable_by_key(|Wanted { entry, .. }| (entry.record, entry.offset, entry.len));
