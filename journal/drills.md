@@ -108,6 +108,8 @@ It still excuses too much in places: a skewed clock when none was dealt, any slo
 **The release.** Seeds 701..830 all passed at 1a81059, two at a time on VMs of 8 cores: 479 changes and 3,572 faults. The drills before them had passed too, with every
 fault in them that [readers then found](healing.md#found-by-reading). Those needed a hung sync, a restore just after a switch, or a loss beyond f, none of which a drill deals.
 Seeds 831..860 passed at c91b5e0, eight at a time on one machine: 116 changes and 820 faults.
+Seeds 861..890 passed at 5d6a45a: 121 changes and 825 faults.
+Seeds 891..920 passed at 9337157, three at a time on a VM of 8 cores: 113 changes and 827 faults.
 
 **Open.** Seed 5 failed once in `scripts/test`, on the same code in a development build: a 26 MB upload took 10.03 s, of 10 allowed. A release build was using every core, and
 requests on all three gateways took 2.5 s before any fault was dealt. In its history even a read of the empty blob took 1.6 s, and a 25 MB upload 4 s, before any fault. We haven't shown that this was the whole cause.

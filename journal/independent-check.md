@@ -365,3 +365,35 @@ or 90 s if that is more; the checks of the promised bound are unchanged. A revie
 
 The seven nodes had just joined, and ended when they were restarted with the disk full or nearly so. We deleted their logs before reading them, so
 that cause was a guess. It has [since been reproduced](sick-disks.md#a-full-disk), and mended. The act passed on the new cluster, and in every other run that reached it.
+
+## The final build
+
+A check of 5b74d34 found that **a leaver which returned empty in mid-handoff wasn't counted in the margin.** `leavers_return_empty` failed there on seeds
+696, 680 and 692, and passed on all three once 5d6a45a had [mended it](healing.md#the-margin-during-a-handoff). Whole runs of 700, 703 and 704 on 5d6a45a
+were cut short, and have no verdict.
+
+The runs below were made afresh, from the documents and without reading the source, each on a VM of 8 cores. "The apart" are the twelve acts that get a cluster
+of their own, with `wiped_nodes_count`.
+
+| commit | seed | ledger | nodes, n, f | acts | requests | changes | kills, freezes | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9337157 | 701 | SQLite | 10, 1,000, 200 | the apart, and three on lost files | 8,441 | 16 | 107 | kept |
+| 9337157 | 701 | PostgreSQL | 10, 1,000, 200 | the apart | 7,051 | 10 | 55 | kept |
+| 9337157 | 701 | Patroni | 10, 1,000, 200 | the apart | 7,158 | 10 | 55 | kept |
+| 9337157 | 701 | PostgreSQL | 10, 1,000, 200 | six under load, and the last up to the lost switch | 16,559 | 28 | 189 | kept so far; stopped for the next build |
+| 9337157 | 696, 680, 692 | SQLite | 10, 40, 8 | `leavers_return_empty` | 204 | 3 | 12 | all kept |
+| 9337157 | 710 to 713 | SQLite | each of the four | `the_fleet_doubles` | 369 | 4 | 8 | all kept |
+| 5d6a45a | 701 | PostgreSQL | 10, 1,000, 200 | the apart | 6,989 | 10 | 57 | **1** |
+| 5d6a45a | 713 | SQLite | 10, 1,000, 200 | `the_fleet_doubles` | 87 | 1 | 4 | **1** |
+| 5d6a45a | 701 | SQLite | 10, 1,000, 200 | the apart, less `the_fleet_doubles` | 6,731 | 9 | 53 | kept |
+| 5d6a45a | 701 | SQLite | 10, 1,000, 200 | the same, by the checker of that commit | 5,423 | 9 | 53 | **2** |
+
+### A failure whose record was lost
+
+**Seed 701 failed once on 5d6a45a, and its record and its list of acts are lost.** We built that commit again, and found two ways in which the seed fails there.
+
+1. **`nodes_can_fail` was too high while the fleet doubled.** It said four, and the death of four old nodes took the margin to −200. Mended in 9337157.
+2. **The checker waited in vain for a 409** in `parts_go_with_the_dead`. Since dbc0545 parts that are with dead keepers get 503, as the guarantees say. The act was
+   changed in 0499cd3.
+
+Either would have shown as a failure of 701, and neither happens now. **We can't show that the lost failure was one of them.** No third way was seen.
