@@ -110,6 +110,7 @@ fault in them that [readers then found](healing.md#found-by-reading). Those need
 Seeds 831..860 passed at c91b5e0, eight at a time on one machine: 116 changes and 820 faults.
 Seeds 861..890 passed at 5d6a45a: 121 changes and 825 faults.
 Seeds 891..920 passed at 9337157, three at a time on a VM of 8 cores: 113 changes and 827 faults.
+Seeds 921..950 passed likewise at c6068ed, the final build: 112 changes and 826 faults.
 
 **Open.** Seed 5 failed once in `scripts/test`, on the same code in a development build: a 26 MB upload took 10.03 s, of 10 allowed. A release build was using every core, and
 requests on all three gateways took 2.5 s before any fault was dealt. In its history even a read of the empty blob took 1.6 s, and a 25 MB upload 4 s, before any fault. We haven't shown that this was the whole cause.
