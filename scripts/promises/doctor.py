@@ -22,6 +22,9 @@ def forgeries(events):
     raced_name_read = good("name-read", lambda e: id(e) in gentle and judge.lost_a_race(e, events))
     overwritten = good("name-list", lambda e: e["etags"] and e["etags"] != [first_etags[e["key"]]])
 
+    def sourceless(event):
+        return event["op"] == "copy" and all(e["t0"] > event["t1"] for e in judge.of(events, "keep") if e["blob"] == event["blob"])
+
     def counted(event):
         return event["op"] == "margin" and event["healed"] < 1 and event["margin"] < event["f"] and not event["granted"]
 
@@ -58,6 +61,7 @@ def forgeries(events):
         (judge.names_are_linearizable, overwritten, lambda e: {"etags": [first_etags[e["key"]]]}),
         (judge.names_are_linearizable, good("name-list", lambda e: e["key"].startswith("pages-") and e["etags"]), lambda e: {"etags": []}),
         (judge.only_unkept_blobs_go, good("standing", lambda e: len(e["keepers"]) > 2), lambda e: {"status": 410}),
+        (judge.only_unkept_blobs_go, sourceless, lambda e: {"status": 200}),
         (judge.ranges_are_readable, any_of("ranges-back"), lambda e: {"wanted": [[e["wanted"][0][0], [0, 0]]]}),
         (judge.orders_take_effect_once, lambda e: e is last_setting, lambda e: {"value": 1}),
         (judge.silence_keeps_nobody_out, good("put", lambda e: e.get("beside_silence")), lambda e: {"status": 503}),

@@ -223,7 +223,7 @@ def only_unkept_blobs_go(events):
     model = order.blob_model(of(events, "begin")[0]["grace"])
     asked = [e for e in events if e.get("race") and e["status"] != NOT_SENT]
     asked = [e for e in asked if not (e["op"] in ("read", "standing") and (order.unclear(e) or e["cut"]))]
-    return filter(None, (order.first_unexplained(history, order.UNBORN, model) for history in grouped(asked, "blob").values()))
+    return filter(None, (order.first_unexplained(order.in_steps(history), (order.UNBORN, frozenset()), model) for history in grouped(asked, "blob").values()))
 
 
 @check

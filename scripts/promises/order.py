@@ -65,13 +65,28 @@ UNBORN = ("unborn", frozenset(), 0)
 GONE = ("gone", frozenset(), 0)
 
 
+def in_steps(events):
+    """A copy finds its source and then writes its name, and other requests may come between."""
+    return events + [event | {"op": "find-source"} for event in events if event["op"] == "copy" and event["status"] != 404]
+
+
 def blob_model(grace):
+    """Its state is the blob's, and the copies that are between their steps, each known by when it was sent."""
+
+    def with_copies(state, event):
+        blob, between = state
+        if event["op"] == "find-source":
+            return [(blob, between | {event["t0"]})] if event["source"] in blob[1] else []
+        if event["op"] == "copy" and event["status"] != 404:
+            return [(after, between - {event["t0"]}) for after in model(blob, event) if event["t0"] in between]
+        return [(after, between) for after in model(blob, event)]
+
     def model(state, event):
         life, keepers, dropped = state
         op, status, holder = event["op"], event["status"], event.get("holder")
         kept = [("alive", keepers | {holder}, 0)]
         if op == "copy":
-            return ([] if status == 404 else kept) if event["source"] in keepers else [state] if status == 404 else []
+            return ([] if event["source"] in keepers else [state]) if status == 404 else kept if life == "alive" else []
         if op in ("put", "keep"):
             return kept
         if status == 404:
@@ -90,4 +105,4 @@ def blob_model(grace):
             return [state] if keepers == set(event["keepers"]) else []
         return [(life, keepers - {holder}, event["t0"] if keepers == {holder} else dropped)]
 
-    return model
+    return with_copies
