@@ -370,22 +370,33 @@ that cause was a guess. It has [since been reproduced](sick-disks.md#a-full-disk
 
 A check of 5b74d34 found that **a leaver which returned empty in mid-handoff wasn't counted in the margin.** `leavers_return_empty` failed there on seeds
 696, 680 and 692, and passed on all three once 5d6a45a had [mended it](healing.md#the-margin-during-a-handoff). Whole runs of 700, 703 and 704 on 5d6a45a
-were cut short, and have no verdict.
+were cut short, and have no verdict. Seed 701 failed there once, and [we don't know why](#a-failure-whose-record-was-lost).
 
-The runs below were made afresh, from the documents and without reading the source, each on a VM of 8 cores. "The apart" are the twelve acts that get a cluster
-of their own, with `wiped_nodes_count`.
+The runs below were then made from the documents, without reading the source, each on a VM of 8 cores. There are 31 checks. c6068ed is the final build, and differs
+from 9337157 only by [a fix that fuzzing led to](fuzzing.md). "Apart" are the twelve acts that get a cluster of their own, with `wiped_nodes_count`.
 
 | commit | seed | ledger | nodes, n, f | acts | requests | changes | kills, freezes | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 9337157 | 701 | SQLite | 10, 1,000, 200 | the apart, and three on lost files | 8,441 | 16 | 107 | kept |
-| 9337157 | 701 | PostgreSQL | 10, 1,000, 200 | the apart | 7,051 | 10 | 55 | kept |
-| 9337157 | 701 | Patroni | 10, 1,000, 200 | the apart | 7,158 | 10 | 55 | kept |
-| 9337157 | 701 | PostgreSQL | 10, 1,000, 200 | six under load, and the last up to the lost switch | 16,559 | 28 | 189 | kept so far; stopped for the next build |
+| c6068ed | 701 | PostgreSQL | 10, 1,000, 200 | apart, and three on lost files | 8,360 | 16 | 107 | kept |
+| c6068ed | 701 | SQLite | 10, 1,000, 200 | the 11 that may refuse nothing | 46,593 | 46 | 65 | kept |
+| c6068ed | 701 | PostgreSQL | 10, 1,000, 200 | the other 17 under load | 46,403 | 40 | 150 | kept |
+| c6068ed | 696, 680, 692 | SQLite | 10, 40, 8 | `leavers_return_empty` | 207 | 3 | 12 | all kept |
+| c6068ed | 710 to 713 | SQLite | each of the four | `the_fleet_doubles` | 358 | 4 | 8 | all kept |
+| c6068ed | 700, 703, 700 | each of the three | 10, 40, 8 and 12, 100, 18 | copies race deletions, by hand | 65,047 | 12 | 73 | **3**, as was meant; the other 30 kept |
+| 9337157 | 700 | SQLite | 10, 40, 8 | all | 134,668 | 103 | 494 | kept |
+| 9337157 | 703 | PostgreSQL | 12, 100, 18 | all | 121,211 | 103 | 560 | kept |
+| 9337157 | 704 | Patroni | 10, 40, 8 | all | 127,295 | 103 | 502 | **3**; the other 30 kept |
+| 9337157 | 701 | SQLite | 10, 1,000, 200 | apart, and three on lost files | 8,441 | 16 | 107 | kept |
+| 9337157 | 701 | PostgreSQL | 10, 1,000, 200 | apart | 7,051 | 10 | 55 | kept |
+| 9337157 | 701 | Patroni | 10, 1,000, 200 | apart | 7,158 | 10 | 55 | kept |
+| 9337157 | 701 | SQLite | 10, 1,000, 200 | the 11 that may refuse nothing | 44,969 | 46 | 65 | kept |
+| 9337157 | 701 | PostgreSQL | 10, 1,000, 200 | the other 17 under load | 46,151 | 40 | 150 | kept |
+| 9337157 | 701 | PostgreSQL | 10, 1,000, 200 | six under load, and seven of the last 20 | 16,559 | 28 | 189 | kept so far; stopped for the final build |
 | 9337157 | 696, 680, 692 | SQLite | 10, 40, 8 | `leavers_return_empty` | 204 | 3 | 12 | all kept |
 | 9337157 | 710 to 713 | SQLite | each of the four | `the_fleet_doubles` | 369 | 4 | 8 | all kept |
-| 5d6a45a | 701 | PostgreSQL | 10, 1,000, 200 | the apart | 6,989 | 10 | 57 | **1** |
+| 5d6a45a | 701 | PostgreSQL | 10, 1,000, 200 | apart | 6,989 | 10 | 57 | **1** |
 | 5d6a45a | 713 | SQLite | 10, 1,000, 200 | `the_fleet_doubles` | 87 | 1 | 4 | **1** |
-| 5d6a45a | 701 | SQLite | 10, 1,000, 200 | the apart, less `the_fleet_doubles` | 6,731 | 9 | 53 | kept |
+| 5d6a45a | 701 | SQLite | 10, 1,000, 200 | apart, less `the_fleet_doubles` | 6,731 | 9 | 53 | kept |
 | 5d6a45a | 701 | SQLite | 10, 1,000, 200 | the same, by the checker of that commit | 5,423 | 9 | 53 | **2** |
 
 ### A failure whose record was lost
@@ -396,4 +407,38 @@ of their own, with `wiped_nodes_count`.
 2. **The checker waited in vain for a 409** in `parts_go_with_the_dead`. Since dbc0545 parts that are with dead keepers get 503, as the guarantees say. The act was
    changed in 0499cd3.
 
-Either would have shown as a failure of 701, and neither happens now. **We can't show that the lost failure was one of them.** No third way was seen.
+Neither happens now. The next alarm can strike any seed under load, so it is a third candidate. **We can't show that the lost failure was one of the three.**
+
+### A copy takes two steps
+
+3. **`only_unkept_blobs_go` took an S3 copy for one step, and it is two.** On seed 704 a client deleted a copy's source and then its target, both while the copy
+   ran, and the target was there afterwards. The copy had found its source before the first deletion, and wrote its name after the second.
+
+Each name alone keeps its order, and no document promises more, so we changed the check. The danger would be a blob that is deleted between the steps. So 14,466 copies were
+raced against deletions with no grace, while the whole fleet was replaced. 1,336 showed the two steps. Every copy that succeeded and wasn't then deleted came back whole, and the
+227 whose blob went in between got 503 and made no name.
+
+Now both steps must fall within the request, in order, and the blob must be alive at the second. Judged again, those records and that of 704 keep every promise. **That is looser by just
+this one thing.** Of 4,402 random forgeries that the old check caught, the new one lets seven by. In each, a copy that got 503 may have found its source and written its name later,
+as the guarantees allow.
+
+### Four changed tests
+
+- **3845983 is right, and as strict.** It restores again only after a deadlock, only under running coordinators, and at most five times. No run here met one.
+- **0499cd3 is right.** It asks for 503 thirty times over where it took a 409, and the other two acts still ask for the 409. It lets `put` give up once, with 75 and only while the
+  keepers are dead; after an abort `put` must succeed. So no act shows any more that `put` gets past dead keepers by itself, and no document says that it does.
+- **d44c227 is right, and only adds.** It fails on 5d6a45a. It would pass a `nodes_can_fail` that is too low but not 0, and it doesn't judge refusals; there were none.
+- **186f4a2 is right, and stricter.** A process counts as gone no sooner than before. A command line of over 4,096 bytes could pass for a stranger's, but none is near that.
+
+### Promised, and not checked here
+
+The drill has clocks, slow disks and more partitions. For the rest there are only the tests that were written beside the code.
+
+- **Failures:** power cuts; hung syncs, and disks that refuse reads; old copies staying while a successor's reads hang; a successor that returns empty being counted; a primary cut off from its standbys.
+- **Changes:** scheduled and early ones; refused orders; the end of a maintenance; forgetting a retired node; the 10% and the 1.25 of repair traffic; the bound while coordinators fail.
+- **Overload:** refusals, the limit on memory, 10,000 connections, and the 408.
+- **The ledger:** a clone swapped in; the 2 s of a frozen coordinator; a rebuild without a backup; unknown versions.
+- **Deleting:** that an abandoned upload's space comes back; a grace of over a second; an admin's dropping of others' holds.
+- **S3:** checksums, signed URLs and chunks, metadata, ranges and conditional reads, delimiters, part copies, and the deletion of buckets.
+- **Access:** TLS, outsiders, secrets in logs, new join secrets, most roles, and garbage on a socket.
+- **Scale:** these fleets start with 7 to 12 nodes, so they say nothing of recovery storms or the volume of a migration. Nor is it checked that a resumed transfer sends *only* the rest.
