@@ -66,8 +66,10 @@ GONE = ("gone", frozenset(), 0)
 
 
 def in_steps(events):
-    """A copy finds its source and then writes its name, and other requests may come between."""
-    return events + [event | {"op": "find-source"} for event in events if event["op"] == "copy" and event["status"] != 404]
+    """A copy finds its source and then writes its name, and other requests may come between.
+    One that was answered 503 may write late, but can't find its source after that answer."""
+    copies = [event for event in events if event["op"] == "copy" and event["status"] != 404]
+    return events + [event | {"op": "find-source", "status": event["status"] and 200, "failed": unclear(event)} for event in copies]
 
 
 def blob_model(grace):
@@ -76,7 +78,7 @@ def blob_model(grace):
     def with_copies(state, event):
         blob, between = state
         if event["op"] == "find-source":
-            return [(blob, between | {event["t0"]})] if event["source"] in blob[1] else []
+            return [(blob, between | {event["t0"]})] if event["source"] in blob[1] else [state] if event["failed"] else []
         if event["op"] == "copy" and event["status"] != 404:
             return [(after, between - {event["t0"]}) for after in model(blob, event) if event["t0"] in between]
         return [(after, between) for after in model(blob, event)]
