@@ -368,6 +368,9 @@ that cause was a guess. It has [since been reproduced](sick-disks.md#a-full-disk
 
 ## The final build
 
+**On c6068ed three runs went through every act, and broke no promise:** 367,073 requests, 307 changes, and 1,531 kills and freezes. As they ran, two of them
+failed one check, which [asked for more than is promised](#a-copy-takes-two-steps). It was replaced and their records were judged again; they were not run again.
+
 A check of 5b74d34 found that **a leaver which returned empty in mid-handoff wasn't counted in the margin.** `leavers_return_empty` failed there on seeds
 696, 680 and 692, and passed on all three once 5d6a45a had [mended it](healing.md#the-margin-during-a-handoff). Whole runs of 700, 703 and 704 on 5d6a45a
 were cut short, and have no verdict. Seed 701 failed there once, and [we don't know why](#a-failure-whose-record-was-lost).
@@ -377,12 +380,17 @@ from 9337157 only by [a fix that fuzzing led to](fuzzing.md). "Apart" are the tw
 
 | commit | seed | ledger | nodes, n, f | acts | requests | changes | kills, freezes | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c6068ed | 720 | SQLite | 10, 40, 8 | all | 121,223 | 103 | 490 | **3**; the other 30 kept |
+| c6068ed | 723 | PostgreSQL | 12, 100, 18 | all | 129,098 | 102 | 550 | kept |
+| c6068ed | 724 | Patroni | 10, 40, 8 | all | 116,752 | 102 | 491 | **3**; the other 30 kept |
 | c6068ed | 701 | PostgreSQL | 10, 1,000, 200 | apart, and three on lost files | 8,360 | 16 | 107 | kept |
 | c6068ed | 701 | SQLite | 10, 1,000, 200 | the 11 that may refuse nothing | 46,593 | 46 | 65 | kept |
 | c6068ed | 701 | PostgreSQL | 10, 1,000, 200 | the other 17 under load | 46,403 | 40 | 150 | kept |
+| c6068ed | 701 | PostgreSQL | 10, 1,000, 200 | the last 20 | 23,855 | 8 | 260 | kept |
 | c6068ed | 696, 680, 692 | SQLite | 10, 40, 8 | `leavers_return_empty` | 207 | 3 | 12 | all kept |
 | c6068ed | 710 to 713 | SQLite | each of the four | `the_fleet_doubles` | 358 | 4 | 8 | all kept |
 | c6068ed | 700, 703, 700 | each of the three | 10, 40, 8 and 12, 100, 18 | copies race deletions, by hand | 65,047 | 12 | 73 | **3**, as was meant; the other 30 kept |
+| c6068ed | 700, 703, 700 | each of the three | the same | and overwrites too, by the new check | 65,208 | 12 | 73 | all kept |
 | 9337157 | 700 | SQLite | 10, 40, 8 | all | 134,668 | 103 | 494 | kept |
 | 9337157 | 703 | PostgreSQL | 12, 100, 18 | all | 121,211 | 103 | 560 | kept |
 | 9337157 | 704 | Patroni | 10, 40, 8 | all | 127,295 | 103 | 502 | **3**; the other 30 kept |
@@ -399,6 +407,9 @@ from 9337157 only by [a fix that fuzzing led to](fuzzing.md). "Apart" are the tw
 | 5d6a45a | 701 | SQLite | 10, 1,000, 200 | apart, less `the_fleet_doubles` | 6,731 | 9 | 53 | kept |
 | 5d6a45a | 701 | SQLite | 10, 1,000, 200 | the same, by the checker of that commit | 5,423 | 9 | 53 | **2** |
 
+`--doctor` caught all 45 forgeries on 700, 703, 704, 723 and 724, and 44 on 720. The one that it missed there was no fault: it had a listing show the first of
+two writes that had overlapped. The same forgery was caught in each of the next nine listings.
+
 ### A failure whose record was lost
 
 **Seed 701 failed once on 5d6a45a, and its record and its list of acts are lost.** We built that commit again, and found two ways in which the seed fails there.
@@ -412,19 +423,26 @@ Neither happens now. The next alarm can strike any seed under load, so it is a t
 ### A copy takes two steps
 
 3. **`only_unkept_blobs_go` took an S3 copy for one step, and it is two.** On seed 704 a client deleted a copy's source and then its target, both while the copy
-   ran, and the target was there afterwards. The copy had found its source before the first deletion, and wrote its name after the second.
+   ran, and the target was there afterwards. The copy had found its source before the first deletion, and wrote its name after the second. Seeds 720 and 724
+   each show the same, once.
 
 Each name alone keeps its order, and no document promises more, so we changed the check. The danger would be a blob that is deleted between the steps. So 14,466 copies were
 raced against deletions with no grace, while the whole fleet was replaced. 1,336 showed the two steps. Every copy that succeeded and wasn't then deleted came back whole, and the
 227 whose blob went in between got 503 and made no name.
 
-Now both steps must fall within the request, in order, and the blob must be alive at the second. Judged again, those records and that of 704 keep every promise. **That is looser by just
-this one thing.** Of 4,402 random forgeries that the old check caught, the new one lets seven by. In each, a copy that got 503 may have found its source and written its name later,
-as the guarantees allow.
+Another 6,014 raced an overwrite of their source. Each gave the old object or the new, with its own ETag and metadata, but for 13 that got 503 and made no name.
+Neither race is an act yet. [`s3.md`](../docs/s3.md) now tells of the two steps.
+
+In the new check the blob must be alive at the second step, and a copy with a clear answer takes both within its request. One that got 503 may write its name later,
+as the guarantees allow. A second reader accepted the change, and tightened it: such a copy must have found its source before that answer.
+Judged again, 704, 720, 723 and 724 keep all 31 checks. The records of 700 and 703 were gone by then; they had passed both the old check and the first form of the new.
+
+**The new check is looser by the two steps, and we found no other way in which it is.** Of 5,849 random forgeries that the old one caught, it lets two by, both after a copy that got 503.
+Its first form let by seven of 4,402, likewise.
 
 ### Four changed tests
 
-- **3845983 is right, and as strict.** It restores again only after a deadlock, only under running coordinators, and at most five times. No run here met one.
+- **3845983 is right, and as strict.** It restores again only after a deadlock, only under running coordinators, and at most five times. Seed 724 met one, and went on.
 - **0499cd3 is right.** It asks for 503 thirty times over where it took a 409, and the other two acts still ask for the 409. It lets `put` give up once, with 75 and only while the
   keepers are dead; after an abort `put` must succeed. So no act shows any more that `put` gets past dead keepers by itself, and no document says that it does.
 - **d44c227 is right, and only adds.** It fails on 5d6a45a. It would pass a `nodes_can_fail` that is too low but not 0, and it doesn't judge refusals; there were none.
@@ -439,6 +457,6 @@ The drill has clocks, slow disks and more partitions. For the rest there are onl
 - **Overload:** refusals, the limit on memory, 10,000 connections, and the 408.
 - **The ledger:** a clone swapped in; the 2 s of a frozen coordinator; a rebuild without a backup; unknown versions.
 - **Deleting:** that an abandoned upload's space comes back; a grace of over a second; an admin's dropping of others' holds.
-- **S3:** checksums, signed URLs and chunks, metadata, ranges and conditional reads, delimiters, part copies, and the deletion of buckets.
+- **S3:** checksums, signed URLs and chunks, metadata, ranges and conditional reads, delimiters, part copies, and the deletion of buckets. A copy that races an overwrite was tried only by hand.
 - **Access:** TLS, outsiders, secrets in logs, new join secrets, most roles, and garbage on a socket.
 - **Scale:** these fleets start with 7 to 12 nodes, so they say nothing of recovery storms or the volume of a migration. Nor is it checked that a resumed transfer sends *only* the rest.
