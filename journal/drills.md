@@ -105,7 +105,7 @@ again; a completion's 503 without `Retry-After`, or an error in the body of its 
 With these closed, seeds 1..6 and 9001..9018 passed (development build, busy machine).
 It still excuses too much in places: a skewed clock when none was dealt, any slowness of S3's reads, any "absent" after an unanswered delete, and a panic that ends no process.
 
-**The release.** Seeds 701..830 all passed at 1a81059, two at a time on VMs of 8 cores: 479 changes and 3,572 faults. The drills before them had passed too, with every
+**Towards the release.** Seeds 701..830 all passed at 1a81059, two at a time on VMs of 8 cores: 479 changes and 3,572 faults. The drills before them had passed too, with every
 fault in them that [readers then found](healing.md#found-by-reading). Those needed a hung sync, a restore just after a switch, or a loss beyond f, none of which a drill deals.
 Seeds 831..860 passed at c91b5e0, eight at a time on one machine: 116 changes and 820 faults.
 Seeds 861..890 passed at 5d6a45a: 121 changes and 825 faults.

@@ -4,7 +4,7 @@
 
 ## The problem
 
-On one test machine the release (1a81059) uploaded flat out at half the baseline's rate, for twice its CPU, and its calm p99 was 339 ms against Ceph's 225.
+On one test machine 1a81059 uploaded flat out at half the baseline's rate, for twice its CPU, and its calm p99 was 339 ms against Ceph's 225.
 On another, 10ea54e had been level with the baseline. The store wrote the same bytes in the same way in both. A profile of `ingest` had 45% of all 32 processors
 in the kernel, clearing new pages for the store's writes. For the baseline that was 16%.
 
@@ -25,7 +25,7 @@ On a new kernel (7.3 here), ext4 caches a write in pieces as large as the write,
 them back, and touching one again is a series of faults in the host. Smaller free blocks are never reported, and this machine, up for twelve hours, had about 70 GB in those.
 So small writes got memory that was there, and large ones memory that wasn't.
 
-One stripe is 1.4 MB for each of 20 nodes. A commit of two or more crosses the line, and we take it that the release, which keeps more stripes in flight than the baseline, made more of those.
+One stripe is 1.4 MB for each of 20 nodes. A commit of two or more crosses the line, and we take it that 1a81059, which keeps more stripes in flight than the baseline, made more of those.
 The gateway had asked for huge pages [on purpose](allocator.md), and paid the same price for its heap.
 
 ## What we tried

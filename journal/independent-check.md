@@ -345,7 +345,7 @@ and no longer waits for `status` to show the empty disk, which is how it found t
 Two changed tests were too weak. `least_stored` asked for 1 MB where swept folders take 1.5, and
 `nothing_is_written_to_a_file_that_has_been_deleted` had stopped comparing the index with the reads. Both are mended.
 
-## On the release
+## On 1a81059
 
 The same program was run again on 1a81059, which lacks only the fix in c91b5e0, each run on a VM of 8 cores. **Two runs went through every act and kept all 26 checks.**
 No run gave a wrong byte, denied or lost a blob, or refused or stalled a request within f.

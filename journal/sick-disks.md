@@ -4,7 +4,7 @@ Three faults that the first release left. All runs here are single, on a machine
 
 ## A full disk
 
-In [the outside check](independent-check.md#on-the-release) a machine's disk filled, and seven nodes ended. Our tests had filled a node's folder,
+In [the outside check](independent-check.md#on-1a81059) a machine's disk filled, and seven nodes ended. Our tests had filled a node's folder,
 but never the disk that its *log* was on. So we put a whole local cluster of seven nodes on one tmpfs, added seven more, and filled it.
 
 | it filled | the release | now |
