@@ -294,8 +294,7 @@ impl Fleet {
     /// back with that, it would drop the copies that it was no longer told to keep.
     pub fn note_empty(&mut self, node: NodeId) {
         for seat in self.committee.iter_mut().flatten() {
-            let relied_on = seat.contents == Contents::Arriving && seat.keepers.contains(&node);
-            if seat.holder == node || relied_on {
+            if seat.relies_on().any(|other| other == node) {
                 seat.contents = Contents::Lacking;
             }
         }
