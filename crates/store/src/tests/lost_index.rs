@@ -52,6 +52,11 @@ fn copies(disk: &MemoryDisk, keys: &[Key]) -> Vec<usize> {
     counts
 }
 
+fn delete_new_logs(disk: &MemoryDisk, before: &[String]) {
+    let is_new = |name: &&String| name.starts_with("log") && !before.contains(name);
+    disk.list().unwrap().iter().filter(is_new).for_each(|name| disk.delete(name).unwrap());
+}
+
 fn all_keys() -> Vec<Key> {
     keys(&Vec::from_iter(0..40))
 }
@@ -84,8 +89,7 @@ fn a_forgotten_sliver_stays_in_the_log_until_another_copy_can_be_read() {
     let store = open(&disk);
     put(&store, &unhealed);
     put(&store, &keys(&[100]));
-    let is_new = |name: &&String| name.starts_with("log") && !before.contains(name);
-    disk.list().unwrap().iter().filter(is_new).for_each(|name| disk.delete(name).unwrap());
+    delete_new_logs(&disk, &before);
     scrub(&store);
     assert!(copies(&disk, &unhealed).iter().all(|&count| count == 1));
 }
@@ -102,8 +106,7 @@ fn a_new_copy_that_is_deleted_during_a_scrub_does_not_cost_the_old_one() {
 
     let pass = store.scrub(20_000);
     assert!(lost.iter().all(|&key| reads(&store, key, Purpose::Scrub)));
-    let is_new = |name: &&String| name.starts_with("log") && !before.contains(name);
-    disk.list().unwrap().iter().filter(is_new).for_each(|name| disk.delete(name).unwrap());
+    delete_new_logs(&disk, &before);
     assert!(copies(&disk, &lost).iter().all(|&count| count == 1));
     finish(&store, pass);
     assert!(copies(&disk, &lost).iter().all(|&count| count == 1), "a last copy was punched");
