@@ -1,5 +1,6 @@
 //! The commands that run a cluster's processes, on any machine.
 
+mod log;
 pub mod secret;
 mod service;
 

@@ -1,7 +1,7 @@
 //! What every role has around it: threads, a log, sockets, metrics and a way to stop.
 
 use std::{
-    io::{self, IsTerminal, Write},
+    io::{self, Write},
     net::SocketAddr,
     num::NonZero,
     path::PathBuf,
@@ -16,10 +16,9 @@ use prometheus_client::{encoding::text, registry::Registry};
 use protocol::Secrets;
 use tokio::{net::TcpListener, runtime};
 use tokio_util::sync::CancellationToken;
-use tracing_subscriber::EnvFilter;
 use wire::Network;
 
-use super::secret;
+use super::{log, secret};
 use crate::{memory, process};
 
 #[derive(clap::Args)]
@@ -43,18 +42,9 @@ impl Service {
         self.threads.map_or_else(process::cores, NonZero::get)
     }
 
-    /// Starts the log, on standard error. `RUST_LOG` sets its level.
+    /// Starts the log too.
     pub fn runtime(&self) -> runtime::Builder {
-        // `s3s` logs a client's every mistake, even a missing key, as an error.
-        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,s3s=off".into());
-        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-        // A line that can't be written is dropped. Complaining of it, to the same file, would panic.
-        let log = log.log_internal_errors(false);
-        match self.log_json {
-            true => log.json().flatten_event(true).init(),
-            false => log.with_ansi(io::stderr().is_terminal()).init(),
-        }
-
+        log::start(self.log_json);
         let mut runtime = match self.threads() {
             1 => runtime::Builder::new_current_thread(),
             _ => runtime::Builder::new_multi_thread(),
@@ -79,6 +69,7 @@ impl Service {
         register: impl FnOnce(&mut Registry),
     ) -> Result<(TcpListener, CancellationToken)> {
         let listener = bind(address).await?;
+        tokio::spawn(log::report_drops());
         if let Some(address) = self.metrics {
             let mut registry = Registry::with_prefix("shardtide");
             register(&mut registry);
