@@ -35,12 +35,14 @@ pub struct Config {
     /// Bounds the bytes of blobs that it holds at any one time.
     pub memory: usize,
     pub tls: Option<Tls>,
+    pub s3_domains: s3::Domains,
 }
 
 pub struct Gateway {
     client: Arc<Client>,
     secrets: Secrets,
     network: Network,
+    s3_domains: s3::Domains,
     server: Server,
     meters: metrics::Meters,
 }
@@ -55,6 +57,7 @@ impl Gateway {
             client: Client::new(network.clone(), &config.coordinators, config.memory),
             secrets,
             network,
+            s3_domains: config.s3_domains,
             server: Server::new(config.tls.as_ref())?,
             meters: metrics::Meters::default(),
         }))
@@ -69,7 +72,7 @@ impl Gateway {
     ) -> anyhow::Result<()> {
         let client = self.client.clone();
         let _client = AbortOnDropHandle::new(tokio::spawn(async move { client.run().await }));
-        let s3 = s3::routes(self.client.clone(), self.secrets.clone())
+        let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3));
         self.server.serve([(listener, self.routes()), (s3_listener, s3)], stop).await;
         Ok(())

@@ -71,7 +71,7 @@ pub async fn observe(State(gateway): Via, request: Request, next: Next) -> Respo
 }
 
 pub async fn observe_s3(State(gateway): Via, request: Request, next: Next) -> Response {
-    let has_key = request.uri().path().trim_matches('/').contains('/');
+    let has_key = gateway.s3_domains.names_object(request.uri(), request.headers());
     let transfer = match *request.method() {
         Method::PUT if has_key => Some(Transfer::Upload),
         Method::GET if has_key => Some(Transfer::Read),

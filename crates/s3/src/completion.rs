@@ -31,9 +31,11 @@ impl Archive {
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Reply<CompleteMultipartUploadOutput> {
         let (bucket, key) = (request.input.bucket.clone(), request.input.key.clone());
+        // Relative to the request's host, which may name the bucket.
+        let location = Some(request.uri.path().to_owned());
         let output = move |object: &Object| {
             let mut output = CompleteMultipartUploadOutput {
-                location: Some(format!("/{bucket}/{key}")),
+                location,
                 bucket: Some(bucket),
                 key: Some(key),
                 e_tag: etag(&object.etag),

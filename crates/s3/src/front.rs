@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use s3s::{S3Error, s3_error, service::S3Service};
 
 use crate::{
-    chunks,
+    Domains, chunks,
     terms::{header, set},
 };
 
@@ -22,8 +22,14 @@ use crate::{
 #[derive(Clone, Default)]
 pub struct Posted(pub Arc<Mutex<Vec<u8>>>);
 
-pub async fn serve(State(service): State<S3Service>, request: Request) -> Response {
-    let mut response = forward(service, request).await.unwrap_or_else(|error| {
+#[derive(Clone)]
+pub struct Front {
+    pub service: S3Service,
+    pub domains: Domains,
+}
+
+pub async fn serve(State(front): State<Front>, request: Request) -> Response {
+    let mut response = forward(front, request).await.unwrap_or_else(|error| {
         let answer = error.to_http_response().expect("an error is plain XML");
         answer.map(Body::new)
     });
@@ -38,8 +44,9 @@ pub async fn serve(State(service): State<S3Service>, request: Request) -> Respon
     response
 }
 
-async fn forward(service: S3Service, request: Request) -> Result<Response, S3Error> {
+async fn forward(Front { service, domains }: Front, request: Request) -> Result<Response, S3Error> {
     let (mut head, mut body) = request.into_parts();
+    domains.check(&head.uri, &head.headers)?;
     let posted = Posted::default();
     head.extensions.insert(posted.clone());
     let says = |name, start| header(&head.headers, name).is_some_and(|v| v.starts_with(start));

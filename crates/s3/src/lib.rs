@@ -10,6 +10,7 @@ mod checksum;
 mod chunks;
 mod completion;
 mod front;
+mod hosts;
 mod incoming;
 mod listing;
 mod multipart;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use client::Client;
+pub use hosts::Domains;
 use protocol::Secrets;
 use s3s::service::S3ServiceBuilder;
 
@@ -33,10 +35,13 @@ struct Archive {
     client: Arc<Client>,
 }
 
-pub fn routes(client: Arc<Client>, secrets: Secrets) -> Router {
+pub fn routes(client: Arc<Client>, secrets: Secrets, domains: Domains) -> Router {
     let keys = access::Keys { client: client.clone(), secrets };
     let mut service = S3ServiceBuilder::new(Archive { client });
     service.set_auth(keys.clone());
     service.set_access(keys);
-    Router::new().fallback(front::serve).with_state(service.build())
+    service.set_host(domains.clone());
+    Router::new()
+        .fallback(front::serve)
+        .with_state(front::Front { service: service.build(), domains })
 }

@@ -228,6 +228,7 @@ impl Folder {
             }
             Role::Gateway => {
                 set("coordinators", &self.coordinators().join(","));
+                set("s3-domain", &self.shape().s3_domains.s3_domain.join(","));
                 set("listen", &format!("127.0.0.1:{}", self.claim_port(index).await?));
             }
             Role::Node => {

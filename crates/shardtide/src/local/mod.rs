@@ -24,6 +24,7 @@ use crate::{
     charter::{Charter, Schedule},
     coordinators::{Coordinators, LEDGER_PATIENCE},
     process::interruption,
+    roles::S3Domains,
 };
 
 /// For thousands of processes to start on a busy machine.
@@ -85,6 +86,8 @@ pub struct Shape {
     /// postgres://USER@HOST/DATABASE [default: SQLite, in the folder]
     #[arg(long, value_name = "URL")]
     ledger: Option<String>,
+    #[command(flatten)]
+    s3_domains: S3Domains,
     #[command(flatten)]
     pub charter: Charter,
     /// How often the epoch changes by itself

@@ -24,6 +24,7 @@ use crate::{
 
 pub async fn up(dir: &Path, shape: &Shape) -> Result<(Folder, Status)> {
     shape.charter.check(shape.auto_epoch)?;
+    shape.s3_domains.check()?;
     let (mut folder, new) = Folder::open_or_create(dir, shape)?;
     if shape != folder.shape() && *shape != Shape::default() {
         eprintln!("Warning: this cluster exists, and keeps the settings that it was created with.");

@@ -8,6 +8,7 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
 
 use self::service::{Service, announce_ready, bind};
 use crate::{
@@ -139,6 +140,8 @@ pub struct Gateway {
     /// Where it serves S3 [default: the port after --listen]
     #[arg(long, value_name = "IP:PORT")]
     s3_listen: Option<SocketAddr>,
+    #[command(flatten)]
+    s3_domains: S3Domains,
     /// For the stripes in transit; transfers beyond it wait their turn
     /// [default: a quarter of the machine's, up to 4GB]
     #[arg(long, value_name = "BYTES")]
@@ -152,10 +155,31 @@ pub struct Gateway {
     service: Service,
 }
 
+#[derive(Clone, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct S3Domains {
+    /// The DNS names in S3 clients' endpoints. Buckets are served at NAME/BUCKET and at BUCKET.NAME
+    #[arg(long, default_value = "localhost", value_name = "NAME", value_delimiter = ',')]
+    pub s3_domain: Vec<String>,
+}
+
+impl S3Domains {
+    pub fn check(&self) -> Result<s3::Domains> {
+        s3::Domains::new(&self.s3_domain).map_err(|why| usage(format!("--s3-domain: {why}")))
+    }
+}
+
 impl Gateway {
     fn run(self) -> Result<()> {
-        let Gateway { coordinators, listen, s3_listen, memory, tls_certificate, tls_key, service } =
-            self;
+        let Gateway {
+            coordinators,
+            listen,
+            s3_listen,
+            s3_domains,
+            memory,
+            tls_certificate,
+            tls_key,
+            service,
+        } = self;
         let s3_listen = s3_listen.unwrap_or((listen.ip(), listen.port().wrapping_add(1)).into());
         let tls = match (tls_certificate, tls_key) {
             (Some(certificate), Some(key)) => Some(gateway::Tls { certificate, key }),
@@ -164,7 +188,7 @@ impl Gateway {
         };
         let ram = nix::sys::sysinfo::sysinfo()?.ram_total();
         let memory = memory.map_or((ram / 4).min(4_000_000_000), |bytes| bytes.0).try_into()?;
-        let config = gateway::Config { coordinators, memory, tls };
+        let config = gateway::Config { coordinators, memory, tls, s3_domains: s3_domains.check()? };
         memory::keep_freed_memory();
         let mut runtime = service.runtime();
         // They only compute, and each keeps its own encoders and its own heap.

@@ -11,7 +11,8 @@ on_both_ledgers!(boto3_is_answered_as_s3_would);
 
 /// Runs `work` while the change is held open, and gives the cluster once that has finished.
 fn during_a_change(ledger: Ledger, work: impl FnOnce(&Cluster)) -> Cluster {
-    let cluster = Cluster::up_on(ledger, "--gateways 2 --coordinators 2");
+    let flags = "--gateways 2 --coordinators 2 --s3-domain s3.reel.test,localhost";
+    let cluster = Cluster::up_on(ledger, flags);
     cluster.fill();
     cluster.replace(&nodes(0..2));
     cluster.begin_held_change();
