@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use protocol::{CertifiedStripe, Code, Damaged, Stripe, Tree};
+use protocol::{Cause, CertifiedStripe, Code, Damaged, Stripe, Tree};
 use redstuff::{Layout, SliverIndex};
 use tokio::time::{Instant, sleep};
 
@@ -41,7 +41,7 @@ impl Client {
                         Err(damaged) => {
                             tracing::error!("stripe {}: {damaged}", stripe.id);
                             distrusted.extend(layout.rows_of(damaged.0.clone()).map(usize::from));
-                            Error::unavailable(damaged)
+                            Error::unavailable(Cause::Nodes, damaged)
                         }
                     }
                 }

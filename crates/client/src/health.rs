@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use protocol::{
-    Axis, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
+    Axis, Cause, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
     catalog::Twin,
     fleet::{Fleet, Seat},
     report::{BlobHealth, StripeHealth},
@@ -73,7 +73,10 @@ impl Client {
         let mut lost = BTreeSet::from_iter(findings.stripes.iter().copied());
         lost.retain(|&id| !findings.is_readable(id, Silent::HasNothing));
         if lost.iter().any(|&id| findings.is_readable(id, Silent::HasAll)) {
-            return Err(Error::unavailable("too few nodes say whether they still have the bytes"));
+            return Err(Error::unavailable(
+                Cause::Nodes,
+                "too few nodes say whether they still have the bytes",
+            ));
         }
         Ok(lost)
     }

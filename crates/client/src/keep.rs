@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::{
-    Call, Certificate, ContentId, MultipartId, StripeId,
+    Call, Cause, Certificate, ContentId, MultipartId, StripeId,
     catalog::{Answer, Denial, Edit, Keep, Keeper, Kept, Once, Source, Twin},
     to_coordinator::{Certify, GetCertificate},
 };
@@ -76,7 +76,10 @@ impl Staged {
                 }
                 Err(Error::Denied(Denial::Doubt)) => twin = self.client.examine(id).await?,
                 Err(Error::Denied(Denial::NoSuchPart)) => {
-                    return Err(Error::unavailable("a part was sent again meanwhile"));
+                    return Err(Error::unavailable(
+                        Cause::Other,
+                        "a part was sent again meanwhile",
+                    ));
                 }
                 kept => return kept,
             }
@@ -92,7 +95,10 @@ impl Staged {
         }
         let fleet = self.client.view()?.fleet;
         if fleet.margin() < 0 && !self.client.lost_among(&fleet, &self.earlier).await?.is_empty() {
-            return Err(Error::unavailable("some of the upload was lost after it had been saved"));
+            return Err(Error::unavailable(
+                Cause::Nodes,
+                "some of the upload was lost after it had been saved",
+            ));
         }
         Ok(())
     }
@@ -100,7 +106,8 @@ impl Staged {
     /// Keeps it by a hold in a token's name. Gives its certificate, and whether it is new.
     pub async fn hold(self, holder: String) -> Result<(Certificate, bool)> {
         let Kept { certificate, created, .. } = self.keep(Keeper::Hold(holder)).await?;
-        let gone = || Error::unavailable("the blob was saved, and has been deleted since");
+        let gone =
+            || Error::unavailable(Cause::Other, "the blob was saved, and has been deleted since");
         Ok((certificate.ok_or_else(gone)?, created))
     }
 }

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use protocol::{
-    Epoch, Lease, StripeId, UploadId, Volume,
+    Cause, Epoch, Lease, StripeId, UploadId, Volume,
     to_coordinator::{Renew, Renewed},
 };
 use rand::seq::IndexedRandom;
@@ -126,12 +126,16 @@ impl Session {
                 }
             }
         };
-        let why = |_| match &self.state.lock().refusal {
-            Some(refusal) => Error::Unavailable(format!("no upload can be saved: {refusal}")),
-            None => Error::unavailable("no upload can be saved: the ledger doesn't answer"),
-        };
-        timeout(LEDGER_PATIENCE, wait).await.map_err(why)
+        timeout(LEDGER_PATIENCE, wait).await.map_err(|_| match &self.state.lock().refusal {
+            Some(Error::Unavailable(cause, why)) => cannot_save(*cause, why),
+            Some(refusal) => cannot_save(Cause::Coordinator, refusal),
+            None => cannot_save(Cause::Coordinator, "the ledger doesn't answer"),
+        })
     }
+}
+
+fn cannot_save(cause: Cause, why: impl std::fmt::Display) -> Error {
+    Error::Unavailable(cause, format!("no upload can be saved: {why}"))
 }
 
 impl State {

@@ -9,14 +9,17 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use protocol::{
-    Moment, Tick, Witness,
+    Cause, Moment, Tick, Witness,
     fleet::{Fleet, Panel},
     to_coordinator::Attest,
 };
 use rand::seq::SliceRandom;
 use tokio::{sync::Mutex, time::timeout};
 
-use crate::{Client, Error, Result};
+use crate::{
+    Client, Error, Result,
+    failures::{NodeFailures, TIMED_OUT},
+};
 
 /// More nodes are asked each time that those already asked have been silent for this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(15);
@@ -89,20 +92,31 @@ impl Client {
         let spare = needed.div_ceil(8);
         let (mut unasked, mut calls) = (nodes.into_iter(), FuturesUnordered::new());
         let (mut wanted, mut asked, mut noted) = (needed + spare, 0, 0);
+        let (mut awaited, mut failures) = (vec![], NodeFailures::default());
         while noted < needed {
             while asked < wanted
                 && let Some((node, shards)) = unasked.next()
             {
                 let peer = self.reading.peer(&fleet.member(node).profile.address);
-                calls.push(async move { (shards, peer.call(&seen).await) });
+                calls.push(async move { (node, shards, peer.call(&seen).await) });
+                awaited.push(node);
                 asked += shards;
             }
             let patience = if unasked.len() > 0 { HEDGE_AFTER } else { GIVE_UP_AFTER };
             match timeout(patience, calls.next()).await {
-                Ok(Some((shards, Ok(())))) => noted += shards,
-                Ok(Some((shards, Err(_)))) => asked -= shards,
+                Ok(Some((node, shards, Ok(())))) => {
+                    noted += shards;
+                    awaited.retain(|&other| other != node);
+                }
+                Ok(Some((node, shards, Err(why)))) => {
+                    asked -= shards;
+                    failures.note(node, why);
+                }
                 Err(_) if unasked.len() > 0 => wanted = asked + spare,
-                _ => return Err(too_few()),
+                _ => {
+                    awaited.into_iter().for_each(|node| failures.note(node, TIMED_OUT));
+                    return Err(failures.into_error(fleet, too_few().to_string()));
+                }
             }
         }
         Ok(())
@@ -110,5 +124,5 @@ impl Client {
 }
 
 fn too_few() -> Error {
-    Error::unavailable("too few nodes can witness the ledger")
+    Error::unavailable(Cause::Nodes, "too few nodes can witness the ledger")
 }

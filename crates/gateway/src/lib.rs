@@ -10,6 +10,7 @@ mod metrics;
 mod openapi;
 mod problem;
 mod range;
+mod requests;
 mod resumable;
 mod server;
 mod traffic;
@@ -73,7 +74,8 @@ impl Gateway {
         let client = self.client.clone();
         let _client = AbortOnDropHandle::new(tokio::spawn(async move { client.run().await }));
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())
-            .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3));
+            .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
+            .layer(middleware::from_fn_with_state(self.clone(), requests::identify_s3));
         self.server.serve([(listener, self.routes()), (s3_listener, s3)], stop).await;
         Ok(())
     }
@@ -110,6 +112,7 @@ impl Gateway {
             .merge(console::routes())
             .layer(middleware::map_response(problem::from_rejection))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe))
+            .layer(middleware::from_fn_with_state(self.clone(), requests::identify))
             .with_state(self.clone())
     }
 }

@@ -16,6 +16,7 @@ use prometheus_client::{
     },
     registry::Registry,
 };
+use telemetry::RefusedUploads;
 use tokio::time::Instant;
 
 use crate::{
@@ -28,6 +29,7 @@ type Labels = [(&'static str, String); 2];
 pub struct Meters {
     pub uploaded: Counter,
     pub downloaded: Counter,
+    pub refused_uploads: RefusedUploads,
     pub traffic: Traffic,
     requests: Family<Labels, Histogram, fn() -> Histogram>,
 }
@@ -37,6 +39,7 @@ impl Default for Meters {
         Meters {
             uploaded: Counter::default(),
             downloaded: Counter::default(),
+            refused_uploads: RefusedUploads::default(),
             traffic: Traffic::default(),
             requests: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(0.001, 2.0, 16))
@@ -51,6 +54,7 @@ impl Gateway {
         registry.register("uploaded_bytes", "Of blobs that were certified", uploaded.clone());
         registry.register("downloaded_bytes", "Of blobs that were asked for", downloaded.clone());
         registry.register("request_seconds", "Until the answer began", requests.clone());
+        self.meters.refused_uploads.register(registry);
         let client = self.client.clone();
         telemetry::register(registry, &self.network, move |sink| {
             sink.gauge("ready", "Whether it takes uploads", u8::from(client.is_ready()).into());

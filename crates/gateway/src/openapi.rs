@@ -16,6 +16,7 @@ pub fn complete(mut api: OpenApi) -> OpenApi {
     components
         .add_security_scheme("token", SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
     components.schemas.insert("Problem".into(), <Details as utoipa::PartialSchema>::schema());
+    components.schemas.insert("Cause".into(), <protocol::Cause as utoipa::PartialSchema>::schema());
 
     let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem")));
     let failure = ResponseBuilder::new().content(PROBLEM_JSON, problem.build()).description(

@@ -5,7 +5,8 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use protocol::catalog::Denial;
+use protocol::{Cause, catalog::Denial};
+use telemetry::RequestContext;
 
 pub const PROBLEM_JSON: &str = "application/problem+json";
 
@@ -13,6 +14,7 @@ pub const PROBLEM_JSON: &str = "application/problem+json";
 pub struct Problem {
     status: StatusCode,
     detail: String,
+    cause: Option<Cause>,
 }
 
 /// The body of an error.
@@ -21,18 +23,27 @@ pub struct Details {
     title: Option<&'static str>,
     status: u16,
     detail: String,
+    /// Of a 503.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cause: Option<Cause>,
+    /// As in the `x-request-id` header, and in the gateway's log.
+    request_id: Option<String>,
 }
 
 impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Problem {
-        Problem { status, detail: detail.to_string() }
+        let cause = (status == StatusCode::SERVICE_UNAVAILABLE).then_some(Cause::Other);
+        Problem { status, detail: detail.to_string(), cause }
     }
 }
 
 impl From<client::Error> for Problem {
     fn from(error: client::Error) -> Problem {
         let status = match error {
-            client::Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            client::Error::Unavailable(cause, detail) => {
+                let status = StatusCode::SERVICE_UNAVAILABLE;
+                return Problem { status, detail, cause: Some(cause) };
+            }
             client::Error::Invalid(_) | client::Error::WrongId { .. } => StatusCode::BAD_REQUEST,
             client::Error::Denied(Denial::Deleted) => StatusCode::GONE,
             client::Error::Denied(Denial::NoSuchBlob | Denial::NoSuchUpload) => {
@@ -46,8 +57,19 @@ impl From<client::Error> for Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let Problem { status, detail } = self;
-        let body = Details { title: status.canonical_reason(), status: status.as_u16(), detail };
+        if let (Some(cause), Some(request)) = (self.cause, RequestContext::current()) {
+            request.refuse(cause, &self.detail);
+        }
+        self.into_unlogged_response()
+    }
+}
+
+impl Problem {
+    pub fn into_unlogged_response(self) -> Response {
+        let Problem { status, detail, cause } = self;
+        let request_id = RequestContext::current().map(|request| request.id().into());
+        let title = status.canonical_reason();
+        let body = Details { title, status: status.as_u16(), detail, cause, request_id };
         let mut response =
             (status, [(header::CONTENT_TYPE, PROBLEM_JSON)], axum::Json(body)).into_response();
         let advice = match status {

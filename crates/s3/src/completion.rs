@@ -9,6 +9,7 @@ use s3s::{
     S3Error, S3Request, S3Response,
     dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart},
 };
+use telemetry::RequestContext;
 use tokio::time::timeout;
 
 use crate::{
@@ -50,7 +51,10 @@ impl Archive {
             Ok(object) => object.map(|object| about(object.blob, output(&object))),
             Err(_) => {
                 let late = completion.map_ok(|object| output(&object)).map_err(S3Error::from);
-                let future = Some(late.boxed());
+                let future = Some(match RequestContext::current() {
+                    Some(request) => request.scope(late).boxed(),
+                    None => late.boxed(),
+                });
                 Ok(S3Response::new(CompleteMultipartUploadOutput { future, ..Default::default() }))
             }
         }

@@ -11,6 +11,7 @@ use axum::{
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use s3s::{S3Error, s3_error, service::S3Service};
+use telemetry::RequestContext;
 
 use crate::{
     Domains, chunks,
@@ -41,7 +42,20 @@ pub async fn serve(State(front): State<Front>, request: Request) -> Response {
         }
         _ => {}
     }
-    response
+    with_request_id(response).await
+}
+
+/// `s3s` has no way to put it in the errors that it makes itself, such as for a bad signature.
+async fn with_request_id(response: Response) -> Response {
+    let is_error = response.status() >= StatusCode::BAD_REQUEST;
+    let Some(request) = RequestContext::current().filter(|_| is_error) else { return response };
+    let (head, body) = response.into_parts();
+    let xml = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
+    let mut xml = String::from_utf8_lossy(&xml).into_owned();
+    if !xml.contains("<RequestId>") {
+        xml = xml.replace("</Error>", &format!("<RequestId>{}</RequestId></Error>", request.id()));
+    }
+    Response::from_parts(head, xml.into())
 }
 
 async fn forward(Front { service, domains }: Front, request: Request) -> Result<Response, S3Error> {

@@ -4,13 +4,14 @@ use std::borrow::Cow;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri, header::AsHeaderName};
 use protocol::{
-    ContentId,
+    Cause, ContentId,
     catalog::{Attributes, Denial, Expect, Name},
 };
 use s3s::{
     S3Error, S3ErrorCode, S3Response,
     dto::{ETag, ETagCondition, Metadata, Owner},
 };
+use telemetry::RequestContext;
 
 pub type Result<T> = std::result::Result<T, Error>;
 pub type Reply<T> = Result<S3Response<T>>;
@@ -33,22 +34,36 @@ impl From<S3Error> for Error {
     }
 }
 
+/// Every error of ours passes here once, on its way to becoming an answer.
 impl From<Error> for S3Error {
-    fn from(error: Error) -> S3Error {
-        error.0
+    fn from(Error(mut error): Error) -> S3Error {
+        let Some(request) = RequestContext::current() else { return error };
+        error.set_request_id(request.id());
+        if *error.code() == S3ErrorCode::ServiceUnavailable {
+            let cause = match error.source().and_then(|source| source.downcast_ref()) {
+                Some(client::Error::Unavailable(cause, _)) => *cause,
+                _ => Cause::Other,
+            };
+            let why = error.message().unwrap_or_default();
+            request.refuse(cause, why);
+            error.set_message(format!("{why} (cause: {})", cause.label()));
+        }
+        error
     }
 }
 
 impl From<client::Error> for Error {
     fn from(error: client::Error) -> Error {
         let code = match error {
-            client::Error::Unavailable(_) => S3ErrorCode::ServiceUnavailable,
+            client::Error::Unavailable(..) => S3ErrorCode::ServiceUnavailable,
             client::Error::Invalid(_) | client::Error::WrongId { .. } => {
                 S3ErrorCode::InvalidArgument
             }
             client::Error::Denied(denial) => code_of(denial),
         };
-        Error(S3Error::with_message(code, error.to_string()))
+        let mut answer = S3Error::with_message(code, error.to_string());
+        answer.set_source(error.into());
+        Error(answer)
     }
 }
 

@@ -83,7 +83,8 @@ impl Archive {
         }
 
         if let Twin::Lost(_) = self.client.examine(source.blob).await? {
-            fail!(ServiceUnavailable, "too few nodes have the source's bytes");
+            let why = "too few nodes have the source's bytes";
+            return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
         }
 
         // Or it would bring back the old bytes, if a put or a delete has come in between.

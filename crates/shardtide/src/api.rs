@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::select_ok};
-use protocol::report::Status;
+use protocol::{Cause, report::Status};
 use reqwest::{Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::sleep;
@@ -175,6 +175,8 @@ pub async fn send(request: RequestBuilder) -> Result<Response> {
     #[derive(Deserialize)]
     struct Problem {
         detail: String,
+        cause: Option<Cause>,
+        request_id: Option<String>,
     }
 
     let response = request.send().await.map_err(cut_off)?;
@@ -182,7 +184,13 @@ pub async fn send(request: RequestBuilder) -> Result<Response> {
     if status.is_success() {
         return Ok(response);
     }
-    let why = response.json().await.map_or(status.to_string(), |Problem { detail }| detail);
+    let why = match response.json().await {
+        Ok(Problem { detail, cause: Some(cause), request_id: Some(id) }) => {
+            format!("{detail} (cause: {}; request {id})", cause.label())
+        }
+        Ok(Problem { detail, .. }) => detail,
+        Err(_) => status.to_string(),
+    };
     Err(match status {
         StatusCode::NOT_FOUND | StatusCode::GONE => Failure::NotFound(why).into(),
         StatusCode::CONFLICT => Failure::Conflict(why).into(),

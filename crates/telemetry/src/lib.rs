@@ -1,5 +1,7 @@
 //! Prometheus metrics. Each role counts in its own terms, and is asked when it is scraped.
 
+mod request;
+
 use std::fmt;
 
 use prometheus_client::{
@@ -9,6 +11,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use protocol::Purpose;
+pub use request::{RefusedUploads, RequestContext};
 use wire::Network;
 
 /// Adds a role's metrics to a registry, with those of its network.

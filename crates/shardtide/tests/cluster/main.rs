@@ -22,6 +22,7 @@ mod lost_ledger;
 mod openapi;
 mod operating;
 mod overload;
+mod refusals;
 mod repair_traffic;
 mod resuming;
 mod security;

@@ -1,6 +1,6 @@
-//! What the processes count, and what their folders take up.
+//! What the processes count and log, and what their folders take up.
 
-use std::os::unix::fs::MetadataExt;
+use std::{fs, os::unix::fs::MetadataExt};
 
 use super::{Cluster, files};
 
@@ -25,6 +25,18 @@ impl Cluster {
         let series =
             pages.lines().filter(|line| line.starts_with(&counter) && line.contains(label));
         series.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap() as u64).sum()
+    }
+
+    pub fn log(&self, name: &str) -> String {
+        fs::read_to_string(self.path(&format!("cluster/logs/{name}.log"))).unwrap()
+    }
+
+    /// Some line of the process's log must have all these words.
+    #[track_caller]
+    pub fn assert_logged(&self, name: &str, words: &[&str]) {
+        let log = self.log(name);
+        let found = log.lines().any(|line| words.iter().all(|word| line.contains(word)));
+        assert!(found, "no line has {words:?}:\n{log}");
     }
 
     /// The blocks that these processes' folders take up.

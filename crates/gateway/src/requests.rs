@@ -1,0 +1,52 @@
+//! Giving each request an ID, which its answer and its lines in the log carry.
+
+use axum::{
+    body::Body,
+    extract::{Request, State},
+    http::{HeaderValue, Method},
+    middleware::Next,
+    response::Response,
+};
+use http_body_util::BodyExt;
+use telemetry::RequestContext;
+
+use crate::{Gateway, Via};
+
+pub async fn identify(State(gateway): Via, request: Request, next: Next) -> Response {
+    let path: Vec<_> = request.uri().path().split('/').skip(2).collect();
+    let is_upload = matches!(
+        (request.method(), &path[..]),
+        (&Method::PUT, ["blobs"] | ["blobs", _]) | (&Method::PUT | &Method::POST, ["uploads", ..])
+    );
+    serve(&gateway, is_upload, &["x-request-id"], request, next).await
+}
+
+pub async fn identify_s3(State(gateway): Via, request: Request, next: Next) -> Response {
+    // Only an upload in parts has `uploads` or `uploadId`. Making a bucket counts as an upload too.
+    let has_parts = request.uri().query().is_some_and(|query| query.contains("upload"));
+    let method = request.method();
+    let is_upload = method == Method::PUT || method == Method::POST && has_parts;
+    serve(&gateway, is_upload, &["x-request-id", "x-amz-request-id"], request, next).await
+}
+
+async fn serve(
+    gateway: &Gateway,
+    is_upload: bool,
+    id_headers: &[&'static str],
+    request: Request,
+    next: Next,
+) -> Response {
+    let refusals = is_upload.then(|| gateway.meters.refused_uploads.clone());
+    let context = RequestContext::new(request.method().as_str(), request.uri().path(), refusals);
+    let mut response = context.scope(next.run(request)).await;
+    tracing::debug!(parent: context.span(), status = response.status().as_u16(), "answered");
+    let id = HeaderValue::from_str(context.id()).expect("hexadecimal digits");
+    for &name in id_headers {
+        response.headers_mut().insert(name, id.clone());
+    }
+    // The status has gone out by then, so the log is the only place for the reason.
+    let log_cut = move |why: &axum::Error| {
+        context.span().in_scope(|| tracing::warn!("cut an answer short: {why}"));
+    };
+    response.map(|body| Body::new(body.inspect_err(log_cut)))
+}

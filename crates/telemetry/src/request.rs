@@ -1,0 +1,84 @@
+//! One HTTP or S3 request: its ID, its log span, and what is recorded when it is refused.
+
+use std::{fmt::Display, sync::Arc};
+
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family},
+    registry::Registry,
+};
+use protocol::Cause;
+use tracing::{Instrument, Span};
+
+/// A client chooses the path, and must not choose how long the log's lines are.
+const LOGGED_PATH: usize = 256;
+
+tokio::task_local! {
+    static CURRENT: RequestContext;
+}
+
+/// Counts the uploads that were answered 503, by cause.
+#[derive(Clone, Default)]
+pub struct RefusedUploads(Family<[(&'static str, &'static str); 1], Counter>);
+
+impl RefusedUploads {
+    pub fn register(&self, registry: &mut Registry) {
+        // Prometheus sees no increase in a series that appears with its first count.
+        Cause::ALL.into_iter().for_each(|cause| self.add(cause, 0));
+        registry.register("uploads_refused", "Uploads and parts answered 503", self.0.clone());
+    }
+
+    fn add(&self, cause: Cause, count: u64) {
+        self.0.get_or_create(&[("cause", cause.label())]).inc_by(count);
+    }
+}
+
+/// It goes with the task that serves the request, since errors become answers in places that
+/// are given nothing of the request, such as the S3 library's check of a key.
+#[derive(Clone)]
+pub struct RequestContext {
+    id: Arc<str>,
+    span: Span,
+    /// If it is an upload.
+    refusals: Option<RefusedUploads>,
+}
+
+impl RequestContext {
+    /// `path` is without the query, which may hold a signature.
+    pub fn new(method: &str, path: &str, refusals: Option<RefusedUploads>) -> RequestContext {
+        let id = format!("{:016x}", rand::random::<u64>());
+        let path = &path[..path.floor_char_boundary(LOGGED_PATH)];
+        // At this level, every line that is logged at all has it.
+        let span = tracing::error_span!("request", %id, %method, %path);
+        RequestContext { id: id.into(), span, refusals }
+    }
+
+    /// That of the request which this task is serving.
+    pub fn current() -> Option<RequestContext> {
+        CURRENT.try_with(Clone::clone).ok()
+    }
+
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    pub fn span(&self) -> &Span {
+        &self.span
+    }
+
+    /// Does some work as part of this request.
+    pub fn scope<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        CURRENT.scope(self.clone(), work.instrument(self.span.clone()))
+    }
+
+    /// Records that it is told to try again later.
+    pub fn refuse(&self, cause: Cause, why: impl Display) {
+        // Two statements, so that each has its own share of the log.
+        match &self.refusals {
+            Some(refusals) => {
+                refusals.add(cause, 1);
+                tracing::warn!(cause = %cause.label(), "refused an upload: {why}");
+            }
+            None => tracing::warn!(cause = %cause.label(), "refused a request: {why}"),
+        }
+    }
+}
