@@ -1,0 +1,148 @@
+//! The record of a run: what clients sent and got, what was done to the cluster, and what the
+//! cluster said of itself. Events may come in any order, except that samples are in theirs.
+
+mod operation;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::operation::*;
+use crate::fault::{Kind, Role};
+
+/// Seconds on the driver's one clock.
+pub type Moment = f64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    Began(Setup),
+    Operation(Operation),
+    Status(Sample),
+    /// What `epoch plan` promised for the change that the operator then started.
+    Planned {
+        epoch: u64,
+        bound_seconds: f64,
+    },
+    /// It lasts until the same kind is next [`Event::Healed`] on that process.
+    Fault {
+        at: Moment,
+        name: String,
+        role: Role,
+        kind: Kind,
+    },
+    Healed {
+        at: Moment,
+        name: String,
+        kind: Kind,
+    },
+    /// For this long the driver kept the cluster in conditions that change what is promised.
+    Period {
+        from: Moment,
+        to: Moment,
+        conditions: Conditions,
+    },
+    /// The ledger was rebuilt, and may have forgotten the names and holds written since `backup`.
+    Rebuilt {
+        backup: Moment,
+        at: Moment,
+    },
+    /// A process ended or panicked, and not by the driver's hand.
+    Crashed {
+        name: String,
+        how: String,
+    },
+    /// Whether a certificate verified offline, as it was given or after it was altered.
+    Verified {
+        id: String,
+        altered: bool,
+        accepted: bool,
+    },
+    /// The last word of `fsck`, after the cluster had time to heal.
+    Fsck {
+        blobs: u64,
+        degraded: u64,
+        unreadable: u64,
+    },
+    /// Something that a reader of the verdict should know.
+    Remark {
+        text: String,
+    },
+    /// The run went to its end, and tried to read back all that it had kept.
+    Ended,
+}
+
+/// What the judge must know of a cluster. Times are in seconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Setup {
+    pub shards: usize,
+    pub tolerate: usize,
+    pub coordinators: usize,
+    /// Whether one frozen coordinator can stop all, as on SQLite.
+    pub ledger_locks: bool,
+    pub dead_after: f64,
+    /// The shortest grace period of the run.
+    pub grace: f64,
+    /// How long `status` may take to notice that a node is disabled, or is well again. `None` if
+    /// the driver doesn't record every fault, so that no node is known to be healthy.
+    pub notice: Option<f64>,
+    /// Whether changes start by themselves.
+    pub auto_epoch: bool,
+}
+
+/// Outside any period, faults of every role are within f, and a refusal may be retried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Conditions {
+    /// Only nodes fail, and within f, so nothing may be refused, cut or slow even once.
+    Gentle,
+    /// Beyond f, or without a ledger. Answers must be right, but nothing is promised about time.
+    Degraded,
+    /// Degraded, with more than f shards down all the while: no new blob may be certified.
+    NoQuorum,
+    /// Degraded, by a restored ledger that lacks something acknowledged: no write may succeed.
+    LedgerBehind,
+    /// Degraded, and blobs and parts from before its end may be lost. They are still never denied.
+    DataLost,
+}
+
+/// One answer of `status`, which was true at some time between `asked` and `answered`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub asked: Moment,
+    pub answered: Moment,
+    pub epoch: u64,
+    pub changing: bool,
+    pub bound_seconds: Option<f64>,
+    pub margin_shards: i64,
+    pub nodes_can_fail: usize,
+    /// Those that are the same as in the sample before may be left out.
+    pub nodes: Vec<Node>,
+}
+
+/// As `status` shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub state: NodeState,
+    pub shards: usize,
+    pub unready_slices: usize,
+    /// An operator has told it to retire.
+    pub leaving: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Joining,
+    Active,
+    Retiring,
+    Retired,
+    Dead,
+}
+
+pub fn operations(events: &[Event]) -> impl Iterator<Item = &Operation> {
+    events.iter().filter_map(|e| if let Event::Operation(it) = e { Some(it) } else { None })
+}
+
+pub fn samples(events: &[Event]) -> impl Iterator<Item = &Sample> {
+    events.iter().filter_map(|e| if let Event::Status(it) = e { Some(it) } else { None })
+}

@@ -1,0 +1,150 @@
+//! The promises about what one answer may say.
+
+use super::{
+    Promise, Verdict,
+    run::{Call, Run},
+    spans::Spans,
+};
+use crate::{
+    fault::Kind,
+    history::{Answer, Attempt, Body, Conditions, Manner, Outcome, Request},
+};
+
+pub fn check(run: &Run, verdict: &mut Verdict) {
+    let no_quorum = run.periods(|conditions| conditions == Conditions::NoQuorum);
+    let ledger_behind = run.periods(|conditions| conditions == Conditions::LedgerBehind);
+    for call in run.calls().filter(|call| call.outcome() != Outcome::NoAnswer) {
+        let mut expect = |promise, kept| verdict.expect(promise, kept, || call.describe());
+        let (Attempt { began, ended, answer, .. }, outcome) = (call.attempt, call.outcome());
+        let done = outcome == Outcome::Done;
+        let life = call.request.blob().map(|blob| run.life(&blob.id)).unwrap_or_default();
+
+        if is_lookup(call.request) {
+            if *ended < life.offered {
+                expect(Promise::NothingInvented, !done && outcome != Outcome::Gone);
+            } else if life.certified < *began {
+                // Once it may have been deleted, `models` says whether 410 is right.
+                let gone = outcome == Outcome::Gone && *ended < life.released;
+                let forgotten = *ended >= life.released && was_rebuilt_before(run, *ended);
+                let denied = outcome == Outcome::NotFound && !forgotten;
+                expect(Promise::NoFalseNotFound, !gone && !denied);
+            } else if outcome == Outcome::Gone {
+                expect(Promise::NoFalseNotFound, *ended >= life.released);
+            }
+        }
+        if must_fail(call.request) {
+            expect(Promise::NothingInvented, !done);
+        }
+        if call.request.saves().is_some() && is_first_offered_in(&no_quorum, life.offered, *ended) {
+            expect(Promise::SavedOnlyWithAQuorum, !done);
+        }
+        if call.request.is_write() && call.lies_in(&ledger_behind) {
+            expect(Promise::RestoredLedgerRefuses, !done);
+        }
+        if !done {
+            expect(Promise::OnlyRetryableErrors, is_deserved(run, &call) && is_well_formed(answer));
+        } else if !must_fail(call.request)
+            && (*ended >= life.offered || call.request.blob().is_none())
+        {
+            check_body(run, &call, expect);
+        }
+    }
+}
+
+/// Whether the answer says if a blob exists.
+fn is_lookup(request: &Request) -> bool {
+    use Request::*;
+    matches!(
+        request,
+        Read { .. }
+            | Head { .. }
+            | Certificate { .. }
+            | Keepers { .. }
+            | Hold { .. }
+            | Release { .. }
+    )
+}
+
+fn must_fail(request: &Request) -> bool {
+    match request {
+        Request::Upload { manner, .. } => !manner.should_save(),
+        Request::Other { deserves, .. } => !deserves.contains(&Outcome::Done),
+        _ => false,
+    }
+}
+
+/// A duplicate needs no new quorum, and nor do parts that were sent before.
+fn is_first_offered_in(spans: &Spans, offered: f64, ended: f64) -> bool {
+    offered <= ended && spans.contain(offered, ended)
+}
+
+/// A rebuilt ledger may not know that a deleted blob ever was.
+fn was_rebuilt_before(run: &Run, moment: f64) -> bool {
+    run.rebuilds().any(|(_, at)| at <= moment)
+}
+
+/// Whether this request can ever end so. `models` says whether it could at that moment.
+fn is_deserved(run: &Run, call: &Call) -> bool {
+    use {Outcome::*, Request::*};
+    match (call.outcome(), call.request) {
+        (Unavailable, _) => true,
+        (ClockSkew, _) => {
+            let skewed = run.faults_of(&call.attempt.gateway).iter();
+            let skewed = skewed.filter(|it| it.kind == Kind::Clock).map(|it| (it.from, it.to));
+            Spans::from_iter(skewed).overlap(call.attempt.began, call.attempt.ended)
+        }
+        (outcome, Other { deserves, .. }) => deserves.contains(&outcome),
+        (Invalid, Upload { manner, .. }) => !manner.should_save() || *manner == Manner::Parts,
+        (NotFound, Upload { manner, .. }) => *manner == Manner::Parts,
+        (NotFound | Unmet, PutName { .. }) => true,
+        (NotFound, ListParts { .. } | Abort { .. } | CopyName { .. } | ReadName { .. }) => true,
+        (NotFound | Gone, request) => is_lookup(request),
+        _ => false,
+    }
+}
+
+fn is_well_formed(refusal: &Answer) -> bool {
+    refusal.http.as_ref().is_none_or(|http| {
+        let is_problem = http.content_type.as_deref() == Some("application/problem+json");
+        (http.s3 || is_problem) && (http.status != 503 || http.retry_after)
+    })
+}
+
+fn check_body(run: &Run, call: &Call, mut expect: impl FnMut(Promise, bool)) {
+    let answer = &call.attempt.answer;
+    match (call.request, &answer.body) {
+        (Request::Read { .. } | Request::Head { .. } | Request::ReadName { .. }, _) => {
+            expect(Promise::RightBytes, has_right_bytes(call.request, answer));
+        }
+        (
+            Request::Upload { blob, .. } | Request::Certificate { blob },
+            Body::Certificate { saved, certificate },
+        ) => {
+            let is_upload = call.request.saves().is_some();
+            let named = certificate.blob == *blob && (!is_upload || saved.as_ref() == Some(blob));
+            expect(Promise::CertificatesVerify, named && certificate.stripe_bytes == blob.size);
+            let quorum = run.setup.shards - run.setup.tolerate;
+            expect(Promise::SavedOnlyWithAQuorum, certificate.fewest_shards >= quorum);
+        }
+        (Request::Upload { .. } | Request::Certificate { .. }, _) => {
+            expect(Promise::CertificatesVerify, answer.cut);
+        }
+        _ => {}
+    }
+}
+
+/// A download may be cut short, but only visibly, and what came before the cut must be right.
+fn has_right_bytes(request: &Request, answer: &Answer) -> bool {
+    let Body::Bytes { blob, received, first_wrong } = &answer.body else { return false };
+    let span = if let Request::Read { span, .. } = request { *span } else { None };
+    let wanted = span.map_or(0..blob.size, |span| span.of(blob.size));
+    let len = wanted.end - wanted.start;
+    let heading = answer.http.as_ref().is_none_or(|http| {
+        let range =
+            span.map(|_| format!("bytes {}-{}/{}", wanted.start, wanted.end - 1, blob.size));
+        let status = if span.is_some() { 206 } else { 200 };
+        (http.status, &http.content_range, http.content_length) == (status, &range, Some(len))
+    });
+    let whole = matches!(request, Request::Head { .. }) || answer.cut || *received == len;
+    heading && whole && first_wrong.is_none() && request.blob().is_none_or(|asked| asked == blob)
+}

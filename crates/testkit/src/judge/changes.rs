@@ -1,0 +1,134 @@
+//! The promises about an epoch change: that it ends in time, has done its work, and only then lets
+//! nodes go.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Promise, Verdict, run::Run};
+use crate::history::{self, Event, Moment, Node, NodeState, Sample};
+
+/// What was seen of one change.
+#[derive(Clone, Copy)]
+struct Change {
+    /// It had not begun at the first of these, and had by the second.
+    began: (Moment, Moment),
+    /// When it was certainly still running.
+    still: Moment,
+    bound: Option<f64>,
+}
+
+pub fn check(run: &Run, verdict: &mut Verdict) {
+    let changes = changes(run, verdict);
+    for (epoch, change) in &changes {
+        let took = run.excused.seconds_outside(change.began.1, change.still);
+        let bound = change.bound.unwrap_or(0.0);
+        verdict.expect(Promise::ChangeWithinBound, took <= bound, || {
+            format!("the change to epoch {epoch} still ran after {took:.1} s of {bound:.1}")
+        });
+    }
+    if let Some(notice) = run.setup.notice {
+        check_successors(run, &changes, notice, verdict);
+    }
+    check_retirements(run, verdict);
+}
+
+/// By epoch. The plan's bound counts if there is one, and otherwise that of `status`.
+fn changes(run: &Run, verdict: &mut Verdict) -> BTreeMap<u64, Change> {
+    let plan = |event: &Event| match *event {
+        Event::Planned { epoch, bound_seconds } => Some((epoch, bound_seconds)),
+        _ => None,
+    };
+    let plans: BTreeMap<_, _> = run.events.iter().filter_map(plan).collect();
+    let (mut changes, mut before) = (BTreeMap::<u64, Change>::new(), None::<&Sample>);
+    for sample in history::samples(run.events) {
+        let is_new = before.is_some_and(|before| before.epoch < sample.epoch);
+        if is_new && !plans.is_empty() && !run.setup.auto_epoch && run.rebuilds().count() == 0 {
+            verdict.expect(
+                Promise::OrdersTakeEffectOnce,
+                plans.contains_key(&sample.epoch),
+                || format!("nobody asked for epoch {}", sample.epoch),
+            );
+        }
+        if is_new || sample.changing {
+            let began = (before.map_or(Moment::NEG_INFINITY, |it| it.asked), sample.answered);
+            let bound = plans.get(&sample.epoch).copied().or(sample.bound_seconds);
+            let new = Change { began, still: began.1, bound };
+            let change = changes.entry(sample.epoch).or_insert(new);
+            change.still = if sample.changing { sample.asked } else { change.still };
+        }
+        before = Some(sample);
+    }
+    changes
+}
+
+/// A change may finish without holders that have failed, within f, so "finished" alone shows
+/// little. A holder that has had no fault must be ready by then. One whose fault has ended must be
+/// ready within the bound of that.
+fn check_successors(
+    run: &Run,
+    changes: &BTreeMap<u64, Change>,
+    notice: f64,
+    verdict: &mut Verdict,
+) {
+    let mut unready = BTreeSet::<&str>::new();
+    // Those that have not yet been seen ready in this epoch.
+    let (mut awaited, mut epoch) = (BTreeSet::new(), 0);
+    for sample in history::samples(run.events) {
+        for Node { name, unready_slices, .. } in &sample.nodes {
+            _ = if *unready_slices > 0 { unready.insert(name) } else { unready.remove(&**name) };
+        }
+        if std::mem::replace(&mut epoch, sample.epoch) != sample.epoch {
+            awaited = unready.clone();
+        }
+        let Some(change) = changes.get(&epoch) else { continue };
+        awaited.retain(|name| {
+            let faults = run.faults_of(name).iter().filter(|it| it.from <= sample.answered);
+            let ends = faults.map(|it| if it.kind.lingers() { Moment::INFINITY } else { it.to });
+            let well_since = ends.fold(Moment::NEG_INFINITY, f64::max) + notice;
+            let waited = run.excused.seconds_outside(well_since.max(change.began.1), sample.asked);
+            let overdue = change.bound.is_some_and(|bound| waited > bound);
+            // Nodes that no coordinator could hear may count as failed.
+            let disturbed = run.excused.overlap(change.began.0 - notice, sample.answered);
+            let passed_over = !sample.changing && well_since < change.began.0 && !disturbed;
+
+            let (ready, late) = (!unready.contains(name), overdue || passed_over);
+            if ready || late {
+                verdict.expect(Promise::SuccessorsReady, ready, || {
+                    let when = if overdue { "past the bound" } else { "at the finish" };
+                    format!("{name} was healthy, and not ready {when} of the change to {epoch}")
+                });
+            }
+            !ready && !late
+        });
+    }
+}
+
+/// Drivers wipe each node as soon as it is called retired, so one that was still needed also shows
+/// as a loss. But the code hides small losses, so the claim is checked as well.
+fn check_retirements(run: &Run, verdict: &mut Verdict) {
+    // For each node: the shards that it last had, and the epoch in which it began to leave.
+    let (mut shards, mut left_in) = (BTreeMap::new(), BTreeMap::new());
+    let mut before = &Sample::default();
+    for sample in history::samples(run.events) {
+        for node in &sample.nodes {
+            let held = shards.insert(&node.name, node.shards).unwrap_or(0);
+            if matches!(node.state, NodeState::Active | NodeState::Joining) {
+                left_in.remove(&node.name);
+                continue;
+            }
+            let left_in = *left_in.entry(&node.name).or_insert(sample.epoch);
+            if node.state == NodeState::Retired {
+                // One that an earlier change left with old copies may be released in any calm,
+                // and so in the last instant of one, unseen.
+                let needed = match before.changing {
+                    true => before.epoch == sample.epoch,
+                    false => before.epoch + 1 == sample.epoch && left_in >= before.epoch,
+                };
+                let early = held > 0 && sample.changing && needed;
+                verdict.expect(Promise::RetiredCanBeWiped, node.shards == 0 && !early, || {
+                    format!("{node:?} before the change to epoch {} let it go", sample.epoch)
+                });
+            }
+        }
+        before = sample;
+    }
+}

@@ -1,0 +1,104 @@
+//! The promises about health: `status` admits the faults that the driver has dealt, and changes
+//! replace the nodes that have them and no others.
+
+use std::collections::BTreeMap;
+
+use super::{Promise, Verdict, run::Run};
+use crate::history::{self, Moment, Node, Sample};
+
+/// What the samples so far show of a node.
+struct Seen<'a> {
+    node: &'a Node,
+    /// The last sample in which it was certainly a holder, and not just a previous one.
+    held: Option<&'a Sample>,
+}
+
+pub fn check(run: &Run, verdict: &mut Verdict) {
+    let Some(notice) = run.setup.notice else { return };
+    let mut fleet = BTreeMap::<&str, Seen>::new();
+    // When the epoch had certainly not yet begun.
+    let (mut switched_after, mut before) = (Moment::NEG_INFINITY, None::<&Sample>);
+    for sample in history::samples(run.events) {
+        if let Some(before) = before.filter(|before| before.epoch != sample.epoch) {
+            switched_after = before.asked;
+        }
+        before = Some(sample);
+        for node in &sample.nodes {
+            let seen = fleet.entry(&node.name).or_insert(Seen { node, held: None });
+            seen.node = node;
+            if let Some(held) = seen.held.take_if(|_| node.shards == 0).filter(|_| !node.leaving) {
+                let (from, to) = (held.asked - notice, sample.answered);
+                verdict.expect(Promise::HealthyNodesStay, had_failed(run, node, from, to), || {
+                    format!("{} was replaced by epoch {}, at {to:.3}", node.name, sample.epoch)
+                });
+            }
+        }
+
+        // `shards` counts old copies too, but none are left once everybody is ready.
+        let settled = !sample.changing && fleet.values().all(|it| it.node.unready_slices == 0);
+        for seen in fleet.values_mut().filter(|it| it.node.shards > 0) {
+            let is_new = seen.held.is_none_or(|held| held.epoch != sample.epoch);
+            if settled || seen.node.unready_slices > 0 {
+                seen.held = Some(sample);
+                if is_new && switched_after.is_finite() {
+                    let name = &seen.node.name;
+                    let sick = is_known_sick(run, name, notice, switched_after, sample.answered);
+                    verdict.expect(Promise::SickNodesGo, !sick, || {
+                        format!("{name} had long been sick, and holds shards in {}", sample.epoch)
+                    });
+                }
+            }
+        }
+        check_margin(run, notice, sample, &fleet, verdict);
+    }
+}
+
+/// A node is silent for a heartbeat longer than its fault lasts, so half of dead-after is enough.
+/// Beyond f, or with no ledger, a node that is replaced must still have had a fault of its own.
+fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
+    let faults = run.faults_of(&node.name).iter().filter(|it| it.from <= to);
+    let lengths = faults.map(|it| match it.to {
+        _ if it.kind.lingers() => f64::INFINITY,
+        end if end >= from => end.min(to) - it.from,
+        _ => 0.0,
+    });
+    lengths.sum::<f64>() >= run.setup.dead_after / 2.0
+}
+
+/// Whether a node was disabled throughout these moments, and for long enough before them to show.
+fn is_known_sick(run: &Run, name: &str, notice: f64, from: Moment, to: Moment) -> bool {
+    let mut faults = run.faults_of(name).iter().filter(|it| it.kind.disables() && it.to >= to);
+    // Silence is counted anew after an outage.
+    faults.any(|it| it.from + notice <= from) && !run.excused.overlap(from - notice, to)
+}
+
+fn check_margin(
+    run: &Run,
+    notice: f64,
+    sample: &Sample,
+    fleet: &BTreeMap<&str, Seen>,
+    verdict: &mut Verdict,
+) {
+    let holders = || fleet.values().filter(|it| it.held.is_some_and(|it| it.epoch == sample.epoch));
+    // What a holder has at least in every volume: volumes share the shards evenly, to within one.
+    let share = run.setup.shards / fleet.values().filter(|it| it.node.shards > 0).count().max(1);
+    let weight = |it: &Seen| if it.node.shards >= share { share } else { it.node.shards - 1 };
+    let is_sick =
+        |it: &&Seen| is_known_sick(run, &it.node.name, notice, sample.asked, sample.answered);
+    let sick: Vec<_> = holders().filter(is_sick).collect();
+    let lost = sick.iter().map(|it| weight(it)).sum::<usize>().max(sick.len().min(1));
+    let left = run.setup.tolerate as i64 - lost as i64;
+
+    let mut sound: Vec<_> = holders().filter(|it| !is_sick(it)).map(weight).collect();
+    sound.sort_unstable();
+    let spared = sound.iter().take(sample.nodes_can_fail).sum::<usize>() as i64;
+    let is_true = sample.margin_shards <= left && spared <= left.max(0);
+    verdict.expect(Promise::MarginIsTrue, is_true, || {
+        let Sample { asked, margin_shards, nodes_can_fail, .. } = sample;
+        let sick: Vec<_> = sick.iter().map(|it| &it.node.name).collect();
+        format!(
+            "at {asked:.3} it claimed {margin_shards} shards and {nodes_can_fail} nodes, \
+             though {sick:?} left {left} shards"
+        )
+    });
+}

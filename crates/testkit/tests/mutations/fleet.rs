@@ -1,0 +1,142 @@
+//! What `status` says of changes and of health. There are 40 shards on ten nodes, and f is 8.
+
+use testkit::{history::NodeState::*, judge::Promise::*};
+
+use super::*;
+
+fn node(name: &str, state: NodeState, shards: usize, unready_slices: usize) -> Node {
+    let leaving = matches!(state, Retiring | Retired);
+    Node { name: name.into(), state, shards, unready_slices, leaving }
+}
+
+/// It claims no margin, so that only the tests of the margin need think of it.
+fn sample(at: Moment, epoch: u64, changing: bool, nodes: &[Node]) -> Sample {
+    let (bound_seconds, nodes) = (changing.then_some(20.0), nodes.to_vec());
+    Sample { asked: at, answered: at, epoch, changing, bound_seconds, nodes, ..Sample::default() }
+}
+
+fn broken_by_samples(samples: &[Sample], more: Vec<Event>) -> Vec<Promise> {
+    let fleet: Vec<_> = (0..10).map(|number| node(&format!("n{number}"), Active, 4, 0)).collect();
+    let samples = [&[sample(0.0, 1, false, &fleet)], samples].concat();
+    broken_by(samples.into_iter().map(Event::Status).chain(more))
+}
+
+fn sick(name: &str, kind: Kind, from: Moment, to: Moment) -> Vec<Event> {
+    fault(name, Role::Node, kind, from, to)
+}
+
+fn no_ledger(from: Moment, to: Moment) -> Vec<Event> {
+    ["c", "d"]
+        .iter()
+        .flat_map(|name| fault(name, Role::Coordinator, Kind::Split, from, to))
+        .collect()
+}
+
+#[test]
+fn a_change_that_overruns() {
+    let running_until =
+        |at, more| broken_by_samples(&[sample(10.0, 2, true, &[]), sample(at, 2, true, &[])], more);
+    assert_eq!(running_until(29.0, vec![]), []);
+    assert_eq!(running_until(31.0, vec![]), [ChangeWithinBound]);
+    assert_eq!(running_until(31.0, no_ledger(12.0, 15.0)), []);
+    let planned = Event::Planned { epoch: 2, bound_seconds: 15.0 };
+    assert_eq!(running_until(29.0, vec![planned]), [ChangeWithinBound]);
+}
+
+#[test]
+fn an_advance_that_makes_two_epochs() {
+    let planned = || vec![Event::Planned { epoch: 2, bound_seconds: 15.0 }];
+    assert_eq!(broken_by_samples(&[sample(5.0, 2, false, &[])], planned()), []);
+    assert_eq!(broken_by_samples(&[sample(5.0, 3, false, &[])], planned()), [OrdersTakeEffectOnce]);
+}
+
+#[test]
+fn a_change_that_is_called_finished_though_a_healthy_successor_is_not_ready() {
+    let begun = [sample(19.0, 1, false, &[]), sample(20.0, 2, true, &[node("n0", Active, 4, 4)])];
+    let finished = |at, unready, faults| {
+        let end = sample(at, 2, false, &[node("n0", Active, 4, unready)]);
+        broken_by_samples(&[&begun[..], &[end]].concat(), faults)
+    };
+    assert_eq!(finished(30.0, 0, vec![]), []);
+    assert_eq!(finished(30.0, 1, vec![]), [SuccessorsReady]);
+    assert_eq!(finished(30.0, 1, sick("n1", Kind::Kill, 21.0, 25.0)), [SuccessorsReady]);
+    assert_eq!(finished(30.0, 1, sick("n0", Kind::Kill, 2.0, 3.0)), [SuccessorsReady]);
+    assert_eq!(finished(30.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), []);
+    // Once it is well again, it has the bound.
+    assert_eq!(finished(49.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), []);
+    assert_eq!(finished(51.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), [SuccessorsReady]);
+}
+
+#[test]
+fn a_node_that_retires_too_soon() {
+    let retiring = sample(1.0, 1, false, &[node("n0", Retiring, 4, 0)]);
+    let retired =
+        |epoch, changing, shards| sample(3.0, epoch, changing, &[node("n0", Retired, shards, 0)]);
+    let after = |next| broken_by_samples(&[retiring.clone(), next], vec![]);
+    assert_eq!(after(retired(2, false, 0)), []);
+    assert_eq!(after(retired(3, true, 0)), []);
+    assert_eq!(after(retired(2, true, 0)), [RetiredCanBeWiped]);
+    assert_eq!(after(retired(2, false, 4)), [RetiredCanBeWiped]);
+
+    let left_over =
+        |seen| broken_by_samples(&[retiring.clone(), seen, retired(3, true, 0)], vec![]);
+    assert_eq!(left_over(sample(2.0, 2, false, &[])), []);
+    assert_eq!(left_over(sample(2.0, 3, true, &[])), [RetiredCanBeWiped]);
+}
+
+#[test]
+fn a_margin_that_ignores_a_fault() {
+    let claims = |margin_shards, nodes_can_fail, faults| {
+        let sample = Sample { margin_shards, nodes_can_fail, ..sample(20.0, 1, false, &[]) };
+        broken_by_samples(&[sample], faults)
+    };
+    assert_eq!(claims(8, 2, vec![]), []);
+    assert_eq!(claims(9, 2, vec![]), [MarginIsTrue]);
+    assert_eq!(claims(8, 3, vec![]), [MarginIsTrue]);
+    use Kind::*;
+    for kind in [Kill, Freeze, Uncallable, CrashLoop, NoWrites, NoReads, Overstay] {
+        let lasting = || sick("n0", kind, 10.0, 30.0);
+        assert_eq!(claims(4, 1, lasting()), []);
+        assert_eq!(claims(5, 1, lasting()), [MarginIsTrue]);
+        assert_eq!(claims(4, 2, lasting()), [MarginIsTrue]);
+        assert_eq!(
+            claims(4, 0, [lasting(), sick("n1", kind, 10.0, 30.0)].concat()),
+            [MarginIsTrue]
+        );
+        // Too new to have shown, or over.
+        assert_eq!(claims(8, 2, sick("n0", kind, 16.0, 30.0)), []);
+        assert_eq!(claims(8, 2, sick("n0", kind, 10.0, 19.0)), []);
+    }
+}
+
+#[test]
+fn a_healthy_node_that_is_replaced() {
+    let replaced = |state, faults| {
+        let calm = sample(19.0, 1, false, &[]);
+        broken_by_samples(&[calm, sample(20.0, 2, false, &[node("n0", state, 0, 0)])], faults)
+    };
+    assert_eq!(replaced(Retired, vec![]), []);
+    assert_eq!(replaced(Joining, sick("n0", Kind::Freeze, 15.0, 18.0)), []);
+    for faults in [
+        vec![],
+        sick("n0", Kind::Freeze, 17.5, 18.0),
+        sick("n0", Kind::Freeze, 2.0, 9.0),
+        sick("n1", Kind::Freeze, 15.0, 18.0),
+        fault("g", Role::Gateway, Kind::BadLink, 2.0, 30.0),
+        no_ledger(2.0, 19.0),
+    ] {
+        assert_eq!(replaced(Joining, faults), [HealthyNodesStay]);
+    }
+}
+
+#[test]
+fn a_sick_node_that_is_given_shards() {
+    let seated = |unready, faults| {
+        let switch = sample(20.0, 2, true, &[node("n0", Active, 4, unready)]);
+        broken_by_samples(&[sample(19.0, 1, false, &[]), switch], faults)
+    };
+    assert_eq!(seated(4, sick("n0", Kind::Uncallable, 10.0, 30.0)), [SickNodesGo]);
+    assert_eq!(seated(4, sick("n0", Kind::Uncallable, 16.0, 30.0)), []);
+    // It only keeps its old copies.
+    assert_eq!(seated(0, sick("n0", Kind::Uncallable, 10.0, 30.0)), []);
+}
