@@ -72,7 +72,7 @@ impl Gateway {
         stop: CancellationToken,
     ) -> anyhow::Result<()> {
         let client = self.client.clone();
-        let _client = AbortOnDropHandle::new(tokio::spawn(async move { client.run().await }));
+        let _client = AbortOnDropHandle::new(host::spawn(async move { client.run().await }));
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify_s3));

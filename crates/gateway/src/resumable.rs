@@ -3,8 +3,6 @@
 //! One is named by its token and the blob's content ID. So a client needs to remember nothing:
 //! it hashes its file, and asks what has arrived.
 
-use std::time::SystemTime;
-
 use axum::{
     Json,
     body::{Body, HttpBody},
@@ -55,7 +53,7 @@ pub async fn save_part(
     let (id, size, mut incoming) =
         (upload_of(&writer, id), body.size_hint().exact(), Incoming::new(body));
     let size = size.ok_or(Problem::new(StatusCode::LENGTH_REQUIRED, "a part needs a length"))?;
-    let (began, attributes) = (SystemTime::now(), Default::default());
+    let (began, attributes) = (host::now(), Default::default());
     let upload = Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
     gateway.client.edit(BeginMultipart(upload)).await?;
     let mut part = gateway.client.upload_part(id, number, size).await?;

@@ -71,7 +71,7 @@ impl Server {
             };
             tune(&socket).ok();
             let (tls, routes, stop) = (self.tls.clone(), routes.clone(), stop.clone());
-            tokio::spawn(async move {
+            host::spawn(async move {
                 let _slot = slot;
                 match tls {
                     None => converse(&mut socket, routes, &stop).await,

@@ -1,5 +1,7 @@
 //! What every process of a cluster agrees on. Nothing here does I/O or reads a clock.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod catalog;
 pub mod fleet;
 pub mod report;

@@ -5,6 +5,8 @@
 //! so it stops the rebuild until the operator gives it up. A node that was away can't join the
 //! rebuilt ledger with its data ([`protocol::History::missed`]), and so deletes nothing for it.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod blobs;
 mod fleet;
 mod stocktake;

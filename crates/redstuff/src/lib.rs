@@ -18,6 +18,8 @@
 //! holder of any sliver can compute the one symbol that it shares with a lost sliver of the other
 //! axis ([`symbols`]), and enough such symbols decode to the lost sliver ([`rebuild`]).
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod bundle;
 mod crew;
 mod decode;

@@ -1,7 +1,5 @@
 //! Buckets.
 
-use std::time::SystemTime;
-
 use protocol::catalog::{self, CreateBucket, DeleteBucket, GetBucket, ListBuckets};
 use s3s::{S3Request, S3Response, dto::*};
 
@@ -24,7 +22,7 @@ impl Archive {
             fail!(InvalidLocationConstraint, "the only region is {REGION}");
         }
         let location = Some(format!("/{}", input.bucket));
-        let bucket = catalog::Bucket { name: input.bucket, created: SystemTime::now() };
+        let bucket = catalog::Bucket { name: input.bucket, created: host::now() };
         self.client.edit(CreateBucket(bucket)).await?;
         Ok(S3Response::new(CreateBucketOutput { location }))
     }

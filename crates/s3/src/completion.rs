@@ -1,6 +1,6 @@
 //! Completing a multipart upload.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
 use md5::{Digest, Md5};
@@ -114,7 +114,7 @@ impl Archive {
             size,
             etag: format!("{}-{}", hex::encode(Md5::digest(md5s)), parts.len()),
             checksum,
-            modified: SystemTime::now(),
+            modified: host::now(),
             multipart: Some(target.id),
         };
         let naming = Naming { name, object: object.clone(), attributes: upload.attributes, expect };

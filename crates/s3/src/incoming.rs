@@ -10,11 +10,7 @@ use futures::{StreamExt, stream::BoxStream};
 use md5::{Digest, Md5};
 use protocol::catalog::{Algorithm, Checksum, Multipart};
 use s3s::{S3Error, S3ErrorCode, TrailingHeaders, dto::StreamingBlob, s3_error};
-use tokio::{
-    sync::mpsc,
-    task::{JoinHandle, spawn_blocking},
-    time::timeout,
-};
+use tokio::{sync::mpsc, task::JoinHandle, time::timeout};
 
 use crate::{
     checksum::{self, Hasher},
@@ -132,10 +128,10 @@ impl Digester {
     /// It takes a thread only while it has something to hash.
     fn new(algorithm: Option<Algorithm>) -> Digester {
         let (pieces, mut waiting) = mpsc::channel::<Bytes>(LAG);
-        let digests = tokio::spawn(async move {
+        let digests = host::spawn(async move {
             let (mut md5, mut hasher, mut batch) = (Md5::new(), algorithm.map(Hasher::new), vec![]);
             while waiting.recv_many(&mut batch, LAG).await > 0 {
-                let hash = spawn_blocking(move || {
+                let hash = host::spawn_blocking(move || {
                     for bytes in batch.drain(..) {
                         md5.update(&bytes);
                         hasher.iter_mut().for_each(|hasher| hasher.update(&bytes));

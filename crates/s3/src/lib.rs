@@ -4,6 +4,8 @@
 //! A request passes [`front`], then `s3s`, which checks its signature and parses it, then
 //! [`access`], and so reaches its operation.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod access;
 mod buckets;
 mod checksum;

@@ -1,6 +1,6 @@
 //! A multipart upload, up to its completion.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use protocol::{
     MultipartId,
@@ -55,7 +55,7 @@ impl Archive {
             Some(other) => fail!(InvalidRequest, "that checksum can't be of the type {other}"),
         };
         // The time comes first, so that a key's uploads are listed in the order that they began.
-        let began = SystemTime::now();
+        let began = host::now();
         let micros = began.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         let id = MultipartId((micros << 72 | rand::random::<u128>() >> 56).to_be_bytes());
         let multipart = Multipart { id, name, began, attributes, algorithm, composite };
@@ -103,7 +103,7 @@ impl Archive {
         let part = self.save_part(target, input.part_number, incoming).await?;
         let mut result = CopyPartResult {
             e_tag: etag(&hex::encode(part.md5)),
-            last_modified: Some(SystemTime::now().into()),
+            last_modified: Some(host::now().into()),
             ..Default::default()
         };
         checksum::fill(fields!(result &mut), part.checksum.as_ref());

@@ -1,7 +1,5 @@
 //! Putting, copying and deleting objects.
 
-use std::time::SystemTime;
-
 use futures::{StreamExt, stream};
 use protocol::catalog::{
     self, DeleteObjects, Denial, Expect, GetBucket, GetObject, Keep, Keeper, Name, Naming, PAGE,
@@ -36,7 +34,7 @@ impl Archive {
             size: staged.size,
             etag: hex::encode(md5),
             checksum,
-            modified: SystemTime::now(),
+            modified: host::now(),
             multipart: None,
         };
         let output = PutObjectOutput { e_tag: etag(&object.etag), ..Default::default() };
@@ -94,7 +92,7 @@ impl Archive {
             expect = Expect::Etag(source.etag.clone());
         }
 
-        let object = catalog::Object { modified: SystemTime::now(), multipart: None, ..source };
+        let object = catalog::Object { modified: host::now(), multipart: None, ..source };
         let mut result = CopyObjectResult {
             e_tag: etag(&object.etag),
             last_modified: Some(object.modified.into()),

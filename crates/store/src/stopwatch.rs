@@ -1,8 +1,9 @@
 //! Timing the reads that are under way, since one that hangs will never say so itself.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct Stopwatch {

@@ -1,5 +1,7 @@
 //! Prometheus metrics. Each role counts in its own terms, and is asked when it is scraped.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod request;
 
 use std::fmt;

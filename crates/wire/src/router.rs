@@ -5,7 +5,6 @@ use std::{any::type_name, collections::HashMap, panic::AssertUnwindSafe, sync::A
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use protocol::{Call, Refusal};
-use tokio::runtime::Handle;
 
 use crate::frame::{Incoming, Outgoing};
 
@@ -15,7 +14,7 @@ type Handler = Box<dyn Fn(Incoming) -> BoxFuture<'static, Result<Outgoing, Refus
 #[derive(Clone)]
 pub struct Router {
     handlers: Arc<HashMap<u8, Handler>>,
-    pub(crate) background: Option<fn() -> &'static Handle>,
+    pub(crate) background: Option<host::Runtime>,
 }
 
 /// A [`Router`] in the making, whose handlers share a state.
@@ -32,7 +31,7 @@ impl Router {
 
     /// Where to serve callers on a [`Network::background`](crate::Network::background): their
     /// handshakes and frames as well as their handlers.
-    pub fn background(self, runtime: fn() -> &'static Handle) -> Router {
+    pub fn background(self, runtime: host::Runtime) -> Router {
         Router { background: Some(runtime), ..self }
     }
 
