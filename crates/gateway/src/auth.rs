@@ -7,6 +7,7 @@ use axum::{
     http::{HeaderMap, StatusCode, header, request::Parts},
 };
 use protocol::{Grant, Role};
+use wire::Ticket;
 
 use crate::{Gateway, problem::Problem};
 
@@ -26,6 +27,9 @@ impl<const ROLE: u8> FromRequestParts<Arc<Gateway>> for Bearer<ROLE> {
     ) -> Result<Self, Problem> {
         let grant = gateway.client.grant_of(token_in(&parts.headers)?).await?;
         let grant = grant.ok_or_else(|| unauthorized("the token is wrong, or has been revoked"))?;
+        if let Some(ticket) = parts.extensions.get::<Arc<Ticket>>() {
+            ticket.authenticate();
+        }
         if (grant.role as u8) < ROLE {
             let why = format!("the token {} lacks the role that this takes", grant.name);
             return Err(Problem::new(StatusCode::FORBIDDEN, why));

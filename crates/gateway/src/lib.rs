@@ -20,13 +20,16 @@ use std::sync::Arc;
 use axum::{Json, Router, extract::State, http::StatusCode, middleware, routing::get};
 use client::Client;
 use protocol::Secrets;
-pub use server::Tls;
+pub use server::{Server, Tls};
 use tokio::net::TcpListener;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use utoipa_axum::{router::OpenApiRouter, routes};
 use wire::Network;
 
-use crate::{problem::Problem, server::Server};
+use crate::problem::Problem;
+
+/// An S3 copy may name two keys of 3 KB, once they are escaped, and store 8 KB of headers.
+const MOST_HEAD: usize = 32 << 10;
 
 type Via = State<Arc<Gateway>>;
 type Answer<T> = Result<Json<T>, Problem>;
@@ -59,7 +62,7 @@ impl Gateway {
             secrets,
             network,
             s3_domains: config.s3_domains,
-            server: Server::new(config.tls.as_ref())?,
+            server: Server::new(config.tls.as_ref(), MOST_HEAD)?,
             meters: metrics::Meters::default(),
         }))
     }

@@ -1,10 +1,22 @@
 //! Accepting HTTP connections, with or without TLS, and within bounds.
+//!
+//! Each request carries its connection's [`Ticket`]. Until a handler authenticates that, the
+//! connection is under the limits of [`Admission`], and gets only one answer.
 
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use axum::{Router, middleware};
-use hyper::server::conn::http1;
+use axum::{
+    Extension, Router,
+    extract::Request,
+    http::{HeaderValue, header},
+    middleware::{self, Next},
+    response::Response,
+};
+use hyper::{
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -25,6 +37,7 @@ use tokio_rustls::{
     },
 };
 use tokio_util::sync::CancellationToken;
+use wire::{Admission, Ticket};
 
 use crate::linger;
 
@@ -32,7 +45,13 @@ use crate::linger;
 const CONNECTIONS: u32 = 10_000;
 const BUFFER: usize = 256 << 10;
 
-/// How long a connection may stay idle, take over a handshake or a request's head, or leave an
+/// However many places strangers take, there is room for all the authenticated connections.
+const SLOTS: u32 = CONNECTIONS + Admission::MOST as u32;
+
+/// Room for all the editors, who dial at once when a gateway fails.
+const BACKLOG: i32 = 4096;
+
+/// How long an authenticated connection may stay idle, take over a request's head, or leave an
 /// answer unread.
 const IDLE: Duration = Duration::from_secs(120);
 
@@ -47,43 +66,105 @@ pub struct Tls {
 
 pub struct Server {
     tls: Option<TlsAcceptor>,
+    most_head: usize,
     slots: Arc<Semaphore>,
+    admission: Admission,
 }
 
 impl Server {
-    pub fn new(tls: Option<&Tls>) -> anyhow::Result<Server> {
+    /// A request's head may have `most_head` bytes, which anybody can make the server hold.
+    pub fn new(tls: Option<&Tls>, most_head: usize) -> anyhow::Result<Server> {
         let tls = tls.map(acceptor).transpose()?;
-        Ok(Server { tls, slots: Arc::new(Semaphore::new(CONNECTIONS as usize)) })
+        let slots = Arc::new(Semaphore::new(SLOTS as usize));
+        Ok(Server { tls, most_head, slots, admission: Admission::default() })
     }
 
-    pub async fn serve(&self, apis: [(TcpListener, Router); 2], stop: CancellationToken) {
+    /// Serves until told to stop, and then lets the requests in progress finish.
+    pub async fn serve<const N: usize>(
+        &self,
+        apis: [(TcpListener, Router); N],
+        stop: CancellationToken,
+    ) {
         let accepting = apis.map(|(listener, routes)| self.accept(listener, routes, &stop));
         stop.run_until_cancelled(futures::future::join_all(accepting)).await;
-        timeout(DRAIN, self.slots.acquire_many(CONNECTIONS)).await.ok();
+        timeout(DRAIN, self.slots.acquire_many(SLOTS)).await.ok();
     }
 
     async fn accept(&self, listener: TcpListener, routes: Router, stop: &CancellationToken) {
-        let routes = routes.layer(middleware::from_fn(linger::close_after_refusal));
+        SockRef::from(&listener).listen(BACKLOG).ok();
+        let routes = routes
+            .layer(middleware::from_fn(linger::close_after_refusal))
+            .layer(middleware::from_fn(close_unless_authenticated));
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE);
+        http.max_header_size(self.most_head).max_buf_size(BUFFER);
+        let port = Arc::new(Port { tls: self.tls.clone(), http, routes, stop: stop.clone() });
         while let Ok(slot) = self.slots.clone().acquire_owned().await {
-            let Ok((mut socket, _)) = listener.accept().await else {
+            let Ok((socket, caller)) = listener.accept().await else {
                 sleep(Duration::from_millis(50)).await; // Out of files, most likely.
                 continue;
             };
-            tune(&socket).ok();
-            let (tls, routes, stop) = (self.tls.clone(), routes.clone(), stop.clone());
+            let (port, ticket) = (port.clone(), Arc::new(self.admission.admit(caller).await));
             host::spawn(async move {
                 let _slot = slot;
-                match tls {
-                    None => converse(&mut socket, routes, &stop).await,
-                    Some(tls) => match timeout(IDLE, tls.accept(&mut socket)).await {
-                        Ok(Ok(stream)) => converse(stream, routes, &stop).await,
-                        _ => return,
-                    },
-                }
-                stop.run_until_cancelled(linger::close(socket)).await;
+                ticket.supervise(port.attend(socket, &ticket)).await;
             });
         }
     }
+}
+
+/// What the connections to one port share.
+struct Port {
+    tls: Option<TlsAcceptor>,
+    http: http1::Builder,
+    routes: Router,
+    stop: CancellationToken,
+}
+
+impl Port {
+    async fn attend(&self, mut socket: TcpStream, ticket: &Arc<Ticket>) {
+        tune(&socket).ok();
+        match &self.tls {
+            None => self.converse(&mut socket, ticket).await,
+            // Boxed, so that a plain connection's task doesn't keep room for TLS.
+            Some(tls) => {
+                Box::pin(async {
+                    if let Ok(stream) = tls.accept(&mut socket).await {
+                        self.converse(stream, ticket).await;
+                    }
+                })
+                .await
+            }
+        }
+        self.stop.run_until_cancelled(linger::close(socket)).await;
+    }
+
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, ticket: &Arc<Ticket>) {
+        let routes = TowerToHyperService::new(self.routes.clone());
+        let service = service_fn(|mut request: Request<_>| {
+            request.extensions_mut().insert(ticket.clone());
+            routes.call(request)
+        });
+        let connection = self.http.serve_connection(TokioIo::new(stream), service);
+        let mut connection = std::pin::pin!(connection);
+        if self.stop.run_until_cancelled(connection.as_mut()).await.is_none() {
+            connection.as_mut().graceful_shutdown();
+            connection.await.ok();
+        }
+    }
+}
+
+/// Such a connection will soon be closed, and a client that kept it could lose a request to that.
+async fn close_unless_authenticated(
+    Extension(ticket): Extension<Arc<Ticket>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let mut response = next.run(request).await;
+    if !ticket.is_authenticated() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
 }
 
 fn tune(socket: &TcpStream) -> io::Result<()> {
@@ -92,21 +173,6 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     // Or the kernel takes megabytes for each slow reader, which then passes for a fast one.
     socket.set_tcp_notsent_lowat(BUFFER as u32)?;
     socket.set_tcp_user_timeout(Some(IDLE))
-}
-
-async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    routes: Router,
-    stop: &CancellationToken,
-) {
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER);
-    let connection = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
-    let mut connection = std::pin::pin!(connection);
-    if stop.run_until_cancelled(connection.as_mut()).await.is_none() {
-        connection.as_mut().graceful_shutdown();
-        connection.await.ok();
-    }
 }
 
 fn acceptor(Tls { certificate, key }: &Tls) -> anyhow::Result<TlsAcceptor> {

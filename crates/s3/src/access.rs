@@ -11,8 +11,10 @@ use s3s::{
     auth::{S3Auth, SecretKey},
     s3_error,
 };
+use wire::Ticket;
 
 use crate::{
+    body::HeldBody,
     operations::{self, ONLY, Operation},
     terms::{Result, fail, header, parameters},
 };
@@ -44,6 +46,9 @@ impl S3Access for Keys {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
         let signer = request.credentials().ok_or(s3_error!(AccessDenied, "sign the request"))?;
         let (_, Grant { name, role }) = self.find(&signer.access_key).await?;
+        if let Some(ticket) = request.extensions_mut().get::<Arc<Ticket>>() {
+            ticket.authenticate();
+        }
         require_signed(request.headers(), request.uri())?;
         let asked = request.s3_op().name();
         let Some(operation) = operations::find(asked) else {
@@ -52,7 +57,14 @@ impl S3Access for Keys {
         if role < operation.role {
             fail!(AccessDenied, "the key of the token {name} lacks the role that {asked} takes");
         }
-        Ok(require_supported(&operation, request.headers(), request.uri())?)
+        require_supported(&operation, request.headers(), request.uri())?;
+        let carries_object = matches!(asked, "PutObject" | "UploadPart");
+        let body = request.extensions_mut().get::<HeldBody>().expect("`front` holds every body");
+        match carries_object {
+            true => body.release_stream(),
+            false => body.release_xml(&self.client).await?,
+        }
+        Ok(())
     }
 }
 

@@ -4,11 +4,14 @@
 //! SIZE[;chunk-signature=…]\r\n DATA\r\n … 0[;chunk-signature=…]\r\n TRAILERS
 //! ```
 //!
-//! A signed chunk can't be used until it has all arrived, so a large one is refused. An unsigned
-//! one is cut into smaller ones, since some SDKs send a whole object as one.
+//! A signed chunk can't be used until it has all arrived, so a large one waits for memory, and a
+//! huge one is refused. An unsigned one is cut into smaller ones, since some SDKs send a whole
+//! object as one.
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+
+use crate::body::SMALL;
 
 /// SDKs sign chunks of 64 KiB to 1 MiB.
 const MOST_SIGNED: u64 = 8 << 20;
@@ -16,28 +19,66 @@ const MOST_SIGNED: u64 = 8 << 20;
 /// Of a chunk's first line, which has at most 99 bytes.
 const MOST_LINE: usize = 128;
 
-/// How [`crate::incoming`] knows this error when `s3s` hands it back.
+/// How [`crate::incoming`] knows these errors when `s3s` hands them back.
 pub const TOO_LARGE: &str = "a signed chunk has at most 8 MiB";
+pub const NO_MEMORY: &str = "the gateway has no memory for such large chunks";
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
 
-pub fn bounded<E: Into<Error>>(
-    body: impl Stream<Item = Result<Bytes, E>>,
+/// `reserve` waits for memory, which is held until the body ends or a larger chunk comes.
+pub fn bounded<E: Into<Error>, Room, Reserving: Future<Output = Option<Room>>>(
+    body: impl Stream<Item = Result<Bytes, E>> + Unpin,
+    reserve: impl Fn(usize) -> Reserving,
 ) -> impl Stream<Item = Result<Bytes, Error>> {
-    let mut state = State::Line(vec![]);
-    let pieces = body.map(Some).chain(stream::iter([None])).map(move |bytes| match bytes {
-        Some(bytes) => state.pass(bytes.map_err(Into::into)?),
-        None if matches!(state, State::Trailers) => Ok(vec![]),
-        // To `s3s`, a body that stops between two chunks looks whole.
-        None => Err("the last chunk is missing".into()),
+    let reader = Reader { body, state: State::Line(vec![]), reserve, room: None, reserved: SMALL };
+    let pieces = stream::try_unfold(reader, async |mut reader| {
+        Ok::<_, Error>(reader.next().await?.map(|pieces| (pieces, reader)))
     });
     pieces.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten()
 }
 
+struct Reader<Body, Reserve, Room> {
+    body: Body,
+    state: State,
+    reserve: Reserve,
+    room: Option<Room>,
+    /// The largest chunk that there is memory for.
+    reserved: usize,
+}
+
+impl<E, Body, Reserve, Reserving, Room> Reader<Body, Reserve, Room>
+where
+    E: Into<Error>,
+    Body: Stream<Item = Result<Bytes, E>> + Unpin,
+    Reserve: Fn(usize) -> Reserving,
+    Reserving: Future<Output = Option<Room>>,
+{
+    async fn next(&mut self) -> Result<Option<Vec<Bytes>>, Error> {
+        if let State::Signed { size, .. } = self.state
+            && size > self.reserved
+        {
+            // Readers that waited for more while they held some could wait for each other.
+            self.room = None;
+            self.room = Some((self.reserve)(size).await.ok_or(NO_MEMORY)?);
+            self.reserved = size;
+        }
+        match self.body.next().await {
+            Some(bytes) => self.state.pass(bytes.map_err(Into::into)?).map(Some),
+            None if matches!(self.state, State::Trailers) => Ok(None),
+            // To `s3s`, a body that stops between two chunks looks whole.
+            None => Err("the last chunk is missing".into()),
+        }
+    }
+}
+
 enum State {
     Line(Vec<u8>),
+    /// It is copied, because even a piece of one byte keeps its whole read buffer alive.
+    Signed {
+        size: usize,
+        data: Vec<u8>,
+    },
     /// With the bytes that are left, the closing `\r\n` among them.
-    Signed(u64),
     Unsigned(u64),
     /// `s3s` bounds these itself.
     Trailers,
@@ -49,7 +90,7 @@ impl State {
         while !bytes.is_empty() {
             let mut take = |most: u64| bytes.split_to(most.min(bytes.len() as u64) as usize);
             match self {
-                State::Signed(0) | State::Unsigned(0) => *self = State::Line(vec![]),
+                State::Unsigned(0) => *self = State::Line(vec![]),
                 State::Line(line) if line.len() >= MOST_LINE => Err("a chunk has no size")?,
                 State::Line(line) => {
                     line.push(take(1)[0]);
@@ -59,10 +100,14 @@ impl State {
                         passed.extend((!matches!(self, State::Unsigned(_))).then_some(line));
                     }
                 }
-                State::Signed(left) => {
-                    let piece = take(*left);
-                    *left -= piece.len() as u64;
-                    passed.push(piece);
+                State::Signed { size, data } => {
+                    let whole = *size + b"\r\n".len();
+                    data.reserve_exact(whole - data.len());
+                    data.extend_from_slice(&take((whole - data.len()) as u64));
+                    if data.len() == whole {
+                        passed.push(std::mem::take(data).into());
+                        *self = State::Line(vec![]);
+                    }
                 }
                 State::Unsigned(left @ ..=2) => {
                     if take(1)[0] != b"\r\n"[2 - *left as usize] {
@@ -89,7 +134,7 @@ impl State {
             b"\r\n" => Ok(State::Unsigned(size.saturating_add(2))),
             // `s3s` reads only eight digits, and the two of us must agree where a chunk ends.
             _ if size > MOST_SIGNED || digits > 8 => Err(TOO_LARGE.into()),
-            _ => Ok(State::Signed(size + 2)),
+            _ => Ok(State::Signed { size: size as usize, data: vec![] }),
         }
     }
 }
@@ -101,9 +146,11 @@ mod tests {
 
     use super::*;
 
+    /// With memory for a chunk of twice `SMALL`.
     fn pass(body: &str, step: usize) -> Result<String, String> {
+        let reserve = async |bytes| (bytes <= 2 * SMALL).then_some(());
         let pieces = body.as_bytes().chunks(step).map(Bytes::copy_from_slice).map(Ok::<_, Error>);
-        let passed = block_on(bounded(stream::iter(pieces)).try_collect::<Vec<_>>());
+        let passed = block_on(bounded(stream::iter(pieces), reserve).try_collect::<Vec<_>>());
         passed.map(|pieces| String::from_utf8(pieces.concat()).unwrap()).map_err(|e| e.to_string())
     }
 
@@ -124,6 +171,20 @@ mod tests {
             }
             prop_assert_eq!(lines.chunks(2).map(|chunk| chunk[1]).collect::<String>(), data);
         }
+    }
+
+    #[test]
+    fn a_large_signed_chunk_needs_memory() {
+        let body = |len: usize| format!("{len:x};s=1\r\n{}\r\n0;s=2\r\n\r\n", "a".repeat(len));
+        assert!(pass(&body(2 * SMALL), 9000) == Ok(body(2 * SMALL)));
+        assert_eq!(pass(&body(2 * SMALL + 1), 9000).err(), Some(NO_MEMORY.into()));
+    }
+
+    #[test]
+    fn a_signed_chunk_that_dribbles_in_is_passed_on_in_one_piece() {
+        let bytes = b"3;s=1\r\nabc\r\n0\r\n".chunks(1).map(Bytes::from_static).map(Ok::<_, Error>);
+        let passed = bounded(stream::iter(bytes), async |_| Some(())).try_collect::<Vec<_>>();
+        assert_eq!(block_on(passed).unwrap(), ["3;s=1\r\n", "abc\r\n", "0\r\n"]);
     }
 
     #[test]

@@ -8,25 +8,22 @@ use axum::{
     http::{Method, StatusCode, header as name},
     response::{IntoResponse, Response},
 };
-use futures::TryStreamExt;
-use parking_lot::Mutex;
+use client::Client;
 use s3s::{S3Error, s3_error, service::S3Service};
 use telemetry::RequestContext;
 
 use crate::{
-    Domains, chunks,
+    Domains,
+    body::HeldBody,
+    chunks,
     terms::{header, set},
 };
-
-/// A POST's body as far as it has been read. `s3s` parses it, within a limit, but checks neither
-/// its `Content-MD5` nor its checksum.
-#[derive(Clone, Default)]
-pub struct Posted(pub Arc<Mutex<Vec<u8>>>);
 
 #[derive(Clone)]
 pub struct Front {
     pub service: S3Service,
     pub domains: Domains,
+    pub client: Arc<Client>,
 }
 
 pub async fn serve(State(front): State<Front>, request: Request) -> Response {
@@ -58,26 +55,25 @@ async fn with_request_id(response: Response) -> Response {
     Response::from_parts(head, xml.into())
 }
 
-async fn forward(Front { service, domains }: Front, request: Request) -> Result<Response, S3Error> {
+async fn forward(
+    Front { service, domains, client }: Front,
+    request: Request,
+) -> Result<Response, S3Error> {
     let (mut head, mut body) = request.into_parts();
     domains.check(&head.uri, &head.headers)?;
-    let posted = Posted::default();
-    head.extensions.insert(posted.clone());
-    let says = |name, start| header(&head.headers, name).is_some_and(|v| v.starts_with(start));
-    let is_post = head.method == Method::POST;
-    if !body.is_end_stream() {
-        let sent = body.into_data_stream();
-        body = if says("x-amz-content-sha256", "STREAMING-") {
-            Body::from_stream(chunks::bounded(sent))
-        } else if is_post {
-            Body::from_stream(sent.inspect_ok(move |b| posted.0.lock().extend_from_slice(b)))
-        } else {
-            Body::from_stream(sent)
+    let payload = header(&head.headers, "x-amz-content-sha256").unwrap_or_default();
+    if payload.starts_with("STREAMING-") && !body.is_end_stream() {
+        let reserve = move |bytes| {
+            let client = client.clone();
+            async move { client.reserve_for_request(bytes).await.ok() }
         };
+        body = Body::from_stream(chunks::bounded(body.into_data_stream(), reserve));
     }
+    let (held, body) = HeldBody::hold(body);
+    head.extensions.insert(held);
     // `s3s` would gather a form's whole file in memory, even an anonymous one's.
     let kind = header(&head.headers, name::CONTENT_TYPE).unwrap_or_default().to_lowercase();
-    if is_post && kind.contains("multipart/form-data") {
+    if head.method == Method::POST && kind.contains("multipart/form-data") {
         return Err(s3_error!(NotImplemented, "uploading with a form is not supported"));
     }
 

@@ -181,6 +181,8 @@ fn explain(error: Box<dyn std::error::Error + Send + Sync>) -> Error {
         return error.into();
     } else if why.contains(chunks::TOO_LARGE) {
         (S3ErrorCode::EntityTooLarge, chunks::TOO_LARGE.into())
+    } else if why.contains(chunks::NO_MEMORY) {
+        return client::Error::unavailable(protocol::Cause::Overload, chunks::NO_MEMORY).into();
     } else {
         (S3ErrorCode::IncompleteBody, why)
     };

@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod access;
+mod body;
 mod buckets;
 mod checksum;
 mod chunks;
@@ -39,11 +40,13 @@ struct Archive {
 
 pub fn routes(client: Arc<Client>, secrets: Secrets, domains: Domains) -> Router {
     let keys = access::Keys { client: client.clone(), secrets };
-    let mut service = S3ServiceBuilder::new(Archive { client });
+    let mut service = S3ServiceBuilder::new(Archive { client: client.clone() });
     service.set_auth(keys.clone());
     service.set_access(keys);
     service.set_host(domains.clone());
-    Router::new()
-        .fallback(front::serve)
-        .with_state(front::Front { service: service.build(), domains })
+    Router::new().fallback(front::serve).with_state(front::Front {
+        service: service.build(),
+        domains,
+        client,
+    })
 }

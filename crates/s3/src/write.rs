@@ -9,8 +9,8 @@ use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
     Archive,
+    body::HeldBody,
     checksum::{self, fields},
-    front::Posted,
     incoming::{Incoming, Verified},
     terms::{self, Reply, Result, about, code_of, etag, fail},
 };
@@ -124,7 +124,7 @@ impl Archive {
         &self,
         S3Request { input, headers, extensions, .. }: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
-        let xml = extensions.get().map(|Posted(xml)| std::mem::take(&mut *xml.lock()).into());
+        let xml = extensions.get().map(HeldBody::xml);
         let xml = StreamingBlob::wrap(stream::iter(xml).map(Ok::<_, std::io::Error>));
         let mut incoming = Incoming::sent(Some(xml), &headers, None)?;
         while incoming.next().await?.is_some() {}

@@ -21,6 +21,9 @@ use wire::Network;
 use super::{log, secret};
 use crate::{memory, process};
 
+/// Of a request for metrics. Prometheus sends about 400 bytes.
+const MOST_HEAD: usize = 8 << 10;
+
 #[derive(clap::Args)]
 pub struct Service {
     /// The cluster's join secret, as `shardtide secret` makes it
@@ -74,7 +77,10 @@ impl Service {
             let mut registry = Registry::with_prefix("shardtide");
             register(&mut registry);
             let routes = Router::new().route("/metrics", get(metrics)).with_state(registry.into());
-            tokio::spawn(axum::serve(bind(address).await?, routes).into_future());
+            let (server, port) = (gateway::Server::new(None, MOST_HEAD)?, bind(address).await?);
+            // It goes on while the role stops.
+            let never = CancellationToken::new();
+            tokio::spawn(async move { server.serve([(port, routes)], never).await });
         }
         let stop = CancellationToken::new();
         let (interruption, stopper) = (process::interruption()?, stop.clone());

@@ -14,6 +14,7 @@ mod console;
 mod deletion;
 mod failover;
 mod failures;
+mod floods;
 mod full_disk;
 mod handoff;
 mod healing;

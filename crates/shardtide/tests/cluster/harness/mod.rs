@@ -75,7 +75,7 @@ impl Listing {
 
 #[derive(Deserialize)]
 pub struct S3 {
-    endpoints: Vec<String>,
+    pub endpoints: Vec<String>,
     access_key: String,
     secret_key: String,
     region: String,

@@ -1,0 +1,80 @@
+//! Strangers who open thousands of connections, and never authenticate.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::TcpStream,
+    time::Duration,
+};
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+use crate::harness::{Blob, Cluster, FOREVER};
+
+/// Far less than the time for which a stranger was once kept, and more than it is now.
+const WELL_WITHIN_IDLE: Duration = Duration::from_secs(60);
+
+fn connect(url: &str, sending: &[u8]) -> TcpStream {
+    let address = url.trim_start_matches("http://").trim_end_matches("/metrics");
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(WELL_WITHIN_IDLE)).unwrap();
+    socket.write_all(sending).unwrap();
+    socket
+}
+
+/// All that the server sends before it closes the connection.
+fn last_words(mut socket: TcpStream) -> String {
+    let mut said = vec![];
+    if let Err(error) = socket.read_to_end(&mut said) {
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+    }
+    String::from_utf8_lossy(&said).into()
+}
+
+/// Where the cluster speaks HTTP: the API with the console, S3, and a node's metrics.
+fn ports(cluster: &Cluster) -> [String; 3] {
+    let listing = cluster.listing();
+    [
+        listing.gateways[0].clone(),
+        listing.s3.endpoints[0].clone(),
+        cluster.process("node-0").metrics,
+    ]
+}
+
+#[test]
+fn more_silent_connections_than_a_gateway_has_room_for_keep_nobody_out() {
+    let most_files = getrlimit(Resource::RLIMIT_NOFILE).unwrap().1;
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
+    let cluster = Cluster::up("");
+    let ([api, s3, _], token) = (ports(&cluster), cluster.listing().token);
+    let blob = Blob::random(1000);
+    let head = format!(
+        "PUT /v1/blobs HTTP/1.1\r\nHost: reel\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: 1000\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
+    );
+    let mut slow_editor = connect(&api, head.as_bytes());
+    slow_editor.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+
+    let strangers: Vec<_> = (0..10_010).map(|i| connect([&api, &s3][i % 2], b"")).collect();
+    cluster.read_back(&cluster.fill());
+    // Every stranger is dropped in the end, and the editor, who came before them all, is not.
+    assert!(strangers.into_iter().map(last_words).all(|said| said.is_empty()));
+    slow_editor.set_read_timeout(Some(FOREVER)).unwrap();
+    slow_editor.write_all(&blob.bytes()).unwrap();
+    assert!(last_words(slow_editor).starts_with("HTTP/1.1 201"));
+}
+
+#[test]
+fn a_stranger_gets_one_answer_a_short_head_and_little_time_on_every_port() {
+    let cluster = Cluster::up("");
+    let dribblers = ports(&cluster).map(|port| connect(&port, b"GET / HTTP/1.1\r\nHost: r"));
+    for port in ports(&cluster) {
+        let twice = "GET /healthz HTTP/1.1\r\nHost: reel\r\n\r\n".repeat(2);
+        let said = last_words(connect(&port, twice.as_bytes()));
+        assert_eq!(said.matches("HTTP/1.1 ").count(), 1, "{said}");
+        assert!(said.contains("connection: close"), "{said}");
+
+        let endless = format!("GET / HTTP/1.1\r\nPadding: {}", "a".repeat(40_000));
+        assert!(last_words(connect(&port, endless.as_bytes())).starts_with("HTTP/1.1 431"));
+    }
+    assert_eq!(dribblers.map(last_words), ["", "", ""]);
+}

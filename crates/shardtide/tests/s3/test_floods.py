@@ -1,0 +1,45 @@
+"""Requests that are signed, and never finished."""
+
+import http.client
+from urllib.parse import urlsplit
+
+from rig import MIB, Case, Signed
+
+UNSIGNED = "UNSIGNED-PAYLOAD"
+
+
+def begin(request, length, **more):
+    """Sends a request's head."""
+    url = urlsplit(request.url)
+    connection = http.client.HTTPConnection(url.netloc, timeout=60)
+    headers = request.headers | {"content-length": str(length)} | more
+    connection.request(request.method, f"{url.path}?{url.query}".rstrip("?"), None, headers)
+    return connection
+
+
+class Floods(Case):
+    def test_xml_that_no_request_needs_is_refused_before_it_is_sent(self):
+        connection = begin(Signed("POST", f"/{self.bucket}?delete=", UNSIGNED), 5 * MIB)
+        self.addCleanup(connection.close)
+        self.assertIn(b"MaxMessageLengthExceeded", connection.getresponse().read())
+
+    def test_unfinished_xml_waits_for_memory_and_holds_up_no_usual_request(self):
+        post = Signed("POST", f"/{self.bucket}?delete=", UNSIGNED)
+        connections = [begin(post, 4 * MIB, expect="100-continue") for _ in range(40)]
+        for connection in connections:
+            self.addCleanup(connection.close)
+        self.put("a", b"bytes")
+        self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": [{"Key": "a"}]})
+        self.assertEqual(self.keys(), [])
+
+        # The default memory has room for seven at most.
+        statuses = [connection.sock.recv(12)[-3:] for connection in connections]
+        self.assertEqual(set(statuses), {b"100", b"503"})
+        self.assertLessEqual(statuses.count(b"100"), 7)
+
+    def test_a_signed_connection_is_kept_alive(self):
+        request = Signed("HEAD", f"/{self.bucket}", UNSIGNED)
+        connection = begin(request, 0)
+        self.addCleanup(connection.close)
+        answer = connection.getresponse()
+        self.assertEqual((answer.status, answer.will_close), (200, False))

@@ -1,0 +1,194 @@
+//! The limits on connections that have not yet authenticated, which are the same on every port.
+//!
+//! Such a connection has little time, and there may be only so many. When one more arrives, the
+//! oldest is closed. Refusing the newcomer would let whoever came first keep everybody else out.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use nix::sys::resource::{Resource, getrlimit};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout_at},
+};
+use tokio_util::sync::CancellationToken;
+
+/// Leaves time for a caller behind a congested link, who would only have to begin again.
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// No connection is evicted before this age, and meanwhile newcomers wait in the kernel's queue.
+/// Otherwise a crowd of real callers could evict each other faster than any of them finishes.
+const LEAST_AGE: Duration = Duration::from_secs(1);
+
+/// One server's unauthenticated connections.
+pub struct Admission {
+    places: Arc<Semaphore>,
+    waiting: Arc<Mutex<Waiting>>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    admitted: u64,
+    by_arrival: BTreeMap<u64, Entry>,
+}
+
+struct Entry {
+    since: Instant,
+    caller: SocketAddr,
+    evicted: CancellationToken,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Default for Admission {
+    /// A process has two servers, so strangers can take at most half of its file descriptors.
+    fn default() -> Admission {
+        let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+        Admission::with_capacity((files / 4).clamp(1, Admission::MOST as u64) as usize)
+    }
+}
+
+impl Admission {
+    /// Under a flood of a thousand dials a second, this gives each caller four seconds.
+    pub const MOST: usize = 4096;
+
+    fn with_capacity(capacity: usize) -> Admission {
+        Admission { places: Arc::new(Semaphore::new(capacity)), waiting: Arc::default() }
+    }
+
+    /// Makes room for a connection that has just been accepted. Accept no more until it returns.
+    pub async fn admit(&self, caller: SocketAddr) -> Ticket {
+        let place = loop {
+            let oldest = self.waiting.lock().by_arrival.values().next().map(|entry| entry.since);
+            let evictable_at = oldest.unwrap_or_else(Instant::now) + LEAST_AGE;
+            match timeout_at(evictable_at, self.places.clone().acquire_owned()).await {
+                Ok(place) => break place.expect("it is never closed"),
+                Err(_) => self.evict_oldest(),
+            }
+        };
+        let (since, evicted) = (Instant::now(), CancellationToken::new());
+        let mut waiting = self.waiting.lock();
+        waiting.admitted += 1;
+        let number = waiting.admitted;
+        let entry = Entry { since, caller, evicted: evicted.clone(), _place: place };
+        waiting.by_arrival.insert(number, entry);
+        Ticket { waiting: self.waiting.clone(), number, deadline: since + TIMEOUT, evicted }
+    }
+
+    fn evict_oldest(&self) {
+        let mut waiting = self.waiting.lock();
+        let oldest = waiting.by_arrival.first_entry();
+        let Some(oldest) = oldest.filter(|oldest| oldest.get().since.elapsed() >= LEAST_AGE) else {
+            return;
+        };
+        // Under the lock, since a ticket that has left without this counts as authenticated.
+        oldest.get().evicted.cancel();
+        let caller = oldest.remove().caller;
+        drop(waiting);
+        tracing::warn!(%caller, "too many unauthenticated connections; closed the oldest");
+    }
+}
+
+/// A connection's place among the unauthenticated, until it authenticates or this is dropped.
+pub struct Ticket {
+    waiting: Arc<Mutex<Waiting>>,
+    number: u64,
+    deadline: Instant,
+    evicted: CancellationToken,
+}
+
+impl Ticket {
+    /// The caller has shown a secret, a token or a signature, so the limits no longer apply.
+    pub fn authenticate(&self) {
+        self.leave();
+    }
+
+    pub fn is_authenticated(&self) -> bool {
+        let waiting = self.waiting.lock();
+        !waiting.by_arrival.contains_key(&self.number) && !self.evicted.is_cancelled()
+    }
+
+    /// Serves the connection. Gives `None` if it was evicted, or ran out of time, unauthenticated.
+    pub async fn supervise<T>(&self, serve: impl Future<Output = T>) -> Option<T> {
+        let expired = async {
+            timeout_at(self.deadline, self.evicted.cancelled()).await.ok();
+            if self.is_authenticated() {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = serve => Some(outcome),
+            () = expired => None,
+        }
+    }
+
+    fn leave(&self) {
+        self.waiting.lock().by_arrival.remove(&self.number);
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.leave();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use futures::FutureExt;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Also gives how long that took.
+    async fn admit(admission: &Admission) -> (Ticket, Duration) {
+        let began = Instant::now();
+        (admission.admit(([127, 0, 0, 1], 1).into()).await, began.elapsed())
+    }
+
+    fn is_closed(ticket: &Ticket) -> bool {
+        ticket.supervise(pending::<()>()).now_or_never().is_some()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_oldest_unauthenticated_connection_makes_room_once_it_has_had_its_time() {
+        let admission = Admission::with_capacity(2);
+        let (member, _) = admit(&admission).await;
+        let (older, _) = admit(&admission).await;
+        member.authenticate();
+        sleep(LEAST_AGE / 4).await;
+        let (newer, waited) = admit(&admission).await;
+        assert_eq!(waited, Duration::ZERO);
+
+        let (newest, waited) = admit(&admission).await;
+        assert_eq!(waited, LEAST_AGE * 3 / 4);
+        assert_eq!([&member, &older, &newer, &newest].map(is_closed), [false, true, false, false]);
+        older.authenticate();
+        assert!(is_closed(&older) && !older.is_authenticated());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_takes_a_place_that_is_given_up_while_it_waits() {
+        let admission = Admission::with_capacity(2);
+        let ((older, _), (newer, _)) = (admit(&admission).await, admit(&admission).await);
+        let hang_up = sleep(LEAST_AGE / 2).map(|()| drop(newer));
+        let ((_newest, waited), ()) = tokio::join!(admit(&admission), hang_up);
+        assert_eq!((waited, is_closed(&older)), (LEAST_AGE / 2, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_unauthenticated_connection_runs_out_of_time() {
+        let admission = Admission::with_capacity(2);
+        let ((member, _), (stranger, _)) = (admit(&admission).await, admit(&admission).await);
+        let just_in_time = async {
+            sleep(TIMEOUT - LEAST_AGE).await;
+            member.authenticate();
+            sleep(100 * TIMEOUT).await;
+        };
+        let too_late = sleep(TIMEOUT + LEAST_AGE);
+        let outcomes = tokio::join!(member.supervise(just_in_time), stranger.supervise(too_late));
+        assert_eq!(outcomes, (Some(()), None));
+    }
+}
