@@ -119,3 +119,25 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: The ledger is older than the nodes, and must be rebuilt. See docs/ledger.md.
+
+  - name: uploads that keep being refused, but not those of one moment
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_uploads_refused_total{instance="g1",cause="coordinator"}', values: 0 0 90x20 }
+      - { series: 'shardtide_uploads_refused_total{instance="g1",cause="nodes"}', values: 0x9 1+1x10 }
+      - { series: 'shardtide_uploads_refused_total{instance="g2",cause="nodes"}', values: 0x20 }
+      - { series: 'shardtide_ready{instance="g1"}', values: 1 0 1x20 }
+      - { series: 'shardtide_ready{instance="g2"}', values: 1x9 0x10 }
+    alert_rule_test:
+      - { eval_time: 8m, alertname: ShardtideUploadsRefused }
+      - { eval_time: 8m, alertname: ShardtideGatewayNotReady }
+      - eval_time: 16m
+        alertname: ShardtideUploadsRefused
+        exp_alerts:
+          - exp_labels: { severity: critical, cause: nodes }
+            exp_annotations: { summary: "Uploads keep being refused (cause: nodes). The gateways' logs have the details." }
+      - eval_time: 16m
+        alertname: ShardtideGatewayNotReady
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: g2 }
+            exp_annotations: { summary: "The gateway g2 can't save uploads. Its /readyz says why." }

@@ -20,6 +20,22 @@ groups:
         annotations:
           summary: No more shards can fail within f. Bring the nodes back or advance the epoch, and let them heal.
 
+      # Editors retry, so the refusals of one moment, as in a failover, are no reason to wake anybody.
+      - alert: ShardtideUploadsRefused
+        expr: sum by (cluster, cause) (increase(shardtide_uploads_refused_total[2m])) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Uploads keep being refused (cause: {{ $labels.cause }}). The gateways' logs have the details."
+
+      # A load balancer sends such a gateway no uploads, so it refuses none.
+      - alert: ShardtideGatewayNotReady
+        expr: shardtide_ready == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The gateway {{ $labels.instance }} can't save uploads. Its /readyz says why.
+
       - alert: ShardtideChangeLate
         expr: >
           max by (cluster) (

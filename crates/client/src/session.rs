@@ -103,6 +103,11 @@ impl Session {
         self.state.lock().leases.values().any(|usage| usage.left() > 0)
     }
 
+    /// Fails if the last renewal did. It takes a transaction like one that certifies.
+    pub fn check_renewed(&self) -> Result<()> {
+        self.state.lock().refusal.clone().map_or(Ok(()), Err)
+    }
+
     pub fn begin_upload(&self) -> Claim {
         let mut state = self.state.lock();
         let serial = state.next_upload;

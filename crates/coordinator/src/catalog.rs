@@ -19,7 +19,6 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     routes
         .call(Coordinator::keep)
         .call(Coordinator::edit::<DropHolds>)
-        .call(Coordinator::edit::<ChangeRetention>)
         .call(Coordinator::edit::<CreateBucket>)
         .call(Coordinator::edit::<DeleteBucket>)
         .call(Coordinator::edit::<DeleteObjects>)
@@ -54,7 +53,7 @@ impl Coordinator {
         Ok(answer(self.prove(facts, decide).await)?)
     }
 
-    async fn edit<E: Decide>(self: Arc<Self>, call: Once<E>) -> Reply<E::Outcome> {
+    pub(crate) async fn edit<E: Decide>(self: Arc<Self>, call: Once<E>) -> Reply<E::Outcome> {
         self.consult(facts_of(&call), |txn| carry_out(txn, call).boxed()).await
     }
 

@@ -16,11 +16,11 @@ macro_rules! each_call {
         use protocol::{Many, Witness, catalog::*, to_coordinator::*, to_node::*};
         $apply! {
             node: Put, Fetch, Across, Handoff, Salvage, Many<Survey>, Many<Symbols>, Scrub, Audit,
-                Witness, TakeInventory, Identify;
+                Witness, Ping, TakeInventory, Identify;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, BlobsOf;
             coordinator: Once<Retire>, Once<Maintain>, Once<SetRepairRate>, Once<GrantToken>,
-                Once<RevokeToken>;
+                Once<RevokeToken>, OnBehalf<Advance>, OnBehalf<Once<Retire>>;
             coordinator: Once<Keep>, Once<DropHolds>, Once<ChangeRetention>, Once<CreateBucket>,
                 Once<DeleteBucket>, Once<DeleteObjects>, Once<BeginMultipart>, Once<AddPart>,
                 Once<AbortMultipart>, GetStanding, ListBlobs, GetRetention, ListBuckets, GetBucket,

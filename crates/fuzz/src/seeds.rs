@@ -81,6 +81,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Many(vec![symbols])),
         spell(b'n', Scrub),
         spell(b'n', Audit(survey())),
+        spell(b'n', Ping),
         spell(b'n', TakeInventory),
         spell(b'n', Identify(stripe().id.slice(Shard(0)), numbers())),
     ]
@@ -95,6 +96,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let (epoch, incarnation, tick) = (Epoch(1), Incarnation(0), Tick(0));
     let witness = Witness { cluster, code: Code::new(4, 1).unwrap(), epoch, tick };
     let name = || "x".to_owned();
+    let operator = || Operator { token: name(), request: Some(name()) };
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
     let heartbeat = Heartbeat {
         cluster,
@@ -130,6 +132,11 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', PlanEpoch),
         spell(b'c', Advance { supersede: true, ..Advance::default() }),
         edit(Retire { names: vec![name()], undo: false }),
+        spell(b'c', OnBehalf(operator(), Advance::default())),
+        spell(
+            b'c',
+            OnBehalf(operator(), Once(Receipt([1; 16]), Retire { names: vec![], undo: true })),
+        ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
         edit(SetRepairRate { bytes_per_second: 1 << 40 }),
         edit(GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),

@@ -41,20 +41,20 @@ pub async fn plan(State(gateway): Via, _: Reader) -> Answer<Forecast> {
 #[utoipa::path(post, path = "/v1/epoch/advance", responses((status = 200, body = Advanced)))]
 pub async fn advance(
     State(gateway): Via,
-    _: Admin,
+    admin: Admin,
     Json(mut call): Json<Advance>,
 ) -> Answer<Advanced> {
     if call.from.is_none() {
         // The call may go to a second coordinator after the first has carried it out.
         call.from = Some(gateway.client.call(&GetStatus).await?.epoch);
     }
-    Ok(Json(Advanced { epoch: gateway.client.call(&call).await? }))
+    Ok(Json(Advanced { epoch: gateway.client.call(&admin.sign(call)).await? }))
 }
 
 /// Mark nodes to leave at the next epoch
 #[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retire)))]
-pub async fn retire(State(gateway): Via, _: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
-    gateway.client.order(call.clone()).await?;
+pub async fn retire(State(gateway): Via, admin: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
+    gateway.client.ask(&admin.order(call.clone())).await?;
     Ok(Json(call))
 }
 
@@ -62,10 +62,10 @@ pub async fn retire(State(gateway): Via, _: Admin, Json(call): Json<Retire>) -> 
 #[utoipa::path(post, path = "/v1/nodes/maintenance", responses((status = 200, body = Maintain)))]
 pub async fn maintain(
     State(gateway): Via,
-    _: Admin,
+    admin: Admin,
     Json(call): Json<Maintain>,
 ) -> Answer<Maintain> {
-    gateway.client.order(call.clone()).await?;
+    gateway.client.ask(&admin.order(call.clone())).await?;
     Ok(Json(call))
 }
 
@@ -92,17 +92,21 @@ pub async fn whoami(reader: Reader) -> Json<Grant> {
 #[utoipa::path(put, path = "/v1/repair-rate", responses((status = 200, body = SetRepairRate)))]
 pub async fn set_repair_rate(
     State(gateway): Via,
-    _: Admin,
+    admin: Admin,
     Json(call): Json<SetRepairRate>,
 ) -> Answer<SetRepairRate> {
-    gateway.client.order(call).await?;
+    gateway.client.ask(&admin.order(call)).await?;
     Ok(Json(call))
 }
 
 /// Have the nodes check all that they hold
 #[utoipa::path(post, path = "/v1/fsck", responses((status = 200, body = Fsck)))]
-pub async fn fsck(State(gateway): Via, _: Admin) -> Answer<Fsck> {
-    Ok(Json(gateway.client.fsck().await?))
+pub async fn fsck(State(gateway): Via, admin: Admin) -> Answer<Fsck> {
+    // The one order that a gateway carries out itself.
+    tracing::info!(by = admin.0.name, "fsck began");
+    let found = gateway.client.fsck().await?;
+    tracing::info!(found.blobs, found.degraded, found.unreadable, "fsck ended");
+    Ok(Json(found))
 }
 
 /// List the tokens' names and roles
@@ -115,11 +119,11 @@ pub async fn tokens(State(gateway): Via, _: Admin) -> Answer<Vec<Grant>> {
 #[utoipa::path(post, path = "/v1/tokens", responses((status = 200, body = Created)))]
 pub async fn create_token(
     State(gateway): Via,
-    _: Admin,
+    admin: Admin,
     Json(grant): Json<Grant>,
 ) -> Answer<Created> {
     let token = new_token();
-    gateway.client.order(GrantToken(TokenHash::of(&token), grant)).await?;
+    gateway.client.ask(&admin.order(GrantToken(TokenHash::of(&token), grant))).await?;
     Ok(Json(Created { token }))
 }
 
@@ -127,10 +131,10 @@ pub async fn create_token(
 #[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = 200, body = Revoked)))]
 pub async fn revoke_token(
     State(gateway): Via,
-    _: Admin,
+    admin: Admin,
     Path(name): Path<String>,
 ) -> Answer<Revoked> {
-    gateway.client.order(RevokeToken(name.clone())).await?;
+    gateway.client.ask(&admin.order(RevokeToken(name.clone()))).await?;
     gateway.client.refresh_view().await?;
     Ok(Json(Revoked { revoked: name }))
 }

@@ -6,7 +6,12 @@ use axum::{
     extract::FromRequestParts,
     http::{HeaderMap, StatusCode, header, request::Parts},
 };
-use protocol::{Grant, Role};
+use protocol::{
+    Call, Grant, Role,
+    catalog::{Edit, Once},
+    to_coordinator::{OnBehalf, Operator},
+};
+use telemetry::RequestContext;
 use wire::Ticket;
 
 use crate::{Gateway, problem::Problem};
@@ -17,6 +22,19 @@ pub type Admin = Bearer<{ Role::Admin as u8 }>;
 
 /// The bearer of a token with at least this role.
 pub struct Bearer<const ROLE: u8>(pub Grant);
+
+impl Admin {
+    /// Names this token and this request in a call, for the coordinator's log.
+    pub fn sign<C: Call>(self, call: C) -> OnBehalf<C> {
+        let request = RequestContext::current().map(|request| request.id().into());
+        OnBehalf(Operator { token: self.0.name, request }, call)
+    }
+
+    /// The same, for an order that is to be carried out once.
+    pub fn order<E: Edit>(self, order: E) -> OnBehalf<Once<E>> {
+        self.sign(Once::new(order))
+    }
+}
 
 impl<const ROLE: u8> FromRequestParts<Arc<Gateway>> for Bearer<ROLE> {
     type Rejection = Problem;

@@ -127,8 +127,10 @@ pub async fn retention(State(gateway): Via, _: Reader) -> Answer<Retention> {
 #[utoipa::path(patch, path = "/v1/retention", responses((status = 200, body = Retention)))]
 pub async fn change_retention(
     State(gateway): Via,
-    _: Admin,
+    admin: Admin,
     Json(change): Json<ChangeRetention>,
 ) -> Answer<Retention> {
-    Ok(Json(gateway.client.edit(change).await?))
+    Ok(Json(
+        gateway.client.call_patiently(&admin.order(change)).await?.map_err(client::Error::from)?,
+    ))
 }

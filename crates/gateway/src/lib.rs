@@ -8,6 +8,7 @@ mod holds;
 mod linger;
 mod metrics;
 mod openapi;
+mod probes;
 mod problem;
 mod range;
 mod requests;
@@ -17,7 +18,7 @@ mod traffic;
 
 use std::sync::Arc;
 
-use axum::{Json, Router, extract::State, http::StatusCode, middleware, routing::get};
+use axum::{Json, Router, extract::State, middleware, routing::get};
 use client::Client;
 use protocol::Secrets;
 pub use server::{Server, Tls};
@@ -85,8 +86,9 @@ impl Gateway {
 
     fn routes(self: &Arc<Self>) -> Router {
         let (routes, api) = OpenApiRouter::new()
-            .routes(routes!(healthy))
-            .routes(routes!(ready))
+            .routes(routes!(probes::healthy))
+            .routes(routes!(probes::ready))
+            .routes(routes!(probes::ready_for_reads))
             .routes(routes!(blobs::put, holds::list))
             .routes(routes!(blobs::put_as, blobs::get, holds::drop_hold))
             .routes(routes!(blobs::certificate))
@@ -117,20 +119,5 @@ impl Gateway {
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify))
             .with_state(self.clone())
-    }
-}
-
-/// See whether the gateway runs
-#[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, body = str)))]
-async fn healthy() -> &'static str {
-    "ok\n"
-}
-
-/// See whether it takes uploads
-#[utoipa::path(get, path = "/readyz", security(()), responses((status = 200, body = str)))]
-async fn ready(State(gateway): Via) -> Result<&'static str, Problem> {
-    match gateway.client.is_ready() {
-        true => Ok("ready\n"),
-        false => Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "it can't take uploads yet")),
     }
 }

@@ -8,6 +8,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use client::Service;
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -57,7 +58,9 @@ impl Gateway {
         self.meters.refused_uploads.register(registry);
         let client = self.client.clone();
         telemetry::register(registry, &self.network, move |sink| {
-            sink.gauge("ready", "Whether it takes uploads", u8::from(client.is_ready()).into());
+            let ready = |service| u8::from(client.check_ready(service).is_ok()).into();
+            sink.gauge("ready", "Whether it can save uploads", ready(Service::Uploads));
+            sink.gauge("ready_for_reads", "Whether it can serve reads", ready(Service::Reads));
         });
     }
 }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Access, Ack, Blob, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation, Lease,
-    Moment, NodeId, Session, Slice, StockDelta, Stripe, StripeSet, Tick, TokenHash, UploadId,
-    Volume, Witness,
+    Access, Ack, Blob, Call, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation,
+    Lease, Moment, NodeId, Purpose, Session, Slice, StockDelta, Stripe, StripeSet, Tick, TokenHash,
+    UploadId, Volume, Witness,
     call::calls,
     fleet::{Duties, Fleet, Profile, Readiness, Seat},
     report::{Forecast, Status},
@@ -187,6 +187,24 @@ pub struct GetStatus;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PlanEpoch;
+
+/// An operator's order, with who gave it, for the coordinator's log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OnBehalf<C>(pub Operator, pub C);
+
+impl<C: Call> Call for OnBehalf<C> {
+    const KIND: u8 = C::KIND + 128;
+    const PURPOSE: Purpose = C::PURPOSE;
+    type Reply = C::Reply;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operator {
+    /// Its name.
+    pub token: String,
+    /// The ID of the HTTP request.
+    pub request: Option<String>,
+}
 
 /// Starts a change, and answers with its epoch.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]

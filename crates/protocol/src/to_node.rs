@@ -21,6 +21,7 @@ calls! {
     8: Audit => Vec<Holding>, Scrub;
     9: Witness => (), Control;
     10: Across => Vec<Shard>, Download;
+    19: Ping => (), Control;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
 }
@@ -41,6 +42,10 @@ impl Put {
     /// How long a node that is alive may take to acknowledge. Then both ends give up.
     pub const WITHIN: Duration = Duration::from_secs(20);
 }
+
+/// Shows only that the node can be reached.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ping;
 
 /// Reads slivers for an editor.
 #[derive(Debug, Serialize, Deserialize)]

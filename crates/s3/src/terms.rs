@@ -40,10 +40,8 @@ impl From<Error> for S3Error {
         let Some(request) = RequestContext::current() else { return error };
         error.set_request_id(request.id());
         if *error.code() == S3ErrorCode::ServiceUnavailable {
-            let cause = match error.source().and_then(|source| source.downcast_ref()) {
-                Some(client::Error::Unavailable(cause, _)) => *cause,
-                _ => Cause::Other,
-            };
+            let source = error.source().and_then(|source| source.downcast_ref());
+            let cause = source.map_or(Cause::Other, client::Error::cause);
             let why = error.message().unwrap_or_default();
             request.refuse(cause, why);
             error.set_message(format!("{why} (cause: {})", cause.label()));

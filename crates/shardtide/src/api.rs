@@ -170,15 +170,16 @@ impl Gateway {
     }
 }
 
+/// The body of an error.
+#[derive(Deserialize)]
+pub struct Problem {
+    pub detail: String,
+    pub cause: Option<Cause>,
+    request_id: Option<String>,
+}
+
 /// Sends a request. Any answer but success is an error, with the gateway's own words.
 pub async fn send(request: RequestBuilder) -> Result<Response> {
-    #[derive(Deserialize)]
-    struct Problem {
-        detail: String,
-        cause: Option<Cause>,
-        request_id: Option<String>,
-    }
-
     let response = request.send().await.map_err(cut_off)?;
     let status = response.status();
     if status.is_success() {

@@ -8,7 +8,7 @@ use std::{
 use futures::{Stream, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Epoch, NodeId, Purpose, Refusal, Stripe, StripeSet, Volume,
+    Axis, Code, NodeId, Purpose, Refusal, Stripe, StripeSet, Volume,
     to_coordinator::{Describe, GetRoster, Joined},
 };
 use store::Sliver;
@@ -19,6 +19,7 @@ use super::{
     PAUSES,
     atlas::Atlas,
     intake::{Order, Turn},
+    log::Repair,
     wants::Wants,
 };
 use crate::{Node, rota::Rota};
@@ -44,7 +45,7 @@ pub struct Pass<'a> {
     pub node: &'a Node,
     me: NodeId,
     pub code: Code,
-    epoch: Epoch,
+    repair: &'a Repair,
     pub volume: Volume,
     /// How long earlier passes have got nowhere with this volume, beyond what congestion explains.
     pub stalled: Duration,
@@ -55,16 +56,10 @@ pub struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    pub fn new(
-        node: &'a Node,
-        joined: Joined,
-        epoch: Epoch,
-        volume: Volume,
-        stalled: Duration,
-    ) -> Self {
+    pub fn new(node: &'a Node, joined: Joined, repair: &'a Repair, stalled: Duration) -> Self {
         let (me, code, ends) = (joined.node, joined.code, Mutex::new(Instant::now() + PASS_FOR));
         let (upset, progressed) = Default::default();
-        Pass { node, me, code, epoch, volume, stalled, ends, upset, progressed }
+        Pass { node, me, code, repair, volume: repair.volume, stalled, ends, upset, progressed }
     }
 
     /// Returns whether it wrote anything.
@@ -132,7 +127,7 @@ impl<'a> Pass<'a> {
     }
 
     fn is_void(&self) -> bool {
-        self.upset.load(Relaxed) || self.node.standing.lock().duties.epoch != self.epoch
+        self.upset.load(Relaxed) || self.node.standing.lock().duties.epoch != self.repair.epoch
     }
 
     pub fn is_over(&self) -> bool {
@@ -186,7 +181,9 @@ impl<'a> Pass<'a> {
 
     pub async fn write(&self, slivers: Vec<Sliver>, purpose: Purpose) -> Result<(), Refusal> {
         if !slivers.is_empty() {
+            let bytes = slivers.iter().map(|sliver| sliver.bytes.len()).sum();
             self.node.write(slivers, purpose).await?;
+            self.repair.note_written(purpose, bytes);
             self.progressed.store(true, Relaxed);
         }
         Ok(())

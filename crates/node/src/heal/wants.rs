@@ -49,6 +49,10 @@ impl Wants {
         self.0.is_empty()
     }
 
+    pub fn slivers(&self) -> u64 {
+        self.0.values().map(StripeSet::len).sum()
+    }
+
     pub fn shards(&self) -> impl Iterator<Item = Shard> {
         self.0.keys().map(|&(_, shard)| shard)
     }

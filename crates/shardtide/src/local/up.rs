@@ -1,10 +1,14 @@
 //! Bringing a local cluster to where uploads work: for the first time, or again.
 
-use std::{collections::HashSet, path::Path};
+use std::{
+    collections::HashSet,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use protocol::{
-    Epoch, Grant, TokenHash,
+    Cause, Epoch, Grant, TokenHash,
     catalog::Once,
     report::{NodeState, Status},
     to_coordinator::{Advance, GetStatus, GrantToken},
@@ -16,9 +20,10 @@ use super::{
     launch::launch,
 };
 use crate::{
-    api,
+    api::{self, Api, Problem},
     coordinators::{Coordinators, LEDGER_PATIENCE},
     epoch,
+    failure::later,
     process::interruptible,
 };
 
@@ -69,11 +74,8 @@ pub async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
         coordinators.ask(&Advance { from: Some(Epoch(0)), ..Advance::default() }, PATIENCE).await?;
     }
     for gateway in folder.gateways() {
-        let api = folder.api(std::slice::from_ref(&gateway))?.patient(PATIENCE);
-        let ready = async |to: &api::Gateway| {
-            api::send(to.request(reqwest::Method::GET, "/readyz")).await.map(drop)
-        };
-        api.attempt(ready).await.with_context(|| format!("{gateway} isn't ready"))?;
+        let api = folder.api(std::slice::from_ref(&gateway))?;
+        await_ready(&api).await.with_context(|| format!("{gateway} isn't ready"))?;
     }
     if founding {
         return epoch::finish(&folder.api(&folder.gateways())?, Epoch(1)).await;
@@ -91,4 +93,25 @@ impl Coordinators {
         let grant = Once::new(GrantToken(TokenHash::of(&folder.token), admin));
         Ok(self.ask(&grant, PATIENCE).await??)
     }
+}
+
+/// A cluster that is full, or has lost many nodes, must come up too, or nobody could mend it.
+async fn await_ready(gateway: &Api) -> Result<()> {
+    /// Long enough to dial nodes that started after the gateway did.
+    const REDIAL: Duration = Duration::from_secs(10);
+
+    let began = Instant::now();
+    let ready = async |to: &api::Gateway| {
+        let answer = to.request(reqwest::Method::GET, "/readyz").send().await;
+        let answer = answer.map_err(api::cut_off)?;
+        if !answer.status().is_success() {
+            let Problem { detail, cause, .. } = answer.json().await.map_err(api::cut_off)?;
+            if cause == Some(Cause::Coordinator) || began.elapsed() < REDIAL {
+                return Err(later(detail));
+            }
+            eprintln!("Warning: uploads don't work yet: {detail}");
+        }
+        Ok(())
+    };
+    gateway.patient(PATIENCE).attempt(ready).await
 }

@@ -18,6 +18,7 @@ mod floods;
 mod full_disk;
 mod handoff;
 mod healing;
+mod logs;
 mod lost_bytes;
 mod lost_ledger;
 mod openapi;

@@ -1,11 +1,12 @@
 //! What a refused request is told, and what the gateway records of it.
 
-use std::fs;
+use std::{fs, thread};
 
+use protocol::report::NodeState;
 use reqwest::{Method, blocking::Response};
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, eventually, nodes, shell};
+use crate::harness::{Blob, Cluster, DEAD_AFTER, eventually, nodes, shell, wait_for};
 
 /// Checks that a 503 has an ID, which is in the log with its cause and its words. Gives those.
 #[track_caller]
@@ -95,4 +96,48 @@ fn a_download_that_is_cut_short_is_logged_with_the_reason() {
     assert!(answer.bytes().is_err());
     eventually("it is logged", || cluster.log("gateway-0").contains(&id));
     cluster.assert_logged("gateway-0", &[&id, "cut an answer short", "node-"]);
+}
+
+/// No upload or read is made meanwhile, as behind a load balancer.
+#[test]
+fn an_idle_gateway_is_ready_only_for_what_it_could_do_and_recovers_by_itself() {
+    let cluster = Cluster::up("");
+    let becomes = |path, cause: Option<&str>| {
+        wait_for(&format!("{path} says {cause:?}"), || {
+            let answer = cluster.anonymous(Method::GET, path).send().unwrap();
+            let problem: Value = answer.json().unwrap_or_default();
+            (problem["cause"].as_str() == cause).then(|| problem["detail"].to_string())
+        })
+    };
+    let status = |path| cluster.anonymous(Method::GET, path).send().unwrap().status();
+
+    cluster.kill(&nodes(0..1));
+    cluster.freeze(&nodes(1..2));
+    cluster.await_state(&nodes(0..2), NodeState::Dead);
+    thread::sleep(3 * DEAD_AFTER);
+    assert_eq!(status("/readyz"), 200, "f shards may fail");
+
+    cluster.freeze(&nodes(2..4));
+    eventually("it names them", || becomes("/readyz", Some("nodes")).contains("200 shards"));
+    assert!(becomes("/readyz", Some("nodes")).contains("node-3 (unreachable)"));
+    assert_eq!(status("/readyz/reads"), 200, "2f shards may fail");
+    assert_eq!(
+        ["ready ", "ready_for_reads"].map(|name| cluster.gauge("gateway", name, "")),
+        [0, 1]
+    );
+    cluster.kill(&nodes(4..5));
+    becomes("/readyz/reads", Some("nodes"));
+    cluster.thaw(&nodes(1..4));
+    becomes("/readyz", None);
+    becomes("/readyz/reads", None);
+
+    let coordinator = ["coordinator-0".into()];
+    cluster.freeze(&coordinator);
+    becomes("/readyz", Some("coordinator"));
+    assert_eq!(status("/healthz"), 200);
+    cluster.thaw(&coordinator);
+    becomes("/readyz", None);
+    cluster.put(&Blob::random(1000));
+    cluster.assert_logged("gateway-0", &["not ready", "cause=nodes", "node-0 (unreachable)"]);
+    assert!(!cluster.log("gateway-0").contains("/readyz"), "a balancer's checks aren't logged");
 }

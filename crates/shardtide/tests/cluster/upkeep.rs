@@ -205,10 +205,11 @@ fn the_alerts_fire_when_they_should_and_on_metrics_that_exist() {
     cluster.fill();
     cluster.replace(&nodes(0..1));
     cluster.begin_held_change();
-    let pages = cluster.metrics("coordinator") + &cluster.metrics("node-1");
+    let pages = ["coordinator", "gateway", "node-1"].map(|who| cluster.metrics(who)).concat();
     let rules = fs::read_to_string(Path::new(DEPLOY).join("alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for metric in words.filter(|word| word.starts_with("shardtide_")) {
-        assert!(pages.contains(&format!("\n{metric} ")), "nothing serves {metric}");
+        let served = [' ', '{'].iter().any(|next| pages.contains(&format!("\n{metric}{next}")));
+        assert!(served, "nothing serves {metric}");
     }
 }

@@ -1,0 +1,111 @@
+//! Whether this client could save or read a blob now.
+//!
+//! A load balancer sends nothing to a gateway that is not ready, so the answer must not depend on
+//! traffic. It comes from the session's renewals, and from pinging the nodes.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use parking_lot::Mutex;
+use protocol::{
+    Cause, NodeId,
+    fleet::{Fleet, Seat},
+    to_node::Ping,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::{Client, Error, Result, failures::NodeFailures};
+
+/// In each `dead_after` the nodes are judged this many times, and each is pinged once. With 4,000
+/// nodes and the default of 10 s, a gateway sends 400 pings a second.
+const STEPS: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Service {
+    Uploads,
+    Reads,
+}
+
+/// For each service, what the nodes were last found to stand in the way of.
+#[derive(Default)]
+pub struct Verdicts(Mutex<[Option<Error>; 2]>);
+
+impl Client {
+    /// Fails with what a request would run into.
+    pub fn check_ready(&self, service: Service) -> Result<()> {
+        self.view()?;
+        self.session.check_renewed()?;
+        if service == Service::Uploads && !self.session.has_numbers() {
+            return Err(Error::unavailable(Cause::Coordinator, "no stripe numbers are leased yet"));
+        }
+        self.verdicts.0.lock()[service as usize].clone().map_or(Ok(()), Err)
+    }
+
+    pub(crate) async fn watch_readiness(&self) {
+        let mut logged = Err(Cause::Coordinator);
+        for step in (0..STEPS).cycle() {
+            let mut pause = Duration::from_secs(1);
+            if let Ok(view) = self.view() {
+                self.check_nodes(&view.fleet, step);
+                pause = view.fleet.settings.dead_after / STEPS as u32;
+            }
+            let ready = self.check_ready(Service::Uploads);
+            let state = ready.as_ref().map_err(Error::cause).copied();
+            match ready {
+                _ if state == logged => {}
+                Ok(()) => tracing::info!("ready for uploads"),
+                Err(why) => tracing::warn!(cause = %why.cause().label(), "not ready: {why}"),
+            }
+            logged = state;
+            sleep(pause).await;
+        }
+    }
+
+    fn check_nodes(&self, fleet: &Fleet, step: usize) {
+        let mut in_use = vec![false; fleet.members.len()];
+        for node in fleet.volumes().flat_map(|v| fleet.seats(v)).flat_map(Seat::nodes) {
+            in_use[node.index()] = true;
+        }
+        let mut unreachable = BTreeSet::new();
+        for (node, member) in fleet.nodes().filter(|(node, _)| in_use[node.index()]) {
+            let peer = self.writing.peer(&member.profile.address);
+            if peer.is_down() {
+                unreachable.insert(node);
+            } else if node.index() % STEPS == step {
+                // Only a link with a call waiting notices that its peer has fallen silent.
+                let within = fleet.settings.dead_after;
+                host::spawn(async move { timeout(within, peer.call(&Ping)).await });
+            }
+        }
+        *self.verdicts.0.lock() = [Service::Uploads, Service::Reads]
+            .map(|service| judge(fleet, &unreachable, service).err());
+    }
+}
+
+/// A large blob has stripes in every volume, so every volume must have enough nodes. A node that
+/// the coordinators can't hear and this client can reach will do.
+fn judge(fleet: &Fleet, unreachable: &BTreeSet<NodeId>, service: Service) -> Result<()> {
+    let code = fleet.code;
+    let (may_fail, done) = match service {
+        Service::Uploads => (code.tolerance(), "written"),
+        Service::Reads => (code.shards() - code.rows(), "read"),
+    };
+    let fault = |seat: &Seat| match service {
+        Service::Uploads if unreachable.contains(&seat.holder) => Some("unreachable"),
+        Service::Uploads => fleet.member(seat.holder).stuck.then_some("its disk is stuck"),
+        Service::Reads => seat.nodes().all(|n| unreachable.contains(&n)).then_some("unreachable"),
+    };
+    for volume in fleet.volumes() {
+        let faults =
+            fleet.seats(volume).iter().filter_map(|seat| Some((seat.holder, fault(seat)?)));
+        let failed = faults.clone().count();
+        if failed > may_fail {
+            let mut failures = NodeFailures::default();
+            faults.for_each(|(node, why)| failures.note(node, why));
+            let outcome = format!(
+                "{failed} shards of volume {volume} can't be {done}, and at most {may_fail} may fail"
+            );
+            return Err(failures.into_error(fleet, outcome));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! Logging operators' orders: who gave each, what it was, and how it ended.
+
+use std::{fmt::Display, sync::Arc};
+
+use protocol::{
+    Call, Epoch, Refusal,
+    catalog::{Answer, ChangeRetention, Once},
+    to_coordinator::{
+        Advance, GrantToken, Maintain, OnBehalf, Operator, Retire, RevokeToken, SetRepairRate,
+    },
+};
+use wire::Routes;
+
+use crate::Coordinator;
+
+/// A week's leavers fit in a line, and the whole fleet would not.
+const NAMES_LOGGED: usize = 400;
+
+pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
+    let routes = route(routes, Coordinator::advance);
+    let routes = route(routes, Coordinator::retire);
+    let routes = route(routes, Coordinator::maintain);
+    let routes = route(routes, Coordinator::set_repair_rate);
+    let routes = route(routes, Coordinator::grant_token);
+    let routes = route(routes, Coordinator::revoke_token);
+    route(routes, Coordinator::edit::<ChangeRetention>)
+}
+
+/// An order comes from a gateway, on behalf of a token, or from a command that has the join secret.
+fn route<C, F>(
+    routes: Routes<Coordinator>,
+    obey: fn(Arc<Coordinator>, C) -> F,
+) -> Routes<Coordinator>
+where
+    C: Order,
+    C::Reply: Outcome,
+    F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+{
+    let audited = move |this, by: Option<Operator>, call: C| async move {
+        let order = call.describe();
+        let reply = obey(this, call).await;
+        let (by, request) = by.map(|by| (by.token, by.request)).unzip();
+        let (by, request) = (by.as_deref().unwrap_or("the join secret"), request.flatten());
+        // Two statements, so that retries of a refused order can't use up the other's lines.
+        match reply.as_ref().map_or_else(|why| Err(why.to_string()), Outcome::check) {
+            Ok(()) => tracing::info!(by, request, order, "carried out an order"),
+            Err(why) => tracing::warn!(by, request, order, why, "an order failed"),
+        }
+        reply
+    };
+    routes
+        .call(move |this, call: C| audited(this, None, call))
+        .call(move |this, OnBehalf(by, call): OnBehalf<C>| audited(this, Some(by), call))
+}
+
+trait Outcome {
+    fn check(&self) -> Result<(), String>;
+}
+
+impl Outcome for Epoch {
+    fn check(&self) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+impl<T> Outcome for Answer<T> {
+    fn check(&self) -> Result<(), String> {
+        self.as_ref().map(drop).map_err(ToString::to_string)
+    }
+}
+
+trait Order: Call {
+    /// Much as it would be typed, and with no secret.
+    fn describe(&self) -> String;
+}
+
+impl Order for Advance {
+    fn describe(&self) -> String {
+        let from = option("--from", self.from);
+        let (supersede, trust) = (self.supersede, self.trust_ledger);
+        let flags = [flag("--supersede", supersede), flag("--trust-ledger", trust)].concat();
+        format!("epoch advance{from}{flags}")
+    }
+}
+
+impl Order for Once<Retire> {
+    fn describe(&self) -> String {
+        format!("retire{} {}", flag("--undo", self.1.undo), list(&self.1.names))
+    }
+}
+
+impl Order for Once<Maintain> {
+    fn describe(&self) -> String {
+        match self.1.seconds {
+            0 => format!("maintenance --end {}", list(&self.1.names)),
+            seconds => format!("maintenance --for {seconds}s {}", list(&self.1.names)),
+        }
+    }
+}
+
+impl Order for Once<SetRepairRate> {
+    fn describe(&self) -> String {
+        format!("repair-rate {}", self.1.bytes_per_second)
+    }
+}
+
+impl Order for Once<GrantToken> {
+    fn describe(&self) -> String {
+        let GrantToken(_, grant) = &self.1;
+        format!("token create {} --role {}", grant.name, format!("{:?}", grant.role).to_lowercase())
+    }
+}
+
+impl Order for Once<RevokeToken> {
+    fn describe(&self) -> String {
+        format!("token revoke {}", self.1.0)
+    }
+}
+
+impl Order for Once<ChangeRetention> {
+    fn describe(&self) -> String {
+        let time = |name, seconds: Option<u64>| option(name, seconds.map(|s| format!("{s}s")));
+        let ChangeRetention { grace_seconds, abandon_seconds } = self.1;
+        format!(
+            "retention{}{}",
+            time("--grace", grace_seconds),
+            time("--abandon-after", abandon_seconds)
+        )
+    }
+}
+
+fn flag(name: &str, given: bool) -> String {
+    if given { format!(" {name}") } else { String::new() }
+}
+
+fn option(name: &str, value: Option<impl Display>) -> String {
+    value.map(|value| format!(" {name} {value}")).unwrap_or_default()
+}
+
+fn list(names: &[String]) -> String {
+    match names.split_at_checked(NAMES_LOGGED) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(" "), rest.len()),
+        _ => names.join(" "),
+    }
+}

@@ -1,0 +1,35 @@
+//! What load balancers and supervisors ask, without a token.
+
+use axum::{
+    extract::State,
+    response::{IntoResponse, Response},
+};
+use client::Service;
+
+use crate::{Gateway, Via, problem::Problem};
+
+/// See whether the gateway runs
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, body = str)))]
+pub async fn healthy() -> &'static str {
+    "ok\n"
+}
+
+/// See whether it can save uploads
+#[utoipa::path(get, path = "/readyz", security(()), responses((status = 200, body = str)))]
+pub async fn ready(State(gateway): Via) -> Response {
+    answer(&gateway, Service::Uploads)
+}
+
+/// See whether it can serve reads, which outlast uploads
+#[utoipa::path(get, path = "/readyz/reads", security(()), responses((status = 200, body = str)))]
+pub async fn ready_for_reads(State(gateway): Via) -> Response {
+    answer(&gateway, Service::Reads)
+}
+
+/// The client logs each change of the answer, so the answers are not logged.
+fn answer(gateway: &Gateway, service: Service) -> Response {
+    match gateway.client.check_ready(service) {
+        Ok(()) => "ready\n".into_response(),
+        Err(why) => Problem::from(why).into_unlogged_response(),
+    }
+}

@@ -1,0 +1,61 @@
+//! What the logs say of repairs and of operators' orders.
+
+use reqwest::Method;
+
+use crate::harness::{Blob, Cluster, SMALL, eventually, nodes};
+
+/// Adds up a field over the lines that have these words.
+fn total(log: &str, words: &str, field: &str) -> u64 {
+    let value = |line: &str| {
+        let (_, rest) = line.split_once(&format!(" {field}=")).unwrap();
+        rest.split(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    log.lines().filter(|line| line.contains(words)).map(value).sum()
+}
+
+#[test]
+fn a_handoff_logs_what_each_successor_lacked_and_what_it_copied_or_rebuilt() {
+    let cluster = Cluster::up("");
+    let blobs = [Blob::random(Blob::stripe() - 1000)];
+    cluster.put(&blobs[0]);
+    cluster.await_healed(&blobs);
+    for (leaver, crashes) in [(nodes(0..1), false), (nodes(1..2), true)] {
+        if crashes {
+            cluster.kill(&leaver);
+        }
+        let successor = &cluster.replace(&leaver)[0];
+        cluster.change();
+        cluster.await_healed(&blobs);
+        eventually("its end is logged", || cluster.log(successor).contains("complete=true"));
+        let log = cluster.log(successor);
+        assert_eq!(total(&log, "repair began", "slivers"), 2 * 50, "{log}");
+        let logged = ["copied_bytes", "rebuilt_bytes"].map(|f| total(&log, "repair ended", f));
+        let stored =
+            ["copy", "rebuild"].map(|p| cluster.count(successor, "sliver_written_bytes", p));
+        assert!(logged[usize::from(crashes)] > 0 && logged == stored, "{stored:?}\n{log}");
+    }
+}
+
+#[test]
+fn a_coordinator_logs_each_order_with_who_gave_it_and_how_it_ended() {
+    let cluster = Cluster::up(SMALL);
+    let token = cluster.run("token create ada --role admin").ok();
+    let logged = |words: &[&str]| cluster.assert_logged("coordinator-0", words);
+    logged(&["carried out", "the join secret", "epoch advance --from 0"]);
+    logged(&["carried out", "token create ada --role admin"]);
+    for order in [
+        "repair-rate 1000000",
+        "retention --grace 60s",
+        "maintenance --for 90s node-1",
+        "maintenance --end node-1",
+        "retire --undo node-1 node-2",
+        "epoch advance --from 1",
+    ] {
+        cluster.run(&format!("{order} --token {token}")).ok();
+        logged(&["carried out", r#"by="ada""#, order]);
+    }
+    let refused = cluster.request(Method::DELETE, "/v1/tokens/nobody").send().unwrap();
+    let id = refused.headers()["x-request-id"].to_str().unwrap();
+    logged(&["an order failed", id, "token revoke nobody", "why="]);
+    assert!(!cluster.log("coordinator-0").contains(token.trim()));
+}
