@@ -105,7 +105,7 @@ class Stage(Disks, Errands, Losses, Machines, Races, Restores, Strains, Unfinish
     def set_up(self, me="stage", flags=()):
         nodes, n, f = SHAPES[self.seed % len(SHAPES)]
         self.cluster.up("--nodes", nodes, "--shards", n, "--tolerate", f, "--gateways", 3, "--coordinators", 2,
-                        "--dead-after", "4s", "--repair-rate", REPAIR_RATE, *self.ledger.flags, *flags)
+                        "--dead-after", "4s", "--delete-after", "0s", "--repair-rate", REPAIR_RATE, *self.ledger.flags, *flags)
         grace = self.rng.choice([0, 0, 1])
         self.cluster.ask("retention", "--grace", f"{grace}s")
         roles = {name: "write" for name in HOLDERS} | {"reader": "read"}

@@ -6,7 +6,7 @@ use prometheus_client::registry::Registry;
 use protocol::report::NodeState;
 use telemetry::Sink;
 
-use crate::Coordinator;
+use crate::{Coordinator, space};
 
 impl Coordinator {
     pub fn register(self: &Arc<Self>, registry: &mut Registry) {
@@ -34,6 +34,7 @@ impl Coordinator {
         let states = fleet.members.iter().zip(fleet.shares()).map(|(m, share)| m.state(share));
         let dead = states.filter(|&state| state == NodeState::Dead).count();
         sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
+        space::measure(fleet, &census, sink);
         if let Some(change) = self.progress(&mirror, &census) {
             sink.gauge("change_elapsed_seconds", "Of the running change", change.elapsed_seconds);
             sink.gauge("change_left_seconds", "At the pace so far", change.left_seconds);

@@ -117,6 +117,7 @@ impl Coordinator {
             trusted: trust.covers(mirror.instance()),
             repair_rate: view.fleet.settings.repair_rate,
             heartbeat: view.fleet.settings.heartbeat(),
+            delete_after: view.fleet.settings.delete_after,
         })
     }
 

@@ -179,7 +179,12 @@ mod tests {
 
     /// Ten nodes of four shards each, just after node 0 was replaced by node 10 and node 11.
     fn changing() -> Fleet {
-        let settings = Settings { repair_rate: 1, dead_after: Duration::ZERO, auto_epoch: None };
+        let settings = Settings {
+            repair_rate: 1,
+            dead_after: Duration::ZERO,
+            delete_after: Duration::ZERO,
+            auto_epoch: None,
+        };
         let mut fleet = Fleet::new(ClusterId([0; 16]), Code::new(40, 8).unwrap(), settings);
         for name in (0..12).map(|node| node.to_string()) {
             fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 });

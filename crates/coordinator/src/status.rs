@@ -13,7 +13,7 @@ use protocol::{
 use crate::{
     Coordinator,
     census::Census,
-    operators,
+    operators, space,
     warnings::{self, names},
 };
 
@@ -29,6 +29,7 @@ impl Coordinator {
             (status, mirror.view().clone(), operators::slice_bytes(mirror))
         };
         let (mut status, view, slice_bytes) = self.current(look).await?;
+        status.warnings.splice(..0, space::warnings(&view.fleet, &census));
         status.warnings.extend(self.rehearsal.lock().await.warning(view, slice_bytes).await);
         Ok(status)
     }

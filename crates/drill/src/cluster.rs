@@ -53,7 +53,7 @@ impl Cluster {
         let flags = format!(
             "--detach --nodes {nodes} --shards {shards} --tolerate {tolerate} \
              --gateways {GATEWAYS} --coordinators {COORDINATORS} \
-             --repair-rate {}KB --dead-after {DEAD_AFTER:?}",
+             --repair-rate {}KB --dead-after {DEAD_AFTER:?} --delete-after 0s",
             repair_rate / 1000
         );
         let ledger = ledger.into_iter().flat_map(|url| ["--ledger", url]);

@@ -155,6 +155,7 @@ async fn found(dir: &TempDir) -> (Peer, Peer) {
         settings: Settings {
             repair_rate: 1 << 40,
             dead_after: Duration::from_secs(3600),
+            delete_after: Duration::ZERO,
             auto_epoch: None,
         },
     };

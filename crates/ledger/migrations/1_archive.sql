@@ -27,7 +27,8 @@ CREATE TABLE leases (
     session BIGINT,             -- NULL once closed
     live    BYTEA  NOT NULL,    -- a roaring bitmap of stripe numbers
     bytes   BIGINT NOT NULL,    -- what those stripes take on the nodes
-    tick    BIGINT NOT NULL     -- when this row last changed
+    tick    BIGINT NOT NULL,    -- when this row last changed
+    dropped BIGINT NOT NULL     -- how many stripes have been live and are no more
 );
 CREATE INDEX leases_by_tick ON leases (tick);
 CREATE INDEX open_leases ON leases (session) WHERE session IS NOT NULL;

@@ -30,9 +30,15 @@ pub struct Update {
 struct MirroredVolume {
     stock: Stock,
     bytes: u64,
-    /// When each block last changed, and its bytes.
-    blocks: BTreeMap<u32, (Tick, u64)>,
+    blocks: BTreeMap<u32, MirroredBlock>,
     by_tick: BTreeSet<(Tick, u32)>,
+}
+
+struct MirroredBlock {
+    /// When it last changed.
+    tick: Tick,
+    bytes: u64,
+    dropped: u16,
 }
 
 impl Mirror {
@@ -42,11 +48,13 @@ impl Mirror {
 
     pub(crate) fn apply(&mut self, Update { head, view, leases }: Update) {
         (self.head, self.view, self.updated) = (head, view, Instant::now());
-        for LeaseRow { lease, session, live, bytes, tick } in leases {
+        for LeaseRow { lease, session, live, bytes, tick, dropped } in leases {
             let volume = self.volumes.entry(lease.volume).or_default();
-            if let Some((old_tick, old_bytes)) = volume.blocks.insert(lease.block, (tick, bytes)) {
-                volume.by_tick.remove(&(old_tick, lease.block));
-                volume.bytes -= old_bytes;
+            if let Some(old) =
+                volume.blocks.insert(lease.block, MirroredBlock { tick, bytes, dropped })
+            {
+                volume.by_tick.remove(&(old.tick, lease.block));
+                volume.bytes -= old.bytes;
             }
             volume.by_tick.insert((tick, lease.block));
             volume.bytes += bytes;
@@ -108,6 +116,6 @@ impl Mirror {
         let mut changed =
             volume.by_tick.range((tick.next(), 0)..).map(|&(_, block)| block).peekable();
         changed.peek()?;
-        Some(volume.stock.delta(changed.collect()))
+        Some(volume.stock.delta(changed.collect(), |block| volume.blocks[&block].dropped))
     }
 }

@@ -6,9 +6,7 @@ use std::{
     time::Duration,
 };
 
-use protocol::{
-    Blob, CertifiedStripe, Lease, Refusal, StripeSet, Tick, fleet::Fleet, to_coordinator::View,
-};
+use protocol::{Blob, CertifiedStripe, Lease, Refusal, Tick, fleet::Fleet, to_coordinator::View};
 use sqlx::{query_as, query_scalar};
 
 use crate::{
@@ -114,8 +112,7 @@ impl Remains {
         closed.extend(stripes.keys().map(|&id| Lease::of(id)));
         closed.extend(txn.fleet().volumes().map(|volume| Lease { volume, block: last_block }));
         for lease in closed {
-            let row = LeaseRow { lease, session: None, live: StripeSet::new(), bytes: 0, tick };
-            txn.leases.insert(lease, (row, true));
+            txn.leases.insert(lease, (LeaseRow::empty(lease, None, tick), true));
         }
         for (owner, stripe) in stripes.into_values() {
             txn.add_stripe(owner, stripe).await?;

@@ -70,7 +70,7 @@ impl Txn {
     async fn strike_from_lease(&mut self, stripe: &Stripe) -> Result<()> {
         let (id, bytes) = (stripe.id, self.stored_len(stripe));
         self.change_lease(Lease::of(id), |row| {
-            row.live.remove(id.number);
+            row.dropped = row.dropped.saturating_add(row.live.remove(id.number).into());
             row.bytes -= bytes;
         })
         .await

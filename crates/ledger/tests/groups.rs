@@ -129,7 +129,12 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
 
 /// Takes the steps in transactions of so many, on an empty ledger.
 async fn answers(db: &Scratch, steps: &[Step], at_once: usize, facts: Vec<Fact>) -> Vec<String> {
-    let settings = Settings { repair_rate: 1, dead_after: Duration::MAX, auto_epoch: None };
+    let settings = Settings {
+        repair_rate: 1,
+        dead_after: Duration::MAX,
+        delete_after: Duration::ZERO,
+        auto_epoch: None,
+    };
     let fleet = Fleet::new(ClusterId([0; 16]), Code::new(4, 1).unwrap(), settings);
     let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
     let mut all = vec![];

@@ -51,7 +51,12 @@ impl Node {
     }
 
     /// `owed` is the slivers that each unready slice lacks.
-    pub(crate) fn vitals(&self, readiness: &Readiness, owed: Vec<u64>) -> Vitals {
+    pub(crate) fn vitals(
+        &self,
+        readiness: &Readiness,
+        owed: Vec<u64>,
+        forgotten_stripes: u64,
+    ) -> Vitals {
         let epoch = readiness.epoch;
         let stats = self.store.stats();
         let healed = [Purpose::Copy, Purpose::Rebuild].map(|purpose| stats.written_bytes(purpose));
@@ -61,6 +66,8 @@ impl Node {
         }
         Vitals {
             stored_bytes: stats.stored_bytes,
+            space: self.gc.space(),
+            forgotten_stripes,
             owed: readiness.unready.iter().copied().zip(owed).collect(),
             epoch,
             copied_bytes: healed[0] - before.1[0],
@@ -78,6 +85,15 @@ impl Node {
         sink.by_purpose("sliver_written_bytes", "Slivers newly stored", |p| stats.written_bytes(p));
         sink.gauge("stored_bytes", "Slivers on this node", stats.stored_bytes as f64);
         sink.gauge("capacity_bytes", "What this node may store", self.profile.capacity as f64);
+        if let Some(space) = self.gc.space() {
+            sink.gauge("free_bytes", "What this node could still store", space.free as f64);
+            sink.gauge("condemned_bytes", "Slivers waiting to be deleted", space.condemned as f64);
+            sink.gauge(
+                "low_on_space",
+                "Whether it deletes without the delay",
+                u8::from(space.is_low()).into(),
+            );
+        }
         sink.gauge("owed_slivers", "Slivers to fetch before it is ready", owed as f64);
         sink.gauge("stuck", "Whether writes fail or reads hang", u8::from(readiness.stuck).into());
         sink.gauge(

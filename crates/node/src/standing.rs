@@ -25,7 +25,12 @@ pub struct Standing {
     pub duties: Duties,
     pub stock: BTreeMap<Volume, Stock>,
     /// The ledger that gave them is known to be no backup. Until then, nothing may be deleted.
-    pub trusted: bool,
+    trusted: bool,
+    /// When they were asked for. They are no older than that.
+    pub asked: Option<Instant>,
+    pub delete_after: Duration,
+    /// Stripes that were live, and that the ledger has neither kept nor remembers dropping.
+    pub forgotten_stripes: u64,
     /// What was live when this epoch was first seen, and still is. Readiness is measured against
     /// it, so no amount of uploading adds to what a change waits for.
     pub owed: BTreeMap<Volume, StripeSet>,
@@ -43,7 +48,7 @@ pub struct Standing {
 
 impl Standing {
     /// Returns whether a new epoch has begun.
-    pub fn adopt(&mut self, orders: Orders) -> bool {
+    pub fn adopt(&mut self, orders: Orders, asked: Instant) -> bool {
         let volumes = orders.duties.volumes();
         self.stock.retain(|volume, _| volumes.contains(volume));
         for volume in volumes {
@@ -51,7 +56,16 @@ impl Standing {
         }
         for (volume, delta) in &orders.stock {
             let stock = self.stock.entry(*volume).or_default();
-            stock.apply(delta);
+            let stripes = stock.apply(delta);
+            if stripes > 0 {
+                self.forgotten_stripes += stripes;
+                tracing::error!(
+                    volume = volume.0,
+                    stripes,
+                    "the ledger has forgotten certified stripes, so this node deletes nothing \
+                     until it restarts; run `shardtide ledger rebuild`"
+                );
+            }
             if let Some(owed) = self.owed.get_mut(volume) {
                 *owed &= &stock.live;
             }
@@ -62,7 +76,27 @@ impl Standing {
                 self.stock.iter().map(|(&volume, stock)| (volume, stock.live.clone())).collect();
         }
         (self.tick, self.duties, self.trusted) = (orders.tick, orders.duties, orders.trusted);
+        (self.asked, self.delete_after) = (Some(asked), orders.delete_after);
         switched
+    }
+
+    /// A restored ledger's duties may lack a slice that this node took writes for before it
+    /// restarted. And before the first committee, or the first orders, there are none at all.
+    pub fn may_delete(&self) -> bool {
+        self.trusted && self.forgotten_stripes == 0 && self.duties.epoch > Epoch(0)
+    }
+
+    pub fn releases(&self, slice: Slice) -> bool {
+        self.duties.releases(slice, self.acknowledged)
+    }
+
+    /// Those of these stripes of a slice that the node no longer has to keep (rules 2 and 4).
+    pub fn condemned(&self, slice: Slice, held: &StripeSet) -> StripeSet {
+        match self.stock.get(&slice.volume) {
+            _ if self.releases(slice) => held.clone(),
+            Some(stock) => stock.garbage(held),
+            None => StripeSet::new(),
+        }
     }
 
     pub fn arrived(&mut self, id: StripeId) {

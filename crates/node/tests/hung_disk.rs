@@ -72,6 +72,10 @@ impl Disk for Gated<OsDisk> {
         self.inner.sync_names()
     }
 
+    fn available(&self) -> io::Result<u64> {
+        self.inner.available()
+    }
+
     fn capacity(&self) -> io::Result<u64> {
         self.inner.capacity()
     }

@@ -45,33 +45,53 @@ pub struct Stock {
 pub struct StockDelta {
     blocks: RoaringBitmap,
     stock: Stock,
+    /// For each of the blocks, how many stripes the ledger has ever dropped from it.
+    dropped: Vec<u16>,
 }
 
 impl Stock {
     /// Those of these stripes that are not live and never will be (rule 2). Since a lease never
     /// reopens, an old snapshot can only find too few.
     pub fn garbage(&self, held: &StripeSet) -> StripeSet {
-        let closed = |number: &u32| self.closed.contains(number / Lease::STRIPES);
-        (held - &self.live).into_iter().filter(closed).collect()
+        let mut garbage = held - &self.live;
+        // A block at a time, since days of garbage are millions of stripes.
+        let mut next = garbage.min();
+        while let Some(block) = next.map(|number| number / Lease::STRIPES) {
+            let numbers = numbers_of(block);
+            next = numbers.end().checked_add(1).and_then(|after| garbage.range(after..).next());
+            if !self.closed.contains(block) {
+                garbage.remove_range(numbers);
+            }
+        }
+        garbage
     }
 
     /// What brings an older stock up to this one, given the blocks that have changed since.
-    pub fn delta(&self, blocks: RoaringBitmap) -> StockDelta {
+    pub fn delta(&self, blocks: RoaringBitmap, dropped: impl Fn(u32) -> u16) -> StockDelta {
         let mut live = StripeSet::new();
         for block in &blocks {
             live.insert_range(numbers_of(block));
         }
         live &= &self.live;
         live.optimize();
-        StockDelta { stock: Stock { live, closed: &self.closed & &blocks }, blocks }
+        let dropped = blocks.iter().map(dropped).collect();
+        StockDelta { stock: Stock { live, closed: &self.closed & &blocks }, blocks, dropped }
     }
 
-    pub fn apply(&mut self, delta: &StockDelta) {
-        for block in &delta.blocks {
+    /// Returns how many more stripes have stopped being live than the ledger remembers dropping.
+    /// Any at all prove that it has gone back. Those of an aborted upload were either never live,
+    /// or were dropped like any others.
+    pub fn apply(&mut self, delta: &StockDelta) -> u64 {
+        let mut unexplained = 0;
+        for (block, &dropped) in delta.blocks.iter().zip(&delta.dropped) {
+            let was_live = self.live.range(numbers_of(block));
+            let gone = was_live.filter(|&number| !delta.stock.live.contains(number)).count();
+            unexplained += gone.saturating_sub(dropped.into()) as u64;
             self.live.remove_range(numbers_of(block));
         }
         self.live |= &delta.stock.live;
         self.closed |= &delta.stock.closed;
+        unexplained
     }
 }
 
@@ -82,14 +102,21 @@ mod tests {
     #[test]
     fn garbage_takes_a_closed_lease_and_a_stripe_that_is_not_live() {
         let stock = Stock { live: [1, 1025].into(), closed: [0].into() };
-        assert_eq!(stock.garbage(&[1, 2, 1025, 1026, 5000].into()), [2].into());
+        assert_eq!(stock.garbage(&[1, 2, 1025, 1026, 5000, u32::MAX].into()), [2].into());
     }
 
     #[test]
     fn a_delta_carries_drops_as_well_as_additions() {
         let mut old = Stock { live: [1, 2, 1025, 3000].into(), closed: [2].into() };
         let new = Stock { live: [2, 3, 3000].into(), closed: [1, 2].into() };
-        old.apply(&new.delta([0, 1].into()));
+        assert_eq!(old.apply(&new.delta([0, 1].into(), |_| 1)), 0);
         assert_eq!(old, new);
+    }
+
+    #[test]
+    fn drops_from_one_block_do_not_explain_what_has_gone_from_another() {
+        let mut old = Stock { live: [1, 1025, 1026, 1027].into(), closed: [].into() };
+        let new = Stock { live: [1028].into(), closed: [].into() };
+        assert_eq!(old.apply(&new.delta([0, 1].into(), |block| [500, 1][block as usize])), 2);
     }
 }

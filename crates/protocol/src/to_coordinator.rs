@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 
 use crate::{
     Access, Ack, Blob, Call, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation,
-    Lease, Moment, NodeId, Purpose, Session, Slice, StockDelta, Stripe, StripeSet, Tick, TokenHash,
-    UploadId, Volume, Witness,
+    Lease, Moment, NodeId, Purpose, Session, Slice, Space, StockDelta, Stripe, StripeSet, Tick,
+    TokenHash, UploadId, Volume, Witness,
     call::calls,
     fleet::{Duties, Fleet, Profile, Readiness, Seat},
     report::{Forecast, Status},
@@ -78,6 +78,9 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
     pub stored_bytes: u64,
+    pub space: Option<Space>,
+    /// Stripes that it saw live, and that the ledger has neither kept nor remembers dropping.
+    pub forgotten_stripes: u64,
     /// The slivers that each unready slice lacks. In order.
     pub owed: Vec<(Slice, u64)>,
     /// The epoch whose slices those are.
@@ -98,6 +101,7 @@ pub struct Orders {
     pub stock: Vec<(Volume, StockDelta)>,
     pub repair_rate: u64,
     pub heartbeat: Duration,
+    pub delete_after: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

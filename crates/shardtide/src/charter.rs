@@ -37,7 +37,14 @@ pub struct Upkeep {
     /// The silence after which a node counts as gone
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
     pub dead_after: Duration,
+    /// How long nodes keep what is deleted or handed over, in case the ledger has gone back
+    /// [default: 3d; in a local cluster, --dead-after]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub delete_after: Option<Duration>,
 }
+
+/// A long weekend.
+const DELETE_AFTER: Duration = Duration::from_secs(3 * 24 * 3600);
 
 fn bytes(text: &str) -> Result<u64, String> {
     text.parse::<ByteSize>().map(|size| size.0)
@@ -45,8 +52,9 @@ fn bytes(text: &str) -> Result<u64, String> {
 
 impl Upkeep {
     pub fn check(self, Schedule(auto_epoch): Schedule) -> Result<Settings> {
-        let Upkeep { repair_rate, dead_after } = self;
-        let settings = Settings { repair_rate, dead_after, auto_epoch };
+        let Upkeep { repair_rate, dead_after, delete_after } = self;
+        let delete_after = delete_after.unwrap_or(DELETE_AFTER);
+        let settings = Settings { repair_rate, dead_after, delete_after, auto_epoch };
         if repair_rate == 0 {
             return Err(usage("with a repair rate of 0 nothing would ever heal"));
         }

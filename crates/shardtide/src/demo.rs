@@ -38,7 +38,8 @@ const LEAVING: [&str; 2] = ["node-0", "node-1"];
 pub async fn run() -> Result<()> {
     let dir = tempfile::Builder::new().prefix("shardtide-demo-").tempdir()?;
     let mut shape = Shape::default();
-    shape.charter.upkeep = Upkeep { repair_rate: REPAIR_RATE, dead_after: Duration::from_secs(3) };
+    shape.charter.upkeep =
+        Upkeep { repair_rate: REPAIR_RATE, dead_after: Duration::from_secs(3), delete_after: None };
 
     println!("1. Starting 20 storage nodes, a coordinator and a gateway, each its own process.");
     let (folder, status) = local::up(dir.path(), &shape).await?;

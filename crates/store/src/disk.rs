@@ -19,6 +19,8 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_names(&self) -> io::Result<()>;
     /// The size of the file system.
     fn capacity(&self) -> io::Result<u64>;
+    /// How much more of it we may use. It doesn't wait for the disk.
+    fn available(&self) -> io::Result<u64>;
 }
 
 pub trait File: Send + Sync {

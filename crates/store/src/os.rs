@@ -77,6 +77,11 @@ impl Disk for OsDisk {
         let system = rustix::fs::statvfs(&self.path)?;
         Ok(system.f_blocks * system.f_frsize)
     }
+
+    fn available(&self) -> io::Result<u64> {
+        let system = rustix::fs::statvfs(&self.path)?;
+        Ok(system.f_bavail * system.f_frsize)
+    }
 }
 
 struct OsFile {

@@ -61,7 +61,12 @@ pub struct Bench {
 impl Bench {
     pub async fn start(url: &str) -> Result<Bench> {
         let (secrets, dead_after) = (Secrets::from(SECRET), Duration::from_secs(3600));
-        let settings = Settings { repair_rate: 50_000_000, dead_after, auto_epoch: None };
+        let settings = Settings {
+            repair_rate: 50_000_000,
+            dead_after,
+            delete_after: Duration::ZERO,
+            auto_epoch: None,
+        };
         let config = Config { ledger: url.into(), code: Code::new(1000, 100)?, settings };
         let coordinator = Coordinator::open(config, &secrets, Network::new(&secrets)).await?;
         let (listener, stop) = (TcpListener::bind("127.0.0.1:0").await?, CancellationToken::new());

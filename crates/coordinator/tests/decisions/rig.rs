@@ -58,7 +58,12 @@ impl Desk {
 
     pub async fn open_at(ledger: String, dead_after: Duration) -> Desk {
         let secrets = Secrets::from(SECRET);
-        let settings = Settings { repair_rate: 1 << 20, dead_after, auto_epoch: None };
+        let settings = Settings {
+            repair_rate: 1 << 20,
+            dead_after,
+            delete_after: Duration::ZERO,
+            auto_epoch: None,
+        };
         let config = Config { ledger, code: Code::new(NODES, 2).unwrap(), settings };
         let opened = Coordinator::open(config, &secrets, Network::new(&secrets)).await.unwrap();
         Desk::run(opened).await

@@ -193,7 +193,7 @@ async fn a_certificate_asks_for_witnesses_only_of_its_own_blob(db: &Scratch) {
 async fn garbage(desk: &Desk, gateway: &Gateway) -> StripeSet {
     let orders = desk.heartbeat(desk.join(0, None).await.unwrap()).await.unwrap().unwrap();
     let mut stock = Stock::default();
-    orders.stock.iter().for_each(|(_, delta)| stock.apply(delta));
+    orders.stock.iter().for_each(|(_, delta)| assert_eq!(stock.apply(delta), 0));
     stock.garbage(&gateway.numbers(&[0, 1, 2, 3]))
 }
 

@@ -30,7 +30,12 @@ pub async fn start_coordinator(
     let config = coordinator::Config {
         ledger: format!("sqlite://{}/ledger", dir.display()),
         code: Code::new(4, 1).unwrap(),
-        settings: Settings { repair_rate: 1 << 30, dead_after, auto_epoch: None },
+        settings: Settings {
+            repair_rate: 1 << 30,
+            dead_after,
+            delete_after: Duration::ZERO,
+            auto_epoch: None,
+        },
     };
     let (address, listener) = listen().await;
     let coordinator = Coordinator::open(config, &SECRET.into(), network.clone()).await.unwrap();

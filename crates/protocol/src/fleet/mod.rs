@@ -49,6 +49,8 @@ pub struct Settings {
     pub repair_rate: u64,
     /// The silence after which a node counts as gone.
     pub dead_after: Duration,
+    /// How long a node keeps what the ledger has condemned, in case the ledger has gone back.
+    pub delete_after: Duration,
     /// How often changes start by themselves, if they do.
     pub auto_epoch: Option<Duration>,
 }

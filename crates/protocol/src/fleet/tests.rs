@@ -22,6 +22,7 @@ fn formed() -> Fleet {
     let settings = Settings {
         repair_rate: 1000,
         dead_after: Duration::from_secs(10),
+        delete_after: Duration::ZERO,
         auto_epoch: Some(Duration::from_secs(1000)),
     };
     let mut fleet = Fleet::new(ClusterId([0; 16]), Code::new(20, 4).unwrap(), settings);

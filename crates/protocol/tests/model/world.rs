@@ -97,7 +97,12 @@ pub struct World {
 
 impl World {
     pub fn new(first: Committee, laggard: NodeId) -> World {
-        let settings = Settings { repair_rate: 1, dead_after: LATE, auto_epoch: None };
+        let settings = Settings {
+            repair_rate: 1,
+            dead_after: LATE,
+            delete_after: Duration::ZERO,
+            auto_epoch: None,
+        };
         let mut world = World {
             fleet: Arc::new(Fleet::new(ClusterId([0; 16]), Code::new(4, 1).unwrap(), settings)),
             books: Books::default(),

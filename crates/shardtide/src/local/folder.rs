@@ -224,6 +224,7 @@ impl Folder {
                 set("tolerate", &charter.tolerate);
                 set("repair-rate", &charter.upkeep.repair_rate);
                 set("dead-after", &humantime::format_duration(charter.upkeep.dead_after));
+                set("delete-after", &humantime::format_duration(self.shape().delete_after()));
                 set("auto-epoch", auto_epoch);
             }
             Role::Gateway => {

@@ -95,6 +95,12 @@ pub struct Shape {
     auto_epoch: Schedule,
 }
 
+impl Shape {
+    fn delete_after(&self) -> Duration {
+        self.charter.upkeep.delete_after.unwrap_or(self.charter.upkeep.dead_after)
+    }
+}
+
 impl Default for Shape {
     fn default() -> Shape {
         Shape::parse_from(["up"])

@@ -33,7 +33,8 @@ pub async fn rebuild_ledger(dir: &Path, abandon_fragments: bool) -> Result<Repor
     timeout(PATIENCE, listening).await.ok();
 
     fs::create_dir_all(folder.dir.join("ledger"))?;
-    let settings = folder.shape().charter.upkeep.check(folder.shape().auto_epoch)?;
+    let mut settings = folder.shape().charter.upkeep.check(folder.shape().auto_epoch)?;
+    settings.delete_after = folder.shape().delete_after();
     let config = Config { ledger: folder.ledger(), nodes, settings, abandon_fragments };
     let report = rebuild(config, &secret::read(&folder.secret_file())?).await?;
     bring_up(&mut folder, false).await?;

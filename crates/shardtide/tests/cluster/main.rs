@@ -11,6 +11,7 @@ mod by_hand;
 mod clients;
 mod congestion;
 mod console;
+mod delayed_deletion;
 mod deletion;
 mod failover;
 mod failures;

@@ -212,6 +212,11 @@ impl Disk for MemoryDisk {
     fn capacity(&self) -> io::Result<u64> {
         Ok((self.state().room as u64).saturating_mul(BLOCK))
     }
+
+    fn available(&self) -> io::Result<u64> {
+        let state = self.state();
+        Ok((state.room.saturating_sub(state.blocks_used()) as u64).saturating_mul(BLOCK))
+    }
 }
 
 struct MemoryFile {

@@ -111,7 +111,11 @@ impl Cluster {
         let mut cluster = Cluster::unstarted();
         (cluster._postgres, cluster._turn) = (postgres, Some(turn));
         let dead_after = DEAD_AFTER.as_secs();
-        cluster.local(&format!("up --detach --dead-after {dead_after}s {ledger} {flags}")).ok();
+        // A delay would hide a wrong deletion from a test that looks for one.
+        let delay = if flags.contains("--delete-after") { "" } else { "--delete-after 0s" };
+        cluster
+            .local(&format!("up --detach --dead-after {dead_after}s {delay} {ledger} {flags}"))
+            .ok();
         cluster
     }
 

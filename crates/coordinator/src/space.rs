@@ -1,0 +1,55 @@
+//! What the nodes say of their disks, for operators.
+
+use protocol::{NodeId, Space, fleet::Fleet, to_coordinator::Vitals};
+use telemetry::Sink;
+
+use crate::{census::Census, warnings::names};
+
+/// The living nodes whose last heartbeat was like this.
+fn nodes_with(fleet: &Fleet, census: &Census, like: impl Fn(&Vitals) -> bool) -> Vec<NodeId> {
+    let heard = fleet.nodes().zip(census.iter());
+    let chosen = heard.filter(|((_, member), seen)| !member.is_dead() && like(&seen.vitals));
+    chosen.map(|((node, _), _)| node).collect()
+}
+
+fn is_low(vitals: &Vitals) -> bool {
+    vitals.space.is_some_and(Space::is_low)
+}
+
+/// The most stripes that any node has seen the ledger forget.
+fn forgotten_stripes(census: &Census) -> u64 {
+    census.iter().map(|seen| seen.vitals.forgotten_stripes).max().unwrap_or(0)
+}
+
+pub fn warnings(fleet: &Fleet, census: &Census) -> Vec<String> {
+    let mut warnings = vec![];
+    let witnesses = nodes_with(fleet, census, |vitals| vitals.forgotten_stripes > 0);
+    if !witnesses.is_empty() {
+        warnings.push(format!(
+            "The ledger has gone back: it doesn't remember dropping {} or more stripes that were \
+             certified, according to {}. Stop the coordinators and run `shardtide ledger rebuild`, \
+             before other nodes delete those stripes.",
+            forgotten_stripes(census),
+            names(fleet, &witnesses)
+        ));
+    }
+    let low = nodes_with(fleet, census, is_low);
+    if !low.is_empty() {
+        warnings.push(format!(
+            "Under {:.0}% is free on {}, so garbage there is deleted without the delay. Add nodes.",
+            100.0 * Space::LOW,
+            names(fleet, &low)
+        ));
+    }
+    warnings
+}
+
+pub fn measure(fleet: &Fleet, census: &Census, sink: &mut Sink) {
+    let low = nodes_with(fleet, census, is_low).len();
+    sink.gauge("nodes_low_on_space", "Nodes that delete without the delay", low as f64);
+    sink.gauge(
+        "forgotten_stripes",
+        "Certified stripes that the ledger has lost, at least",
+        forgotten_stripes(census) as f64,
+    );
+}

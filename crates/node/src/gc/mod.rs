@@ -1,0 +1,201 @@
+//! Garbage collection: giving back the space of dropped stripes and of released slices.
+//!
+//! Only the ledger's word condemns a sliver (rules 2, 4 and 6), and it is deleted only if the
+//! ledger still says so after the cluster's delay. That is the time that operators have to notice
+//! a ledger that has gone back. Nothing is written down, so a restart begins the wait again.
+
+mod queue;
+
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use protocol::{Axis, Slice, Space, Witness, to_coordinator::Joined};
+use store::Store;
+use tokio::{
+    task::yield_now,
+    time::{Instant, sleep},
+};
+
+use self::queue::{Queue, Slivers};
+use crate::{background, follow::witness, serve::unblock, standing::Standing};
+
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+
+/// Slivers removed in one step, and the pause after it, so that deleting never starves the disk.
+const STEP: usize = 8192;
+const STEP_PAUSE: Duration = Duration::from_millis(10);
+
+/// A scan reads every bitmap in the store, so a full disk is scanned only about once a minute.
+const STRIPES_SCANNED_A_SECOND: u64 = 10_000_000;
+
+/// Free space below this is of no use: a disk that refuses writes often has a few blocks left.
+const UNUSABLE_BYTES: u64 = 256 << 10;
+
+pub struct GarbageCollector {
+    store: Store,
+    capacity: u64,
+    /// An estimate, as of the last scan.
+    condemned_bytes: AtomicU64,
+}
+
+/// Keeps the log to a line or two for each scan.
+#[derive(Default)]
+struct Log {
+    released: BTreeSet<Slice>,
+    deleted: Deleted,
+}
+
+/// Counts of slivers.
+#[derive(Default)]
+struct Deleted {
+    garbage: u64,
+    released: u64,
+    early: bool,
+}
+
+impl GarbageCollector {
+    pub fn new(store: Store, capacity: u64) -> GarbageCollector {
+        GarbageCollector { store, capacity, condemned_bytes: AtomicU64::new(0) }
+    }
+
+    /// `None` if the file system doesn't say.
+    pub fn space(&self) -> Option<Space> {
+        let stored = self.store.stats().stored_bytes;
+        let available = self.store.available().ok()?.saturating_sub(UNUSABLE_BYTES);
+        Some(Space {
+            stored,
+            condemned: self.condemned_bytes.load(Relaxed).min(stored),
+            free: available.min(self.capacity.saturating_sub(stored)),
+        })
+    }
+
+    pub async fn run(&self, standing: &Mutex<Standing>, joined: Joined) {
+        let (mut queue, mut scan_due) = (Queue::default(), Instant::now());
+        let mut log = Log::default();
+        loop {
+            if Instant::now() >= scan_due {
+                let stripes = self.scan(standing, &mut queue, &mut log).await;
+                scan_due =
+                    Instant::now() + IDLE_PAUSE * (1 + stripes / STRIPES_SCANNED_A_SECOND) as u32;
+            }
+            let Some((slivers, seen)) =
+                self.next_step(standing, joined, &mut queue, &mut log.deleted)
+            else {
+                sleep(IDLE_PAUSE).await;
+                continue;
+            };
+            let outcome = self.remove(slivers, seen).await;
+            standing.lock().dropping.clear();
+            if let Err(error) = &outcome {
+                tracing::warn!("can't remove garbage: {error}");
+                log.deleted = Deleted::default();
+            }
+            sleep(if outcome.is_ok() { STEP_PAUSE } else { IDLE_PAUSE }).await;
+        }
+    }
+
+    /// Brings the queue up to date with the current view. Returns how many stripes it looked at.
+    async fn scan(&self, standing: &Mutex<Standing>, queue: &mut Queue, log: &mut Log) -> u64 {
+        let (mut stripes, mut bytes) = (0, 0);
+        let (mut condemned, mut released) = (Slivers::new(), BTreeSet::new());
+        for slice in self.store.slices() {
+            let [primaries, secondaries] = Axis::BOTH.map(|axis| self.store.held(slice, axis));
+            let held = primaries | secondaries;
+            stripes += held.len();
+            let numbers = {
+                let standing = standing.lock();
+                if !standing.may_delete() {
+                    return stripes;
+                }
+                released.extend(standing.releases(slice).then_some(slice));
+                standing.condemned(slice, &held)
+            };
+            if !numbers.is_empty() {
+                let share = numbers.len() as f64 / held.len() as f64;
+                bytes += (share * self.store.slice_bytes(slice) as f64) as u64;
+                condemned.insert(slice, numbers);
+            }
+            if held.len() > STEP as u64 {
+                yield_now().await;
+            }
+        }
+        self.condemned_bytes.store(bytes, Relaxed);
+
+        let (now, delay) = (Instant::now(), standing.lock().delete_after);
+        log.scanned(released, delay);
+        let mut updated = std::mem::take(queue);
+        if !condemned.is_empty() {
+            *queue = background::run(move || {
+                updated.update(condemned, now, delay);
+                updated
+            })
+            .await;
+        }
+        stripes
+    }
+
+    /// Chooses the next slivers to go, and marks the released slices among them as dropping. Also
+    /// gives the ledger's position as of the view that condemns them.
+    fn next_step(
+        &self,
+        standing: &Mutex<Standing>,
+        joined: Joined,
+        queue: &mut Queue,
+        deleted: &mut Deleted,
+    ) -> Option<(Slivers, Witness)> {
+        let since = queue.oldest()?;
+        let is_low = self.space().is_some_and(Space::is_low);
+        let mut standing = standing.lock();
+        let is_due = queue::is_due(since, standing.asked?, standing.delete_after);
+        if !standing.may_delete() || !(is_due || is_low) {
+            return None;
+        }
+        deleted.early |= !is_due;
+        let mut slivers = queue.take(STEP);
+        for (&slice, numbers) in &mut slivers {
+            // The view may have changed since the scan.
+            *numbers = standing.condemned(slice, numbers);
+            if standing.releases(slice) {
+                standing.dropping.insert(slice);
+                deleted.released += numbers.len();
+            } else {
+                deleted.garbage += numbers.len();
+            }
+        }
+        Some((slivers, witness(joined, standing.duties.epoch, standing.tick)))
+    }
+
+    async fn remove(&self, slivers: Slivers, seen: Witness) -> Result<(), store::Error> {
+        // So that no older ledger can later be believed about what is gone. A disk too full for
+        // that is one that needs the space.
+        let store = self.store.clone();
+        unblock(move || store.record_witness(seen)).await.ok();
+        let removals =
+            slivers.into_iter().map(|(slice, numbers)| self.store.remove(slice, numbers));
+        join_all(removals).await.into_iter().collect()
+    }
+}
+
+impl Log {
+    fn scanned(&mut self, released: BTreeSet<Slice>, delay: Duration) {
+        let slices = released.difference(&self.released).count();
+        if slices > 0 {
+            tracing::info!(slices, ?delay, "slices are released, and go after the delay");
+        }
+        self.released = released;
+        match std::mem::take(&mut self.deleted) {
+            Deleted { garbage: 0, released: 0, .. } => {}
+            Deleted { garbage, released, early: false } => {
+                tracing::info!(garbage, released, "deleted slivers");
+            }
+            Deleted { garbage, released, early: true } => {
+                tracing::warn!(garbage, released, "deleted slivers early, since space is low");
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The slivers that the ledger condemns, in the order in which it began to.
+//!
+//! An old view would take as much memory as the live sets. This keeps only what old views
+//! condemned of what is on the disk, each sliver once.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use protocol::{Slice, StripeSet};
+use tokio::time::Instant;
+
+/// The delay spans this many batches, so a sliver waits at most an eighth too long.
+const BATCHES: u32 = 8;
+
+/// Stripe numbers, by slice.
+pub type Slivers = BTreeMap<Slice, StripeSet>;
+
+#[derive(Default)]
+pub struct Queue {
+    /// Oldest first. None is empty, nor is any set in one.
+    batches: VecDeque<Batch>,
+}
+
+struct Batch {
+    opened: Instant,
+    /// When the last of its slivers was added. Every scan since has condemned them all.
+    since: Instant,
+    slivers: Slivers,
+}
+
+/// Whether slivers that were condemned at `since` have waited long enough, if a view that was
+/// asked for at `asked` condemns them too. It is not the present time that counts: a node that
+/// has lost the ledger, perhaps because it is being rebuilt, must not act on its last view.
+pub fn is_due(since: Instant, asked: Instant, delay: Duration) -> bool {
+    asked.checked_duration_since(since).is_some_and(|waited| waited >= delay)
+}
+
+impl Queue {
+    /// Takes in all that is condemned now. Whatever is not among it leaves the queue, and would
+    /// have to wait again.
+    pub fn update(&mut self, mut condemned: Slivers, now: Instant, delay: Duration) {
+        for (&slice, waiting) in self.batches.iter_mut().flat_map(|batch| &mut batch.slivers) {
+            let unqueued = condemned.entry(slice).or_default();
+            *waiting &= &*unqueued;
+            *unqueued -= &*waiting;
+        }
+        self.prune();
+        for (slice, new) in condemned.into_iter().filter(|(_, new)| !new.is_empty()) {
+            if self.batches.back().is_none_or(|last| now - last.opened > delay / BATCHES) {
+                self.batches.push_back(Batch { opened: now, since: now, slivers: Slivers::new() });
+            }
+            let last = self.batches.back_mut().expect("just made");
+            last.since = now;
+            *last.slivers.entry(slice).or_default() |= new;
+        }
+    }
+
+    /// Since when the slivers that [`Queue::take`] would give have been condemned.
+    pub fn oldest(&self) -> Option<Instant> {
+        self.batches.front().map(|batch| batch.since)
+    }
+
+    /// Takes about `most` slivers of the oldest batch: the same stripes of every slice, since
+    /// those share blocks on the disk.
+    pub fn take(&mut self, most: usize) -> Slivers {
+        let Some(Batch { slivers, .. }) = self.batches.front_mut() else { return Slivers::new() };
+        let each = most.div_ceil(slivers.len());
+        let taken = slivers.iter_mut().map(|(&slice, numbers)| {
+            let first: StripeSet = numbers.iter().take(each).collect();
+            *numbers -= &first;
+            (slice, first)
+        });
+        let taken = taken.collect();
+        self.prune();
+        taken
+    }
+
+    fn prune(&mut self) {
+        self.batches.retain_mut(|batch| {
+            batch.slivers.retain(|_, numbers| !numbers.is_empty());
+            !batch.slivers.is_empty()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Shard, Volume};
+
+    use super::*;
+
+    const SLICE: Slice = Slice { volume: Volume(0), shard: Shard(0) };
+    const DELAY: Duration = Duration::from_secs(80);
+
+    /// What is due by a view from `asked`, after scans that each found some stripes condemned.
+    fn due(scans: &[(u64, &[u32])], asked: u64) -> Vec<u32> {
+        let (mut queue, start) = (Queue::default(), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        for &(seconds, condemned) in scans {
+            queue.update([(SLICE, condemned.iter().collect())].into(), at(seconds), DELAY);
+        }
+        let mut due = vec![];
+        while queue.oldest().is_some_and(|since| is_due(since, at(asked), DELAY)) {
+            due.extend(&queue.take(1)[&SLICE]);
+        }
+        due
+    }
+
+    #[test]
+    fn a_sliver_goes_once_views_that_are_the_delay_apart_and_all_between_condemn_it() {
+        assert_eq!(due(&[(0, &[1, 2])], 79), [0; 0]);
+        assert_eq!(due(&[(0, &[1, 2])], 80), [1, 2]);
+        // A later one has its own wait, and holds up none that are older by over an eighth.
+        assert_eq!(due(&[(0, &[2]), (11, &[1, 2])], 90), [2]);
+        assert_eq!(due(&[(0, &[2]), (11, &[1, 2])], 91), [2, 1]);
+        assert_eq!(due(&[(0, &[2]), (10, &[1, 2])], 89), [0; 0]);
+        // A slice that has come back and been released again.
+        assert_eq!(due(&[(0, &[1]), (20, &[]), (40, &[1, 2])], 119), [0; 0]);
+        assert_eq!(due(&[(0, &[1, 2]), (20, &[2])], 500), [2]);
+        // Scans go on while the ledger is away, but the view gets no newer.
+        assert_eq!(due(&[(5, &[1]), (500, &[1])], 0), [0; 0]);
+    }
+
+    #[test]
+    fn steady_deletion_keeps_few_batches_and_none_waits_for_long() {
+        let (mut queue, start) = (Queue::default(), Instant::now());
+        let mut condemned = StripeSet::new();
+        for second in 0..1000 {
+            let now = start + Duration::from_secs(second.into());
+            condemned.insert(second);
+            queue.update([(SLICE, condemned.clone())].into(), now, DELAY);
+            while queue.oldest().is_some_and(|since| is_due(since, now, DELAY)) {
+                let gone = &queue.take(4)[&SLICE];
+                assert!(gone.iter().all(|since| (80..=90).contains(&(second - since))));
+                condemned -= gone;
+            }
+            assert!(queue.batches.len() <= 9 && condemned.len() <= 91);
+        }
+    }
+}
