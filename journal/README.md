@@ -14,6 +14,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [scrub](scrub.md): checking a disk in the order of its log, without trusting the log to be whole.
 - [sick-disks](sick-disks.md): a disk that fills with the logs on it, one that hangs on reads, and the space behind a lost index.
 - [transport](transport.md): plain frames over TLS, and what a call, a byte and a connection cost.
+- [floods](floods.md): one rule for connections that never authenticate, and the memory of unfinished S3 requests.
 
 **Changing the fleet**
 

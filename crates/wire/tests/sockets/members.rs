@@ -1,11 +1,16 @@
 //! Who may call, and whom.
 
+use std::time::Duration;
+
+use futures::future::join_all;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use protocol::Secret;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::{sleep, timeout},
 };
-use wire::{Error, Network};
+use wire::{Admission, Error, Network, Peer};
 
 use crate::rig::*;
 
@@ -53,4 +58,36 @@ async fn strangers_who_send_garbage_or_nothing_are_dropped_and_keep_nobody_out()
     for mut stranger in strangers {
         let _ = soon(stranger.read_to_end(&mut Vec::new())).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn more_strangers_than_there_is_room_for_keep_out_neither_a_member_nor_a_fleet() {
+    let most_files = getrlimit(Resource::RLIMIT_NOFILE).unwrap().1;
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
+    let server = Server::start().await;
+    let mut strangers = Vec::new();
+    for _ in 0..Admission::MOST + 100 {
+        strangers.push(TcpStream::connect(&server.address).await.unwrap());
+    }
+    assert_eq!(member().peer(&server.address).call(&Echo(1)).await, Ok(1));
+    assert!(matches!(soon(strangers[0].read(&mut [0])).await, Ok(0)));
+
+    let fleet: Vec<_> = (0..4000).map(|_| member().peer(&server.address)).collect();
+    let join = async |peer: &Peer| {
+        while peer.call(&Echo(1)).await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    soon(join_all(fleet.iter().map(join))).await;
+}
+
+#[tokio::test]
+async fn a_handshake_that_is_too_long_is_not_read_to_its_end() {
+    let server = Server::start().await;
+    let mut stranger = TcpStream::connect(&server.address).await.unwrap();
+    // A record of 16,000 bytes that begins a hello of 65,000.
+    let record = [b"\x16\x03\x01\x3e\x80\x01\x00\xfd\xe8".as_slice(), &[0; 15_996]].concat();
+    stranger.write_all(&record).await.unwrap();
+    let closed = timeout(Duration::from_secs(9), stranger.read_to_end(&mut Vec::new())).await;
+    assert!(closed.is_ok(), "the server kept it until its time was up");
 }
