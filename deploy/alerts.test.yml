@@ -141,3 +141,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: g2 }
             exp_annotations: { summary: "The gateway g2 can't save uploads. Its /readyz says why." }
+
+  - name: a dead gateway raises one alert, and a restart none
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_process_dead{instance="c1",role="gateway",name="g1"}', values: 0 0 1x9 }
+      - { series: 'shardtide_process_dead{instance="c2",role="gateway",name="g1"}', values: 0 0 1x9 }
+      - { series: 'shardtide_process_dead{instance="c1",role="standby",name="db2"}', values: 0x4 1 0x5 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: ShardtideProcessDead
+        exp_alerts:
+          - exp_labels: { severity: warning, role: gateway, name: g1 }
+            exp_annotations: { summary: The gateway g1 is dead. Start it again. }

@@ -72,6 +72,14 @@ groups:
         annotations:
           summary: A node has not checked its whole disk in 45 days. Raise the repair rate.
 
+      # A process that was stopped cleanly is not dead. One that has been dead for a day is forgotten.
+      - alert: ShardtideProcessDead
+        expr: max by (cluster, role, name) (shardtide_process_dead) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The {{ $labels.role }} {{ $labels.name }} is dead. Start it again.
+
       # A coordinator that starts while the ledger is away serves no metrics, hence the `absent`.
       - alert: ShardtideLedgerAway
         expr: >

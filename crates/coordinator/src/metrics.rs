@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
-use protocol::report::NodeState;
+use protocol::{processes::ProcessState, report::NodeState};
 use telemetry::Sink;
 
-use crate::{Coordinator, space};
+use crate::{Coordinator, STALE_AFTER, space};
 
 impl Coordinator {
     pub fn register(self: &Arc<Self>, registry: &mut Registry) {
@@ -35,6 +35,15 @@ impl Coordinator {
         let dead = states.filter(|&state| state == NodeState::Dead).count();
         sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
         space::measure(fleet, &census, sink);
+        // What it knows of the others is only as fresh as its ledger.
+        if mirror.age() <= STALE_AFTER {
+            let processes = self.processes.report();
+            let dead = processes.iter().map(|process| {
+                let labels = [("role", process.role.label()), ("name", &process.name)];
+                (labels, u8::from(process.state == ProcessState::Dead).into())
+            });
+            sink.gauges("process_dead", "Whether it fell silent without saying so", dead);
+        }
         if let Some(change) = self.progress(&mirror, &census) {
             sink.gauge("change_elapsed_seconds", "Of the running change", change.elapsed_seconds);
             sink.gauge("change_left_seconds", "At the pace so far", change.left_seconds);

@@ -13,7 +13,7 @@ use protocol::{
 use crate::{
     Coordinator,
     census::Census,
-    operators, space,
+    operators, processes, space,
     warnings::{self, names},
 };
 
@@ -31,6 +31,8 @@ impl Coordinator {
         let (mut status, view, slice_bytes) = self.current(look).await?;
         status.warnings.splice(..0, space::warnings(&view.fleet, &census));
         status.warnings.extend(self.rehearsal.lock().await.warning(view, slice_bytes).await);
+        status.processes = self.processes.report();
+        status.warnings.extend(processes::warnings(&status.processes));
         Ok(status)
     }
 
@@ -103,6 +105,7 @@ fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status 
         changes: fleet.changes.iter().map(|change| past(change, now)).collect(),
         warnings: warnings::about(fleet, margin_shards, nodes_can_fail),
         unplug: machines_with_retired(&nodes),
+        processes: vec![],
         nodes,
     }
 }

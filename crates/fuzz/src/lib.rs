@@ -13,12 +13,14 @@ pub use rig::Rig;
 /// Applies a macro to every call, with the [`Rig`]'s field for whoever serves it.
 macro_rules! each_call {
     ($apply:ident) => {{
-        use protocol::{Many, Witness, catalog::*, to_coordinator::*, to_node::*};
+        use protocol::{
+            Many, Witness, catalog::*, processes::Announce, to_coordinator::*, to_node::*,
+        };
         $apply! {
             node: Put, Fetch, Across, Handoff, Salvage, Many<Survey>, Many<Symbols>, Scrub, Audit,
                 Witness, Ping, TakeInventory, Identify;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
-                GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, BlobsOf;
+                GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, BlobsOf, Announce;
             coordinator: Once<Retire>, Once<Maintain>, Once<SetRepairRate>, Once<GrantToken>,
                 Once<RevokeToken>, OnBehalf<Advance>, OnBehalf<Once<Retire>>;
             coordinator: Once<Keep>, Once<DropHolds>, Once<ChangeRetention>, Once<CreateBucket>,

@@ -128,6 +128,10 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', Lookup(BLOB)),
         spell(b'c', GetCertificate(BLOB)),
         spell(b'c', Attest(tick)),
+        spell(
+            b'c',
+            protocol::processes::Announce { name: name(), run: 1, stopping: true, unready: None },
+        ),
         spell(b'c', GetStatus),
         spell(b'c', PlanEpoch),
         spell(b'c', Advance { supersede: true, ..Advance::default() }),
@@ -135,7 +139,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', OnBehalf(operator(), Advance::default())),
         spell(
             b'c',
-            OnBehalf(operator(), Once(Receipt([1; 16]), Retire { names: vec![], undo: true })),
+            OnBehalf(operator(), Once(Receipt([0; 16]), Retire { names: vec![], undo: true })),
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
         edit(SetRepairRate { bytes_per_second: 1 << 40 }),

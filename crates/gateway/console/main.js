@@ -7,6 +7,7 @@ import { lookUp } from "./blob.js";
 import { showCharts } from "./charts.js";
 import { showMap } from "./map.js";
 import { $, show } from "./page.js";
+import { showProcesses } from "./processes.js";
 
 const REFRESH_MS = 1000;
 const main = document.querySelector("main");
@@ -17,6 +18,7 @@ async function refresh() {
   show("sign-out", `Sign out ${grant.name}`);
   showAnswers(status);
   showMap(status);
+  showProcesses(status);
   showRate(status);
   showCharts(traffic, status);
   main.hidden = $("sign-out").hidden = false;

@@ -13,6 +13,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("main.js", SCRIPT, include_str!("../console/main.js")),
     ("api.js", SCRIPT, include_str!("../console/api.js")),
     ("page.js", SCRIPT, include_str!("../console/page.js")),
+    ("processes.js", SCRIPT, include_str!("../console/processes.js")),
     ("answers.js", SCRIPT, include_str!("../console/answers.js")),
     ("map.js", SCRIPT, include_str!("../console/map.js")),
     ("charts.js", SCRIPT, include_str!("../console/charts.js")),

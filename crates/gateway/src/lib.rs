@@ -4,6 +4,7 @@ mod admin;
 mod auth;
 mod blobs;
 mod console;
+mod heartbeat;
 mod holds;
 mod linger;
 mod metrics;
@@ -36,6 +37,8 @@ type Via = State<Arc<Gateway>>;
 type Answer<T> = Result<Json<T>, Problem>;
 
 pub struct Config {
+    /// What `status` calls it.
+    pub name: String,
     pub coordinators: Vec<String>,
     /// Bounds the bytes of blobs that it holds at any one time.
     pub memory: usize,
@@ -44,6 +47,7 @@ pub struct Config {
 }
 
 pub struct Gateway {
+    name: String,
     client: Arc<Client>,
     secrets: Secrets,
     network: Network,
@@ -59,6 +63,7 @@ impl Gateway {
         network: Network,
     ) -> anyhow::Result<Arc<Gateway>> {
         Ok(Arc::new(Gateway {
+            name: config.name,
             client: Client::new(network.clone(), &config.coordinators, config.memory),
             secrets,
             network,
@@ -80,7 +85,8 @@ impl Gateway {
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify_s3));
-        self.server.serve([(listener, self.routes()), (s3_listener, s3)], stop).await;
+        let serve = self.server.serve([(listener, self.routes()), (s3_listener, s3)], stop.clone());
+        tokio::join!(serve, heartbeat::run(&self.client, &self.name, stop));
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 
 pub mod catalog;
 pub mod fleet;
+pub mod processes;
 pub mod report;
 pub mod to_coordinator;
 pub mod to_node;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Certificate, ClusterId, ContentId, Epoch, PublicKey};
+use crate::{Certificate, ClusterId, ContentId, Epoch, PublicKey, processes::ProcessStatus};
 
 /// The answer to an upload.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -38,6 +38,8 @@ pub struct Status {
     pub unplug: Vec<Machine>,
     /// What an operator should know, in whole sentences.
     pub warnings: Vec<String>,
+    /// The gateways, the coordinators and the ledger's standbys.
+    pub processes: Vec<ProcessStatus>,
     pub nodes: Vec<NodeStatus>,
 }
 

@@ -14,7 +14,7 @@ use crate::{
     api::Connection,
     nodes::{self, Choice, Filter},
     output::{Output, few, size, time},
-    status,
+    status, watch,
 };
 
 #[derive(clap::Subcommand)]
@@ -87,7 +87,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Status { watch: true, output, cluster } => {
-                status::watch(&cluster.open()?, output).await
+                watch::run(&cluster.open()?, output).await
             }
             Command::Status { watch: false, output, cluster } => {
                 let status = cluster.open()?.status().await?;

@@ -21,6 +21,7 @@ mod roles;
 mod status;
 mod tokens;
 mod transfer;
+mod watch;
 
 use std::io::Write;
 

@@ -86,8 +86,16 @@ impl Filter {
     }
 }
 
-pub fn is_unready(node: &NodeStatus) -> bool {
+fn is_unready(node: &NodeStatus) -> bool {
     node.shards > 0 && (node.state == NodeState::Dead || node.stuck || node.unready_slices > 0)
+}
+
+/// The nodes that something is happening to, the worst first.
+pub fn troubled(nodes: &[NodeStatus]) -> Vec<&NodeStatus> {
+    let troubled = |node: &&NodeStatus| is_unready(node) || node.maintenance_seconds.is_some();
+    let mut nodes = in_order(nodes.iter().filter(troubled).collect());
+    nodes.sort_by_key(|node| (node.state != NodeState::Dead, !node.stuck));
+    nodes
 }
 
 /// By length first, so that node-10 comes after node-9.
@@ -111,6 +119,15 @@ pub fn list(nodes: &[&NodeStatus]) -> String {
         ]
     });
     table(&[head.map(String::from)].into_iter().chain(rows).collect::<Vec<_>>())
+}
+
+/// For a narrow screen.
+pub fn list_briefly(nodes: &[&NodeStatus]) -> String {
+    let head = ["NODE", "STATE", "SHARDS", "NOTE"].map(String::from);
+    let row = |node: &&NodeStatus| {
+        [node.name.clone(), state_name(node.state), node.shards.to_string(), note(node)]
+    };
+    table(&Vec::from_iter([head].into_iter().chain(nodes.iter().map(row))))
 }
 
 fn note(node: &NodeStatus) -> String {

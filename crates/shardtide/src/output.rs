@@ -19,6 +19,10 @@ pub struct Output {
 }
 
 impl Output {
+    pub fn is_json(self) -> bool {
+        self.json
+    }
+
     pub fn show(self, answer: &impl Serialize, for_people: impl Display) -> Result<()> {
         self.offer(answer, for_people).map(drop)
     }

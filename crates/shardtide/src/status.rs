@@ -1,22 +1,17 @@
 //! `status`: is the data safe, when will the change finish, and what can be unplugged. It fits a
 //! screen however large the fleet is.
 
-use std::{
-    collections::BTreeMap,
-    io::{IsTerminal, stdout},
-    time::Duration,
+use std::collections::BTreeMap;
+
+use protocol::{
+    processes::{ProcessRole, ProcessState, ProcessStatus},
+    report::{Machine, NodeState, NodeStatus, Status},
 };
 
-use anyhow::Result;
-use protocol::report::{Machine, NodeState, NodeStatus, Status};
-use tokio::time::sleep;
-
 use crate::{
-    api::Api,
     epoch,
-    failure::may_pass,
     nodes::{self, state_name},
-    output::{Output, few, size, table, time},
+    output::{few, size, table, time},
 };
 
 /// A fleet of up to this many nodes is listed whole.
@@ -25,26 +20,25 @@ const SMALL_FLEET: usize = 25;
 /// Of a larger one, this many of the nodes that something is happening to.
 const LISTED: usize = 6;
 
-const WATCH_EVERY: Duration = Duration::from_secs(1);
-
-/// Goes on until it is interrupted, through outages too.
-pub async fn watch(api: &Api, output: Output) -> Result<()> {
-    let clear = if stdout().is_terminal() { "\x1b[H\x1b[J" } else { "\n" };
-    loop {
-        match api.status().await {
-            Ok(status) if !output.offer(&status, format!("{clear}{}", describe(&status)))? => {
-                return Ok(());
-            }
-            Ok(_) => {}
-            Err(error) if may_pass(&error) => eprintln!("{error:#}; trying again"),
-            Err(error) => return Err(error),
-        }
-        sleep(WATCH_EVERY).await;
-    }
+pub fn describe(status: &Status) -> String {
+    let Status { shards, tolerate, .. } = status;
+    let mut facts = changing_facts(status);
+    facts.extend([
+        ("Code", format!("{shards} shards, of which {tolerate} may fail")),
+        ("Repair", format!("up to {}/s a node", size(status.repair_rate))),
+        ("Cluster", status.cluster.to_string()),
+        ("Public key", status.public_keys.last().map(ToString::to_string).unwrap_or_default()),
+    ]);
+    let facts: Vec<_> = facts.into_iter().map(|(label, fact)| [label.into(), fact]).collect();
+    let mut parts = vec![table(&facts)];
+    parts.extend(status.warnings.iter().map(|warning| format!("Warning: {warning}\n")));
+    parts.push(notable(&status.nodes));
+    parts.join("\n")
 }
 
-pub fn describe(status: &Status) -> String {
-    let Status { shards, tolerate, nodes_can_fail, margin_shards, .. } = status;
+/// The facts that are worth watching, with their labels. The margin is the first.
+pub fn changing_facts(status: &Status) -> Vec<(&'static str, String)> {
+    let Status { nodes_can_fail, margin_shards, .. } = status;
     let nodes: Vec<_> = status.nodes.iter().filter(|node| !node.is_history()).collect();
     let in_use = nodes.iter().filter(|node| node.state != NodeState::Retired);
     let stored = in_use.map(|node| node.stored_bytes).sum();
@@ -62,17 +56,10 @@ pub fn describe(status: &Status) -> String {
     facts.extend(unplug(&status.unplug));
     facts.extend([
         ("Nodes", census(&nodes)),
+        ("Running", running(&status.processes)),
         ("Blobs", format!("{}, {}; {} on disk", status.blobs, size(status.bytes), size(stored))),
-        ("Code", format!("{shards} shards, of which {tolerate} may fail")),
-        ("Repair", format!("up to {}/s a node", size(status.repair_rate))),
-        ("Cluster", status.cluster.to_string()),
-        ("Public key", status.public_keys.last().map(ToString::to_string).unwrap_or_default()),
     ]);
-    let facts: Vec<_> = facts.into_iter().map(|(label, fact)| [label.into(), fact]).collect();
-    let mut parts = vec![table(&facts)];
-    parts.extend(status.warnings.iter().map(|warning| format!("Warning: {warning}\n")));
-    parts.push(notable(nodes));
-    parts.join("\n")
+    facts
 }
 
 fn change(status: &Status) -> Vec<(&'static str, String)> {
@@ -116,14 +103,28 @@ fn census(nodes: &[&NodeStatus]) -> String {
     }
 }
 
-fn notable(nodes: Vec<&NodeStatus>) -> String {
-    let (all, mut listed) = (nodes.len(), nodes::in_order(nodes));
-    if all <= SMALL_FLEET {
-        return nodes::list(&listed);
+/// Those that were stopped on purpose are not counted.
+fn running(processes: &[ProcessStatus]) -> String {
+    let of_role = |role| {
+        let count = |state| processes.iter().filter(|p| (p.role, p.state) == (role, state)).count();
+        let running = count(ProcessState::Running);
+        let all = running + count(ProcessState::Dead);
+        let noun = format!("{}{}", role.label(), if all == 1 { "" } else { "s" });
+        match running == all {
+            true => (all > 0).then(|| format!("{all} {noun}")),
+            false => Some(format!("{running} of {all} {noun}")),
+        }
+    };
+    few(&Vec::from_iter(ProcessRole::ALL.into_iter().filter_map(of_role)), usize::MAX)
+}
+
+fn notable(nodes: &[NodeStatus]) -> String {
+    let all = nodes::in_order(nodes.iter().filter(|node| !node.is_history()).collect());
+    if all.len() <= SMALL_FLEET {
+        return nodes::list(&all);
     }
-    listed.retain(|node| nodes::is_unready(node) || node.maintenance_seconds.is_some());
-    listed.sort_by_key(|node| (node.state != NodeState::Dead, !node.stuck));
+    let mut listed = nodes::troubled(nodes);
     listed.truncate(LISTED);
     let table = if listed.is_empty() { String::new() } else { nodes::list(&listed) };
-    format!("{table}`shardtide nodes` lists all {all} nodes, and filters them.")
+    format!("{table}`shardtide nodes` lists all {} nodes, and filters them.", all.len())
 }

@@ -214,6 +214,7 @@ impl Folder {
             config.insert(key.into(), value.to_string().into());
         };
         set("secret-file", &self.secret_file().display());
+        set("name", &self.process(index).name);
         set("listen", &self.state.block.service(index));
         set("metrics", &self.state.block.metrics(index));
         match self.process(index).role {
@@ -234,7 +235,6 @@ impl Folder {
             }
             Role::Node => {
                 set("coordinators", &self.coordinators().join(","));
-                set("name", &self.process(index).name);
                 let before = self.all(Role::Node).partition_point(|&other| other < index);
                 match self.shape().rack_size {
                     Some(size) => set("domain", &format!("rack-{}", before / size)),

@@ -105,6 +105,9 @@ pub struct Coordinator {
     /// sqlite://PATH or postgres://USER@HOST/DATABASE; keep one with a password in --config
     #[arg(long, value_name = "URL")]
     ledger: String,
+    /// What `status` calls it [default: the host's name and the port]
+    #[arg(long)]
+    name: Option<String>,
     #[arg(long, default_value = "0.0.0.0:7410", value_name = "IP:PORT")]
     listen: SocketAddr,
     #[command(flatten)]
@@ -118,7 +121,7 @@ pub struct Coordinator {
 
 impl Coordinator {
     fn run(self) -> Result<()> {
-        let Coordinator { ledger, listen, service, charter, auto_epoch } = self;
+        let Coordinator { ledger, name, listen, service, charter, auto_epoch } = self;
         let (code, settings) = charter.check(auto_epoch)?;
         service.runtime().build()?.block_on(async {
             let (secrets, network) = service.network(listen)?;
@@ -126,7 +129,8 @@ impl Coordinator {
             let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
             let (listener, stop) = service.listen(listen, |to| coordinator.register(to)).await?;
             announce_ready();
-            coordinator.run(listener, stop).await
+            let track = coordinator.track_processes(name_or_default(name, listen)?, stop.clone());
+            tokio::join!(coordinator.clone().run(listener, stop), track).0
         })
     }
 }
@@ -135,6 +139,9 @@ impl Coordinator {
 pub struct Gateway {
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
     coordinators: Vec<String>,
+    /// What `status` calls it [default: the host's name and the port]
+    #[arg(long)]
+    name: Option<String>,
     #[arg(long, default_value = "0.0.0.0:7400", value_name = "IP:PORT")]
     listen: SocketAddr,
     /// Where it serves S3 [default: the port after --listen]
@@ -172,6 +179,7 @@ impl Gateway {
     fn run(self) -> Result<()> {
         let Gateway {
             coordinators,
+            name,
             listen,
             s3_listen,
             s3_domains,
@@ -188,7 +196,13 @@ impl Gateway {
         };
         let ram = nix::sys::sysinfo::sysinfo()?.ram_total();
         let memory = memory.map_or((ram / 4).min(4_000_000_000), |bytes| bytes.0).try_into()?;
-        let config = gateway::Config { coordinators, memory, tls, s3_domains: s3_domains.check()? };
+        let config = gateway::Config {
+            name: name_or_default(name, listen)?,
+            coordinators,
+            memory,
+            tls,
+            s3_domains: s3_domains.check()?,
+        };
         memory::keep_freed_memory();
         let mut runtime = service.runtime();
         // They only compute, and each keeps its own encoders and its own heap.
@@ -201,4 +215,10 @@ impl Gateway {
             gateway.run(listener, s3_listener, stop).await
         })
     }
+}
+
+/// The same at each start, so that a process that comes back is not taken for another.
+fn name_or_default(name: Option<String>, listen: SocketAddr) -> Result<String> {
+    let host = nix::unistd::gethostname()?;
+    Ok(name.unwrap_or_else(|| format!("{}:{}", host.to_string_lossy(), listen.port())))
 }

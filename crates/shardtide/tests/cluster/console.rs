@@ -15,6 +15,7 @@ fn an_admin_takes_a_change_through_a_crash() {
     browser.enter("#token", &listing.token);
     browser.sees("#safety", "Yes: 2 more nodes can fail");
     browser.sees("#change", "No change is running");
+    browser.sees("#processes", "coordinator-0");
     browser.complaints();
 
     cluster.under_load(&mut blobs, |_| {

@@ -1,0 +1,150 @@
+//! Keeping track of the gateways, the coordinators and the ledger's standbys, for operators.
+//!
+//! A gateway calls one coordinator, so they pool what they have heard in a document of the ledger.
+//! That changes every few seconds, and so is no part of the fleet's state, which gateways follow.
+
+mod table;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use ledger::Fact;
+use parking_lot::Mutex;
+use protocol::{
+    Refusal,
+    processes::{Announce, ProcessRole, ProcessState, ProcessStatus},
+};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use self::table::{MOST_PROCESSES, ProcessTable};
+use crate::Coordinator;
+
+const DOCUMENT: &str = "processes";
+
+const LONGEST_NAME: usize = 100;
+
+/// A stop doesn't wait longer than this for a ledger that may be stopping too.
+const GOODBYE_WITHIN: Duration = Duration::from_secs(1);
+
+type Heard = BTreeMap<(ProcessRole, String), (Instant, Announce)>;
+
+#[derive(Default)]
+pub struct Processes {
+    /// Since this coordinator last wrote to the ledger.
+    heard: Mutex<Heard>,
+    /// As of then.
+    report: Mutex<Vec<ProcessStatus>>,
+}
+
+impl Processes {
+    pub fn report(&self) -> Vec<ProcessStatus> {
+        self.report.lock().clone()
+    }
+
+    fn adopt(&self, report: Vec<ProcessStatus>) {
+        let before = std::mem::replace(&mut *self.report.lock(), report.clone());
+        for ProcessStatus { role, name, state, .. } in report {
+            let was = before.iter().find(|old| old.role == role && old.name == name);
+            let role = role.label();
+            match state {
+                _ if was.is_some_and(|old| old.state == state) => {}
+                ProcessState::Running => tracing::info!("the {role} {name} is running"),
+                ProcessState::Stopped => tracing::info!("the {role} {name} has stopped"),
+                ProcessState::Dead => tracing::warn!("the {role} {name} counts as dead"),
+            }
+        }
+    }
+}
+
+fn just_heard(role: ProcessRole, mut word: Announce) -> Heard {
+    word.name.truncate(word.name.floor_char_boundary(LONGEST_NAME));
+    [((role, word.name.clone()), (Instant::now(), word))].into()
+}
+
+impl Coordinator {
+    pub(crate) async fn announce(self: Arc<Self>, word: Announce) -> Result<(), Refusal> {
+        // Without the ledger it can't pass the word on, and the gateway should try another.
+        self.mirrored(|_| ())?;
+        if word.stopping {
+            // It won't be said again, so it isn't left in memory.
+            return Ok(self.pool(just_heard(ProcessRole::Gateway, word), None).await?);
+        }
+        let mut heard = self.processes.heard.lock();
+        if heard.len() < MOST_PROCESSES {
+            heard.extend(just_heard(ProcessRole::Gateway, word));
+        }
+        Ok(())
+    }
+
+    /// Keeps the table current, with this coordinator in it under a name, until it has stopped.
+    pub async fn track_processes(&self, name: String, stop: CancellationToken) {
+        let run = rand::random();
+        let news = |stopping| {
+            let mut heard = std::mem::take(&mut *self.processes.heard.lock());
+            let word = Announce { name: name.clone(), run, stopping, unready: None };
+            heard.extend(just_heard(ProcessRole::Coordinator, word));
+            heard
+        };
+        let keep_current = async {
+            loop {
+                let standbys = self.ledger.reader().standbys().await.ok();
+                self.pool(news(false), standbys).await.ok();
+                let heartbeat = self.ledger.mirror().view().fleet.settings.heartbeat();
+                sleep(2 * heartbeat).await;
+            }
+        };
+        stop.run_until_cancelled(keep_current).await;
+        timeout(GOODBYE_WITHIN, self.pool(news(true), None)).await.ok();
+    }
+
+    async fn pool(&self, heard: Heard, standbys: Option<Vec<String>>) -> ledger::Result<()> {
+        let report = self.ledger.transact(vec![Fact::document(DOCUMENT)], |txn| {
+            async move {
+                let now = txn.now();
+                let mut table: ProcessTable = txn.document(DOCUMENT).await?.unwrap_or_default();
+                for ((role, _), (when, word)) in heard {
+                    table.hear(role, word, now.saturating_sub(when.elapsed()));
+                }
+                table.hear_standbys(standbys.unwrap_or_default(), now);
+                table.prune(now);
+                txn.set_document(DOCUMENT, &table).await?;
+                // Twice a node's, since a gateway's word is sent and passed on half as often.
+                Ok(table.report(now, 2 * txn.fleet().settings.dead_after))
+            }
+            .boxed()
+        });
+        self.processes.adopt(report.await?);
+        Ok(())
+    }
+}
+
+/// One warning for each role that has dead processes, and one for gateways that aren't ready.
+pub fn warnings(processes: &[ProcessStatus]) -> Vec<String> {
+    let dead = ProcessRole::ALL.into_iter().filter_map(|role| {
+        let dead = processes.iter().filter(|p| p.role == role && p.state == ProcessState::Dead);
+        let names = few(dead.map(|process| process.name.clone()))?;
+        Some(match role {
+            ProcessRole::Gateway => format!("Dead gateways: {names}. Start them again."),
+            ProcessRole::Coordinator => format!("Dead coordinators: {names}. Start them again."),
+            ProcessRole::Standby => format!(
+                "Standbys of the ledger that no longer stream: {names}. Start them again, or \
+                 replace one that was promoted."
+            ),
+        })
+    });
+    let unready = processes.iter().filter_map(|process| {
+        Some(format!("{} (cause: {})", process.name, process.unready?.label()))
+    });
+    let unready = few(unready)
+        .map(|names| format!("Gateways that can't save uploads: {names}. Their /readyz says why."));
+    dead.chain(unready).collect()
+}
+
+fn few(mut names: impl Iterator<Item = String>) -> Option<String> {
+    let first = Vec::from_iter(names.by_ref().take(3)).join(", ");
+    match names.count() {
+        0 => Some(first).filter(|first| !first.is_empty()),
+        more => Some(format!("{first} and {more} more")),
+    }
+}

@@ -1,0 +1,139 @@
+//! When each gateway, coordinator and standby was last heard. It does no I/O.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use protocol::processes::{Announce, ProcessRole, ProcessState, ProcessStatus};
+use serde::{Deserialize, Serialize};
+
+/// Long enough for an alert to be seen, and then a process that is gone for good is forgotten.
+const FORGET_AFTER: Duration = Duration::from_secs(24 * 3600);
+
+/// Processes that get a new name at each start could otherwise fill it within that time.
+pub const MOST_PROCESSES: usize = 500;
+
+/// Times are the ledger's, which stands still while no coordinator reaches it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ProcessTable(BTreeMap<(ProcessRole, String), (Duration, Announce)>);
+
+impl ProcessTable {
+    pub fn hear(&mut self, role: ProcessRole, word: Announce, at: Duration) {
+        let key = (role, word.name.clone());
+        let is_outdated =
+            self.0.get(&key).is_some_and(|(last_at, last)| match last.run == word.run {
+                true => last.stopping || at < *last_at && !word.stopping,
+                false => at < *last_at,
+            });
+        if !is_outdated {
+            self.0.insert(key, (at, word));
+        }
+    }
+
+    /// A standby can't say that it is stopping, and one that is promoted just vanishes. So a new
+    /// one takes the place of one that is missing.
+    pub fn hear_standbys(&mut self, streaming: Vec<String>, now: Duration) {
+        for name in &streaming {
+            if !self.0.contains_key(&(ProcessRole::Standby, name.clone())) {
+                self.forget_oldest(|(role, name)| {
+                    *role == ProcessRole::Standby && !streaming.contains(name)
+                });
+            }
+            let word = Announce { name: name.clone(), run: 0, stopping: false, unready: None };
+            self.hear(ProcessRole::Standby, word, now);
+        }
+    }
+
+    pub fn prune(&mut self, now: Duration) {
+        self.0.retain(|_, (at, _)| now < *at + FORGET_AFTER);
+        while self.0.len() > MOST_PROCESSES {
+            self.forget_oldest(|_| true);
+        }
+    }
+
+    fn forget_oldest(&mut self, among: impl Fn(&(ProcessRole, String)) -> bool) {
+        let oldest = self.0.iter().filter(|(key, _)| among(key)).min_by_key(|(_, (at, _))| *at);
+        if let Some(key) = oldest.map(|(key, _)| key.clone()) {
+            self.0.remove(&key);
+        }
+    }
+
+    pub fn report(&self, now: Duration, dead_after: Duration) -> Vec<ProcessStatus> {
+        let status = |(&(role, _), (at, last)): (&(_, String), &(Duration, Announce))| {
+            let silence = now.saturating_sub(*at);
+            let state = match last.stopping {
+                true => ProcessState::Stopped,
+                false if silence > dead_after => ProcessState::Dead,
+                false => ProcessState::Running,
+            };
+            let unready = last.unready.filter(|_| state == ProcessState::Running);
+            let (name, silent_seconds) = (last.name.clone(), silence.as_secs());
+            ProcessStatus { role, name, state, unready, silent_seconds }
+        };
+        self.0.iter().map(status).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ProcessState::{Dead, Running, Stopped};
+
+    use super::*;
+
+    const DAY: u64 = 24 * 3600;
+
+    fn states(table: &mut ProcessTable, now: u64) -> Vec<(String, ProcessState)> {
+        table.prune(Duration::from_secs(now));
+        let report = table.report(Duration::from_secs(now), Duration::from_secs(10));
+        report.into_iter().map(|process| (process.name, process.state)).collect()
+    }
+
+    fn hear(table: &mut ProcessTable, name: &str, (at, run, stopping): (u64, u64, bool)) {
+        let word = Announce { name: name.into(), run, stopping, unready: None };
+        table.hear(ProcessRole::Gateway, word, Duration::from_secs(at));
+    }
+
+    #[test]
+    fn a_process_is_dead_only_if_it_fell_silent_without_a_word_and_not_for_ever() {
+        // What was heard, as (when, run, stopping), in the order that it reached the ledger.
+        let cases: [(&[_], u64, _); 9] = [
+            (&[(0, 1, false)], 10, Some(Running)),
+            (&[(0, 1, false)], 11, Some(Dead)),
+            (&[(0, 1, false)], DAY, None),
+            (&[(0, 1, false), (1, 1, true)], 99, Some(Stopped)),
+            (&[(1, 1, true), (2, 1, false)], 99, Some(Stopped)),
+            (&[(2, 1, false), (1, 1, true)], 99, Some(Stopped)),
+            (&[(1, 1, true), (2, 2, false)], 99, Some(Dead)),
+            (&[(2, 2, false), (1, 1, true)], 3, Some(Running)),
+            (&[(50, 1, false), (1, 1, false)], 55, Some(Running)),
+        ];
+        for (heard, now, expected) in cases {
+            let mut table = ProcessTable::default();
+            heard.iter().for_each(|&word| hear(&mut table, "g", word));
+            assert_eq!(
+                states(&mut table, now).pop().map(|(_, state)| state),
+                expected,
+                "{heard:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn after_a_failover_one_standby_is_missing_until_another_joins() {
+        let mut table = ProcessTable::default();
+        let mut at = |now, streaming: [&str; 2]| {
+            let names = streaming.into_iter().filter(|name| !name.is_empty()).map(String::from);
+            table.hear_standbys(names.collect(), Duration::from_secs(now));
+            states(&mut table, now)
+        };
+        at(0, ["b", "c"]);
+        assert_eq!(at(20, ["c", ""]), [("b".into(), Dead), ("c".into(), Running)]);
+        assert_eq!(at(40, ["a", "c"]), [("a".into(), Running), ("c".into(), Running)]);
+    }
+
+    #[test]
+    fn a_full_table_forgets_the_longest_silent() {
+        let mut table = ProcessTable::default();
+        (0..600).for_each(|at| hear(&mut table, &format!("{at:03}"), (at, 1, false)));
+        let kept = states(&mut table, 600);
+        assert_eq!((kept.len(), &*kept[0].0), (MOST_PROCESSES, "100"));
+    }
+}

@@ -1,0 +1,64 @@
+//! Whether the processes that are not storage nodes are running. This is for operators, and no
+//! decision rests on it.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Cause, call::calls};
+
+calls! {
+    30: Announce => (), Control;
+}
+
+/// A gateway's heartbeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Announce {
+    pub name: String,
+    /// Drawn at each start, so that a heartbeat that arrives late doesn't undo a clean stop.
+    pub run: u64,
+    pub stopping: bool,
+    /// Why it can't save uploads, if it can't.
+    pub unready: Option<Cause>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProcessStatus {
+    pub role: ProcessRole,
+    pub name: String,
+    pub state: ProcessState,
+    /// Why a gateway that runs can't save uploads.
+    pub unready: Option<Cause>,
+    /// Since it was last heard. One that has been silent for a day is no longer listed.
+    pub silent_seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ProcessRole {
+    Gateway,
+    Coordinator,
+    /// A PostgreSQL server that streams from the ledger's primary.
+    Standby,
+}
+
+impl ProcessRole {
+    pub const ALL: [ProcessRole; 3] = [Self::Gateway, Self::Coordinator, Self::Standby];
+
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Gateway => "gateway",
+            Self::Coordinator => "coordinator",
+            Self::Standby => "standby",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ProcessState {
+    Running,
+    /// It said that it was stopping.
+    Stopped,
+    /// It fell silent without a word.
+    Dead,
+}

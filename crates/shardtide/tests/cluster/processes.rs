@@ -1,0 +1,66 @@
+//! Gateways, coordinators and standbys, as `status` and the metrics show them.
+
+use ledger::testing::Postgres;
+use protocol::{
+    Cause,
+    processes::ProcessState::{self, Dead, Running, Stopped},
+};
+
+use crate::harness::{Cluster, SMALL, eventually, nodes, psql};
+
+#[track_caller]
+fn await_states(cluster: &Cluster, expected: &[(&str, ProcessState)]) {
+    eventually(&format!("{expected:?}"), || {
+        let all = cluster.status().processes;
+        expected
+            .iter()
+            .all(|(name, state)| all.iter().any(|p| p.name == *name && p.state == *state))
+    });
+}
+
+#[test]
+fn a_gateway_or_coordinator_is_shown_dead_if_it_crashed_and_not_if_it_was_stopped() {
+    let cluster = Cluster::up(&format!("{SMALL} --gateways 3 --coordinators 3"));
+    let names = ["gateway-1", "coordinator-1", "gateway-2", "coordinator-2"];
+    let owned = names.map(String::from);
+    await_states(&cluster, &names.map(|name| (name, Running)));
+
+    cluster.terminate(&owned[2..]);
+    cluster.kill(&owned[..2]);
+    let states: Vec<_> = names.into_iter().zip([Dead, Dead, Stopped, Stopped]).collect();
+    await_states(&cluster, &states);
+    await_states(&cluster, &[("gateway-0", Running), ("coordinator-0", Running)]);
+    let shown = cluster.run("status").ok();
+    for words in ["Dead gateways: gateway-1.", "Dead coordinators: coordinator-1."] {
+        assert!(shown.contains(words), "{shown}");
+    }
+    let dead = |label| cluster.gauge("coordinator-0", "process_dead", label);
+    assert_eq!(["gateway-1", "coordinator-1", "name"].map(dead), [1, 1, 2]);
+    cluster.assert_logged("coordinator-0", &["the gateway gateway-1 counts as dead"]);
+
+    cluster.start(&owned);
+    await_states(&cluster, &names.map(|name| (name, Running)));
+    cluster.kill(&nodes(0..2));
+    eventually("status says that the gateways are not ready", || {
+        cluster.status().processes.iter().filter(|p| p.unready == Some(Cause::Nodes)).count() == 3
+    });
+}
+
+#[test]
+fn a_standby_that_stops_streaming_is_shown_dead_with_no_special_privilege() {
+    let primary = Postgres::start();
+    psql(&primary.url(), "CREATE ROLE plain LOGIN; GRANT ALL ON SCHEMA public TO plain");
+    // They have the same name, as they do unless somebody has thought to give them one.
+    let (_first, second) = (primary.standby(), primary.standby());
+    let url = primary.url().replace("shardtide@", "plain@");
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {url}"));
+    await_states(&cluster, &[("walreceiver", Running), ("walreceiver #2", Running)]);
+
+    drop(second);
+    await_states(&cluster, &[("walreceiver", Running), ("walreceiver #2", Dead)]);
+    assert!(cluster.run("status").ok().contains("no longer stream"));
+    assert_eq!(cluster.gauge("coordinator", "process_dead", "standby"), 1);
+
+    let _third = primary.standby();
+    await_states(&cluster, &[("walreceiver #2", Running)]);
+}
