@@ -139,7 +139,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', OnBehalf(operator(), Advance::default())),
         spell(
             b'c',
-            OnBehalf(operator(), Once(Receipt([0; 16]), Retire { names: vec![], undo: true })),
+            OnBehalf(operator(), Once(Receipt([9; 16]), Retire { names: vec![], undo: true })),
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
         edit(SetRepairRate { bytes_per_second: 1 << 40 }),
