@@ -46,7 +46,7 @@ pub struct Header {
     pub change: Change,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     /// The slivers that follow, in order, with each run of one stripe naming it once.
     Put(Vec<(Stripe, Vec<Listed>)>),
@@ -57,7 +57,7 @@ pub enum Change {
     },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Listed {
     shard: Shard,
     axis: Axis,
@@ -65,7 +65,7 @@ pub struct Listed {
     checksum: u32,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Removal {
     pub slice: Slice,
     /// By axis.

@@ -1,32 +1,61 @@
 //! A little space kept aside, because a removal has to write before it frees anything.
+//!
+//! Only removals may use it, and they take as little as they can. What they free goes back into
+//! it before a put or a checkpoint can have any, so a full disk can always be emptied.
 
 use std::io;
 
-use crate::folder::{Folder, Name};
+use crate::{
+    disk::BLOCK,
+    error,
+    folder::{Folder, Name},
+};
 
-/// Sixteen removals, or one of the largest. The upper bound also covers a checkpoint.
+/// Sixteen removals, or one of the largest. The upper bound is 16,000 removals.
 const LEAST_BYTES: u64 = 64 << 10;
 const MOST_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 pub struct Reserve {
+    /// Known to be allocated. The file may have more.
     bytes: u64,
+    /// Some has been spent since it was last full.
+    is_short: bool,
 }
 
 impl Reserve {
-    /// Comes before every put, so that puts can't use up what a removal released.
+    /// Comes before every put. If the disk is full, it takes all that there is and then fails.
     /// The reserve grows with the store, and stays within 0.2% of any but the smallest.
     pub fn fill(&mut self, folder: &Folder, stored_bytes: u64) -> io::Result<()> {
         let wanted = (stored_bytes / 1024).next_power_of_two().clamp(LEAST_BYTES, MOST_BYTES);
-        if self.bytes < wanted {
-            folder.create(Name::Reserve)?.allocate(wanted)?;
-            self.bytes = wanted;
+        let mut step = wanted;
+        while self.bytes < wanted {
+            let size = wanted.min(self.bytes + step);
+            match folder.create(Name::Reserve)?.allocate(size) {
+                Ok(()) => self.bytes = size,
+                Err(error) if error::is_full(&error) && step > BLOCK => step /= 2,
+                Err(error) => return Err(error),
+            }
         }
+        self.is_short = false;
         Ok(())
     }
 
-    pub fn spend(&mut self, folder: &Folder) -> io::Result<()> {
-        self.bytes = 0;
-        folder.delete(Name::Reserve)
+    /// Takes back what was spent, as far as there is room.
+    pub fn refill(&mut self, folder: &Folder, stored_bytes: u64) {
+        if self.is_short {
+            self.fill(folder, stored_bytes).ok();
+        }
+    }
+
+    /// Gives up this much, or what is left. False if that is nothing.
+    pub fn spend(&mut self, folder: &Folder, bytes: u64) -> io::Result<bool> {
+        self.is_short = true;
+        let Some(file) = folder.open(Name::Reserve)? else { return Ok(false) };
+        let size = file.size()?;
+        let left = size.saturating_sub(bytes);
+        self.bytes = self.bytes.min(left);
+        file.truncate(left)?;
+        Ok(left < size)
     }
 }

@@ -10,7 +10,7 @@ use std::{
 use protocol::{Axis, Purpose, Root, Slice, StripeSet};
 
 use crate::{
-    Error, Shared, Sliver,
+    BLOCK, Error, Shared, Sliver,
     checkpoint::Checkpoints,
     index::{Holdings, Key, Lookup},
     log::Log,
@@ -80,6 +80,7 @@ impl Writer {
 
     fn do_chores(&mut self) {
         self.reclaimer.step(&self.shared, &self.log);
+        self.reserve.refill(&self.shared.folder, self.shared.index.stored_bytes());
         if self.reclaimer.is_done() {
             answer(mem::take(&mut self.removed), &Ok(()));
         }
@@ -192,23 +193,18 @@ impl Writer {
     /// Records the removal before any space is given back. In the other order, a crash between
     /// the two would leave us vouching for slivers that are gone.
     fn forget(&mut self, unwanted: &Unwanted) -> Result<(), Error> {
-        match self.try_to_forget(unwanted) {
-            Err(Error::Full) => {
-                self.reserve.spend(&self.shared.folder)?;
-                self.try_to_forget(unwanted)
-            }
-            done => done,
-        }
-    }
-
-    fn try_to_forget(&mut self, unwanted: &Unwanted) -> Result<(), Error> {
         let (removals, records) = self.survey(unwanted)?;
         // With nothing to forget we commit all the same, so that no failed put can come back.
-        let change =
-            (!removals.is_empty()).then(|| (Change::Forget { removals, records }, &[][..]));
-        for record in self.log.commit(change.into_iter().collect())? {
-            self.apply(&record, |_| true);
-        }
+        let change = (!removals.is_empty()).then_some(Change::Forget { removals, records });
+        let mut needed = BLOCK;
+        let committed = loop {
+            let changes = change.iter().map(|change| (change.clone(), &[][..]));
+            match self.log.commit(changes.collect()).map_err(Error::from) {
+                Err(Error::Full) if self.reserve.spend(&self.shared.folder, needed)? => needed *= 2,
+                outcome => break outcome?,
+            }
+        };
+        committed.iter().for_each(|record| self.apply(record, |_| true));
         Ok(())
     }
 

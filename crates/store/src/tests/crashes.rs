@@ -213,3 +213,33 @@ fn a_full_disk_refuses_puts_and_nothing_else() {
         assert_recovers(&disk, &mut model);
     }
 }
+
+/// Checkpoints come due all the while, and whatever a removal frees is at once taken by a put, or
+/// by somebody else.
+#[test]
+fn a_disk_that_stays_full_can_be_emptied_a_stripe_at_a_time() {
+    for restart_every in [1, 7, u32::MAX] {
+        let disk = MemoryDisk::new(0);
+        disk.state().room = 600;
+        let mut store = open(&disk).unwrap();
+        let put =
+            |store: &Store, number| block_on(store.put(slivers(&keys(&[number])), Purpose::Upload));
+        let stored = (0..).take_while(|&number| put(&store, number).is_ok()).count() as u32;
+        assert!(stored > 50);
+        for number in 0..stored {
+            let used = disk.state().blocks_used();
+            disk.state().room = used;
+            for shard in SHARDS {
+                let removed = block_on(store.remove(slice(shard), [number].into()));
+                removed.unwrap_or_else(|error| panic!("stripe {number} of {stored}: {error}"));
+            }
+            if number % 10 == 9 {
+                put(&store, stored + number).ok();
+            }
+            if (number + 1) % restart_every == 0 {
+                drop(store);
+                store = open(&disk).unwrap();
+            }
+        }
+    }
+}
