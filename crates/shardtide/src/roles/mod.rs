@@ -1,6 +1,7 @@
 //! The commands that run a cluster's processes, on any machine.
 
 mod log;
+mod mount;
 pub mod secret;
 mod service;
 
@@ -47,6 +48,9 @@ impl Command {
 pub struct Node {
     #[arg(long, value_name = "FOLDER")]
     data_dir: PathBuf,
+    /// Refuse to start unless a file system is mounted on the data folder
+    #[arg(long)]
+    require_mount: bool,
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
     coordinators: Vec<String>,
     /// Unique in the cluster [default: the host's name]
@@ -69,8 +73,12 @@ pub struct Node {
 
 impl Node {
     fn run(self) -> Result<()> {
-        let Node { data_dir, coordinators, name, listen, advertise, domain, capacity, service } =
-            self;
+        if self.require_mount {
+            mount::require(&self.data_dir)?;
+        }
+        let Node {
+            data_dir, coordinators, name, listen, advertise, domain, capacity, service, ..
+        } = self;
         let host = nix::unistd::gethostname()?.to_string_lossy().into_owned();
         let address = advertise.unwrap_or_else(|| match listen.ip().is_unspecified() {
             true => format!("{host}:{}", listen.port()),

@@ -19,6 +19,7 @@ mod floods;
 mod full_disk;
 mod handoff;
 mod healing;
+mod joining;
 mod logs;
 mod lost_bytes;
 mod lost_ledger;
