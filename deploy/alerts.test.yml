@@ -72,7 +72,7 @@ tests:
   - name: a stuck disk, and an overdue scrub
     interval: 1m
     input_series:
-      - { series: 'shardtide_stuck{instance="n1"}', values: '0x4 1x10' }
+      - { series: 'shardtide_disk_failing{instance="n1"}', values: '0x4 1x10' }
       - { series: 'shardtide_scrub_age_seconds{instance="n1"}', values: '3887700+60x9 0x5' }
     alert_rule_test:
       - { eval_time: 4m, alertname: ShardtideDiskStuck }

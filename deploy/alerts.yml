@@ -60,7 +60,7 @@ groups:
           summary: A node is over 80% full, or will be 90% in two weeks. Add nodes.
 
       - alert: ShardtideDiskStuck
-        expr: shardtide_stuck == 1
+        expr: shardtide_disk_failing == 1
         for: 5m
         labels: { severity: warning }
         annotations:

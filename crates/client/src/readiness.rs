@@ -1,22 +1,22 @@
 //! Whether this client could save or read a blob now.
 //!
 //! A load balancer sends nothing to a gateway that is not ready, so the answer must not depend on
-//! traffic. It comes from the session's renewals, and from pinging the nodes.
+//! traffic. It comes from the session's renewals, and from probing the nodes.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use parking_lot::Mutex;
 use protocol::{
     Cause, NodeId,
-    fleet::{Fleet, Seat},
-    to_node::Ping,
+    fleet::{Fault, Fleet, Seat},
+    to_node::Probe,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::{Client, Error, Result, failures::NodeFailures};
 
-/// In each `dead_after` the nodes are judged this many times, and each is pinged once. With 4,000
-/// nodes and the default of 10 s, a gateway sends 400 pings a second.
+/// In each `dead_after` the nodes are judged this many times, and each is probed once. With 4,000
+/// nodes and the default of 10 s, a gateway sends 400 probes a second.
 const STEPS: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,8 +72,9 @@ impl Client {
                 unreachable.insert(node);
             } else if node.index() % STEPS == step {
                 // Only a link with a call waiting notices that its peer has fallen silent.
-                let within = fleet.settings.dead_after;
-                host::spawn(async move { timeout(within, peer.call(&Ping)).await });
+                let (within, probe) =
+                    (fleet.settings.dead_after, Probe(member.profile.name.clone()));
+                host::spawn(async move { timeout(within, peer.call(&probe)).await });
             }
         }
         *self.verdicts.0.lock() = [Service::Uploads, Service::Reads]
@@ -91,7 +92,11 @@ fn judge(fleet: &Fleet, unreachable: &BTreeSet<NodeId>, service: Service) -> Res
     };
     let fault = |seat: &Seat| match service {
         Service::Uploads if unreachable.contains(&seat.holder) => Some("unreachable"),
-        Service::Uploads => fleet.member(seat.holder).stuck.then_some("its disk is stuck"),
+        Service::Uploads => match fleet.member(seat.holder).fault()? {
+            Fault::WriteErrors => Some("its disk takes no writes"),
+            Fault::Full => Some("its disk is full"),
+            _ => None,
+        },
         Service::Reads => seat.nodes().all(|n| unreachable.contains(&n)).then_some("unreachable"),
     };
     for volume in fleet.volumes() {

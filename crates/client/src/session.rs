@@ -180,6 +180,7 @@ impl State {
             wanted: volumes.filter(|&volume| self.runs_short(volume)).collect(),
             uploads: self.uploads.iter().copied().collect(),
             next_upload: self.next_upload,
+            unreachable: BTreeSet::new(),
         }
     }
 
@@ -213,6 +214,7 @@ impl Client {
                 let mut state = session.state.lock();
                 (state.renewal(session.id, view.fleet.volumes()), state.leases.clone())
             };
+            let renew = Renew { unreachable: self.unreachable_nodes(&view.fleet), ..renew };
             let answer = self.call(&renew).await;
             session.state.lock().refusal = answer.as_ref().err().cloned();
             let Ok(renewed) = answer else {

@@ -1,61 +1,81 @@
-//! Who is alive. A node calls one coordinator, so they pool what they have heard in the ledger.
+//! What is known of each node. A node calls one coordinator, so they pool it in the ledger.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use ledger::{Fact, Txn};
-use protocol::{Incarnation, NodeId, to_coordinator::Vitals};
+use protocol::{
+    Incarnation, NodeId,
+    fleet::{Evidence, Observation},
+    to_coordinator::Vitals,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 const DOCUMENT: &str = "census";
 
-/// When any coordinator last heard a node, in the ledger's time.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Sighting {
-    pub at: Duration,
-    incarnation: Option<Incarnation>,
-    pub vitals: Vitals,
+#[derive(Default, Serialize, Deserialize)]
+pub struct Census {
+    pub evidence: Evidence,
+    /// By [`NodeId`].
+    pub vitals: Vec<Vitals>,
 }
 
-/// By [`NodeId`].
-pub type Census = Arc<Vec<Sighting>>;
+/// What this coordinator has seen since its last census.
+#[derive(Default)]
+pub struct Sightings {
+    observations: Vec<(NodeId, Incarnation, Instant, Observation)>,
+    vitals: BTreeMap<NodeId, Vitals>,
+    /// The nodes that every gateway has failed to call, of those that have reported.
+    cut_off: Option<BTreeSet<NodeId>>,
+}
 
-/// Each node's newest heartbeat to this coordinator since its last census.
-pub type Heard = BTreeMap<NodeId, (Instant, Incarnation, Vitals)>;
+impl Sightings {
+    pub fn note(&mut self, node: NodeId, run: Incarnation, seen: Observation) {
+        self.observations.push((node, run, Instant::now(), seen));
+    }
+
+    pub fn note_vitals(&mut self, node: NodeId, vitals: Vitals) {
+        self.vitals.insert(node, vitals);
+    }
+
+    pub fn note_gateway(&mut self, unreachable: BTreeSet<NodeId>) {
+        let others = self.cut_off.take();
+        self.cut_off = Some(others.map(|others| &others & &unreachable).unwrap_or(unreachable));
+    }
+}
 
 /// What [`take`] reads.
 pub fn fact() -> Fact {
     Fact::document(DOCUMENT)
 }
 
-/// Adds what this coordinator has heard to what the others have, and judges who is dead.
-pub async fn take(txn: &mut Txn, heard: &Heard) -> ledger::Result<Census> {
+/// Adds what this coordinator has seen to what the others have, and diagnoses every node.
+pub async fn take(txn: &mut Txn, seen: Sightings) -> ledger::Result<Census> {
     let now = txn.now();
-    let mut census: Vec<Sighting> = txn.document(DOCUMENT).await?.unwrap_or_default();
-    census.resize(txn.fleet().members.len(), Sighting::default());
-    for (node, (when, incarnation, vitals)) in heard {
-        let at = now.saturating_sub(when.elapsed());
-        if let Some(sighting) = census.get_mut(node.index()).filter(|sighting| sighting.at <= at) {
-            *sighting = Sighting { at, incarnation: Some(*incarnation), vitals: vitals.clone() };
-        }
-    }
-    for (sighting, member) in census.iter_mut().zip(&txn.fleet().members) {
-        if sighting.incarnation != Some(member.incarnation) {
-            // It has just joined, which is as good as a heartbeat.
-            (sighting.at, sighting.incarnation) = (now, Some(member.incarnation));
-        }
-    }
+    let mut census: Census = txn.document(DOCUMENT).await?.unwrap_or_default();
+    census.add(txn, seen, now);
+    txn.fleet_mut().diagnose(&mut census.evidence, now);
     txn.set_document(DOCUMENT, &census).await?;
+    Ok(census)
+}
 
-    let dead_after = txn.fleet().settings.dead_after;
-    let silent = |node: NodeId| now > census[node.index()].at + dead_after;
-    for (node, member) in txn.fleet().nodes() {
-        match (member.is_dead(), silent(node)) {
-            (false, true) => tracing::warn!("{} counts as dead", member.profile.name),
-            (true, false) => tracing::info!("{} is back", member.profile.name),
-            _ => {}
+impl Census {
+    fn add(&mut self, txn: &Txn, mut seen: Sightings, now: Duration) {
+        self.evidence.note_joins(txn.fleet(), now);
+        for (node, run, when, observation) in seen.observations {
+            self.evidence.note(node, run, now.saturating_sub(when.elapsed()), observation);
+        }
+        if let Some(cut_off) = seen.cut_off {
+            self.evidence.note_gateways(|node| !cut_off.contains(&node), now);
+        }
+        self.vitals.resize(txn.fleet().members.len(), Vitals::default());
+        for (node, vitals) in (0..).map(NodeId).zip(&mut self.vitals) {
+            if let Some(newer) = seen.vitals.remove(&node) {
+                *vitals = newer;
+            }
         }
     }
-    txn.fleet_mut().observe(silent, now);
-    Ok(Arc::new(census))
 }

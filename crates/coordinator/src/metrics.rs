@@ -15,14 +15,15 @@ impl Coordinator {
     }
 
     fn measure(&self, sink: &mut Sink) {
-        let census = self.rounds.lock().census.clone();
+        let census = self.census();
         let mirror = self.ledger.mirror();
         let fleet = &mirror.view().fleet;
         let (blobs, bytes) = mirror.totals();
         sink.gauge("epoch", "The current epoch", fleet.epoch.0.into());
         sink.gauge("blobs", "Certified blobs", blobs as f64);
         sink.gauge("blob_bytes", "Their sizes together", bytes as f64);
-        sink.gauge("margin_shards", "Shards that can still fail within f", fleet.margin() as f64);
+        let margin = fleet.margin_without(|node, volume| census.evidence.is_behind(node, volume));
+        sink.gauge("margin_shards", "Shards that can still fail within f", margin as f64);
         sink.gauge("ledger_age_seconds", "Time since the last commit", mirror.age().as_secs_f64());
         sink.gauge(
             "ledger_restored",

@@ -33,6 +33,11 @@ impl Coordinator {
         self: Arc<Self>,
         call: Join,
     ) -> Result<Result<Joined, Incarnation>, Refusal> {
+        // Nobody else would call a newcomer before it had been given shards.
+        let (fleet, census) = (self.ledger.mirror().view().fleet.clone(), self.census());
+        let known = fleet.find(&call.profile.name).map(|node| &fleet.member(node).profile);
+        let is_unreachable = known.is_none_or(|known| known.address != call.profile.address)
+            && !self.prober.probe(&call.profile).await;
         let admit = self.ledger.decide(move |txn| {
             if let Some(seen) = call.witness {
                 let fleet = txn.fleet();
@@ -59,8 +64,11 @@ impl Coordinator {
                 return Ok(Err(next));
             }
             let (node, incarnation) = txn.fleet_mut().join(call.profile);
-            if call.witness.is_none() {
-                txn.fleet_mut().note_empty(node);
+            if census.evidence.disk_went_back(node, call.witness.map(|seen| seen.tick)) {
+                txn.fleet_mut().note_lost_disk(node);
+            }
+            if is_unreachable {
+                txn.fleet_mut().note_unreachable(node, now);
             }
             Ok(Ok((node, incarnation)))
         });
@@ -89,8 +97,10 @@ impl Coordinator {
         self.require_tick(call.tick).await?;
         self.require_tick(call.witnessed).await?;
         let trust = self.rounds.lock().trust;
-        let orders = self.mirrored(|mirror| self.orders(mirror, &call, trust))?;
+        let (orders, fleet) = self
+            .mirrored(|mirror| (self.orders(mirror, &call, trust), mirror.view().fleet.clone()))?;
         if orders.is_some() {
+            self.probe_if_due(&fleet, call.node);
             self.rounds.lock().hear(call);
         }
         Ok(orders)
@@ -118,17 +128,21 @@ impl Coordinator {
             repair_rate: view.fleet.settings.repair_rate,
             heartbeat: view.fleet.settings.heartbeat(),
             delete_after: view.fleet.settings.delete_after,
+            dead_after: view.fleet.settings.dead_after,
         })
     }
 
     pub(crate) async fn roster(self: Arc<Self>, call: GetRoster) -> Result<Roster, Refusal> {
         let fleet = self.mirrored(|mirror| mirror.view().fleet.clone())?;
         let seats = fleet.seats(call.0).to_vec();
-        let nodes = seats.iter().flat_map(Seat::nodes);
-        let living = nodes.filter(|&node| !fleet.member(node).is_dead());
-        let addresses = living.map(|node| (node, fleet.member(node).profile.address.clone()));
-        let healable = seats.iter().filter(|seat| fleet.member(seat.holder).is_sound()).count();
-        Ok(Roster { addresses: addresses.collect(), healable, seats })
+        let nodes = || seats.iter().flat_map(Seat::nodes);
+        let living = nodes().filter(|&node| !fleet.member(node).is_dead());
+        Ok(Roster {
+            addresses: living.map(|it| (it, fleet.member(it).profile.address.clone())).collect(),
+            readable: nodes().filter(|&node| fleet.member(node).is_readable()).collect(),
+            healable: seats.iter().filter(|seat| fleet.member(seat.holder).is_writable()).count(),
+            seats,
+        })
     }
 
     pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, Refusal> {

@@ -8,6 +8,7 @@ use protocol::{
     ContentId, Epoch, Refusal, StripeSet,
     catalog::{Edit, Once},
     check_stripe_count,
+    fleet::{Evidence, Plan},
     report::Forecast,
     to_coordinator::{
         Advance, BlobsOf, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken,
@@ -27,21 +28,21 @@ pub fn slice_bytes(mirror: &Mirror) -> Vec<u64> {
     mirror.volume_bytes().iter().map(|bytes| bytes / shards).collect()
 }
 
-/// Plans and switches. `epoch plan` shows the same plan without the switch.
-pub fn begin_change(txn: &mut Txn, slice_bytes: &[u64]) -> Result<Epoch, Refusal> {
-    let plan = txn.fleet().plan(slice_bytes).map_err(Refusal::invalid)?;
+/// Begins a change. `epoch plan` shows the same plan without the switch.
+pub fn switch(txn: &mut Txn, plan: &Plan) -> Epoch {
     let (now, tick) = (txn.now(), txn.changes());
     let fleet = txn.fleet_mut();
     fleet.retain_witnesses(tick, now);
-    fleet.switch(&plan, now);
-    tracing::info!(epoch = fleet.epoch.0, slices = plan.forecast.moved_slices, "switching");
-    Ok(fleet.epoch)
+    fleet.switch(plan, now);
+    fleet.epoch
 }
 
 impl Coordinator {
     pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, Refusal> {
-        let (fleet, bytes) = self.current(|m| (m.view().fleet.clone(), slice_bytes(m))).await?;
-        Ok(fleet.plan(&bytes).map_err(Refusal::invalid)?.forecast)
+        let look =
+            |mirror: &Mirror| (mirror.view().fleet.clone(), slice_bytes(mirror), mirror.now());
+        let (fleet, bytes, now) = self.current(look).await?;
+        Ok(fleet.plan(&bytes, now).map_err(Refusal::invalid)?.forecast)
     }
 
     pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, Refusal> {
@@ -66,7 +67,10 @@ impl Coordinator {
                         "the change to epoch {epoch} is still running; wait for it, or supersede it"
                     )))
                 }
-                _ => begin_change(txn, &bytes),
+                _ => {
+                    let plan = txn.fleet().plan(&bytes, txn.now()).map_err(Refusal::invalid)?;
+                    Ok(switch(txn, &plan))
+                }
             }
         });
         Ok(advance.await?)
@@ -90,7 +94,8 @@ impl Coordinator {
     }
 
     pub(crate) async fn maintain(self: Arc<Self>, call: Once<Maintain>) -> Reply<()> {
-        self.obey(call, maintain).await
+        let census = self.census();
+        self.obey(call, move |txn, order| maintain(txn, order, &census.evidence)).await
     }
 
     pub(crate) async fn set_repair_rate(self: Arc<Self>, call: Once<SetRepairRate>) -> Reply<()> {
@@ -127,7 +132,7 @@ fn retire(txn: &mut Txn, order: Retire, slice_bytes: &[u64]) -> Result<(), Refus
     let mut fleet = txn.fleet().clone();
     fleet.set_leaving(&order.names, !order.undo)?;
     if !order.undo {
-        fleet.plan(slice_bytes).map_err(|why| {
+        fleet.plan(slice_bytes, txn.now()).map_err(|why| {
             Refusal::Invalid(format!("the fleet can't do without those nodes: {why}"))
         })?;
     }
@@ -135,9 +140,9 @@ fn retire(txn: &mut Txn, order: Retire, slice_bytes: &[u64]) -> Result<(), Refus
     Ok(())
 }
 
-fn maintain(txn: &mut Txn, order: Maintain) -> Result<(), Refusal> {
+fn maintain(txn: &mut Txn, order: Maintain, evidence: &Evidence) -> Result<(), Refusal> {
     let now = txn.now();
-    txn.fleet_mut().rest(&order.names, Duration::from_secs(order.seconds), now)
+    txn.fleet_mut().rest(&order.names, Duration::from_secs(order.seconds), evidence, now)
 }
 
 fn set_repair_rate(txn: &mut Txn, order: SetRepairRate) -> Result<(), Refusal> {

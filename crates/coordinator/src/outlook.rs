@@ -76,9 +76,9 @@ impl Load {
         whole_slice: f64,
         vitals: impl Fn(NodeId) -> Option<&'a Vitals>,
     ) -> Load {
-        let alive = |node: &NodeId| !fleet.member(*node).is_dead();
+        let alive = |node: &NodeId| fleet.member(*node).is_readable();
         let keeper = |seat: &Seat| seat.keepers.iter().rev().copied().find(alive);
-        let awaited = |seat: &Seat| !seat.is_ready() && fleet.member(seat.holder).is_sound();
+        let awaited = |seat: &Seat| !seat.is_ready() && fleet.member(seat.holder).is_writable();
         let lacks = |slice, seat: &Seat| match vitals(seat.holder) {
             Some(Vitals { epoch, owed, .. }) if *epoch == fleet.epoch => {
                 let found = owed.binary_search_by_key(&slice, |(slice, _)| *slice);
@@ -139,7 +139,7 @@ impl Pace {
     /// Takes the seconds left at the full rate, and gives them at the pace seen.
     fn correct(&mut self, fleet: &Fleet, seconds: f64, now: Duration) -> f64 {
         let keepers = fleet.committee.iter().flatten().flat_map(|seat| &seat.keepers);
-        let dead = keepers.filter(|&&keeper| fleet.member(keeper).is_dead()).count();
+        let dead = keepers.filter(|&&keeper| !fleet.member(keeper).is_readable()).count();
         let (circumstances, now) = ((fleet.settings.repair_rate, dead), now.as_secs_f64());
         if circumstances != self.circumstances || seconds > self.first.1 {
             *self = Pace {
@@ -172,10 +172,12 @@ impl Pace {
 mod tests {
     use protocol::{
         ClusterId, Code, Volume,
-        fleet::{Contents, Profile, Settings},
+        fleet::{Contents, Diagnosis, Fault, Profile, Settings},
     };
 
     use super::*;
+
+    const DEAD: Diagnosis = Diagnosis { fault: Fault::Silent, since: Duration::ZERO };
 
     /// Ten nodes of four shards each, just after node 0 was replaced by node 10 and node 11.
     fn changing() -> Fleet {
@@ -215,7 +217,7 @@ mod tests {
         let load = |to_copy, to_rebuild, busiest| Load { to_copy, to_rebuild, busiest };
         assert_eq!(Load::of(&fleet, 50.0, |_| None), load(200.0, 0.0, 200.0));
         assert_eq!(Load::of(&fleet, 50.0, owing), load(80.0, 0.0, 80.0));
-        fleet.members[0].dead_since = Some(Duration::ZERO);
+        fleet.members[0].diagnosis = Some(DEAD);
         assert_eq!(Load::of(&fleet, 50.0, owing), load(0.0, 80.0, 120.0));
     }
 
@@ -228,7 +230,7 @@ mod tests {
         assert_eq!(left(&fleet, 900.0, 0), 900.0);
         assert_eq!(left(&fleet, 800.0, 400), 800.0);
         assert_eq!(left(&fleet, 700.0, 600), 1386.0);
-        fleet.members[0].dead_since = Some(Duration::ZERO);
+        fleet.members[0].diagnosis = Some(DEAD);
         assert_eq!(left(&fleet, 800.0, 601), 800.0);
         assert_eq!(left(&fleet, 800.0, 901), 500.0, "a long batch is no stall");
         assert_eq!(left(&fleet, 800.0, 4601), 1000.0);

@@ -1,16 +1,26 @@
 //! What a coordinator does unasked: it passes on what nodes have told it, notices silence, and
 //! moves changes along. Every coordinator makes these rounds, and repeats are harmless.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::FutureExt;
 use ledger::{Fact, Txn};
-use protocol::{Incarnation, NodeId, PublicKey, Tick, fleet::Readiness, to_coordinator::Heartbeat};
+use protocol::{
+    Incarnation, NodeId, PublicKey, Tick,
+    fleet::{Evidence, Observation, Readiness},
+    to_coordinator::Heartbeat,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Coordinator,
-    census::{self, Census, Heard},
+    census::{self, Census, Sightings},
+    events::EventLog,
     operators, retention,
     trust::Trust,
 };
@@ -23,32 +33,55 @@ const ROUND: Duration = Duration::from_millis(200);
 const SESSION_PATIENCE: u32 = 6;
 
 pub struct Rounds {
-    heard: Heard,
+    seen: Sightings,
     /// Each node's newest word since the last round.
     readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
     ticks_on_disk: BTreeMap<NodeId, Tick>,
-    pub census: Census,
-    census_taken: Instant,
+    pub census: Arc<Census>,
+    census_due: Instant,
+    /// Planning takes too long to repeat in every round, when no plan will do.
+    may_plan_from: Instant,
     pub trust: Trust,
 }
 
 impl Rounds {
     pub fn new() -> Rounds {
         Rounds {
-            heard: BTreeMap::new(),
+            seen: Sightings::default(),
             readiness: BTreeMap::new(),
             ticks_on_disk: BTreeMap::new(),
-            census: Census::default(),
-            census_taken: Instant::now(),
+            census: Arc::default(),
+            census_due: Instant::now(),
+            may_plan_from: Instant::now(),
             trust: Trust::default(),
         }
     }
 
     pub fn hear(&mut self, heartbeat: Heartbeat) {
-        let Heartbeat { node, incarnation, witnessed, readiness, vitals, .. } = heartbeat;
+        let Heartbeat { node, incarnation, witnessed, readiness, condition, vitals, .. } =
+            heartbeat;
         self.ticks_on_disk.insert(node, witnessed);
-        self.heard.insert(node, (Instant::now(), incarnation, vitals));
+        self.seen.note(node, incarnation, Observation::Heartbeat { condition, witnessed });
+        self.seen.note_vitals(node, vitals);
         self.readiness.insert(node, (incarnation, readiness));
+    }
+
+    /// `is_awaited` if the node's word on its slices doesn't count until it passes.
+    pub fn note_probe(
+        &mut self,
+        node: NodeId,
+        run: Incarnation,
+        seen: Observation,
+        is_awaited: bool,
+    ) {
+        if is_awaited && matches!(seen, Observation::ProbePassed(_)) {
+            self.census_due = Instant::now();
+        }
+        self.seen.note(node, run, seen);
+    }
+
+    pub fn note_gateway(&mut self, unreachable: BTreeSet<NodeId>) {
+        self.seen.note_gateway(unreachable);
     }
 }
 
@@ -58,14 +91,23 @@ struct Round {
     readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
     ticks_on_disk: BTreeMap<NodeId, Tick>,
     /// `None` if no census is due.
-    heard: Option<Heard>,
+    seen: Option<Sightings>,
+    census: Arc<Census>,
     trust: Trust,
+    may_plan: bool,
     slice_bytes: Vec<u64>,
 }
 
+/// What comes out of it.
+struct Outcome {
+    census: Arc<Census>,
+    trust: Trust,
+    planned_in_vain: bool,
+}
+
 impl Coordinator {
-    pub(crate) async fn make_rounds(&self) {
-        let mut failing = false;
+    pub(crate) async fn make_rounds(self: &Arc<Self>) {
+        let (mut failing, mut events) = (false, EventLog::new(&self.ledger.mirror()));
         loop {
             let outcome = self.make_round().await;
             match (&outcome, failing) {
@@ -74,32 +116,44 @@ impl Coordinator {
                 _ => {}
             }
             failing = outcome.is_err();
+            let is_outage = self.census().evidence.is_outage();
+            events.catch_up(&self.ledger.mirror(), is_outage);
             sleep(ROUND).await;
         }
     }
 
-    pub(crate) async fn make_round(&self) -> ledger::Result<()> {
-        let round = {
-            let mirror = self.ledger.mirror();
-            let slice_bytes = operators::slice_bytes(&mirror);
-            let mut rounds = self.rounds.lock();
-            let census_due = rounds.trust.is_in_question(&mirror)
-                || rounds.census_taken.elapsed() >= mirror.view().fleet.settings.heartbeat();
-            Round {
-                key: self.notary.public_key(),
-                readiness: std::mem::take(&mut rounds.readiness),
-                ticks_on_disk: std::mem::take(&mut rounds.ticks_on_disk),
-                heard: census_due.then(|| std::mem::take(&mut rounds.heard)),
-                trust: rounds.trust,
-                slice_bytes,
+    pub(crate) async fn make_round(self: &Arc<Self>) -> ledger::Result<()> {
+        let (round, settings) = {
+            let (mirror, now) = (self.ledger.mirror(), Instant::now());
+            let (settings, mut rounds) = (mirror.view().fleet.settings, self.rounds.lock());
+            let census_due = rounds.trust.is_in_question(&mirror) || now >= rounds.census_due;
+            if census_due {
+                rounds.census_due = now + settings.heartbeat();
             }
+            let round = Round {
+                key: self.notary.public_key(),
+                readiness: mem::take(&mut rounds.readiness),
+                ticks_on_disk: mem::take(&mut rounds.ticks_on_disk),
+                seen: census_due.then(|| mem::take(&mut rounds.seen)),
+                census: rounds.census.clone(),
+                trust: rounds.trust,
+                may_plan: census_due && now >= rounds.may_plan_from,
+                slice_bytes: operators::slice_bytes(&mirror),
+            };
+            (round, settings)
         };
-        if let Some((census, trust)) =
-            self.ledger.transact(round.facts(), |txn| round.decide(txn).boxed()).await?
-        {
+        let takes_census = round.seen.is_some();
+        let Outcome { census, trust, planned_in_vain } =
+            self.ledger.transact(round.facts(), |txn| round.decide(txn).boxed()).await?;
+        if takes_census {
             self.progress(&self.ledger.mirror(), &census);
             let mut rounds = self.rounds.lock();
-            (rounds.census, rounds.census_taken, rounds.trust) = (census, Instant::now(), trust);
+            (rounds.census, rounds.trust) = (census, trust);
+            if planned_in_vain {
+                rounds.may_plan_from = Instant::now() + settings.dead_after;
+            }
+            drop(rounds);
+            self.probe_suspects();
         }
         Ok(())
     }
@@ -108,45 +162,55 @@ impl Coordinator {
 impl Round {
     fn facts(&self) -> Vec<Fact> {
         let mut facts = retention::facts();
-        if self.heard.is_some() {
+        if self.seen.is_some() {
             facts.extend([census::fact(), Fact::longest_silent_session()]);
         }
         facts
     }
 
-    async fn decide(self, txn: &mut Txn) -> ledger::Result<Option<(Census, Trust)>> {
-        let now = txn.now();
-        let census = match &self.heard {
-            Some(heard) => {
-                let census = census::take(txn, heard).await?;
-                let trust = self.trust.after(&census, txn);
-                Some((census, trust))
-            }
-            None => None,
-        };
-        let trusted = self.trust.covers(txn.instance());
+    async fn decide(mut self, txn: &mut Txn) -> ledger::Result<Outcome> {
+        let (now, takes_census) = (txn.now(), self.seen.is_some());
+        let mut outcome =
+            Outcome { census: self.census, trust: self.trust, planned_in_vain: false };
+        if let Some(seen) = self.seen {
+            outcome.census = Arc::new(census::take(txn, seen).await?);
+            outcome.trust = self.trust.after(&outcome.census, txn);
+        }
+        let (trusted, evidence) = (self.trust.covers(txn.instance()), &outcome.census.evidence);
         let fleet = txn.fleet_mut();
         if !fleet.keys.contains(&self.key) {
             fleet.keys.push(self.key);
         }
+        self.readiness.retain(|&node, (run, _)| evidence.was_probed(node, *run, fleet.epoch));
         fleet.report(&self.readiness);
         fleet.note_witnessed(&self.ticks_on_disk);
         if !trusted {
-            return Ok(census);
+            return Ok(outcome);
         }
         fleet.settle(now);
         fleet.end_rests(now);
-        if census.is_some() {
-            let patience = SESSION_PATIENCE * fleet.settings.dead_after;
-            // A fleet that can't be planned for is in `status`'s warnings.
-            if fleet.wants_change(now) {
-                operators::begin_change(txn, &self.slice_bytes).ok();
-            }
+        if self.may_plan {
+            outcome.planned_in_vain =
+                change_if_due(txn, evidence, &self.slice_bytes) == Some(false);
+        }
+        if takes_census {
+            let patience = SESSION_PATIENCE * txn.fleet().settings.dead_after;
             for session in txn.sessions_silent_for(patience).await? {
                 txn.end_session(session).await?;
             }
         }
         retention::collect(txn).await?;
-        Ok(census)
+        Ok(outcome)
     }
+}
+
+/// If a change is due, says whether it has begun. `status` tells operators why none can.
+fn change_if_due(txn: &mut Txn, evidence: &Evidence, slice_bytes: &[u64]) -> Option<bool> {
+    let (fleet, now) = (txn.fleet(), txn.now());
+    let trigger = fleet.trigger(evidence, now)?;
+    let plan = fleet.plan(slice_bytes, now).ok();
+    let plan = plan.filter(|plan| fleet.is_worth_starting(trigger, plan, now));
+    let began = plan.map(|plan| operators::switch(txn, &plan));
+    began.inspect(|epoch| tracing::info!(epoch = epoch.0, ?trigger, "starting a change"));
+    Some(began.is_some())
 }

@@ -7,8 +7,8 @@ use crate::{census::Census, warnings::names};
 
 /// The living nodes whose last heartbeat was like this.
 fn nodes_with(fleet: &Fleet, census: &Census, like: impl Fn(&Vitals) -> bool) -> Vec<NodeId> {
-    let heard = fleet.nodes().zip(census.iter());
-    let chosen = heard.filter(|((_, member), seen)| !member.is_dead() && like(&seen.vitals));
+    let heard = fleet.nodes().zip(&census.vitals);
+    let chosen = heard.filter(|((_, member), vitals)| !member.is_dead() && like(vitals));
     chosen.map(|((node, _), _)| node).collect()
 }
 
@@ -18,7 +18,7 @@ fn is_low(vitals: &Vitals) -> bool {
 
 /// The most stripes that any node has seen the ledger forget.
 fn forgotten_stripes(census: &Census) -> u64 {
-    census.iter().map(|seen| seen.vitals.forgotten_stripes).max().unwrap_or(0)
+    census.vitals.iter().map(|vitals| vitals.forgotten_stripes).max().unwrap_or(0)
 }
 
 pub fn warnings(fleet: &Fleet, census: &Census) -> Vec<String> {

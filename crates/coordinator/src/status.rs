@@ -1,11 +1,15 @@
 //! The answer to `shardtide status`, which the console shows too.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use ledger::Mirror;
+use ledger::{Mirror, Owner};
 use protocol::{
-    NodeId, Refusal,
-    fleet::{Change, Fleet, Hindrance},
+    NodeId, Refusal, StripeId,
+    fleet::{Change, Fleet, Hindrance, Member},
     report::{Machine, NodeState, NodeStatus, PastChange, Progress, Status},
     to_coordinator::{GetStatus, Vitals},
 };
@@ -17,23 +21,49 @@ use crate::{
     warnings::{self, names},
 };
 
+/// Each takes a read of the ledger.
+const LOST_NAMED: usize = 16;
+
 fn vitals<'a>(census: &'a Census) -> impl Fn(NodeId) -> Option<&'a Vitals> {
-    |node| census.get(node.index()).map(|sighting| &sighting.vitals)
+    |node| census.vitals.get(node.index())
 }
 
 impl Coordinator {
     pub(crate) async fn status(self: Arc<Self>, _: GetStatus) -> Result<Status, Refusal> {
-        let census = self.rounds.lock().census.clone();
+        let census = self.census();
         let look = |mirror: &Mirror| {
             let status = status(mirror, &census, self.progress(mirror, &census));
-            (status, mirror.view().clone(), operators::slice_bytes(mirror))
+            (status, mirror.view().clone(), operators::slice_bytes(mirror), mirror.now())
         };
-        let (mut status, view, slice_bytes) = self.current(look).await?;
+        let (mut status, view, slice_bytes, now) = self.current(look).await?;
         status.warnings.splice(..0, space::warnings(&view.fleet, &census));
-        status.warnings.extend(self.rehearsal.lock().await.warning(view, slice_bytes).await);
+        status.warnings.extend(self.rehearsal.lock().await.warning(view, slice_bytes, now).await);
+        self.name_lost_stripes(&census, &mut status).await;
         status.processes = self.processes.report();
         status.warnings.extend(processes::warnings(&status.processes));
         Ok(status)
+    }
+
+    /// The stripes are named even when the ledger is too busy to say whose they are.
+    async fn name_lost_stripes(&self, census: &Census, status: &mut Status) {
+        let living =
+            census.vitals.iter().zip(&status.nodes).filter(|it| it.1.dead_seconds.is_none());
+        let lost = BTreeSet::from_iter(living.flat_map(|(vitals, _)| &vitals.lost));
+        let mut names = BTreeSet::new();
+        for &StripeId { volume, number } in lost.into_iter().take(LOST_NAMED) {
+            let stripe = StripeId { volume, number };
+            match self.ledger.reader().stripes(volume, [number].into()).await.as_deref() {
+                Ok([]) => continue, // It has been deleted since.
+                Ok([(_, Owner::Blob(id))]) if status.lost_blobs.contains(id) => continue,
+                Ok([(_, Owner::Blob(id))]) => {
+                    status.lost_blobs.push(*id);
+                    names.insert(format!("blob {id}"))
+                }
+                Ok(_) => names.insert(format!("stripe {stripe} of an unfinished upload")),
+                Err(_) => names.insert(format!("stripe {stripe}")),
+            };
+        }
+        status.warnings.splice(..0, warnings::lost(&Vec::from_iter(names)));
     }
 
     /// Also notes the change's pace, so the rounds call it whether or not anybody is looking.
@@ -42,13 +72,14 @@ impl Coordinator {
         let change = fleet.change()?;
         let left = self.outlook.lock().look(mirror, vitals(census));
 
-        let current = census.iter().map(|s| &s.vitals).filter(|vitals| vitals.epoch == fleet.epoch);
+        let current = census.vitals.iter().filter(|vitals| vitals.epoch == fleet.epoch);
         let sum = |of: fn(&Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
         let total_bytes = change.move_bytes + change.rebuild_bytes;
         let hindrance = fleet.hindrance(now);
-        // At the bound, slow holders that are within f stop being waited for.
-        let limit = match fleet.hindrance(change.due) {
-            None => change.due.saturating_sub(now).as_secs_f64(),
+        // Slow holders that are within f are not waited for without end.
+        let gives_up_at = fleet.gives_up_at()?;
+        let limit = match fleet.hindrance(gives_up_at) {
+            None => gives_up_at.saturating_sub(now).as_secs_f64(),
             Some(_) => f64::INFINITY,
         };
         Some(Progress {
@@ -62,6 +93,7 @@ impl Coordinator {
             copied_bytes: sum(|vitals| vitals.copied_bytes),
             rebuilt_bytes: sum(|vitals| vitals.rebuilt_bytes),
             blocked: matches!(hindrance, Some(Hindrance::Failed { .. })),
+            late: now > change.due,
             waiting_for: waiting_for(fleet, hindrance),
         })
     }
@@ -70,6 +102,8 @@ impl Coordinator {
 fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status {
     let (fleet, now) = (&mirror.view().fleet, mirror.now());
     let (blobs, bytes) = mirror.totals();
+    let is_behind = |node, volume| census.evidence.is_behind(node, volume);
+    let lasted = |member: &Member| Some(now.saturating_sub(member.diagnosis?.since));
     let nodes = fleet.nodes().zip(fleet.shares()).map(|((node, member), share)| NodeStatus {
         name: member.profile.name.clone(),
         state: member.state(share),
@@ -80,14 +114,20 @@ fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status 
         address: member.profile.address.clone(),
         unready_slices: share.unready,
         leaving: member.leaving,
-        stuck: member.stuck,
-        dead_seconds: member.dead_since.map(|since| now.saturating_sub(since).as_secs()),
+        fault: member.fault(),
+        fault_seconds: lasted(member).map(|time| time.as_secs()),
+        behind: !member.is_dead() && fleet.volumes().any(|volume| is_behind(node, volume)),
+        dead_seconds: lasted(member)
+            .filter(|_| member.is_dead())
+            .map(|silence| silence.saturating_sub(fleet.settings.dead_after).as_secs()),
         maintenance_seconds: member.rests_until.map(|until| until.saturating_sub(now).as_secs()),
     });
     let nodes: Vec<_> = nodes.collect();
-    let (margin_shards, nodes_can_fail) = (fleet.margin(), fleet.nodes_can_fail());
-    let due = |(every, last): (Duration, &Change)| (last.began + every).saturating_sub(now);
-    let next_change = fleet.settings.auto_epoch.zip(fleet.changes.last()).map(due);
+    let (margin_shards, nodes_can_fail) =
+        (fleet.margin_without(is_behind), fleet.nodes_can_fail(is_behind));
+    let mut warnings = Vec::from_iter(warnings::margin(fleet, margin_shards, nodes_can_fail));
+    warnings.extend(warnings::faults(fleet, &nodes, census.evidence.is_outage()));
+    warnings.extend(warnings::late_change(fleet, now).or_else(|| warnings::gave_up(fleet, &nodes)));
     Status {
         epoch: fleet.epoch,
         changing: change.is_some(),
@@ -101,9 +141,12 @@ fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status 
         public_keys: fleet.keys.clone(),
         repair_rate: fleet.settings.repair_rate,
         change,
-        next_change_seconds: next_change.map(|time| time.as_secs()),
+        next_change_seconds: fleet
+            .next_scheduled_change()
+            .map(|at| at.saturating_sub(now).as_secs()),
         changes: fleet.changes.iter().map(|change| past(change, now)).collect(),
-        warnings: warnings::about(fleet, margin_shards, nodes_can_fail),
+        lost_blobs: vec![],
+        warnings,
         unplug: machines_with_retired(&nodes),
         processes: vec![],
         nodes,
@@ -117,6 +160,7 @@ fn past(change: &Change, now: Duration) -> PastChange {
         began_seconds_ago: after_start(now),
         took_seconds: change.finished.map(after_start),
         bound_seconds: after_start(change.due),
+        gave_up_on: change.gave_up_on.clone(),
         move_bytes: change.move_bytes,
         rebuild_bytes: change.rebuild_bytes,
     }
@@ -142,7 +186,7 @@ fn waiting_for(fleet: &Fleet, hindrance: Option<Hindrance>) -> String {
         None => format!("enough of {} to hear of the change", names(fleet, &uninformed)),
         Some(Hindrance::Healing(nodes)) => format!("{} to report ready", names(fleet, &nodes)),
         Some(Hindrance::Failed { volume, shards, nodes }) => format!(
-            "{}, dead or unable to write, with {shards} shards of volume {volume} where at most \
+            "{}, failed or full, with {shards} shards of volume {volume} where at most \
              {} may fail; bring them back, or run `shardtide epoch advance --supersede`",
             names(fleet, &nodes),
             fleet.code.tolerance()

@@ -43,7 +43,7 @@ impl Trust {
         if self.instance != txn.instance() {
             return Trust { instance: txn.instance(), since: txn.now(), witnessed: false };
         }
-        let heard = |node: NodeId| census.get(node.index()).is_some_and(|s| s.at > self.since);
+        let heard = |node: NodeId| census.evidence.heard_after(node, self.since);
         Trust { witnessed: self.witnessed || txn.fleet().is_witnessed(heard), ..self }
     }
 }

@@ -32,7 +32,8 @@ impl Coordinator {
         self.mirrored(newer)
     }
 
-    pub(crate) async fn renew(self: Arc<Self>, call: Renew) -> Result<Renewed, Refusal> {
+    pub(crate) async fn renew(self: Arc<Self>, mut call: Renew) -> Result<Renewed, Refusal> {
+        self.rounds.lock().note_gateway(std::mem::take(&mut call.unreachable));
         let wanted =
             self.ledger.mirror().view().fleet.volumes().filter(|v| call.wanted.contains(v));
         let facts = wanted.map(Fact::last_lease).chain([Fact::uploads_of(call.session)]).collect();
@@ -94,7 +95,7 @@ pub fn facts_of_blob(id: ContentId) -> Vec<Fact> {
 }
 
 async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32>> {
-    let Renew { session, leases: in_use, wanted, uploads, next_upload } = call;
+    let Renew { session, leases: in_use, wanted, uploads, next_upload, .. } = call;
     txn.renew_session(session);
     for upload @ UploadId { serial, .. } in txn.uploads_of(session).await? {
         if serial < next_upload && !uploads.contains(&serial) {

@@ -8,7 +8,7 @@ use protocol::{
     Secret, Session, Shard, Stripe, StripeId, StripeSet, SubtreeHasher, Tick, TokenHash, UploadId,
     Volume, Witness,
     catalog::*,
-    fleet::{Profile, Readiness},
+    fleet::{Condition, Loss, Profile, Readiness},
     to_coordinator::*,
     to_node::*,
 };
@@ -45,6 +45,7 @@ pub fn renew() -> Renew {
         leases: vec![Lease::of(stripe().id)],
         wanted: vec![VOLUME],
         uploads: vec![UPLOAD.serial],
+        unreachable: [NodeId(9)].into(),
         next_upload: 1,
     }
 }
@@ -81,7 +82,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Many(vec![symbols])),
         spell(b'n', Scrub),
         spell(b'n', Audit(survey())),
-        spell(b'n', Ping),
+        spell(b'n', Probe("node-0".into())),
         spell(b'n', TakeInventory),
         spell(b'n', Identify(stripe().id.slice(Shard(0)), numbers())),
     ]
@@ -98,6 +99,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let name = || "x".to_owned();
     let operator = || Operator { token: name(), request: Some(name()) };
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
+    let slice = stripe().id.slice(Shard(0));
     let heartbeat = Heartbeat {
         cluster,
         node: NodeId(4),
@@ -105,7 +107,12 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         witnessed: tick,
         tick,
         following: vec![VOLUME],
-        readiness: Readiness { epoch, unready: vec![stripe().id.slice(Shard(0))], stuck: false },
+        readiness: Readiness {
+            epoch,
+            unready: vec![slice],
+            lost: vec![Loss { slice, asked: vec![NodeId(0)] }],
+        },
+        condition: Condition { behind: vec![VOLUME], ..Condition::default() },
         vitals: Vitals::default(),
     };
     let source = Source {

@@ -118,7 +118,14 @@ fn a_small_call_cannot_make_a_coordinator_do_unbounded_work() {
     assert_invalid(rig.call(&rig.coordinator, &Describe(volume, StripeSet::full())));
     assert_invalid(rig.call(&rig.coordinator, &BlobsOf(volume, StripeSet::full())));
     let (session, wanted) = (Session(2), vec![volume; 1 << 20]);
-    let renew = Renew { session, leases: vec![], wanted, uploads: vec![], next_upload: 0 };
+    let renew = Renew {
+        session,
+        leases: vec![],
+        wanted,
+        uploads: vec![],
+        unreachable: [].into(),
+        next_upload: 0,
+    };
     assert_eq!(rig.call(&rig.coordinator, &renew).unwrap().leases.len(), 1);
     rig.assert_sound();
 }

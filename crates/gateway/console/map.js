@@ -18,7 +18,7 @@ function look(node) {
   if (node.state === "retired") return "retired";
   if (node.maintenance_seconds !== null) return "maintenance";
   if (node.state === "dead") return "dead";
-  if (node.stuck) return "stuck";
+  if (node.fault && node.fault !== "silent") return "stuck";
   return node.state === "active" && node.unready_slices > 0 ? "healing" : node.state;
 }
 
@@ -27,7 +27,7 @@ function describe(node) {
     `${node.name}, at ${node.address} in ${node.domain}`,
     `${node.state}; ${count(node.shards, "shard")}; ${size(node.stored_bytes)} of ${size(node.capacity)}`,
     node.unready_slices > 0 && `${count(node.unready_slices, "slice")} unready`,
-    node.stuck && "its disk takes no writes, or hangs",
+    node.fault?.replaceAll("_", " "),
     node.dead_seconds !== null && `dead for ${time(node.dead_seconds)}`,
     node.maintenance_seconds !== null && `maintenance ends in ${time(node.maintenance_seconds)}`,
   ].filter(Boolean).join("\n");

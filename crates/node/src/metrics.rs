@@ -69,6 +69,7 @@ impl Node {
             space: self.gc.space(),
             forgotten_stripes,
             owed: readiness.unready.iter().copied().zip(owed).collect(),
+            lost: self.healing.findings.some_lost(),
             epoch,
             copied_bytes: healed[0] - before.1[0],
             rebuilt_bytes: healed[1] - before.1[1],
@@ -77,7 +78,7 @@ impl Node {
 
     fn measure(&self, sink: &mut Sink) {
         let stats = self.store.stats();
-        let (readiness, owed) = self.readiness(&self.standing.lock());
+        let (_, owed) = self.readiness(&self.standing.lock());
         let (owed, unscrubbed) = (owed.iter().sum::<u64>(), self.counts.scrubbed.lock().elapsed());
         sink.by_purpose("disk_read_bytes", "Read from files, cached or not", |p| {
             stats.read_bytes(p)
@@ -95,7 +96,13 @@ impl Node {
             );
         }
         sink.gauge("owed_slivers", "Slivers to fetch before it is ready", owed as f64);
-        sink.gauge("stuck", "Whether writes fail or reads hang", u8::from(readiness.stuck).into());
+        let disk = self.disk.condition();
+        let failing = disk.reads_fail || disk.writes_fail;
+        sink.gauge(
+            "disk_failing",
+            "Whether reads or writes fail or hang",
+            u8::from(failing).into(),
+        );
         sink.gauge(
             "scrub_age_seconds",
             "Since a pass ended, or the start",

@@ -13,10 +13,7 @@ use protocol::{
 use store::Store;
 use tokio::time::Instant;
 
-use crate::{Node, watchdog::READ_HUNG_AFTER};
-
-/// A disk that has failed a write counts as stuck until one works, or for this long.
-const STUCK_FOR: Duration = Duration::from_secs(30);
+use crate::Node;
 
 #[derive(Default)]
 pub struct Standing {
@@ -43,7 +40,6 @@ pub struct Standing {
     pub acknowledged: Epoch,
     /// Slices on their way off the disk, for which nothing may be vouched.
     pub dropping: BTreeSet<Slice>,
-    pub write_failed: Option<Instant>,
 }
 
 impl Standing {
@@ -133,25 +129,22 @@ impl Node {
     /// Which slices are ready, going by the disk alone (rule 3), and how many slivers each of
     /// the others lacks.
     pub(crate) fn readiness(&self, standing: &Standing) -> (Readiness, Vec<u64>) {
-        // Old copies are released on this word, and ours can't stand in for them while they can't
-        // be read. A disk that only takes no writes still serves what it has.
-        let reads_hang = self.reads_hang();
-        let (mut unready, mut slivers) = (vec![], vec![]);
+        let epoch = standing.duties.epoch;
+        let (mut readiness, mut slivers) = (Readiness { epoch, ..Readiness::default() }, vec![]);
         for &slice in &standing.duties.held {
-            let lacking =
-                |axis| self.store.lacking(slice, axis, &standing.owed[&slice.volume]).len();
-            let lacking: u64 = Axis::BOTH.into_iter().map(lacking).sum();
-            if lacking > 0 || reads_hang || standing.dropping.contains(&slice) {
-                unready.push(slice);
-                slivers.push(lacking);
+            let owed = &standing.owed[&slice.volume];
+            let [primaries, secondaries] = Axis::BOTH.map(|it| self.store.lacking(slice, it, owed));
+            let (count, dropping) =
+                (primaries.len() + secondaries.len(), standing.dropping.contains(&slice));
+            if count > 0 || dropping {
+                readiness.unready.push(slice);
+                slivers.push(count);
+            }
+            if count > 0 && !dropping {
+                let lacking = primaries | secondaries;
+                readiness.lost.extend(self.healing.findings.loss(epoch, slice, &lacking));
             }
         }
-        let failed = standing.write_failed.is_some_and(|when| when.elapsed() < STUCK_FOR);
-        let stuck = failed || self.uploads.check().is_err() || reads_hang;
-        (Readiness { epoch: standing.duties.epoch, unready, stuck }, slivers)
-    }
-
-    pub(crate) fn reads_hang(&self) -> bool {
-        self.store.longest_read() >= READ_HUNG_AFTER
+        (readiness, slivers)
     }
 }

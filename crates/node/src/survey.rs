@@ -55,7 +55,7 @@ impl Node {
 
     /// An editor may be refused for want of this answer, so a node that is only busy gives it.
     pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, Refusal> {
-        if self.reads_hang() { Err(hung()) } else { self.holdings(call.0) }
+        if self.disk.reads_hang() { Err(hung()) } else { self.holdings(call.0) }
     }
 
     /// The slices of a volume that have anything on this disk, in order.

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use node::Node;
 use protocol::{
     Axis, ContentId, Shard,
+    fleet::Fault,
     report::{Fsck, NodeState, Status},
     to_coordinator::{GetStatus, Retire},
     to_node::{Fetch, Salvage},
@@ -176,7 +177,7 @@ async fn a_node_whose_reads_hang_counts_against_f_until_they_end() {
         await_margin(client, 1).await;
         assert!(!fetch(client, LEAVER, 1).await);
         await_margin(client, 0).await;
-        assert!(client.call(&GetStatus).await.unwrap().nodes[0].stuck);
+        assert_eq!(client.call(&GetStatus).await.unwrap().nodes[0].fault, Some(Fault::ReadErrors));
         assert_eq!(readable_shards(client).await, 3);
         drop(kept);
         await_margin(client, 1).await;
@@ -220,7 +221,10 @@ async fn old_copies_stay_while_their_ready_successors_hang_on_reads() {
 
     let hung = join_all(gates.iter().map(|gate| gate.write())).await;
     assert_eq!(join_all((4..7).map(|node| fetch(client, node, 1))).await, [false; 3]);
-    await_status(client, |status| status.nodes[4..7].iter().all(|node| node.stuck)).await;
+    await_status(client, |status| {
+        status.nodes[4..7].iter().all(|node| node.fault == Some(Fault::ReadErrors))
+    })
+    .await;
     drop(last_is_late);
     let status = await_status(client, |status| {
         status.nodes[7].unready_slices == 0 && status.change.as_ref().is_none_or(|c| c.blocked)

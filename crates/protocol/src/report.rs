@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Certificate, ClusterId, ContentId, Epoch, PublicKey, processes::ProcessStatus};
+use crate::{
+    Certificate, ClusterId, ContentId, Epoch, PublicKey, fleet::Fault, processes::ProcessStatus,
+};
 
 /// The answer to an upload.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -36,6 +38,8 @@ pub struct Status {
     pub changes: Vec<PastChange>,
     /// The machines that have retired nodes.
     pub unplug: Vec<Machine>,
+    /// Some of the blobs that repair has found too few nodes to have. `fsck` counts them all.
+    pub lost_blobs: Vec<ContentId>,
     /// What an operator should know, in whole sentences.
     pub warnings: Vec<String>,
     /// The gateways, the coordinators and the ledger's standbys.
@@ -62,6 +66,8 @@ pub struct Progress {
     pub rebuilt_bytes: u64,
     /// More than f shards have failed, so it can't finish without an operator.
     pub blocked: bool,
+    /// It has passed its bound.
+    pub late: bool,
     pub waiting_for: String,
 }
 
@@ -72,6 +78,8 @@ pub struct PastChange {
     /// Null while it runs, and for good if it was superseded.
     pub took_seconds: Option<f64>,
     pub bound_seconds: f64,
+    /// The nodes that were not ready when it finished. Their predecessors kept their copies.
+    pub gave_up_on: Vec<String>,
     /// As planned.
     pub move_bytes: u64,
     pub rebuild_bytes: u64,
@@ -100,8 +108,12 @@ pub struct NodeStatus {
     pub unready_slices: usize,
     /// It has been told to retire.
     pub leaving: bool,
-    /// Its disk takes no writes, or hangs on a read.
-    pub stuck: bool,
+    /// What is wrong with it, if anything.
+    pub fault: Option<Fault>,
+    /// How long that has lasted, not counting a partition.
+    pub fault_seconds: Option<u64>,
+    /// It lacks slivers that no other node has for it, and counts against f until it has healed.
+    pub behind: bool,
     /// How long it has counted as gone, retired or not.
     pub dead_seconds: Option<u64>,
     /// How much longer it may be away without being replaced.

@@ -2,17 +2,21 @@
 //! repeated when their answer is lost. Those that a late copy could do harm by travel in a
 //! [`Once`](crate::catalog::Once).
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
     Access, Ack, Blob, Call, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation,
-    Lease, Moment, NodeId, Purpose, Session, Slice, Space, StockDelta, Stripe, StripeSet, Tick,
-    TokenHash, UploadId, Volume, Witness,
+    Lease, Moment, NodeId, Purpose, Session, Slice, Space, StockDelta, Stripe, StripeId, StripeSet,
+    Tick, TokenHash, UploadId, Volume, Witness,
     call::calls,
-    fleet::{Duties, Fleet, Profile, Readiness, Seat},
+    fleet::{Condition, Duties, Fleet, Profile, Readiness, Seat},
     report::{Forecast, Status},
 };
 
@@ -71,6 +75,7 @@ pub struct Heartbeat {
     /// The volumes whose stock it has, as of that tick.
     pub following: Vec<Volume>,
     pub readiness: Readiness,
+    pub condition: Condition,
     pub vitals: Vitals,
 }
 
@@ -83,6 +88,8 @@ pub struct Vitals {
     pub forgotten_stripes: u64,
     /// The slivers that each unready slice lacks. In order.
     pub owed: Vec<(Slice, u64)>,
+    /// A few of the stripes that it lacks, and that too few nodes have for any repair.
+    pub lost: Vec<StripeId>,
     /// The epoch whose slices those are.
     pub epoch: Epoch,
     /// Since that epoch began, or since the node started if that was later.
@@ -102,6 +109,7 @@ pub struct Orders {
     pub repair_rate: u64,
     pub heartbeat: Duration,
     pub delete_after: Duration,
+    pub dead_after: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -114,6 +122,8 @@ pub struct Roster {
     /// How many of them have a holder that is alive and can write, and so will be healed.
     pub healable: usize,
     pub addresses: BTreeMap<NodeId, String>,
+    /// The nodes that ought to answer: those that are not known to be unreadable.
+    pub readable: BTreeSet<NodeId>,
 }
 
 /// Those of these stripes that are live, in order.
@@ -151,6 +161,8 @@ pub struct Renew {
     pub uploads: Vec<u64>,
     /// Uploads from this serial number on began after the list was made.
     pub next_upload: u64,
+    /// The living nodes that it can't call.
+    pub unreachable: BTreeSet<NodeId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

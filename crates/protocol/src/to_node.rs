@@ -21,7 +21,7 @@ calls! {
     8: Audit => Vec<Holding>, Scrub;
     9: Witness => (), Control;
     10: Across => Vec<Shard>, Download;
-    19: Ping => (), Control;
+    11: Probe => (), Control;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
 }
@@ -42,10 +42,6 @@ impl Put {
     /// How long a node that is alive may take to acknowledge. Then both ends give up.
     pub const WITHIN: Duration = Duration::from_secs(20);
 }
-
-/// Shows only that the node can be reached.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Ping;
 
 /// Reads slivers for an editor.
 #[derive(Debug, Serialize, Deserialize)]
@@ -185,6 +181,10 @@ impl Gave {
 /// Reads and checks all that the node holds, and forgets what has rotted.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Scrub;
+
+/// Is answered at once by the node of this name, and refused by any other.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Probe(pub String);
 
 /// Asks what is on the disk, for a ledger to be rebuilt from.
 #[derive(Debug, Serialize, Deserialize)]

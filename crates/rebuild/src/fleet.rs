@@ -75,7 +75,7 @@ pub fn recover(
         slice_bytes[stripe.id.volume.index()] += bytes as u64;
     }
     // A fleet that is too small to plan for can still serve what it has.
-    let plan = fleet.plan(&slice_bytes).unwrap_or_else(|_| {
+    let plan = fleet.plan(&slice_bytes, remains.now).unwrap_or_else(|_| {
         let holders = |seats: &Vec<Seat>| seats.iter().map(|seat| seat.holder).collect();
         Plan { holders: fleet.committee.iter().map(holders).collect(), ..Plan::default() }
     });

@@ -64,7 +64,7 @@ pub struct Filter {
     /// Only those in these states
     #[arg(long = "state", value_name = "STATE", value_delimiter = ',', value_parser = states())]
     states: Vec<NodeState>,
-    /// Only those that hold shards and are dead, have a stuck disk, or have slivers to fetch
+    /// Only those that hold shards and have a fault, or have slivers to fetch
     #[arg(long)]
     unready: bool,
 }
@@ -87,14 +87,14 @@ impl Filter {
 }
 
 fn is_unready(node: &NodeStatus) -> bool {
-    node.shards > 0 && (node.state == NodeState::Dead || node.stuck || node.unready_slices > 0)
+    node.shards > 0 && (node.fault.is_some() || node.behind || node.unready_slices > 0)
 }
 
 /// The nodes that something is happening to, the worst first.
 pub fn troubled(nodes: &[NodeStatus]) -> Vec<&NodeStatus> {
     let troubled = |node: &&NodeStatus| is_unready(node) || node.maintenance_seconds.is_some();
     let mut nodes = in_order(nodes.iter().filter(troubled).collect());
-    nodes.sort_by_key(|node| (node.state != NodeState::Dead, !node.stuck));
+    nodes.sort_by_key(|node| (node.state != NodeState::Dead, node.fault.is_none()));
     nodes
 }
 
@@ -134,7 +134,7 @@ fn note(node: &NodeStatus) -> String {
     let notes = [
         node.dead_seconds.map(|seconds| format!("dead for {}", time(seconds as f64))),
         node.maintenance_seconds.map(|left| format!("maintenance ends in {}", time(left as f64))),
-        node.stuck.then(|| "disk stuck".into()),
+        node.fault.filter(|_| node.state != NodeState::Dead).map(|fault| fault.to_string()),
         (node.leaving && node.state == NodeState::Dead).then(|| "leaving".into()),
         (node.unready_slices > 0).then(|| format!("{} slices unready", node.unready_slices)),
     ];

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use parking_lot::RwLock;
 use protocol::{Axis, Root, Shard, Slice, Stripe, StripeId, StripeSet};
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -144,6 +145,15 @@ impl Index {
 
     pub fn slices(&self) -> Vec<Slice> {
         self.shelves.read().keys().copied().collect()
+    }
+
+    pub fn random_key(&self) -> Option<Key> {
+        let (shelves, rng) = (self.shelves.read(), &mut rand::rng());
+        let (&slice, shelf) = shelves.iter().choose(rng)?;
+        let axes = Axis::BOTH.into_iter().zip(&shelf.holdings.held);
+        let (axis, held) = axes.filter(|(_, held)| !held.is_empty()).choose(rng)?;
+        let number = held.select(rand::random_range(0..held.len()) as u32)?;
+        Some(Key { slice, number, axis })
     }
 
     pub fn slice_count(&self) -> usize {

@@ -76,6 +76,16 @@ impl Reader<'_> {
         fetched
     }
 
+    /// Whether a sliver can be read and is sound. One that has just been removed passes.
+    pub fn verify(mut self, key: Key) -> bool {
+        if let Some(entry) = self.find(key) {
+            self.fetch(&[Wanted { place: 0, key, entry }], &mut [None]);
+        }
+        let is_sound = self.error.is_none() && self.suspects.is_empty();
+        self.report();
+        is_sound
+    }
+
     fn slivers(&mut self, stripe: &Stripe, axis: Axis, shards: &[Shard]) -> Vec<Option<Bytes>> {
         let mut wanted = Vec::with_capacity(shards.len());
         for (place, &shard) in shards.iter().enumerate() {
@@ -129,6 +139,7 @@ impl Reader<'_> {
     fn report(self) {
         if let Some(error) = self.error {
             tracing::warn!(%error, "couldn't read");
+            self.shared.counters.read_errors.add(1);
         }
         if !self.suspects.is_empty() {
             self.shared.queue.doubt(self.suspects);

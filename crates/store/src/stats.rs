@@ -13,6 +13,8 @@ pub struct Stats {
     pub stored_bytes: u64,
     /// Slivers found rotten, and forgotten.
     pub rotten: u64,
+    /// Reads that failed for another reason, which says nothing about the data.
+    pub read_errors: u64,
     read: [u64; PURPOSES],
     written: [u64; PURPOSES],
 }
@@ -45,6 +47,7 @@ impl Counter {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub rotten: Counter,
+    pub read_errors: Counter,
     read: [Counter; PURPOSES],
     written: [Counter; PURPOSES],
 }
@@ -62,6 +65,7 @@ impl Counters {
         Stats {
             stored_bytes,
             rotten: self.rotten.get(),
+            read_errors: self.read_errors.get(),
             read: self.read.each_ref().map(Counter::get),
             written: self.written.each_ref().map(Counter::get),
         }

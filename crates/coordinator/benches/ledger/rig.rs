@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -14,10 +15,11 @@ use protocol::{
     catalog::{Keep, Keeper, Once, Source},
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
+    to_node::Probe,
 };
 use tokio::net::TcpListener;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use wire::{Network, Peer};
+use wire::{Network, Peer, Router};
 
 const SECRET: Secret = Secret([1; 32]);
 pub const NODES: usize = 2000;
@@ -81,10 +83,14 @@ impl Bench {
     }
 
     pub async fn join(&self, nodes: std::ops::Range<usize>) -> Result<()> {
+        // A node that fails its probe is given no shards, so one server answers for them all.
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let address = &listener.local_addr()?.to_string();
+        let router = Router::new(Arc::new(())).call(|_, _: Probe| async { Ok(()) }).build();
+        tokio::spawn(async { Network::new(&SECRET.into()).serve(listener, router).await });
         let joins = stream::iter(nodes).map(async |n| {
             let (name, domain) = (format!("node-{n}"), format!("machine-{}", n / 2));
-            let address = format!("{domain}:7420");
-            let profile = Profile { name, address, domain, capacity: 60 << 40 };
+            let profile = Profile { name, address: address.clone(), domain, capacity: 60 << 40 };
             let mut join = Join { profile, incarnation: Incarnation(0), witness: None };
             while let Err(next) = self.peer.call(&join).await? {
                 join.incarnation = next;
@@ -100,7 +106,14 @@ impl Bench {
         let mut gateways = vec![];
         for session in (0..GATEWAYS).map(|_| Session(rand::random())) {
             let wanted = fleet.volumes().collect();
-            let renew = Renew { session, leases: vec![], wanted, uploads: vec![], next_upload: 0 };
+            let renew = Renew {
+                session,
+                leases: vec![],
+                wanted,
+                uploads: vec![],
+                unreachable: [].into(),
+                next_upload: 0,
+            };
             let leases = self.peer.call(&renew).await?.leases.into_keys();
             gateways.push((session, leases.map(|l| (l, 0)).collect::<Vec<(Lease, u32)>>()));
         }

@@ -8,15 +8,16 @@ use protocol::{
     AckKey, Call, Code, ContentId, Incarnation, Lease, Refusal, Root, Secret, Secrets, Session,
     Shard, Stripe, StripeId, StripeSet, Tick, UploadId, Volume, Witness,
     catalog::{Keep, Keeper, Once, Source},
-    fleet::{Fleet, Profile, Readiness, Settings},
+    fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
+    to_node::Probe,
 };
 use tokio::{
     net::TcpListener,
     time::{Instant, sleep},
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
-use wire::{Network, Peer};
+use wire::{Network, Peer, Router};
 
 const SECRET: Secret = Secret([1; 32]);
 pub const NODES: usize = 10;
@@ -27,6 +28,8 @@ pub const NEVER: Duration = Duration::from_secs(3600);
 pub struct Desk {
     coordinator: Arc<Coordinator>,
     peer: Peer,
+    /// Answers the probes of the nodes that join here.
+    nodes_address: String,
     _running: DropGuard,
 }
 
@@ -49,6 +52,14 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
         assert!(began.elapsed() < Duration::from_secs(60), "it never happened");
         sleep(Duration::from_millis(50)).await;
     }
+}
+
+async fn answer_probes() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let router = Router::new(Arc::new(())).call(|_, _: Probe| async { Ok(()) }).build();
+    tokio::spawn(async { Network::new(&SECRET.into()).serve(listener, router).await });
+    address
 }
 
 impl Desk {
@@ -75,7 +86,12 @@ impl Desk {
         let peer = Network::new(&Secrets::from(SECRET)).peer(&address);
         let stop = CancellationToken::new();
         tokio::spawn(coordinator.clone().run(listener, stop.clone()));
-        Desk { coordinator, peer, _running: stop.drop_guard() }
+        Desk {
+            coordinator,
+            peer,
+            nodes_address: answer_probes().await,
+            _running: stop.drop_guard(),
+        }
     }
 
     /// It makes no rounds until it is run again, and keeps its memory and its connections.
@@ -104,7 +120,7 @@ impl Desk {
 
     pub async fn join(&self, node: usize, witness: Option<Witness>) -> Result<Joined, Refusal> {
         let name = format!("node-{node}");
-        let (address, domain) = (format!("{name}:1"), name.clone());
+        let (address, domain) = (self.nodes_address.clone(), name.clone());
         let profile = Profile { name, address, domain, capacity: 1 << 40 };
         let mut join = Join { profile, incarnation: Incarnation(0), witness };
         loop {
@@ -117,8 +133,7 @@ impl Desk {
 
     pub async fn heartbeat(&self, joined: Joined) -> Result<Option<Orders>, Refusal> {
         let Joined { cluster, node, incarnation, tick, .. } = joined;
-        let readiness = Readiness { epoch: Default::default(), unready: vec![], stuck: false };
-        let (following, vitals) = (vec![], Vitals::default());
+        let (following, readiness, condition, vitals) = Default::default();
         self.call(&Heartbeat {
             cluster,
             node,
@@ -127,6 +142,7 @@ impl Desk {
             tick,
             following,
             readiness,
+            condition,
             vitals,
         })
         .await
@@ -136,7 +152,14 @@ impl Desk {
     pub async fn gateway(&self) -> Gateway {
         let session = Session(rand::random());
         let wanted = vec![VOLUME];
-        let renew = Renew { session, leases: vec![], wanted, uploads: vec![], next_upload: 0 };
+        let renew = Renew {
+            session,
+            leases: vec![],
+            wanted,
+            uploads: vec![],
+            next_upload: 0,
+            unreachable: [].into(),
+        };
         let lease = self.ask(&renew).await.leases.into_keys().next().unwrap();
         Gateway { session, lease, fleet: self.fleet().await }
     }
@@ -191,6 +214,13 @@ impl Gateway {
     /// A renewal that keeps the lease, and says nothing of uploads.
     pub fn renew(&self) -> Renew {
         let (session, leases) = (self.session, vec![self.lease]);
-        Renew { session, leases, wanted: vec![], uploads: vec![], next_upload: 0 }
+        Renew {
+            session,
+            leases,
+            wanted: vec![],
+            uploads: vec![],
+            next_upload: 0,
+            unreachable: [].into(),
+        }
     }
 }

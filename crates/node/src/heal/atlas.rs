@@ -16,7 +16,7 @@ use protocol::{
 use tokio::time::{Instant, sleep, timeout};
 use wire::Peer;
 
-use super::wants::Wants;
+use super::{findings::Lost, wants::Wants};
 use crate::{Node, rota::Rota};
 
 /// A survey is answered from memory, so when none has come in for this long the rest won't.
@@ -128,6 +128,10 @@ impl Atlas {
         addresses.filter(|(_, at)| !me.network.peer(at).is_down()).map(|(&node, _)| node).collect()
     }
 
+    pub fn has_answered(&self, node: NodeId) -> bool {
+        self.answered.contains(&node)
+    }
+
     pub fn surveyed_in(&self) -> Duration {
         self.surveyed_in
     }
@@ -193,6 +197,22 @@ impl Atlas {
 
     pub fn healable_shards(&self) -> usize {
         self.roster.healable
+    }
+
+    /// The wanted stripes that more than `survivable` shards have lost, and of which there is
+    /// nothing left to copy. A node that ought to have answered, and hasn't, may have anything.
+    pub fn lost(&self, mut wants: Wants, survivable: usize) -> Lost {
+        let is_unknown = |node| self.roster.readable.contains(&node) && !self.has_answered(node);
+        let unknown = self.roster.seats.iter().filter(|seat| seat.nodes().any(is_unknown)).count();
+        let asked = self.keepers_of(wants.shards()).filter(|&it| self.has_answered(it)).collect();
+        let copies = self.take_copies(&mut wants);
+        let no_copy = copies.iter().fold(wants.stripes(), |rest, (_, has)| rest - has.stripes());
+        let hopeless =
+            self.losses(Axis::Primary).tiers(no_copy).split_off(&(survivable + unknown + 1));
+        Lost {
+            stripes: hopeless.into_values().fold(StripeSet::new(), |all, tier| all | tier),
+            asked,
+        }
     }
 
     /// For each shard, the stripes whose sliver nobody has.

@@ -1,6 +1,7 @@
 //! One try at all that a volume lacks: a survey of the peers, and then batches.
 
 use std::{
+    collections::BTreeSet,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
@@ -18,6 +19,7 @@ use wire::Peer;
 use super::{
     PAUSES,
     atlas::Atlas,
+    findings::Lost,
     intake::{Order, Turn},
     log::Repair,
     wants::Wants,
@@ -74,8 +76,16 @@ impl<'a> Pass<'a> {
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
         let keepers = atlas.keepers_of(wants.shards()).filter(|&node| node != self.me).collect();
-        atlas.survey(self.node, keepers, Rota::AT_ONCE).await;
+        atlas.survey(self.node, BTreeSet::clone(&keepers), Rota::AT_ONCE).await;
+        let all = wants.clone();
         let mut copies = atlas.take_copies(&mut wants);
+        if keepers.iter().all(|&keeper| atlas.has_answered(keeper)) {
+            self.node.healing.findings.note_no_copy(
+                self.repair.epoch,
+                self.volume,
+                wants.stripes(),
+            );
+        }
         if self.stalled > COPY_PATIENCE {
             // Copying still gets its try, in case it is rebuilding that can't be done.
             for (peer, has) in std::mem::take(&mut copies) {
@@ -86,19 +96,25 @@ impl<'a> Pass<'a> {
                 }
             }
         }
-        tokio::join!(self.copy_all(copies), self.ask_everyone(atlas, wants));
+        tokio::join!(self.copy_all(copies), self.ask_everyone(atlas, wants, all));
         Ok(())
     }
 
-    /// Gets what the keepers didn't offer.
-    async fn ask_everyone(&self, mut atlas: Atlas, mut wants: Wants) {
+    /// Gets what the keepers didn't offer, of `all` that the pass is for.
+    async fn ask_everyone(&self, mut atlas: Atlas, mut wants: Wants, all: Wants) {
+        let findings = &self.node.healing.findings;
         if wants.is_empty() {
-            return;
+            return findings.note_lost(self.repair.epoch, self.volume, Lost::default());
         }
         atlas.survey(self.node, atlas.everyone(), self.rota(&atlas)).await;
         // Those that were only slow to reach are back by now, and a keeper may be among them.
         atlas.survey(self.node, atlas.reachable(self.node), Rota::AT_ONCE).await;
         *self.ends.lock() = Instant::now() + PASS_FOR.max(SURVEYS_A_PASS * atlas.surveyed_in());
+        findings.note_lost(
+            self.repair.epoch,
+            self.volume,
+            atlas.lost(all, 2 * self.code.tolerance()),
+        );
 
         let copies =
             if self.stalled > COPY_PATIENCE { vec![] } else { atlas.take_copies(&mut wants) };

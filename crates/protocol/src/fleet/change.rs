@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Contents, Fleet, Member, Seat};
+use super::{Contents, Fleet, Member, Profile, Seat};
 use crate::{
     Epoch, Incarnation, NodeId, Shard, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -26,31 +26,38 @@ pub struct Plan {
 pub struct Change {
     pub epoch: Epoch,
     pub began: Duration,
-    /// When it will have finished, unless more than f shards fail.
+    /// When every successor will be ready, unless more than f shards fail. After that it is late.
     pub due: Duration,
     /// `None` while it runs, and for good if another supersedes it.
     pub finished: Option<Duration>,
+    /// The names of the holders that were not ready when it finished.
+    pub gave_up_on: Vec<String>,
     pub move_bytes: u64,
     pub rebuild_bytes: u64,
 }
 
-impl Change {
-    /// When holders that are alive but not ready stop being waited for. It leaves time for a
-    /// coordinator to act before the change is due.
-    fn patience_ends(&self) -> Duration {
-        self.due.saturating_sub(Duration::from_secs(3))
-    }
-}
-
 /// A node's word on its slices, from what is durably on its disk (rule 3).
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Readiness {
     pub epoch: Epoch,
-    /// Held slices that lack a stripe certified before the epoch began, or all of them while its
-    /// disk hangs on a read. In order.
+    /// Held slices that lack a stripe certified before the epoch began. In order.
     pub unready: Vec<Slice>,
-    /// Its disk takes no writes or hangs on a read, so they may stay that way.
-    pub stuck: bool,
+    /// Those of them that lack only stripes which too few nodes have for any repair. In order.
+    pub lost: Vec<Loss>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Loss {
+    pub slice: Slice,
+    /// The keepers that have said, in this epoch, that they don't have those slivers either. Any
+    /// other may be alone in having them.
+    pub asked: Vec<NodeId>,
+}
+
+impl Readiness {
+    fn loss(&self, slice: Slice) -> Option<&Loss> {
+        self.lost.binary_search_by_key(&slice, |loss| loss.slice).ok().map(|at| &self.lost[at])
+    }
 }
 
 /// Why a change hasn't finished.
@@ -58,7 +65,7 @@ pub struct Readiness {
 pub enum Hindrance {
     /// These nodes are still fetching.
     Healing(Vec<NodeId>),
-    /// More than f shards of a volume are with these nodes, which are dead or stuck.
+    /// More than f shards of a volume are with these nodes, which are unreadable or can't heal.
     Failed { volume: Volume, shards: usize, nodes: Vec<NodeId> },
 }
 
@@ -69,24 +76,22 @@ impl Fleet {
     }
 
     /// Plans the next change, given what one slice of each volume stores.
-    pub fn plan(&self, slice_bytes: &[u64]) -> Result<Plan, Unplannable> {
+    pub fn plan(&self, slice_bytes: &[u64], now: Duration) -> Result<Plan, Unplannable> {
         let bytes = |volume: Volume| slice_bytes.get(volume.index()).copied().unwrap_or(0);
         let placements: Vec<_> = self.volumes().map(|v| self.placement(v, bytes(v))).collect();
-        let among = |fit: &dyn Fn(NodeId, &Member) -> bool| {
-            let staying =
-                self.nodes().filter(|&(id, m)| !m.leaving && (m.is_resting() || fit(id, m)));
-            let candidates = staying.map(|(id, Member { profile, .. })| Candidate {
-                id,
-                capacity: profile.capacity,
-                domain: &profile.domain,
+        let shares = self.shares();
+        let without = |goes: &dyn Fn(&Member) -> bool| {
+            let candidates = self.nodes().filter_map(|(id, member)| {
+                let Profile { capacity, ref domain, .. } = member.profile;
+                let may_gain = member.is_writable() && !member.is_resting();
+                let stays = !goes(member) && (may_gain || shares[id.index()].held > 0);
+                stays.then_some(Candidate { id, capacity, domain, may_gain })
             });
             planner::plan(self.code, &candidates.collect::<Vec<_>>(), &placements)
         };
         // A fleet with no room to replace its failed nodes can still make its other changes.
-        let holders = among(&|_, member| member.is_sound()).or_else(|why| {
-            let shares = self.shares();
-            among(&|id, member| member.is_sound() || shares[id.index()].held > 0).map_err(|_| why)
-        })?;
+        let holders = without(&|it| it.leaving || self.is_due_for_replacement(it, now))
+            .or_else(|why| without(&|it| it.leaving).map_err(|_| why))?;
         Ok(Plan { forecast: self.forecast(&holders, bytes), holders })
     }
 
@@ -115,7 +120,7 @@ impl Fleet {
                     continue;
                 }
                 forecast.moved_slices += 1;
-                if seat.nodes().any(|source| !self.member(source).is_dead()) {
+                if seat.nodes().any(|source| self.member(source).is_readable()) {
                     forecast.move_bytes += bytes;
                 } else {
                     forecast.rebuild_bytes += bytes;
@@ -172,6 +177,7 @@ impl Fleet {
             began: now,
             due: now + Duration::from_secs_f64(plan.forecast.bound_seconds),
             finished: None,
+            gave_up_on: vec![],
             move_bytes: plan.forecast.move_bytes,
             rebuild_bytes: plan.forecast.rebuild_bytes,
         });
@@ -180,40 +186,56 @@ impl Fleet {
     /// Takes in nodes' words on their slices, but for those that are about another epoch or from
     /// an earlier run of the node.
     pub fn report(&mut self, reports: &BTreeMap<NodeId, (Incarnation, Readiness)>) {
-        let mut unready = vec![None; self.members.len()];
+        let mut words = vec![None; self.members.len()];
         for (node, (incarnation, readiness)) in reports {
-            if let Some(member) = self.members.get_mut(node.index())
+            if let Some(member) = self.members.get(node.index())
                 && (member.incarnation, self.epoch) == (*incarnation, readiness.epoch)
             {
-                member.stuck = readiness.stuck;
-                unready[node.index()] = Some(&readiness.unready);
+                words[node.index()] = Some(readiness);
             }
         }
+        let changing = self.change().is_some();
         for (volume, seats) in (0..).map(Volume).zip(&mut self.committee) {
             for (shard, seat) in (0..).map(Shard).zip(seats) {
-                if let Some(unready) = unready[seat.holder.index()] {
-                    seat.contents = match unready.binary_search(&Slice { volume, shard }) {
-                        Ok(_) if seat.contents == Contents::Arriving => Contents::Arriving,
-                        Ok(_) => Contents::Lacking,
-                        Err(_) => Contents::Complete,
-                    };
+                let Some(word) = words[seat.holder.index()] else { continue };
+                let slice = Slice { volume, shard };
+                seat.contents = match (word.unready.binary_search(&slice), word.loss(slice)) {
+                    (Err(_), _) => Contents::Complete,
+                    (Ok(_), Some(_)) => Contents::AllButLost,
+                    (Ok(_), None) if seat.contents == Contents::Arriving => Contents::Arriving,
+                    (Ok(_), None) => Contents::Lacking,
+                };
+                // Rule 4 for such a seat: its keepers go one by one, as each is asked.
+                if let Some(loss) = word.loss(slice)
+                    && !changing
+                    && !self.members[seat.holder.index()].has_failed()
+                {
+                    seat.keepers.retain(|keeper| !loss.asked.contains(keeper));
                 }
             }
         }
     }
 
+    /// When the running change stops waiting for holders that are well but slow: at twice its
+    /// bound or when the next is due, but never before the bound.
+    pub fn gives_up_at(&self) -> Option<Duration> {
+        let change = self.change()?;
+        let twice = change.due + change.due.saturating_sub(change.began);
+        Some(self.next_scheduled_change().map_or(twice, |next| next.clamp(change.due, twice)))
+    }
+
     /// What keeps the running change from finishing. It finishes when every slice is ready or
     /// its holder has failed, with at most f failed in any volume.
     pub fn hindrance(&self, now: Duration) -> Option<Hindrance> {
-        let patient = now < self.change()?.patience_ends();
+        let patient = now < self.gives_up_at()?;
         let mut healing = vec![];
         for volume in self.volumes() {
             let (mut failed, mut slow) = (vec![], vec![]);
             for seat in self.seats(volume) {
                 let holder = self.member(seat.holder);
-                if holder.is_dead() || !seat.is_ready() && holder.stuck {
+                if !holder.is_readable() || !seat.is_healed() && !holder.is_writable() {
                     failed.push(seat.holder);
-                } else if !seat.is_ready() {
+                } else if !seat.is_healed() {
                     slow.push(seat.holder);
                 }
             }
@@ -229,21 +251,36 @@ impl Fleet {
     }
 
     /// Finishes the change if it can, and releases the old copies that may then go: those whose
-    /// successor is ready, once no change is running (rule 4).
+    /// successor is ready and has not failed, once no change is running (rule 4).
     pub fn settle(&mut self, now: Duration) {
         self.dismiss_witnesses(now);
         // A leaver must not be called safe to unplug while uploads need it as a witness.
         if self.hindrance(now).is_some() || !self.outgoing.is_empty() {
             return;
         }
-        if let Some(change) = self.changes.last_mut() {
-            change.finished.get_or_insert(now);
+        if self.change().is_some() {
+            self.finish(now);
         }
         for seat in self.committee.iter_mut().flatten() {
-            if seat.is_ready() && !self.members[seat.holder.index()].is_dead() {
+            if seat.is_ready() && !self.members[seat.holder.index()].has_failed() {
                 seat.keepers.clear();
             }
         }
+    }
+
+    /// Holders that are not ready keep their seats, and count against f until they are.
+    fn finish(&mut self, now: Duration) {
+        let mut unready = vec![];
+        for seat in self.committee.iter_mut().flatten().filter(|seat| !seat.is_healed()) {
+            unready.push(seat.holder);
+            if seat.contents == Contents::Arriving {
+                seat.contents = Contents::Lacking;
+            }
+        }
+        let name = |node| self.member(node).profile.name.clone();
+        let gave_up_on = distinct(unready).into_iter().map(name).collect();
+        let change = self.changes.last_mut().expect("one is running");
+        (change.finished, change.gave_up_on) = (Some(now), gave_up_on);
     }
 
     /// Changes the repair rate, and with it the time that the running change has left.

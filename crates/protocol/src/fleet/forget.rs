@@ -15,8 +15,9 @@ impl Fleet {
     /// Gives a node that is new the place of one that may be forgotten, if there is any. The node has
     /// yet to join. Nobody may have seen `tick` before, and all who join from now on must.
     pub fn make_room(&mut self, profile: &Profile, now: Duration, tick: Tick) {
-        let long_dead =
-            |m: &Member| m.dead_since.is_some_and(|since| now >= since + REMEMBERED_FOR);
+        let long_dead = |m: &Member| {
+            m.is_dead() && m.diagnosis.is_some_and(|it| now >= it.since + REMEMBERED_FOR)
+        };
         if self.find(&profile.name).is_some() || !self.members.iter().any(long_dead) {
             return;
         }

@@ -5,15 +5,21 @@
 //! when a step is taken, never whether it is safe.
 
 mod change;
+mod evidence;
 mod forget;
 mod health;
+mod margin;
 mod rest;
+mod schedule;
 mod witnesses;
 
 use std::{collections::BTreeSet, time::Duration};
 
-pub use change::{Change, Hindrance, Plan, Readiness};
-pub use health::Share;
+pub use change::{Change, Hindrance, Loss, Plan, Readiness};
+pub use evidence::{Condition, DiskCondition, Evidence, Observation};
+pub use health::{Diagnosis, Fault};
+pub use margin::Share;
+pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use witnesses::{Outgoing, Panel};
 
@@ -82,20 +88,7 @@ pub struct Member {
     pub leaving: bool,
     pub rests_until: Option<Duration>,
     /// What has been observed.
-    pub dead_since: Option<Duration>,
-    /// It is alive, but says that its disk takes no writes, or hangs on a read.
-    pub stuck: bool,
-}
-
-impl Member {
-    pub fn is_dead(&self) -> bool {
-        self.dead_since.is_some()
-    }
-
-    /// Alive, and with a disk that works.
-    pub fn is_sound(&self) -> bool {
-        !self.is_dead() && !self.stuck
-    }
+    pub diagnosis: Option<Diagnosis>,
 }
 
 /// Who has one slice.
@@ -121,6 +114,8 @@ pub enum Contents {
     Lacking,
     /// It is new to the seat, and for all that is known the keepers have what it lacks.
     Arriving,
+    /// It has all but some stripes that are lost beyond f. No change waits for those.
+    AllButLost,
 }
 
 impl Seat {
@@ -128,17 +123,28 @@ impl Seat {
         self.contents == Contents::Complete
     }
 
+    fn is_lacking(&self) -> bool {
+        matches!(self.contents, Contents::Lacking | Contents::AllButLost)
+    }
+
+    /// The holder has fetched all that can be had.
+    fn is_healed(&self) -> bool {
+        matches!(self.contents, Contents::Complete | Contents::AllButLost)
+    }
+
     /// The holder must report anew. What it is known to lack, it lacks until then.
     fn doubt(&mut self) {
-        if self.is_ready() {
-            self.contents = Contents::Unconfirmed;
-        }
+        self.contents = match self.contents {
+            Contents::Complete => Contents::Unconfirmed,
+            Contents::AllButLost => Contents::Lacking,
+            unchanged => unchanged,
+        };
     }
 
     /// A failure is handed on with the seat, and only the new holder's healing ends it. Should the
     /// old one return, it would lack what was written while it was away.
     fn hand_to(&mut self, holder: NodeId, since: Epoch, from: &Member) {
-        let failed = self.contents == Contents::Lacking || !from.is_sound();
+        let failed = self.is_lacking() || from.has_failed();
         self.contents = if failed { Contents::Lacking } else { Contents::Arriving };
         self.keepers.retain(|&keeper| keeper != holder);
         self.keepers.push(self.holder);
@@ -271,15 +277,9 @@ impl Fleet {
         let leaving = earlier.is_some_and(|member| member.leaving);
         let rests_until = earlier.and_then(|member| member.rests_until);
         let since = earlier.map_or(self.forgot, |member| member.since);
-        let member = Member {
-            profile,
-            incarnation,
-            since,
-            leaving,
-            rests_until,
-            dead_since: None,
-            stuck: false,
-        };
+        // A restart cures nothing but silence.
+        let diagnosis = earlier.filter(|member| !member.is_dead()).and_then(|it| it.diagnosis);
+        let member = Member { profile, incarnation, since, leaving, rests_until, diagnosis };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,
             None => self.members.push(member),
@@ -290,16 +290,23 @@ impl Fleet {
         (node, incarnation)
     }
 
-    /// A node has joined with a new folder, so there is no need to wait for its report.
+    /// A node has joined with an empty or an old disk, so there is no need to wait for its report.
     ///
     /// It stays a keeper all the same. Its disk may merely have failed to mount, and when it came
     /// back with that, it would drop the copies that it was no longer told to keep.
-    pub fn note_empty(&mut self, node: NodeId) {
+    pub fn note_lost_disk(&mut self, node: NodeId) {
         for seat in self.committee.iter_mut().flatten() {
             if seat.relies_on().any(|other| other == node) {
                 seat.contents = Contents::Lacking;
             }
         }
+    }
+
+    /// A node has failed the probe when it joined, so no plan counts on it until it passes one.
+    pub fn note_unreachable(&mut self, node: NodeId, now: Duration) {
+        let diagnosis = &mut self.members[node.index()].diagnosis;
+        *diagnosis =
+            Some(Diagnosis { fault: Fault::Unreachable, since: now }.following(*diagnosis));
     }
 
     /// Marks nodes to leave at the next switch, or to stay after all. All of them or none.

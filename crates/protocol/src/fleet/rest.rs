@@ -1,9 +1,9 @@
-//! Maintenance. A resting node may go away without being replaced: plans leave it its share, and
-//! its silence starts no change. While it is away it counts against f like any other.
+//! Maintenance. A resting node may go away without being replaced: plans leave it what it has, give
+//! it nothing more, and its silence starts no change. While it is away it counts against f like any other.
 
 use std::time::Duration;
 
-use super::{Fleet, Member};
+use super::{Evidence, Fleet, Member};
 use crate::Refusal;
 
 /// So that a rest which everybody has forgotten doesn't hide a dead node for long.
@@ -18,18 +18,28 @@ impl Member {
 impl Fleet {
     /// Lets nodes rest for this long from now, or ends their rest if that is zero. All of them or
     /// none, and none if their absence would take the fleet beyond f.
-    pub fn rest(&mut self, names: &[String], time: Duration, now: Duration) -> Result<(), Refusal> {
+    pub fn rest(
+        &mut self,
+        names: &[String],
+        time: Duration,
+        evidence: &Evidence,
+        now: Duration,
+    ) -> Result<(), Refusal> {
         if time > LONGEST {
             return Err(Refusal::invalid("maintenance lasts a day at most; retire them instead"));
         }
         let nodes = self.find_all(names)?;
-        let away = self
-            .most_failed_without(|node| nodes.contains(&node) || self.member(node).is_resting());
-        let f = self.code.tolerance();
-        if away > f && !time.is_zero() {
+        let margin = self.margin_without(|node, volume| {
+            nodes.contains(&node)
+                || self.member(node).is_resting()
+                || evidence.is_behind(node, volume)
+        });
+        if margin < 0 && !time.is_zero() {
+            let f = self.code.tolerance() as i64;
             return Err(Refusal::Invalid(format!(
-                "with the dead and those in maintenance, {away} shards would be away where at \
-                 most {f} may be; take fewer nodes at a time"
+                "with those that have failed, are catching up or are in maintenance, {} shards \
+                 would be away where at most {f} may be; take fewer nodes at a time",
+                f - margin
             )));
         }
         for node in nodes {

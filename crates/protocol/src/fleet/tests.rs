@@ -5,20 +5,20 @@ use std::ops::Range;
 use super::*;
 use crate::{AckKey, Sealed, Secret, StripeId, report::NodeState};
 
-const NOW: Duration = Duration::from_secs(100);
+pub const NOW: Duration = Duration::from_secs(100);
 const LATE: Duration = Duration::from_secs(10_000);
 
-fn add(fleet: &mut Fleet, name: &str) -> NodeId {
+pub fn add(fleet: &mut Fleet, name: &str) -> NodeId {
     let name = name.to_owned();
     fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 << 40 }).0
 }
 
 fn advance(fleet: &mut Fleet) {
-    let plan = fleet.plan(&[]).unwrap();
+    let plan = fleet.plan(&[], NOW).unwrap();
     fleet.switch(&plan, NOW);
 }
 
-fn formed() -> Fleet {
+pub fn formed() -> Fleet {
     let settings = Settings {
         repair_rate: 1000,
         dead_after: Duration::from_secs(10),
@@ -45,7 +45,7 @@ fn changing() -> Fleet {
 
 fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
     for node in nodes.into_iter().map(NodeId) {
-        let readiness = Readiness { epoch: fleet.epoch, unready: vec![], stuck: false };
+        let readiness = Readiness { epoch: fleet.epoch, unready: vec![], lost: vec![] };
         fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
     }
     fleet.settle(NOW);
@@ -54,12 +54,27 @@ fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
 fn unready(fleet: &mut Fleet, node: u32) {
     let node = NodeId(node);
     let unready = fleet.duties().swap_remove(node.index()).held;
-    let readiness = Readiness { epoch: fleet.epoch, unready, stuck: false };
+    let readiness = Readiness { epoch: fleet.epoch, unready, lost: vec![] };
     fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
 }
 
 fn kill(fleet: &mut Fleet, nodes: impl IntoIterator<Item = usize>) {
-    nodes.into_iter().for_each(|node| fleet.members[node].dead_since = Some(NOW));
+    sicken(fleet, nodes, Fault::Silent);
+}
+
+/// With a fault that has lasted dead-after.
+fn sicken(fleet: &mut Fleet, nodes: impl IntoIterator<Item = usize>, fault: Fault) {
+    let since = NOW - fleet.settings.dead_after;
+    nodes.into_iter().for_each(|it| fleet.members[it].diagnosis = Some(Diagnosis { fault, since }));
+}
+
+fn margins(fleet: &Fleet) -> (i64, usize) {
+    (fleet.margin(), fleet.nodes_can_fail(|_, _| false))
+}
+
+fn rest(fleet: &mut Fleet, names: &[&str], time: Duration) -> Result<(), Refusal> {
+    let names = Vec::from_iter(names.iter().map(|&name| name.to_owned()));
+    fleet.rest(&names, time, &Evidence::default(), NOW)
 }
 
 fn state(fleet: &Fleet, node: usize) -> NodeState {
@@ -92,7 +107,7 @@ fn a_dead_successor_holds_up_its_predecessor_and_not_the_change() {
 }
 
 #[test]
-fn slow_holders_are_given_up_on_near_the_bound_but_only_within_f() {
+fn slow_holders_are_given_up_on_in_the_end_but_only_within_f() {
     let mut fleet = changing();
     ready(&mut fleet, 1..8);
     fleet.settle(LATE);
@@ -101,6 +116,100 @@ fn slow_holders_are_given_up_on_near_the_bound_but_only_within_f() {
     assert!(fleet.change().is_some());
     fleet.settle(LATE);
     assert_eq!((fleet.change(), state(&fleet, 0)), (None, NodeState::Retiring));
+}
+
+#[test]
+fn a_change_waits_until_twice_its_bound_or_the_next_is_due_but_for_the_bound_at_least() {
+    let mut fleet = changing();
+    fleet.changes.last_mut().unwrap().due = NOW + Duration::from_secs(100);
+    for (every, waits) in [(None, 200), (Some(1000), 200), (Some(150), 150), (Some(10), 100)] {
+        let (mut fleet, ends) = (fleet.clone(), NOW + Duration::from_secs(waits));
+        fleet.settings.auto_epoch = every.map(Duration::from_secs);
+        ready(&mut fleet, 1..10);
+        fleet.settle(ends - Duration::from_millis(1));
+        assert!(fleet.change().is_some());
+        fleet.settle(ends);
+        assert_eq!(fleet.changes.last().unwrap().gave_up_on, ["n10"]);
+    }
+}
+
+#[test]
+fn a_holder_that_was_given_up_on_counts_against_f_and_its_predecessor_stays_until_it_is_ready() {
+    let mut fleet = changing();
+    ready(&mut fleet, 1..10);
+    fleet.settle(LATE);
+    unready(&mut fleet, 10);
+    assert_eq!((fleet.margin(), state(&fleet, 0)), (2, NodeState::Retiring));
+    ready(&mut fleet, [10]);
+    assert_eq!((fleet.margin(), state(&fleet, 0)), (4, NodeState::Retired));
+}
+
+#[test]
+fn only_a_full_successor_among_those_with_a_fault_lets_its_predecessor_go() {
+    use Fault::*;
+    for fault in [Silent, CrashLoop, Unreachable, ReadErrors, WriteErrors, CutOffFromGateways, Full]
+    {
+        let mut fleet = changing();
+        sicken(&mut fleet, [10], fault);
+        ready(&mut fleet, 1..=10);
+        assert_eq!(fleet.change(), None);
+        assert_eq!(state(&fleet, 0) == NodeState::Retired, fault == Full, "{fault:?}");
+    }
+}
+
+#[test]
+fn a_change_steps_past_a_lost_stripe_and_releases_only_the_keepers_that_were_asked_for_it() {
+    let mut fleet = changing();
+    add(&mut fleet, "n11");
+    fleet.set_leaving(&["n10".into()], true).unwrap();
+    advance(&mut fleet);
+    let report_losses = |fleet: &mut Fleet| {
+        for (node, Duties { epoch, held, .. }) in (0..).map(NodeId).zip(fleet.duties()) {
+            let lost = held.iter().map(|&slice| Loss { slice, asked: vec![NodeId(10)] }).collect();
+            let readiness = Readiness { epoch, unready: held, lost };
+            fleet.report(&[(node, (Incarnation(0), readiness))].into());
+        }
+        fleet.settle(NOW);
+        [0, 10].map(|node| state(fleet, node))
+    };
+    assert_eq!(report_losses(&mut fleet), [NodeState::Retiring; 2]);
+    assert!(fleet.change().is_none() && fleet.margin() < 0 && fleet.is_in_doubt(Volume(0)));
+    assert_eq!(report_losses(&mut fleet), [NodeState::Retiring, NodeState::Retired]);
+}
+
+#[test]
+fn nodes_in_maintenance_or_with_a_fault_are_given_nothing_when_the_fleet_shrinks() {
+    let troubles: [fn(&mut Fleet); 3] = [
+        |fleet| rest(fleet, &["n0", "n1"], NOW).unwrap(),
+        |fleet| sicken(fleet, 0..2, Fault::Full),
+        |fleet| (0..2).for_each(|node| fleet.note_unreachable(NodeId(node), NOW)),
+    ];
+    for trouble in troubles {
+        let mut fleet = formed();
+        trouble(&mut fleet);
+        fleet.set_leaving(&["n6".into(), "n7".into(), "n8".into(), "n9".into()], true).unwrap();
+        let before = fleet.duties();
+        advance(&mut fleet);
+        assert!((0..2).all(|node| fleet.duties()[node].held == before[node].held));
+
+        fleet.set_leaving(&["n5".into()], true).unwrap();
+        assert_eq!(fleet.plan(&[], NOW).unwrap_err(), crate::planner::Unplannable::TooFewTakers);
+    }
+}
+
+#[test]
+fn an_early_change_supersedes_a_running_one_but_only_if_it_can_replace_the_failed() {
+    for (spares, starts) in [(0, false), (1, true)] {
+        let mut fleet = formed();
+        fleet.set_leaving(&(5..10).map(|it| format!("n{it}")).collect::<Vec<_>>(), true).unwrap();
+        advance(&mut fleet);
+        sicken(&mut fleet, [0], Fault::WriteErrors);
+        (0..spares).for_each(|_| _ = add(&mut fleet, "spare"));
+        let trigger = fleet.trigger(&Evidence::default(), LATE).unwrap();
+        assert_eq!(trigger, Trigger::Failures);
+        let plan = fleet.plan(&[], LATE).unwrap();
+        assert_eq!(fleet.is_worth_starting(trigger, &plan, LATE), starts);
+    }
 }
 
 #[test]
@@ -122,7 +231,7 @@ fn reports_from_an_earlier_epoch_or_run_count_for_nothing() {
     let mut fleet = changing();
     let before = fleet.clone();
     let report = |epoch| {
-        let readiness = Readiness { epoch: Epoch(epoch), unready: vec![], stuck: false };
+        let readiness = Readiness { epoch: Epoch(epoch), unready: vec![], lost: vec![] };
         [(NodeId(10), (Incarnation(0), readiness))].into()
     };
     fleet.report(&report(1));
@@ -161,38 +270,13 @@ fn a_release_does_not_reach_into_a_later_tenure() {
 }
 
 #[test]
-fn changes_start_on_schedule_and_for_lasting_deaths_but_not_for_blips_or_blindness() {
-    let after = |seconds| NOW + Duration::from_secs(seconds);
-    let mut fleet = formed();
-    assert!(!fleet.wants_change(after(999)) && fleet.wants_change(after(1000)));
-    kill(&mut fleet, [0]);
-    assert!(!fleet.wants_change(after(500)), "only half of f");
-    kill(&mut fleet, [1]);
-    assert!(!fleet.wants_change(after(5)) && fleet.wants_change(after(20)));
-    kill(&mut fleet, 2..10);
-    assert!(!fleet.wants_change(LATE));
-    fleet.observe(|_| true, after(500));
-    fleet.observe(|node| node.0 < 2, after(501));
-    assert!(!fleet.wants_change(after(501)), "the last two are only slower to come back");
-}
-
-#[test]
-fn a_fleet_that_hears_nobody_stays_as_it_is() {
-    let mut fleet = formed();
-    fleet.observe(|_| true, NOW);
-    let before = fleet.clone();
-    fleet.observe(|_| true, LATE);
-    assert_eq!(fleet, before);
-}
-
-#[test]
 fn the_margin_shrinks_with_each_death() {
     let mut fleet = formed();
-    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (4, 2));
+    assert_eq!(margins(&fleet), (4, 2));
     kill(&mut fleet, [3]);
-    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (2, 1));
+    assert_eq!(margins(&fleet), (2, 1));
     kill(&mut fleet, [4, 5]);
-    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (-2, 0));
+    assert_eq!(margins(&fleet), (-2, 0));
 }
 
 #[test]
@@ -202,7 +286,7 @@ fn a_node_that_returns_empty_counts_as_failed_until_it_has_healed() {
     assert_eq!(fleet.margin(), 4, "a restart alone is no failure");
     unready(&mut fleet, wiped.0);
     assert_eq!(fleet.margin(), 2);
-    assert!(fleet.rest(&["n0".into(), "n1".into()], NOW, NOW).is_err());
+    assert!(rest(&mut fleet, &["n0", "n1"], NOW).is_err());
 
     add(&mut fleet, "n3");
     advance(&mut fleet);
@@ -218,7 +302,7 @@ fn either_end_of_a_handoff_counts_as_failed_if_it_returns_empty() {
         unready(&mut fleet, 10);
         assert_eq!(fleet.margin(), 4, "a handoff alone is no failure");
         let wiped = add(&mut fleet, name);
-        fleet.note_empty(wiped);
+        fleet.note_lost_disk(wiped);
         unready(&mut fleet, 10);
         assert_eq!(fleet.margin(), 2, "{name}");
         assert_eq!(fleet.duties(), changing().duties(), "the real disk may yet come back");
@@ -231,15 +315,15 @@ fn either_end_of_a_handoff_counts_as_failed_if_it_returns_empty() {
 fn a_leaver_that_returns_empty_after_its_handoff_is_no_failure() {
     let mut fleet = changing();
     ready(&mut fleet, [10]);
-    fleet.note_empty(NodeId(0));
+    fleet.note_lost_disk(NodeId(0));
     assert_eq!(fleet.margin(), 4);
 }
 
 #[test]
 fn replacing_a_failed_node_mends_nothing_until_its_successor_has_healed() {
     let failures: [fn(&mut Fleet); 3] = [
-        |fleet| fleet.note_empty(NodeId(0)),
-        |fleet| fleet.members[0].stuck = true,
+        |fleet| fleet.note_lost_disk(NodeId(0)),
+        |fleet| sicken(fleet, [0], Fault::WriteErrors),
         |fleet| kill(fleet, [0]),
     ];
     for fail in failures {
@@ -263,9 +347,9 @@ fn a_node_weighs_as_much_as_it_holds_and_has_yet_to_hand_over() {
         add(&mut fleet, &format!("n{i}"));
     }
     advance(&mut fleet);
-    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (4, 2));
+    assert_eq!(margins(&fleet), (4, 2));
     ready(&mut fleet, 0..20);
-    assert_eq!((fleet.margin(), fleet.nodes_can_fail()), (4, 4));
+    assert_eq!(margins(&fleet), (4, 4));
 }
 
 #[test]
@@ -292,15 +376,16 @@ fn an_unknown_name_retires_nobody() {
 fn a_resting_node_is_not_replaced_until_its_time_is_up_but_counts_against_f() {
     let (mut fleet, time) = (formed(), Duration::from_secs(100));
     add(&mut fleet, "n10");
-    fleet.rest(&["n0".into(), "n1".into()], time, NOW).unwrap();
-    assert!(fleet.rest(&["n2".into()], time, NOW).is_err());
+    rest(&mut fleet, &["n0", "n1"], time).unwrap();
+    assert!(rest(&mut fleet, &["n2"], time).is_err());
     add(&mut fleet, "n0");
     kill(&mut fleet, [0, 1]);
     assert_eq!(fleet.margin(), 0);
 
     let mut replaced_at = |now| {
         fleet.end_rests(now);
-        (fleet.wants_change(now), fleet.plan(&[]).unwrap().forecast.leaving.len())
+        let early = fleet.trigger(&Evidence::default(), now).is_some();
+        (early, fleet.plan(&[], now).unwrap().forecast.leaving.len())
     };
     assert_eq!(replaced_at(NOW + time / 2), (false, 0));
     assert_eq!(replaced_at(NOW + time), (true, 2));
@@ -311,9 +396,9 @@ fn a_new_coordinator_waits_until_it_must_have_heard_a_witness() {
     let mut fleet = formed();
     assert!(!fleet.is_witnessed(|node| node.0 < 7), "the other three may be the only ones");
     assert!(fleet.is_witnessed(|node| node.0 < 8));
-    fleet.observe(|node| node.0 >= 6, NOW);
+    kill(&mut fleet, 6..10);
     assert!(fleet.is_witnessed(|node| node.0 < 6), "the dead are not waited for");
-    fleet.observe(|node| node.0 >= 5, NOW);
+    kill(&mut fleet, [5]);
     assert!(!fleet.is_witnessed(|node| node.0 < 5), "unless they may be all the witnesses");
 }
 
@@ -334,7 +419,7 @@ fn witnesses_are_those_that_a_backup_from_before_the_switch_would_wait_for() {
     let [kept] = &fleet.witnesses()[..] else { panic!("one round of calls will do") };
     assert_eq!(kept.len(), 9);
     assert!(kept.iter().all(|(node, shards)| before.get(node) == Some(shards)));
-    fleet.observe(|node| (1..4).contains(&node.0), NOW);
+    kill(&mut fleet, 1..4);
     let [old, new] = &fleet.witnesses()[..] else { panic!("f more failures would leave too few") };
     assert!(*old == before && new.contains_key(&NodeId(10)));
 }

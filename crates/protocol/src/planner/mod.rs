@@ -32,6 +32,8 @@ pub struct Candidate<'a> {
     pub id: NodeId,
     pub capacity: u64,
     pub domain: &'a str,
+    /// If not, as in maintenance or with a fault, it keeps what it has and is given nothing.
+    pub may_gain: bool,
 }
 
 /// A volume as it is now.
@@ -59,6 +61,11 @@ pub enum Unplannable {
         round_up_bytes(*.add_bytes)
     )]
     TooLittleSpace { add_bytes: u64 },
+    #[error(
+        "nodes that are in maintenance, failing or full would have to take more shards: add \
+         nodes, or wait until those are back"
+    )]
+    TooFewTakers,
 }
 
 /// The next holders, by volume and then by shard. `volumes` is empty for a new cluster, and more
@@ -69,11 +76,27 @@ pub fn plan(
     volumes: &[Placement],
 ) -> Result<Vec<Vec<NodeId>>, Unplannable> {
     let limit = node_limit(code, candidates.len(), volumes)?;
+    // Others go over their shares only if those that may not gain leave no other way.
+    let attempt = |divide: &dyn Fn(&[Candidate]) -> Option<Shares>| {
+        let shares = divide(candidates)?;
+        plan_with(code, &shares, volumes).or_else(|| {
+            let capacity = |node: &Candidate| if node.may_gain { node.capacity } else { 0 };
+            let others = candidates.iter().map(|it| Candidate { capacity: capacity(it), ..*it });
+            let stretched = shares.stretched_to(divide(&others.collect::<Vec<_>>())?)?;
+            plan_with(code, &stretched, volumes)
+        })
+    };
     // Domains are held to f unless there are too few, or the small ones can't store that much.
-    Shares::by_domain(code, candidates)
-        .and_then(|shares| plan_with(code, &shares, volumes))
-        .or_else(|| plan_with(code, &Shares::by_node(code, candidates, limit), volumes))
-        .ok_or_else(|| shortfall(code, candidates, volumes, limit))
+    attempt(&|nodes| Shares::by_domain(code, nodes))
+        .or_else(|| attempt(&|nodes| Some(Shares::by_node(code, nodes, limit))))
+        .ok_or_else(|| {
+            let willing =
+                Vec::from_iter(candidates.iter().map(|it| Candidate { may_gain: true, ..*it }));
+            match candidates.iter().all(|node| node.may_gain) {
+                true => shortfall(code, candidates, volumes, limit),
+                false => plan(code, &willing, volumes).err().unwrap_or(Unplannable::TooFewTakers),
+            }
+        })
 }
 
 /// The most shards of a volume that a node may get: f, unless the cluster is too small for that.
@@ -97,7 +120,8 @@ fn plan_with(code: Code, shares: &Shares, volumes: &[Placement]) -> Option<Vec<V
     // their whole share in empty slices, and relieve nobody.
     let balanced = balance(shares, volumes, 0)?;
     let n = code.shards();
-    let wanted = ((shares.nodes.len() * SLICES_PER_NODE + n / 2) / n).clamp(1, MAX_VOLUMES);
+    let takers = shares.nodes.iter().filter(|node| node.may_gain).count();
+    let wanted = ((takers * SLICES_PER_NODE + n / 2) / n).clamp(1, MAX_VOLUMES);
     if wanted <= volumes.len() {
         return Some(balanced);
     }

@@ -19,6 +19,9 @@ pub struct Share {
     pub capacity: u64,
     /// Shards of each volume. Over all nodes they add up to n.
     pub shards: f64,
+    /// The share that its upper bounds go by. It is larger when it has to stand in for others.
+    pub ceiling: f64,
+    pub may_gain: bool,
     /// The most shards of one volume that it may go on holding. It is given no more than its share
     /// rounded up, but a share that hovers around a whole number shouldn't move slices every week.
     pub may_keep: usize,
@@ -66,9 +69,23 @@ impl Shares {
             // The cluster is as safe as its thickest nodes, so an ordinary one stays ordinary.
             let ceiling = if shards > average * (1.0 + LEEWAY) { f } else { ceil(average) };
             let may_keep = (ceil(shards * (1.0 + LEEWAY)) + 1).min(ceiling).max(ceil(shards));
-            Share { id: node.id, capacity: node.capacity, shards, may_keep }
+            let Candidate { id, capacity, may_gain, .. } = *node;
+            Share { id, capacity, shards, ceiling: shards, may_gain, may_keep }
         };
         Shares { domains: domains.collect(), nodes: sorted.iter().zip(shards).map(share).collect() }
+    }
+
+    /// Raises the upper bounds to those of other shares for the same nodes. `None` if every node
+    /// may gain, since none then has to stand in for another.
+    pub fn stretched_to(mut self, other: Shares) -> Option<Shares> {
+        for (node, other) in self.nodes.iter_mut().zip(other.nodes) {
+            node.ceiling = node.ceiling.max(other.ceiling);
+            node.may_keep = node.may_keep.max(other.may_keep);
+        }
+        for (domain, other) in self.domains.iter_mut().zip(other.domains) {
+            domain.limit = domain.limit.max(other.limit);
+        }
+        self.nodes.iter().any(|node| !node.may_gain).then_some(self)
     }
 
     /// Lays out new volumes as cards are dealt: shard 0 of each volume, then shard 1 of each, and

@@ -54,13 +54,15 @@ impl Table {
         let (mut nodes, mut domains) = (Vec::new(), shares.domains.clone());
         for (domain, members) in domains.iter().enumerate() {
             nodes.extend(shares.nodes[members.nodes.clone()].iter().map(|node| {
-                let share = node.shards * volumes.len() as f64;
+                let [share, ceiling] =
+                    [node.shards, node.ceiling].map(|it| it * volumes.len() as f64);
                 let leeway = f64::max(share * LEEWAY, 1.0);
-                let (mut least, most) = (ceil(share - leeway), floor(share + leeway));
+                let (mut least, most) = (ceil(share - leeway), floor(ceiling + leeway));
                 if !holders.remove(&node.id) && growing {
                     least = least.max(floor(share * NEWCOMER_FILL));
                 }
-                let (may_get, may_keep) = (ceil(node.shards), node.may_keep);
+                let (may_get, may_keep) = (ceil(node.ceiling), node.may_keep);
+                let (may_get, least) = if node.may_gain { (may_get, least) } else { (0, 0) };
                 Node { id: node.id, domain, may_get, may_keep, share, least, most }
             }));
         }
@@ -111,7 +113,8 @@ impl Table {
 
     /// The most shards of the volume that the node may end with.
     pub fn limit(&self, node: usize, volume: usize) -> usize {
-        self.before(node, volume).clamp(self.nodes[node].may_get, self.nodes[node].may_keep)
+        let held = if volume < self.first_fresh { self.before(node, volume) } else { 0 };
+        held.clamp(self.nodes[node].may_get, self.nodes[node].may_keep)
     }
 
     pub fn domain_count(&self, domain: usize, volume: usize) -> usize {

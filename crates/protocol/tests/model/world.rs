@@ -11,7 +11,7 @@ use std::{
 use protocol::{
     AckKey, ClusterId, Code, Epoch, Incarnation, NodeId, Root, Secret, Shard, Slice, Stock, Stripe,
     StripeId, Volume,
-    fleet::{Duties, Fleet, Plan, Profile, Readiness, Settings},
+    fleet::{Diagnosis, Duties, Fault, Fleet, Plan, Profile, Readiness, Settings},
     report::Forecast,
 };
 
@@ -168,7 +168,7 @@ impl World {
         let lacks = orders.owed && !self.stored[node.index()];
         let unready = lacks || self.lags(node) && self.laggard.dropping;
         let unready = if unready { orders.duties.held.clone() } else { vec![] };
-        let readiness = Readiness { epoch: orders.duties.epoch, unready, stuck: false };
+        let readiness = Readiness { epoch: orders.duties.epoch, unready, lost: vec![] };
         (self.fleet.member(node).incarnation, readiness)
     }
 
@@ -211,8 +211,10 @@ impl World {
     }
 
     pub fn take_census(&mut self) {
-        let down = self.down;
-        self.fleet_mut().observe(|node| down[node.index()], EARLY);
+        let (down, silent) = (self.down, Diagnosis { fault: Fault::Silent, since: EARLY });
+        for (member, down) in self.fleet_mut().members.iter_mut().zip(down) {
+            member.diagnosis = down.then_some(silent);
+        }
     }
 
     /// f counts for each committee, from its switch until a later change has finished.
@@ -257,6 +259,9 @@ impl World {
         }
         if self.fleet.changes.len() > 1 {
             self.fleet_mut().changes.remove(0);
+        }
+        if self.fleet.changes.iter().any(|change| !change.gave_up_on.is_empty()) {
+            self.fleet_mut().changes[0].gave_up_on.clear();
         }
     }
 

@@ -93,7 +93,12 @@ impl Fleet {
     pub fn candidates(&self) -> Vec<Candidate<'_>> {
         let nodes = self.nodes.iter();
         nodes
-            .map(|(&id, (capacity, domain))| Candidate { id, capacity: *capacity, domain })
+            .map(|(&id, (capacity, domain))| Candidate {
+                id,
+                capacity: *capacity,
+                domain,
+                may_gain: true,
+            })
             .collect()
     }
 

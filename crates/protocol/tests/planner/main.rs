@@ -187,6 +187,7 @@ proptest! {
             match fleet.change() {
                 Err(Unplannable::TooFewNodes { .. }) => prop_assert!(nodes * worst.max(f) < n),
                 Err(Unplannable::TooLittleSpace { add_bytes }) => prop_assert!(add_bytes > 0),
+                Err(Unplannable::TooFewTakers) => prop_assert!(false, "every node may gain"),
                 Ok(_) => {
                     prop_assert!(fleet.thickest_node() <= f.max(n.div_ceil(nodes).min(worst)));
                     for (id, (capacity, _)) in &fleet.nodes {
@@ -196,6 +197,30 @@ proptest! {
                     }
                     prop_assert_eq!(fleet.clone().change().unwrap().moved, 0);
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn nodes_that_may_not_gain_get_nothing_and_stop_no_plan_that_the_others_could_carry(
+        (n, f) in prop_oneof![Just((20, 2)), Just((60, 6)), Just((1000, 100))],
+        racks in 1..30u32,
+        (nodes, leaving, joining, away) in (25..120usize, 0..10usize, 0..100usize, 1..6usize),
+    ) {
+        let (mut fleet, random) = (Fleet::new(n, f), &mut random());
+        fleet.add_uneven(nodes, racks, random);
+        fleet.change().unwrap();
+        fleet.retire(leaving, random);
+        fleet.add_uneven(joining * joining / 100, racks, random);
+        let mut candidates = fleet.candidates();
+        candidates[..away].iter_mut().for_each(|node| node.may_gain = false);
+
+        let planned = plan(fleet.code, &candidates, &fleet.volumes).unwrap();
+        for (at, holders) in planned.iter().enumerate() {
+            prop_assert!(tally(holders).into_values().all(|shards| shards <= f));
+            for (shard, &holder) in holders.iter().enumerate() {
+                let held_it = fleet.volumes.get(at).is_some_and(|it| it.holders[shard] == holder);
+                prop_assert!(held_it || candidates[..away].iter().all(|node| node.id != holder));
             }
         }
     }

@@ -122,7 +122,14 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
         // Not even a member can pass an outsider's acknowledgements off.
         let (ledger, session, volume) = (member.peer(&coordinator), Session(1), Volume(0));
         let (leases, wanted) = (vec![], vec![volume]);
-        let renew = Renew { session, leases, wanted, uploads: vec![], next_upload: 0 };
+        let renew = Renew {
+            session,
+            leases,
+            wanted,
+            uploads: vec![],
+            unreachable: [].into(),
+            next_upload: 0,
+        };
         let lease: Lease = ledger.call(&renew).await.unwrap().leases.into_keys().next().unwrap();
         let id = StripeId { volume, number: *lease.numbers().start() };
         let stripe = Sealed::new(vec![1], None).named(id);

@@ -1,0 +1,133 @@
+//! Whether the disk works. Real reads and writes show that best, and spot checks stand in for them
+//! on a node that is idle, or that gets no more work because it has failed.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::{fleet::DiskCondition, to_node::Put};
+use store::Store;
+use tokio::time::{Instant, sleep};
+
+use crate::{background, watchdog::Watchdog};
+
+/// A disk that keeps one read waiting for as long as an upload may has failed. The store times
+/// them: a call for many reads, or behind many, can be overdue on a disk that is only busy.
+const READ_HUNG_AFTER: Duration = Put::WITHIN;
+
+/// Between spot checks, at most. They take about three seeks, which is 0.3% of a hard disk.
+const CHECK_EVERY: Duration = Duration::from_secs(10);
+
+/// A spot check needs no space, so without a real write only time can end a disk's being full.
+const FULL_FOR: Duration = Duration::from_secs(30);
+
+pub struct DiskHealth {
+    store: Store,
+    /// For writes that somebody is waiting for.
+    pub writes: Watchdog,
+    state: Mutex<State>,
+}
+
+struct State {
+    dead_after: Duration,
+    reads: Outcomes,
+    writes: Outcomes,
+    /// The store's count, when it was last looked at.
+    read_errors: u64,
+    full_at: Option<Instant>,
+}
+
+/// When one kind of I/O last worked, and last failed.
+#[derive(Default)]
+struct Outcomes {
+    worked: Option<Instant>,
+    failed: Option<Instant>,
+}
+
+impl Outcomes {
+    fn note(&mut self, worked: bool) {
+        *(if worked { &mut self.worked } else { &mut self.failed }) = Some(Instant::now());
+    }
+
+    /// From a failure until the next success, and for half of dead-after at least. So a disk that
+    /// fails now and then is failing throughout, and one failure alone gets no node replaced.
+    fn is_failing(&self, dead_after: Duration) -> bool {
+        self.failed.is_some_and(|at| self.worked <= Some(at) || at.elapsed() < dead_after / 2)
+    }
+
+    fn needs_check(&self, every: Duration) -> bool {
+        self.worked <= self.failed || self.worked.is_some_and(|at| at.elapsed() >= every)
+    }
+}
+
+impl DiskHealth {
+    pub fn new(store: Store) -> DiskHealth {
+        let (reads, writes) = Default::default();
+        let state = State { dead_after: CHECK_EVERY, reads, writes, read_errors: 0, full_at: None };
+        DiskHealth { store, writes: Watchdog::for_uploads(), state: Mutex::new(state) }
+    }
+
+    pub fn set_dead_after(&self, dead_after: Duration) {
+        self.state.lock().dead_after = dead_after;
+    }
+
+    pub fn condition(&self) -> DiskCondition {
+        let (mut state, read_errors) = (self.state.lock(), self.store.stats().read_errors);
+        if std::mem::replace(&mut state.read_errors, read_errors) != read_errors {
+            state.reads.note(false);
+        }
+        DiskCondition {
+            reads_fail: state.reads.is_failing(state.dead_after) || self.reads_hang(),
+            writes_fail: state.writes.is_failing(state.dead_after) || self.writes.check().is_err(),
+            full: state.full_at.is_some_and(|at| at.elapsed() < FULL_FOR),
+        }
+    }
+
+    pub fn reads_hang(&self) -> bool {
+        self.store.longest_read() >= READ_HUNG_AFTER
+    }
+
+    /// Takes in how a write of slivers went.
+    pub fn note_put<T>(&self, outcome: &Result<T, store::Error>) {
+        if outcome.is_ok() {
+            self.state.lock().full_at = None;
+        }
+        self.note_write(outcome);
+    }
+
+    fn note_write<T>(&self, outcome: &Result<T, store::Error>) {
+        let mut state = self.state.lock();
+        match outcome {
+            Ok(_) => state.writes.note(true),
+            Err(store::Error::Full) => state.full_at = Some(Instant::now()),
+            Err(error @ (store::Error::Disk(_) | store::Error::Stopped)) => {
+                if !state.writes.is_failing(state.dead_after) {
+                    tracing::error!("a write failed: {error}");
+                }
+                state.writes.note(false);
+            }
+            Err(_) => {} // The caller's fault.
+        }
+    }
+
+    pub async fn run_spot_checks(&self) {
+        loop {
+            let (every, reads, writes) = {
+                let state = self.state.lock();
+                let every = state.dead_after.min(CHECK_EVERY);
+                (every, state.reads.needs_check(every), state.writes.needs_check(every))
+            };
+            if writes {
+                let store = self.store.clone();
+                let check = self.writes.watch(background::run(move || store.check_writes()));
+                check.await.iter().for_each(|outcome| self.note_write(outcome));
+            }
+            // Real reads don't stand in for this one, since the page cache may have served them.
+            if reads {
+                let store = self.store.clone();
+                let worked = background::run(move || store.check_reads()).await;
+                self.state.lock().reads.note(worked);
+            }
+            sleep((every / 4).mul_f64(rand::random_range(0.5..1.0))).await;
+        }
+    }
+}

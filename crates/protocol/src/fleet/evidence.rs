@@ -1,0 +1,274 @@
+//! What has been observed of each node, and the diagnosis that follows from it.
+//!
+//! A node is believed when it says that its disk fails. Whether it is up, and whether it can be
+//! called, are judged by others. The evidence changes every second, so the ledger keeps it apart
+//! from the [`Fleet`], which every gateway fetches again whenever it changes.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Diagnosis, Fault, Fleet, Member};
+use crate::{Epoch, Incarnation, NodeId, Tick, Volume};
+
+/// One more than changing the cluster's secret takes.
+const CRASH_LOOP_RESTARTS: u32 = 4;
+
+/// A run that has lasted this many times dead-after ends a streak of restarts.
+const STABLE_RUN: u32 = 3;
+
+/// Longer than repair takes to try copying, rebuilding and a full decode in turn.
+const STALLED_AFTER: Duration = Duration::from_secs(120);
+
+/// How long a healthy node may need to find that a partition has healed: for one dial to time
+/// out, and for the backoff before the next.
+const RECONNECT: Duration = Duration::from_secs(5);
+
+/// What a node says of its own condition, in each heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    pub disk: DiskCondition,
+    /// How long its repairs have been failing, in the volume where that is longest.
+    pub stalled_for: Duration,
+    /// Volumes in which it has for some seconds lacked slivers that no previous holder has.
+    pub behind: Vec<Volume>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskCondition {
+    pub reads_fail: bool,
+    pub writes_fail: bool,
+    pub full: bool,
+}
+
+/// Something that one coordinator has seen of one node.
+#[derive(Clone, Debug)]
+pub enum Observation {
+    /// `witnessed` is the newest tick on the node's disk.
+    Heartbeat {
+        condition: Condition,
+        witnessed: Tick,
+    },
+    /// A probe that began in this epoch was answered.
+    ProbePassed(Epoch),
+    ProbeFailed,
+}
+
+/// What all the coordinators have seen, in the ledger's time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Evidence {
+    /// By [`NodeId`].
+    nodes: Vec<Record>,
+    /// The latest spell in which the holders of over 2f shards were in trouble at once.
+    outage: Option<Outage>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Outage {
+    began: Duration,
+    ended: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Record {
+    incarnation: Option<Incarnation>,
+    /// Its latest heartbeat or join.
+    heard_at: Duration,
+    witnessed: Tick,
+    condition: Condition,
+    /// The latest epoch in which this run of it has passed a probe.
+    probed_in: Option<Epoch>,
+    restarts: Option<Streak>,
+    /// A pass from any coordinator ends the first of these, and from any gateway the second.
+    failed_probes: Option<Streak>,
+    gateway_complaints: Option<Streak>,
+}
+
+/// Events of one kind, with nothing between them that showed the node to be well.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Streak {
+    first: Duration,
+    last: Duration,
+    count: u32,
+}
+
+impl Streak {
+    fn extend(streak: &mut Option<Streak>, at: Duration) {
+        let streak = streak.get_or_insert(Streak { first: at, last: at, count: 0 });
+        (streak.last, streak.count) = (streak.last.max(at), streak.count.saturating_add(1));
+    }
+
+    fn start_if_longer_than(self, length: Duration) -> Option<Duration> {
+        (self.last >= self.first + length).then_some(self.first)
+    }
+}
+
+impl Evidence {
+    /// Takes in the nodes that have joined. To be called before anything is noted of them.
+    pub fn note_joins(&mut self, fleet: &Fleet, now: Duration) {
+        self.nodes.resize(fleet.members.len(), Record::default());
+        for (record, member) in self.nodes.iter_mut().zip(&fleet.members) {
+            let earlier = record.incarnation.replace(member.incarnation);
+            if let Some(earlier) = earlier {
+                let restarts = member.incarnation.0.saturating_sub(earlier.0);
+                (0..restarts).for_each(|_| Streak::extend(&mut record.restarts, now));
+            }
+            if earlier != record.incarnation {
+                (record.heard_at, record.probed_in, record.failed_probes) = (now, None, None);
+            }
+        }
+    }
+
+    /// Ignores what was seen of an earlier run of the node.
+    pub fn note(&mut self, node: NodeId, run: Incarnation, at: Duration, seen: Observation) {
+        let record = self.nodes.get_mut(node.index());
+        let Some(record) = record.filter(|record| record.incarnation == Some(run)) else { return };
+        match seen {
+            Observation::Heartbeat { .. } if at < record.heard_at => {}
+            Observation::Heartbeat { condition, witnessed } => {
+                (record.heard_at, record.condition, record.witnessed) = (at, condition, witnessed);
+            }
+            Observation::ProbePassed(epoch) => {
+                (record.probed_in, record.failed_probes) =
+                    (record.probed_in.max(Some(epoch)), None);
+            }
+            Observation::ProbeFailed => Streak::extend(&mut record.failed_probes, at),
+        }
+    }
+
+    /// Takes in whether one of the gateways that have just reported can call each node.
+    pub fn note_gateways(&mut self, can_call: impl Fn(NodeId) -> bool, now: Duration) {
+        for (node, record) in (0..).map(NodeId).zip(&mut self.nodes) {
+            match can_call(node) {
+                true => record.gateway_complaints = None,
+                false => Streak::extend(&mut record.gateway_complaints, now),
+            }
+        }
+    }
+
+    pub fn heard_after(&self, node: NodeId, time: Duration) -> bool {
+        self.of(node).is_some_and(|record| record.heard_at > time)
+    }
+
+    /// Whether some coordinator has failed to call it, and none has succeeded since.
+    pub fn is_failing_probes(&self, node: NodeId) -> bool {
+        self.of(node).is_some_and(|record| record.failed_probes.is_some())
+    }
+
+    /// Whether a node's word on its slices counts: only once it has been called in this epoch.
+    /// One that can only call out heals as well as any, and is of no use to a reader.
+    pub fn was_probed(&self, node: NodeId, run: Incarnation, epoch: Epoch) -> bool {
+        self.of(node).is_some_and(|it| it.incarnation == Some(run) && it.probed_in >= Some(epoch))
+    }
+
+    /// Whether a node has started on an empty disk, or on an older one than it had.
+    pub fn disk_went_back(&self, node: NodeId, on_disk: Option<Tick>) -> bool {
+        on_disk.is_none_or(|tick| self.of(node).is_some_and(|record| tick < record.witnessed))
+    }
+
+    pub fn is_behind(&self, node: NodeId, volume: Volume) -> bool {
+        self.of(node).is_some_and(|record| record.condition.behind.contains(&volume))
+    }
+
+    /// With so many nodes in trouble, the cause is likelier the network or the observer.
+    pub fn is_outage(&self) -> bool {
+        self.outage.is_some_and(|outage| outage.ended.is_none())
+    }
+
+    /// Whether the last outage is so long over that whoever it cut off is back, or has failed.
+    pub(super) fn has_settled(&self, dead_after: Duration, now: Duration) -> bool {
+        let is_past = |ended| now >= ended + RECONNECT + dead_after;
+        self.outage.is_none_or(|outage| outage.ended.is_some_and(is_past))
+    }
+
+    /// From when a fault that may only have been the last outage counts.
+    fn counts_from(&self, Diagnosis { fault, since }: Diagnosis, dead_after: Duration) -> Duration {
+        match self.outage {
+            Some(Outage { began, ended: Some(ended) })
+                if fault.may_be_the_network() && since + dead_after >= began =>
+            {
+                since.max(ended + RECONNECT)
+            }
+            _ => since,
+        }
+    }
+
+    fn note_outage(&mut self, is_one: bool, now: Duration) {
+        match &mut self.outage {
+            Some(Outage { ended: ended @ None, .. }) => *ended = (!is_one).then_some(now),
+            _ if is_one => self.outage = Some(Outage { began: now, ended: None }),
+            _ => {}
+        }
+    }
+
+    fn of(&self, node: NodeId) -> Option<&Record> {
+        self.nodes.get(node.index())
+    }
+}
+
+impl Record {
+    fn forget_old_restarts(&mut self, dead_after: Duration) {
+        self.restarts.take_if(|streak| self.heard_at >= streak.last + STABLE_RUN * dead_after);
+    }
+
+    /// Its worst fault. Those that others judge are given only once they have lasted dead-after.
+    fn diagnose(&self, member: &Member, dead_after: Duration, now: Duration) -> Option<Diagnosis> {
+        let Condition { disk, stalled_for, .. } = self.condition;
+        let lasting = |streak: Option<Streak>| streak?.start_if_longer_than(dead_after);
+        let restarts = self.restarts.filter(|streak| streak.count >= CRASH_LOOP_RESTARTS);
+        // It failed the probe when it joined, or before it restarted, and has passed none since.
+        let unproven = member.fault() == Some(Fault::Unreachable) && self.probed_in.is_none();
+        let faults = [
+            (Fault::Silent, (now > self.heard_at + dead_after).then_some(self.heard_at)),
+            (Fault::CrashLoop, lasting(restarts)),
+            (Fault::Unreachable, lasting(self.failed_probes).or(unproven.then_some(now))),
+            (Fault::ReadErrors, disk.reads_fail.then_some(now)),
+            (Fault::WriteErrors, disk.writes_fail.then_some(now)),
+            (Fault::Stalled, (stalled_for > STALLED_AFTER && !disk.full).then_some(now)),
+            (Fault::CutOffFromGateways, lasting(self.gateway_complaints)),
+            (Fault::Full, disk.full.then_some(now)),
+        ];
+        let (fault, since) = faults.into_iter().find_map(|(fault, since)| Some((fault, since?)))?;
+        Some(Diagnosis { fault, since }.following(member.diagnosis))
+    }
+
+    /// The first signs of a partition, which reach the nodes' diagnoses only one by one.
+    fn is_out_of_touch(&self, dead_after: Duration, now: Duration) -> bool {
+        now > self.heard_at + dead_after / 2
+            || self.failed_probes.and_then(|it| it.start_if_longer_than(dead_after / 2)).is_some()
+    }
+}
+
+impl Fleet {
+    /// Gives every node the diagnosis that follows from the evidence.
+    pub fn diagnose(&mut self, evidence: &mut Evidence, now: Duration) {
+        let dead_after = self.settings.dead_after;
+        evidence.note_joins(self, now);
+        for (member, record) in self.members.iter_mut().zip(&mut evidence.nodes) {
+            record.forget_old_restarts(dead_after);
+            member.diagnosis = record.diagnose(member, dead_after, now);
+        }
+        self.excuse_stalls_beyond_f();
+
+        let troubled = self.most_shards_with(|node, member| {
+            member.has_failed() || evidence.nodes[node.index()].is_out_of_touch(dead_after, now)
+        });
+        evidence.note_outage(troubled > 2 * self.code.tolerance(), now);
+        for diagnosis in self.members.iter_mut().filter_map(|member| member.diagnosis.as_mut()) {
+            diagnosis.since = evidence.counts_from(*diagnosis, dead_after);
+        }
+    }
+
+    /// Within f, whatever a node lacks can be had from the others. Beyond it, a node whose
+    /// repairs get nowhere may not be to blame.
+    fn excuse_stalls_beyond_f(&mut self) {
+        let is_stalled = |member: &Member| member.fault() == Some(Fault::Stalled);
+        if self.members.iter().any(is_stalled) && self.margin() < 0 {
+            let stalled = self.members.iter_mut().filter(|member| is_stalled(member));
+            stalled.for_each(|member| member.diagnosis = None);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

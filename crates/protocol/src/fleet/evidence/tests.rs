@@ -1,0 +1,268 @@
+//! What each kind of trouble comes to, second by second, on the fleet of the handoff's tests.
+//! Dead-after is 10 s, a change is scheduled each 1,000 s, and two spare nodes are waiting.
+
+use super::*;
+use crate::fleet::{
+    Trigger,
+    tests::{NOW, add, formed},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// What a node does in one second.
+#[derive(Clone, Copy, PartialEq)]
+enum Acts {
+    Well,
+    Silent,
+    Restarts,
+    Uncallable,
+    /// One coordinator can't call it, and another can.
+    HalfCallable,
+    CutOffFromGateways,
+    Disk(DiskCondition),
+    Stalled,
+}
+
+const READ_ONLY: Acts =
+    Acts::Disk(DiskCondition { reads_fail: false, writes_fail: true, full: false });
+const UNREADABLE: Acts =
+    Acts::Disk(DiskCondition { reads_fail: true, writes_fail: false, full: false });
+const FULL: Acts = Acts::Disk(DiskCondition { reads_fail: false, writes_fail: false, full: true });
+
+struct Watch {
+    fleet: Fleet,
+    evidence: Evidence,
+    now: Duration,
+}
+
+impl Watch {
+    fn new() -> Watch {
+        let mut fleet = formed();
+        add(&mut fleet, "n10");
+        add(&mut fleet, "n11");
+        let mut watch = Watch { fleet, evidence: Evidence::default(), now: NOW };
+        watch.run(1, 0, Acts::Well);
+        watch
+    }
+
+    /// The first `nodes` act so, and the others are well.
+    fn run(&mut self, seconds: u32, nodes: u32, acts: Acts) {
+        for _ in 0..seconds {
+            self.step(|node| if node.0 < nodes { acts } else { Acts::Well });
+        }
+    }
+
+    fn step(&mut self, acts: impl Fn(NodeId) -> Acts) {
+        self.now += SECOND;
+        let Watch { fleet, evidence, now } = self;
+        for node in (0..fleet.members.len() as u32).map(NodeId) {
+            if acts(node) == Acts::Restarts {
+                add(fleet, &format!("n{node}"));
+            }
+            evidence.note_joins(fleet, *now);
+            let mut note = |seen| evidence.note(node, fleet.member(node).incarnation, *now, seen);
+            let mut condition = Condition::default();
+            match acts(node) {
+                Acts::Silent => continue,
+                Acts::Disk(disk) => condition.disk = disk,
+                Acts::Stalled => condition.stalled_for = 2 * STALLED_AFTER,
+                _ => {}
+            }
+            note(Observation::Heartbeat { condition, witnessed: Tick(7) });
+            if acts(node) != Acts::Uncallable {
+                note(Observation::ProbePassed(fleet.epoch));
+            }
+            if matches!(acts(node), Acts::Uncallable | Acts::HalfCallable) {
+                note(Observation::ProbeFailed);
+            }
+        }
+        evidence.note_gateways(|node| acts(node) != Acts::CutOffFromGateways, *now);
+        fleet.diagnose(evidence, *now);
+    }
+
+    fn fault(&self) -> Option<Fault> {
+        self.fleet.members[0].fault()
+    }
+
+    /// How many nodes a change would now take all their shards from.
+    fn replaced(&self) -> usize {
+        self.fleet.plan(&[], self.now).unwrap().forecast.leaving.len()
+    }
+
+    fn trigger(&self) -> Option<Trigger> {
+        self.fleet.trigger(&self.evidence, self.now)
+    }
+}
+
+#[test]
+fn a_fault_gets_a_node_replaced_only_once_it_has_lasted_dead_after() {
+    let cases = [
+        (Acts::Silent, Some(Fault::Silent), 2, 1),
+        (Acts::Restarts, Some(Fault::CrashLoop), 2, 1),
+        (Acts::Uncallable, Some(Fault::Unreachable), 2, 1),
+        (UNREADABLE, Some(Fault::ReadErrors), 2, 1),
+        (READ_ONLY, Some(Fault::WriteErrors), 2, 1),
+        (Acts::Stalled, Some(Fault::Stalled), 2, 1),
+        (Acts::CutOffFromGateways, Some(Fault::CutOffFromGateways), 2, 0),
+        (FULL, Some(Fault::Full), 4, 0),
+        (Acts::HalfCallable, None, 4, 0),
+    ];
+    for (acts, fault, margin, replaced) in cases {
+        let mut watch = Watch::new();
+        watch.run(10, 1, acts);
+        assert_eq!(watch.replaced(), 0, "{fault:?}");
+        watch.run(1, 1, acts);
+        let found = (watch.fault(), watch.fleet.margin(), watch.replaced());
+        assert_eq!(found, (fault, margin, replaced));
+
+        let before = watch.fleet.members[0].diagnosis;
+        watch.run(100, 1, acts);
+        assert_eq!(watch.fleet.members[0].diagnosis, before, "gateways would refetch the fleet");
+        watch.run(31, 1, Acts::Well);
+        assert_eq!((watch.fault(), watch.replaced()), (None, 0), "{fault:?}");
+    }
+}
+
+#[test]
+fn a_crash_loop_is_found_however_it_is_timed() {
+    for (up, down) in [(0, 1), (0, 9), (0, 25), (5, 0), (20, 5)] {
+        let mut watch = Watch::new();
+        for _ in 0..7 {
+            watch.run(down, 1, Acts::Silent);
+            watch.run(1, 1, Acts::Restarts);
+            watch.run(up, 1, Acts::Well);
+        }
+        assert_eq!((watch.fault(), watch.replaced()), (Some(Fault::CrashLoop), 1), "{up}, {down}");
+    }
+}
+
+#[test]
+fn restarts_for_a_new_secret_or_far_apart_or_soon_over_are_no_crash_loop() {
+    for (restarts, up) in [(3, 8), (20, 30), (9, 0)] {
+        let mut watch = Watch::new();
+        for _ in 0..restarts {
+            watch.run(1, 1, Acts::Restarts);
+            assert_eq!(watch.fault(), None, "{restarts}, {up}");
+            watch.run(up, 1, Acts::Well);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_cannot_be_called_stays_failed_through_a_restart_until_it_passes() {
+    let mut watch = Watch::new();
+    watch.run(11, 1, Acts::Uncallable);
+    add(&mut watch.fleet, "n0");
+    watch.run(1, 1, Acts::Uncallable);
+    assert_eq!((watch.fault(), watch.replaced()), (Some(Fault::Unreachable), 1));
+    watch.run(1, 1, Acts::Well);
+    assert_eq!(watch.fault(), None);
+}
+
+#[test]
+fn one_failure_that_turns_into_another_has_lasted_throughout_but_being_full_does_not_count() {
+    for (first, replaced) in [(READ_ONLY, 1), (FULL, 0)] {
+        let mut watch = Watch::new();
+        watch.run(6, 1, first);
+        watch.run(6, 1, UNREADABLE);
+        assert_eq!(watch.replaced(), replaced);
+    }
+}
+
+#[test]
+fn a_node_is_not_blamed_for_stalling_when_its_sources_have_failed() {
+    let mut watch = Watch::new();
+    for _ in 0..11 {
+        watch.step(|node| match node.0 {
+            0 => Acts::Stalled,
+            1..=2 => Acts::Silent,
+            _ => Acts::Well,
+        });
+    }
+    assert_eq!((watch.fault(), watch.replaced()), (None, 2));
+}
+
+#[test]
+fn a_change_starts_early_when_failed_nodes_hold_over_half_of_f_but_not_past_2f() {
+    for acts in [Acts::Silent, Acts::Uncallable, READ_ONLY] {
+        for (nodes, early) in [(1, false), (2, true), (4, true), (5, false)] {
+            let mut watch = Watch::new();
+            watch.run(29, nodes, acts);
+            assert_eq!(watch.trigger(), None);
+            watch.run(2, nodes, acts);
+            assert_eq!(watch.trigger(), early.then_some(Trigger::Failures), "{nodes} nodes");
+            watch.run(1000, nodes, acts);
+            assert_eq!(watch.trigger(), (nodes < 5).then_some(Trigger::Schedule));
+        }
+    }
+}
+
+#[test]
+fn a_full_fleet_still_changes_on_schedule() {
+    let mut watch = Watch::new();
+    watch.run(998, 10, FULL);
+    assert_eq!(watch.trigger(), None);
+    watch.run(1, 10, FULL);
+    assert_eq!(watch.trigger(), Some(Trigger::Schedule));
+}
+
+#[test]
+fn nobody_is_replaced_for_being_among_the_last_back_from_a_partition() {
+    // The second is over before anybody counts as dead. The change is overdue by its end.
+    for (calm, partition) in [(900, 200), (990, 9)] {
+        let mut watch = Watch::new();
+        watch.run(calm, 0, Acts::Well);
+        watch.run(partition, 12, Acts::Silent);
+        for _ in 0..15 {
+            watch.run(1, 4, Acts::Silent);
+            assert_eq!((watch.trigger(), watch.replaced()), (None, 0));
+        }
+        watch.run(1, 1, Acts::Silent);
+        assert_eq!((watch.trigger(), watch.replaced()), (Some(Trigger::Schedule), 1));
+    }
+}
+
+#[test]
+fn nobody_is_replaced_for_being_the_first_to_fall_silent_in_a_partition() {
+    let mut watch = Watch::new();
+    watch.run(988, 0, Acts::Well);
+    watch.run(1, 2, Acts::Silent);
+    watch.run(10, 12, Acts::Silent);
+    assert_eq!((watch.fault(), watch.trigger()), (Some(Fault::Silent), None));
+    assert!(watch.fleet.next_scheduled_change().is_some_and(|at| at <= watch.now));
+}
+
+#[test]
+fn a_partition_does_not_excuse_a_node_that_was_dead_before_it() {
+    let mut watch = Watch::new();
+    watch.run(30, 1, Acts::Silent);
+    watch.run(30, 12, Acts::Silent);
+    watch.run(1, 1, Acts::Silent);
+    assert_eq!(watch.replaced(), 1);
+}
+
+#[test]
+fn a_fleet_that_hears_nobody_stays_as_it_is() {
+    let mut watch = Watch::new();
+    watch.run(11, 12, Acts::Silent);
+    let before = watch.fleet.clone();
+    watch.run(1000, 12, Acts::Silent);
+    assert_eq!(watch.fleet, before);
+}
+
+#[test]
+fn a_word_on_slices_counts_only_after_a_probe_of_this_run_in_this_epoch() {
+    let Watch { fleet, evidence, .. } = Watch::new();
+    let probed = |run, epoch| evidence.was_probed(NodeId(0), Incarnation(run), epoch);
+    assert!(probed(0, fleet.epoch) && !probed(1, fleet.epoch) && !probed(0, fleet.epoch.next()));
+}
+
+#[test]
+fn a_disk_has_gone_back_if_it_lacks_a_tick_that_the_node_has_reported() {
+    let evidence = Watch::new().evidence;
+    let on_disk = [None, Some(Tick(6)), Some(Tick(7)), Some(Tick(8))];
+    assert_eq!(
+        on_disk.map(|it| evidence.disk_went_back(NodeId(0), it)),
+        [true, true, false, false]
+    );
+}

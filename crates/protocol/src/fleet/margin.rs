@@ -1,0 +1,120 @@
+//! What each node holds, and how much more of the fleet can fail.
+
+use std::collections::BTreeMap;
+
+use super::{Fleet, Member, Seat};
+use crate::{NodeId, Volume, report::NodeState};
+
+/// One node's part in the committee.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Share {
+    /// Slices, in all volumes.
+    pub held: usize,
+    pub kept: usize,
+    pub unready: usize,
+    /// The most shards that it has of any one volume.
+    pub most_shards: usize,
+}
+
+impl Member {
+    pub fn state(&self, share: Share) -> NodeState {
+        match (self.leaving, self.is_dead()) {
+            (true, _) if share.held + share.kept == 0 => NodeState::Retired,
+            (_, true) => NodeState::Dead,
+            (true, false) => NodeState::Retiring,
+            (false, false) if share.held + share.kept == 0 => NodeState::Joining,
+            (false, false) => NodeState::Active,
+        }
+    }
+}
+
+impl Fleet {
+    /// Every node's share, by [`NodeId`].
+    pub fn shares(&self) -> Vec<Share> {
+        let mut shares = vec![Share::default(); self.members.len()];
+        for seats in &self.committee {
+            let mut shards = vec![0; shares.len()];
+            for seat in seats {
+                shares[seat.holder.index()].held += 1;
+                shares[seat.holder.index()].unready += usize::from(!seat.is_ready());
+                shards[seat.holder.index()] += 1;
+                for keeper in &seat.keepers {
+                    shares[keeper.index()].kept += 1;
+                    shards[keeper.index()] += 1;
+                }
+            }
+            for (share, shards) in shares.iter_mut().zip(shards) {
+                share.most_shards = share.most_shards.max(shards);
+            }
+        }
+        shares
+    }
+
+    /// Whether a shard has failed, or would have if these nodes were away too.
+    fn has_failed(&self, seat: &Seat, away: impl Fn(NodeId) -> bool) -> bool {
+        seat.is_lacking()
+            || self.member(seat.holder).has_failed()
+            || seat.relies_on().any(|node| away(node) || !self.member(node).is_readable())
+    }
+
+    fn margin_of(&self, volume: Volume, away: impl Fn(NodeId) -> bool) -> i64 {
+        let failed = self.seats(volume).iter().filter(|seat| self.has_failed(seat, &away));
+        self.code.tolerance() as i64 - failed.count() as i64
+    }
+
+    /// Whether some stripe of a volume might be unreadable. Each had n − f shards, so that takes
+    /// more than f that are not known to have kept theirs.
+    pub fn is_in_doubt(&self, volume: Volume) -> bool {
+        let is_sure = |seat: &&Seat| seat.is_ready() && self.member(seat.holder).is_readable();
+        self.seats(volume).iter().filter(is_sure).count() < self.code.columns()
+    }
+
+    /// How many shards of a volume may have stripes that only a dead node has.
+    pub fn shards_away(&self, volume: Volume) -> usize {
+        let is_dead = |node: &NodeId| self.member(*node).is_dead();
+        let is_away = |seat: &&Seat| {
+            is_dead(&seat.holder) || !seat.is_ready() && seat.keepers.iter().any(is_dead)
+        };
+        self.seats(volume).iter().filter(is_away).count()
+    }
+
+    /// How many more shards can fail within f, in the worst volume.
+    pub fn margin(&self) -> i64 {
+        self.margin_without(|_, _| false)
+    }
+
+    /// The same, if these nodes can't be counted on for these volumes either.
+    pub fn margin_without(&self, away: impl Fn(NodeId, Volume) -> bool) -> i64 {
+        let margin = |volume| self.margin_of(volume, |node| away(node, volume));
+        self.volumes().map(margin).min().unwrap_or(0)
+    }
+
+    /// How many more nodes, the worst ones, can then fail within f.
+    pub fn nodes_can_fail(&self, away: impl Fn(NodeId, Volume) -> bool) -> usize {
+        let can_fail = |volume| {
+            let away = |node| away(node, volume);
+            let mut shards = BTreeMap::<NodeId, i64>::new();
+            let sound = self.seats(volume).iter().filter(|seat| !self.has_failed(seat, away));
+            for node in sound.flat_map(Seat::relies_on) {
+                *shards.entry(node).or_default() += 1;
+            }
+            let mut shards: Vec<_> = shards.into_values().collect();
+            shards.sort_unstable();
+            let mut margin = self.margin_of(volume, away);
+            let fits = |shards: &&i64| {
+                margin -= **shards;
+                margin >= 0
+            };
+            shards.iter().rev().take_while(fits).count()
+        };
+        self.volumes().map(can_fail).min().unwrap_or(0)
+    }
+
+    /// The most shards of any one volume whose holders are like this.
+    pub fn most_shards_with(&self, like: impl Fn(NodeId, &Member) -> bool) -> usize {
+        let count = |volume| {
+            self.seats(volume).iter().filter(|s| like(s.holder, self.member(s.holder))).count()
+        };
+        self.volumes().map(count).max().unwrap_or(0)
+    }
+}
