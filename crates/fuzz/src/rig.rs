@@ -77,7 +77,7 @@ impl Rig {
                 }
             )*)*};
         }
-        if !claims_a_later_tick(*kind, head) {
+        if !claims_a_later_tick(*kind, head) && !names_a_real_address(*kind, head) {
             each_call!(dispatch);
         }
         None
@@ -115,6 +115,12 @@ fn claims_a_later_tick(kind: u8, head: &[u8]) -> bool {
         _ => None,
     };
     tick.is_some_and(|tick| tick.0 > 0)
+}
+
+/// A node that joins is probed, and no test may call out to wherever a mutation points.
+fn names_a_real_address(kind: u8, head: &[u8]) -> bool {
+    kind == Join::KIND
+        && postcard::from_bytes(head).is_ok_and(|join: Join| join.profile.address.contains(':'))
 }
 
 /// A mutated edit that kept its seed's receipt would be taken for a repeat, and never carried out.

@@ -12,10 +12,10 @@ use protocol::{
     Axis, ContentId, Shard,
     fleet::Fault,
     report::{Fsck, NodeState, Status},
-    to_coordinator::{GetStatus, Retire},
+    to_coordinator::{GetStatus, PlanEpoch, Retire},
     to_node::{Fetch, Salvage},
 };
-use rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
+use rig::{ADVANCE, SECRET, await_retirement, await_status, place_node, start_coordinator};
 use store::{Cache, Disk, File, OsDisk};
 use tempfile::TempDir;
 use tokio::{
@@ -32,6 +32,8 @@ const LEAVER: usize = 0;
 #[derive(Clone, Copy, PartialEq)]
 enum Io {
     Read,
+    /// Reads too, but they fail as on a bad sector.
+    Sector,
     Sync,
 }
 
@@ -44,10 +46,12 @@ struct Gated<T> {
 
 impl<T> Gated<T> {
     fn pass(&self, io: Io) -> io::Result<()> {
-        if io == self.gated && *futures::executor::block_on(self.gate.read()) {
-            return Err(io::ErrorKind::PermissionDenied.into());
+        let is_gated = (io == Io::Sync) == (self.gated == Io::Sync);
+        match self.gated {
+            _ if !is_gated || !*futures::executor::block_on(self.gate.read()) => Ok(()),
+            Io::Sector => Err(rustix::io::Errno::IO.into()),
+            _ => Err(io::ErrorKind::PermissionDenied.into()),
         }
-        Ok(())
     }
 }
 
@@ -84,7 +88,7 @@ impl Disk for Gated<OsDisk> {
 
 impl File for Gated<Arc<dyn File>> {
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<bytes::Bytes> {
-        if self.gated == Io::Read && cache == Cache::Only {
+        if self.gated != Io::Sync && cache == Cache::Only {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         self.pass(Io::Read)?;
@@ -248,6 +252,65 @@ async fn a_node_that_is_too_busy_for_repairs_still_says_what_it_has() {
     .await;
 }
 
+/// Nothing is uploaded or read, so only the node's own checks can find the fault, or its end.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_disk_that_fails_on_an_idle_node_is_replaced_and_gets_nothing_until_it_works_again() {
+    let cases = [
+        (Io::Read, Fault::ReadErrors),
+        (Io::Sector, Fault::ReadErrors),
+        (Io::Sync, Fault::WriteErrors),
+    ];
+    let case = async |(gated, fault): (Io, Fault)| {
+        let cluster = Cluster::start(Duration::from_secs(3)).await;
+        let (client, gate) = (&cluster.client, cluster.add("sick", gated).await);
+        for name in ["b", "c", "d"] {
+            cluster.add(name, gated).await;
+        }
+        cluster.save_blob().await;
+        cluster.add("spare", gated).await;
+
+        *gate.write().await = true;
+        let status = await_status(client, |it| it.nodes[0].fault_seconds >= Some(3)).await;
+        assert_eq!((status.nodes[0].fault, status.margin_shards), (Some(fault), 0));
+        client.call(&ADVANCE).await.unwrap();
+        await_status(client, |it| it.nodes[0].shards == 0 && it.margin_shards == 1).await;
+
+        // For longer than a failed write used to be remembered.
+        await_status(client, |it| it.nodes[0].fault_seconds >= Some(35)).await;
+        assert!(client.call(&PlanEpoch).await.unwrap().joining.is_empty());
+        *gate.write().await = false;
+        await_status(client, |it| it.nodes[0].fault.is_none()).await;
+        assert_eq!(client.call(&PlanEpoch).await.unwrap().joining, ["sick"]);
+    };
+    join_all(cases.map(case)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_change_that_has_moved_nothing_by_its_bound_says_that_it_is_late_and_then_that_it_gave_up()
+ {
+    let cluster = Cluster::start(Duration::from_secs(2)).await;
+    let client = &cluster.client;
+    for name in ["leaver", "b", "c", "d"] {
+        cluster.add(name, Io::Sync).await;
+    }
+    cluster.save_blob().await;
+    let hung = cluster.add("successor", Io::Sync).await.write_owned().await;
+    client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    client.call(&ADVANCE).await.unwrap();
+    let says = |status: &Status, words| status.warnings.iter().any(|it| it.contains(words));
+
+    let status = await_status(client, |it| it.change.as_ref().is_none_or(|it| it.late)).await;
+    assert!(says(&status, "is late. It is waiting for successor"), "{status:?}");
+    let status = await_status(client, |status| !status.changing).await;
+    assert_eq!(status.changes[1].gave_up_on, ["successor"]);
+    assert!(says(&status, "gave up on successor"), "{status:?}");
+    assert_eq!((status.margin_shards, status.nodes[0].state), (0, NodeState::Retiring));
+
+    drop(hung);
+    await_retirement(client, 1).await;
+    await_status(client, |status| status.margin_shards == 1 && status.warnings.is_empty()).await;
+}
+
 type Locked = OwnedRwLockWriteGuard<bool>;
 
 struct Cluster {
@@ -354,19 +417,6 @@ async fn fetch(client: &Arc<Client>, node: usize, times: usize) -> bool {
 
 async fn await_margin(client: &Client, nodes_can_fail: usize) {
     await_status(client, |status| status.nodes_can_fail == nodes_can_fail).await;
-}
-
-async fn await_status(client: &Client, is_due: impl Fn(&Status) -> bool) -> Status {
-    let reached = async {
-        loop {
-            let status = client.call(&GetStatus).await.unwrap();
-            if is_due(&status) {
-                return status;
-            }
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    timeout(Duration::from_secs(60), reached).await.expect("`status` shows it")
 }
 
 async fn hand_over(client: &Arc<Client>) {

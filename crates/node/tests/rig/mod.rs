@@ -7,7 +7,7 @@ use coordinator::Coordinator;
 use protocol::{
     Code, Secret,
     fleet::Settings,
-    report::NodeState,
+    report::{NodeState, NodeStatus, Status},
     to_coordinator::{Advance, GetStatus},
 };
 use tokio::{
@@ -56,13 +56,21 @@ pub async fn place_node(
 
 /// Waits until this many of the nodes, the first to have joined, are retired.
 pub async fn await_retirement(client: &Client, leavers: usize) {
-    let nodes = async || client.call(&GetStatus).await.unwrap().nodes;
-    let retired = async {
-        while nodes().await[..leavers].iter().any(|node| node.state != NodeState::Retired) {
+    let retired = |node: &NodeStatus| node.state == NodeState::Retired;
+    await_status(client, |status| status.nodes[..leavers].iter().all(retired)).await;
+}
+
+pub async fn await_status(client: &Client, is_due: impl Fn(&Status) -> bool) -> Status {
+    let reached = async {
+        loop {
+            let status = client.call(&GetStatus).await.unwrap();
+            if is_due(&status) {
+                return status;
+            }
             sleep(Duration::from_millis(100)).await;
         }
     };
-    timeout(Duration::from_secs(60), retired).await.expect("the change finishes");
+    timeout(Duration::from_secs(60), reached).await.expect("`status` shows it")
 }
 
 async fn listen() -> (String, TcpListener) {

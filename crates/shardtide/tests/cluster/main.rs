@@ -23,6 +23,7 @@ mod joining;
 mod logs;
 mod lost_bytes;
 mod lost_ledger;
+mod margin;
 mod openapi;
 mod operating;
 mod overload;

@@ -1,0 +1,133 @@
+//! `status` counts what the disks lack, and not only which processes are running.
+
+use std::thread::sleep;
+
+use protocol::report::NodeState;
+
+use crate::harness::{Blob, Cluster, DEAD_AFTER, eventually, nodes};
+
+#[test]
+fn a_node_that_has_missed_uploads_counts_against_f_until_it_has_caught_up() {
+    let (cluster, dozer) = (Cluster::up(""), nodes(0..1));
+    cluster.operate("repair-rate 20KB").ok();
+    cluster.freeze(&dozer);
+    // Until the gateway gives up on it, what it is sent waits in its socket.
+    cluster.await_state(&dozer, NodeState::Dead);
+    cluster.fill();
+    sleep(2 * DEAD_AFTER);
+    let blobs = cluster.fill();
+    cluster.thaw(&dozer);
+    cluster.await_state(&dozer, NodeState::Active);
+
+    eventually("it shows", || cluster.node("node-0").behind);
+    assert_eq!((cluster.status().margin_shards, cluster.node("node-0").fault), (50, None));
+    cluster.run("maintenance node-1 node-2").fails(1, "catching up");
+
+    cluster.operate("repair-rate 50MB").ok();
+    eventually("it has caught up", || cluster.status().margin_shards == 100);
+    assert_eq!(cluster.fsck().degraded, 0);
+    cluster.read_back(&blobs);
+}
+
+fn an_old_disk_in_mid_handoff_counts_against_f(name: &str) {
+    let cluster = Cluster::up("");
+    let mut blobs = cluster.fill();
+    cluster.snapshot("node-0", &cluster.path("node-0"));
+    blobs.extend(cluster.fill());
+    cluster.replace(&nodes(0..1));
+    cluster.begin_held_change();
+    cluster.snapshot("node-20", &cluster.path("node-20"));
+    blobs.extend(cluster.fill());
+    eventually("a handoff alone is no failure", || cluster.status().margin_shards == 100);
+
+    cluster.swap_disk(name, &cluster.path(name));
+    cluster.start(&[name.into()]);
+    eventually("it shows", || cluster.status().margin_shards == 50);
+    assert!(cluster.status().changing && cluster.node(name).fault.is_none());
+    cluster.let_finish();
+    cluster.await_healed(&blobs);
+    eventually("it has healed", || cluster.status().margin_shards == 100);
+}
+
+#[test]
+fn a_leaver_that_returns_with_an_old_disk_counts_against_f() {
+    an_old_disk_in_mid_handoff_counts_against_f("node-0");
+}
+
+#[test]
+fn a_successor_that_returns_with_an_old_disk_counts_against_f() {
+    an_old_disk_in_mid_handoff_counts_against_f("node-20");
+}
+
+#[test]
+fn a_lost_blob_is_named_and_holds_up_no_change() {
+    let cluster = Cluster::up("");
+    let lost = Blob::random(5_000_000);
+    cluster.put(&lost);
+    cluster.wipe(&nodes(0..8));
+    cluster.start(&nodes(0..8));
+    let named = || Vec::from_iter(cluster.status().lost_blobs.iter().map(ToString::to_string));
+    eventually("it is named", || named() == [&*lost.id]);
+    assert!(cluster.status().warnings[0].contains(&lost.id));
+
+    // One leaver has its part of the lost blob, and the other doesn't.
+    let mut blobs = cluster.fill();
+    for leaving in [nodes(7..9), nodes(0..1)] {
+        cluster.replace(&leaving);
+        cluster.change();
+        cluster.await_state(&leaving, NodeState::Retired);
+        cluster.wipe(&leaving);
+    }
+    cluster.read_back(&blobs);
+    assert!(cluster.status().margin_shards < 0);
+
+    cluster.put(&lost);
+    eventually("all is well", || named().is_empty() && cluster.status().margin_shards == 100);
+    blobs.push(lost);
+    cluster.await_healed(&blobs);
+    cluster.read_back(&blobs);
+}
+
+/// The change can't tell these nodes from ones that are gone for good.
+#[test]
+fn nodes_that_were_replaced_while_away_keep_the_blobs_that_seemed_lost_without_them() {
+    let (cluster, away) = (Cluster::up(""), nodes(0..8));
+    let blobs = cluster.fill();
+    cluster.await_healed(&blobs);
+    cluster.kill(&away);
+    cluster.await_state(&away, NodeState::Dead);
+    cluster.replace(&away);
+    cluster.change();
+    sleep(DEAD_AFTER);
+    assert!(!cluster.status().lost_blobs.is_empty());
+    assert!(away.iter().all(|name| cluster.node(name).state == NodeState::Dead));
+
+    cluster.start(&away);
+    cluster.await_state(&away, NodeState::Retired);
+    cluster.wipe(&away);
+    cluster.await_healed(&blobs);
+    cluster.read_back(&blobs);
+}
+
+#[test]
+fn the_log_follows_a_change_with_a_crash() {
+    let cluster = Cluster::up("");
+    cluster.fill();
+    cluster.replace(&nodes(0..1));
+    cluster.begin_held_change();
+    cluster.kill(&nodes(0..1));
+    cluster.await_state(&nodes(0..1), NodeState::Dead);
+    cluster.let_finish();
+    cluster.start(&nodes(0..1));
+    eventually("it is back", || cluster.log("coordinator-0").contains("well again"));
+    for words in [
+        ["has joined", "node-20"],
+        ["switched", "epoch=2"],
+        ["no heartbeat", "node-0"],
+        ["has finished", "epoch=2"],
+        ["released", "node-0"],
+        ["safe to unplug", "node-0"],
+    ] {
+        cluster.assert_logged("coordinator-0", &words);
+    }
+}
