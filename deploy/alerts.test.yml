@@ -69,19 +69,20 @@ tests:
             exp_annotations:
               summary: A node is over 80% full, or will be 90% in two weeks. Add nodes.
 
-  - name: a stuck disk, and an overdue scrub
+  - name: a sick node, and an overdue scrub
     interval: 1m
     input_series:
-      - { series: 'shardtide_disk_failing{instance="n1"}', values: '0x4 1x10' }
+      - { series: 'shardtide_node_fault_seconds{instance="c1",name="n1",fault="write_errors"}', values: '_x4 0+60x10' }
+      - { series: 'shardtide_node_fault_seconds{instance="c2",name="n1",fault="write_errors"}', values: '_x4 1+60x10' }
       - { series: 'shardtide_scrub_age_seconds{instance="n1"}', values: '3887700+60x9 0x5' }
     alert_rule_test:
-      - { eval_time: 4m, alertname: ShardtideDiskStuck }
+      - { eval_time: 8m, alertname: ShardtideNodeSick }
       - eval_time: 11m
-        alertname: ShardtideDiskStuck
+        alertname: ShardtideNodeSick
         exp_alerts:
-          - exp_labels: { severity: warning, instance: n1 }
+          - exp_labels: { severity: warning, name: n1, fault: write_errors }
             exp_annotations:
-              summary: A node's disk takes no writes, or hangs. Free some space, or retire the node.
+              summary: n1 is sick (write_errors). Mend it, or retire it.
       - { eval_time: 4m, alertname: ShardtideScrubOverdue }
       - eval_time: 8m
         alertname: ShardtideScrubOverdue
@@ -154,3 +155,40 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, role: gateway, name: g1 }
             exp_annotations: { summary: The gateway g1 is dead. Start it again. }
+
+  - name: counts that should be zero
+    interval: 1m
+    input_series:
+      - { series: 'shardtide_lost_stripes{instance="c1"}', values: 0x9 2x9 }
+      - { series: 'shardtide_nodes_given_up_on{instance="c1"}', values: 0x9 2x9 }
+      - { series: 'shardtide_nodes_low_on_space{instance="c1"}', values: 0x9 2x9 }
+      - { series: 'shardtide_forgotten_stripes{instance="c1"}', values: 0x9 2x9 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: ShardtideDataLost }
+      - eval_time: 16m
+        alertname: ShardtideDataLost
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Too few nodes have some blobs. `shardtide status` names them. Wipe no disk.
+      - { eval_time: 9m, alertname: ShardtideChangeGaveUp }
+      - eval_time: 16m
+        alertname: ShardtideChangeGaveUp
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The last change gave up on nodes that are still not ready. `shardtide status` names them.
+      - { eval_time: 9m, alertname: ShardtideDeletionDelaySkipped }
+      - eval_time: 16m
+        alertname: ShardtideDeletionDelaySkipped
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Nodes that are low on space delete without the delay. `shardtide status` names them.
+      - { eval_time: 9m, alertname: ShardtideLedgerWentBack }
+      - eval_time: 16m
+        alertname: ShardtideLedgerWentBack
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: The ledger has lost certified stripes. Stop the coordinators, and see docs/ledger.md.

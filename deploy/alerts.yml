@@ -20,6 +20,13 @@ groups:
         annotations:
           summary: No more shards can fail within f. Bring the nodes back or advance the epoch, and let them heal.
 
+      - alert: ShardtideDataLost
+        expr: max by (cluster) (shardtide_lost_stripes) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Too few nodes have some blobs. `shardtide status` names them. Wipe no disk.
+
       # Editors retry, so the refusals of one moment, as in a failover, are no reason to wake anybody.
       - alert: ShardtideUploadsRefused
         expr: sum by (cluster, cause) (increase(shardtide_uploads_refused_total[2m])) > 0
@@ -47,6 +54,13 @@ groups:
         annotations:
           summary: The change will run to its bound, or past it. `shardtide status` says what it waits for.
 
+      - alert: ShardtideChangeGaveUp
+        expr: max by (cluster) (shardtide_nodes_given_up_on) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The last change gave up on nodes that are still not ready. `shardtide status` names them.
+
       # No plan fills a node beyond 90%, so a fleet that is that full can't replace one.
       - alert: ShardtideDiskFilling
         expr: >
@@ -59,12 +73,18 @@ groups:
         annotations:
           summary: A node is over 80% full, or will be 90% in two weeks. Add nodes.
 
-      - alert: ShardtideDiskStuck
-        expr: shardtide_disk_failing == 1
+      - alert: ShardtideNodeSick
+        expr: max by (cluster, name, fault) (shardtide_node_fault_seconds) > 300
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.name }} is sick ({{ $labels.fault }}). Mend it, or retire it."
+
+      - alert: ShardtideDeletionDelaySkipped
+        expr: max by (cluster) (shardtide_nodes_low_on_space) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: A node's disk takes no writes, or hangs. Free some space, or retire the node.
+          summary: Nodes that are low on space delete without the delay. `shardtide status` names them.
 
       - alert: ShardtideScrubOverdue
         expr: shardtide_scrub_age_seconds > 45 * 86400
@@ -95,3 +115,9 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The ledger is older than the nodes, and must be rebuilt. See docs/ledger.md.
+
+      - alert: ShardtideLedgerWentBack
+        expr: max by (cluster) (shardtide_forgotten_stripes) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: The ledger has lost certified stripes. Stop the coordinators, and see docs/ledger.md.

@@ -46,6 +46,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [read-path](read-path.md): lost rows, one fast stream, and what a read costs.
 - [overload](overload.md): bounded memory and useful throughput under too much load.
 - [allocator](allocator.md): one allocator for a busy gateway and for thousands of small nodes.
+- [visibility](visibility.md): a bounded log, request IDs, readiness without traffic, and dead gateways.
 - [console](console.md): the console, and looking after a fleet.
 
 **Checking it**

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use ledger::Mirror;
 use prometheus_client::registry::Registry;
 use protocol::{processes::ProcessState, report::NodeState};
 use telemetry::Sink;
 
-use crate::{Coordinator, STALE_AFTER, space};
+use crate::{Coordinator, STALE_AFTER, census::Census, space, status, warnings};
 
 impl Coordinator {
     pub fn register(self: &Arc<Self>, registry: &mut Registry) {
@@ -36,14 +37,9 @@ impl Coordinator {
         let dead = states.filter(|&state| state == NodeState::Dead).count();
         sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
         space::measure(fleet, &census, sink);
-        // What it knows of the others is only as fresh as its ledger.
+        // A coordinator without the ledger would keep alerts firing that the others have ended.
         if mirror.age() <= STALE_AFTER {
-            let processes = self.processes.report();
-            let dead = processes.iter().map(|process| {
-                let labels = [("role", process.role.label()), ("name", &process.name)];
-                (labels, u8::from(process.state == ProcessState::Dead).into())
-            });
-            sink.gauges("process_dead", "Whether it fell silent without saying so", dead);
+            self.measure_trouble(&mirror, &census, sink);
         }
         if let Some(change) = self.progress(&mirror, &census) {
             sink.gauge("change_elapsed_seconds", "Of the running change", change.elapsed_seconds);
@@ -55,5 +51,33 @@ impl Coordinator {
             );
             sink.gauge("change_left_bytes", "To copy or rebuild", change.left_bytes as f64);
         }
+    }
+
+    fn measure_trouble(&self, mirror: &Mirror, census: &Census, sink: &mut Sink) {
+        let (fleet, nodes) = (&mirror.view().fleet, status::nodes(mirror, census));
+        let sick = nodes.iter().filter(|node| node.is_sick() && node.maintenance_seconds.is_none());
+        sink.gauge(
+            "sick_nodes",
+            "With a fault, and not in maintenance",
+            sick.clone().count() as f64,
+        );
+        let faults = sick.filter_map(|node| {
+            let labels = [("name", &*node.name), ("fault", node.fault?.label())];
+            Some((labels, node.fault_seconds? as f64))
+        });
+        sink.gauges("node_fault_seconds", "How long each of them has had its fault", faults);
+        let behind = nodes.iter().filter(|node| node.behind).count();
+        sink.gauge("nodes_behind", "That count against f until they have healed", behind as f64);
+        let given_up = warnings::given_up_on(fleet, &nodes).len();
+        sink.gauge("nodes_given_up_on", "By the last change, and still unready", given_up as f64);
+        let lost = status::lost_stripes(census, &nodes).len();
+        sink.gauge("lost_stripes", "That too few nodes have, at least", lost as f64);
+
+        let processes = self.processes.report();
+        let dead = processes.iter().map(|process| {
+            let labels = [("role", process.role.label()), ("name", &process.name)];
+            (labels, u8::from(process.state == ProcessState::Dead).into())
+        });
+        sink.gauges("process_dead", "Whether it fell silent without saying so", dead);
     }
 }

@@ -46,11 +46,9 @@ impl Coordinator {
 
     /// The stripes are named even when the ledger is too busy to say whose they are.
     async fn name_lost_stripes(&self, census: &Census, status: &mut Status) {
-        let living =
-            census.vitals.iter().zip(&status.nodes).filter(|it| it.1.dead_seconds.is_none());
-        let lost = BTreeSet::from_iter(living.flat_map(|(vitals, _)| &vitals.lost));
+        let lost = lost_stripes(census, &status.nodes);
         let mut names = BTreeSet::new();
-        for &StripeId { volume, number } in lost.into_iter().take(LOST_NAMED) {
+        for StripeId { volume, number } in lost.into_iter().take(LOST_NAMED) {
             let stripe = StripeId { volume, number };
             match self.ledger.reader().stripes(volume, [number].into()).await.as_deref() {
                 Ok([]) => continue, // It has been deleted since.
@@ -99,9 +97,14 @@ impl Coordinator {
     }
 }
 
-fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status {
+/// Each node reports only a few.
+pub fn lost_stripes(census: &Census, nodes: &[NodeStatus]) -> BTreeSet<StripeId> {
+    let living = census.vitals.iter().zip(nodes).filter(|(_, node)| node.dead_seconds.is_none());
+    living.flat_map(|(vitals, _)| &vitals.lost).copied().collect()
+}
+
+pub fn nodes(mirror: &Mirror, census: &Census) -> Vec<NodeStatus> {
     let (fleet, now) = (&mirror.view().fleet, mirror.now());
-    let (blobs, bytes) = mirror.totals();
     let is_behind = |node, volume| census.evidence.is_behind(node, volume);
     let lasted = |member: &Member| Some(now.saturating_sub(member.diagnosis?.since));
     let nodes = fleet.nodes().zip(fleet.shares()).map(|((node, member), share)| NodeStatus {
@@ -122,7 +125,13 @@ fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status 
             .map(|silence| silence.saturating_sub(fleet.settings.dead_after).as_secs()),
         maintenance_seconds: member.rests_until.map(|until| until.saturating_sub(now).as_secs()),
     });
-    let nodes: Vec<_> = nodes.collect();
+    nodes.collect()
+}
+
+fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status {
+    let (fleet, now) = (&mirror.view().fleet, mirror.now());
+    let ((blobs, bytes), nodes) = (mirror.totals(), nodes(mirror, census));
+    let is_behind = |node, volume| census.evidence.is_behind(node, volume);
     let (margin_shards, nodes_can_fail) =
         (fleet.margin_without(is_behind), fleet.nodes_can_fail(is_behind));
     let mut warnings = Vec::from_iter(warnings::margin(fleet, margin_shards, nodes_can_fail));

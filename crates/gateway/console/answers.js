@@ -1,6 +1,6 @@
 // The three questions, and the epochs that have been.
 
-import { bar, count, key, make, number, row, show, size, time } from "./page.js";
+import { bar, count, few, key, make, number, row, show, size, time } from "./page.js";
 
 export function showAnswers(status) {
   const { epoch, blobs, bytes, shards, tolerate } = status;
@@ -13,12 +13,12 @@ export function showAnswers(status) {
   show("epochs", epochs(status));
 }
 
-function safety({ epoch, margin_shards: margin, tolerate, nodes_can_fail: spare, nodes }) {
+function safety({ epoch, margin_shards: margin, tolerate, nodes_can_fail: spare, lost_blobs: lost }) {
   if (epoch === 0) return make("p.answer.quiet", "No committee yet");
   const failed = tolerate - margin;
-  const dead = nodes.filter((node) => node.state === "dead").length;
   const [tone, answer] =
-    margin < 0 ? ["bad", "At risk: beyond f"]
+    lost.length > 0 ? ["bad", `No: at least ${count(lost.length, "blob")} lost`]
+    : margin < 0 ? ["bad", "At risk: beyond f"]
     : spare === 0 ? ["bad", "Yes, but no node can fail"]
     : [2 * margin < tolerate ? "warn" : "good", `Yes: ${count(spare, "more node")} can fail`];
   return [
@@ -26,22 +26,25 @@ function safety({ epoch, margin_shards: margin, tolerate, nodes_can_fail: spare,
     bar(Math.max(tolerate, failed), ["dead", failed], ["accent", Math.max(margin, 0)]),
     key("dead", `${count(failed, "shard")} failed`),
     key("accent", `${Math.max(margin, 0)} to spare, of ${tolerate}`),
-    make("p.quiet", `In the worst volume, with ${count(dead, "dead node")}.`),
+    make("p.quiet", "In the worst volume. A shard counts as failed until it has healed."),
   ];
 }
 
-function change({ change, epoch, next_change_seconds: next }) {
+function change({ change, changes, epoch, next_change_seconds: next }) {
   if (!change) {
     const when = next === null ? "when you say so" : `by itself in ${time(next)}`;
+    const skipped = changes.at(-1)?.gave_up_on ?? [];
     return [
       make("p.answer", "No change is running"),
       make("p.quiet", `Epoch ${epoch} has settled. The next starts ${when}.`),
+      skipped.length > 0 && make("p.warn", `The last change gave up on ${few(skipped, 5)}.`),
     ];
   }
   const { copied_bytes: copied, rebuilt_bytes: rebuilt, left_bytes: left } = change;
   const { elapsed_seconds: elapsed, left_seconds: seconds, bound_seconds: bound } = change;
   const [tone, answer] = change.blocked
     ? [".bad", "It can't finish"]
+    : change.late ? [".bad", `Late: in about ${time(Math.max(seconds, 1))}`]
     : [elapsed + seconds > 0.99 * bound ? ".warn" : "", `In about ${time(Math.max(seconds, 1))}`];
   const stage =
     left === 0 ? "finishing"
@@ -81,7 +84,8 @@ function epochs({ changes, epoch }) {
     time(change.bound_seconds),
     size(change.move_bytes),
     size(change.rebuild_bytes),
+    change.gave_up_on.length ? few(change.gave_up_on, 2) : "",
   ]);
-  const head = row("th", ["Epoch", "Began", "Took", "Bound", "Planned to copy", "To rebuild"]);
+  const head = row("th", ["Epoch", "Began", "Took", "Bound", "Planned to copy", "To rebuild", "Gave up on"]);
   return [head, ...changes.toReversed().map(line)];
 }

@@ -5,6 +5,7 @@ import { showAnswers } from "./answers.js";
 import { get, token } from "./api.js";
 import { lookUp } from "./blob.js";
 import { showCharts } from "./charts.js";
+import { showSick } from "./health.js";
 import { showMap } from "./map.js";
 import { $, show } from "./page.js";
 import { showProcesses } from "./processes.js";
@@ -17,6 +18,7 @@ async function refresh() {
   document.body.classList.toggle("is-admin", grant.role === "admin");
   show("sign-out", `Sign out ${grant.name}`);
   showAnswers(status);
+  showSick(status);
   showMap(status);
   showProcesses(status);
   showRate(status);

@@ -1,9 +1,10 @@
 // The map of the fleet. Its elements are made once, and only recoloured while the nodes stay the
 // same, which is what keeps thousands of them quick.
 
+import { isSick, trouble } from "./health.js";
 import { $, count, key, make, number, show, size, time } from "./page.js";
 
-const LOOKS = ["active", "joining", "healing", "retiring", "retired", "maintenance", "stuck", "dead"];
+const LOOKS = ["active", "joining", "healing", "retiring", "retired", "maintenance", "sick", "dead"];
 const SMALL_FLEET = 80;
 const WEEK = 7 * 24 * 3600;
 
@@ -18,8 +19,8 @@ function look(node) {
   if (node.state === "retired") return "retired";
   if (node.maintenance_seconds !== null) return "maintenance";
   if (node.state === "dead") return "dead";
-  if (node.fault && node.fault !== "silent") return "stuck";
-  return node.state === "active" && node.unready_slices > 0 ? "healing" : node.state;
+  if (isSick(node)) return "sick";
+  return node.state === "active" && (node.unready_slices > 0 || node.behind) ? "healing" : node.state;
 }
 
 function describe(node) {
@@ -27,7 +28,7 @@ function describe(node) {
     `${node.name}, at ${node.address} in ${node.domain}`,
     `${node.state}; ${count(node.shards, "shard")}; ${size(node.stored_bytes)} of ${size(node.capacity)}`,
     node.unready_slices > 0 && `${count(node.unready_slices, "slice")} unready`,
-    node.fault?.replaceAll("_", " "),
+    node.dead_seconds === null && trouble(node),
     node.dead_seconds !== null && `dead for ${time(node.dead_seconds)}`,
     node.maintenance_seconds !== null && `maintenance ends in ${time(node.maintenance_seconds)}`,
   ].filter(Boolean).join("\n");

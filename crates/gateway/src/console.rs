@@ -15,6 +15,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("page.js", SCRIPT, include_str!("../console/page.js")),
     ("processes.js", SCRIPT, include_str!("../console/processes.js")),
     ("answers.js", SCRIPT, include_str!("../console/answers.js")),
+    ("health.js", SCRIPT, include_str!("../console/health.js")),
     ("map.js", SCRIPT, include_str!("../console/map.js")),
     ("charts.js", SCRIPT, include_str!("../console/charts.js")),
     ("blob.js", SCRIPT, include_str!("../console/blob.js")),

@@ -125,6 +125,11 @@ impl NodeStatus {
         self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
     }
 
+    /// It has a fault, and somebody should still care. It may have been replaced already.
+    pub fn is_sick(&self) -> bool {
+        self.fault.is_some() && self.state != NodeState::Retired
+    }
+
     /// Retired, and silent for so long that it must have been carried away.
     pub fn is_history(&self) -> bool {
         const WEEK: u64 = 7 * 24 * 3600;

@@ -70,8 +70,9 @@ impl Command {
                 let mut epoch = advance(&api, order).await?;
                 let mut done = format!("The change to epoch {epoch} has begun.");
                 if wait {
-                    epoch = finish(&api, epoch).await?.epoch;
-                    done = format!("The change to epoch {epoch} has finished.");
+                    let status = finish(&api, epoch).await?;
+                    epoch = status.epoch;
+                    done = format!("The change to epoch {epoch} has finished{}.", without(&status));
                 }
                 output.show(&Advanced { epoch }, done)
             }
@@ -116,6 +117,22 @@ pub async fn finish(api: &Api, epoch: Epoch) -> Result<Status> {
     }
 }
 
+/// Words to follow "finished", if the last change gave up on any nodes.
+pub fn without(status: &Status) -> String {
+    match status.changes.last().map_or(&[][..], |change| &change.gave_up_on) {
+        [] => String::new(),
+        names => format!(" without waiting for {}", output::few(names, 3)),
+    }
+}
+
+pub fn time_taken(change: &Progress) -> String {
+    let (elapsed, bound) = (time(change.elapsed_seconds), time(change.bound_seconds));
+    match change.late {
+        true => format!("LATE: changing for {elapsed}, past its bound of {bound}"),
+        false => format!("changing for {elapsed} of at most {bound}"),
+    }
+}
+
 pub fn time_left(change: &Progress) -> String {
     match change.blocked {
         true => "it can't finish".into(),
@@ -129,9 +146,8 @@ fn outlook(change: &Progress) -> String {
 
 fn describe_progress(change: &Progress) -> String {
     format!(
-        "changing for {} of at most {}: {} of {} to go, {}",
-        time(change.elapsed_seconds),
-        time(change.bound_seconds),
+        "{}: {} of {} to go, {}",
+        time_taken(change),
         size(change.left_bytes),
         size(change.total_bytes),
         outlook(change)

@@ -67,6 +67,9 @@ pub struct Filter {
     /// Only those that hold shards and have a fault, or have slivers to fetch
     #[arg(long)]
     unready: bool,
+    /// Only those that have a fault and are not retired, even if they have been replaced
+    #[arg(long)]
+    sick: bool,
 }
 
 fn states() -> impl TypedValueParser<Value = NodeState> {
@@ -82,6 +85,7 @@ impl Filter {
         };
         nodes.retain(|node| self.states.is_empty() || self.states.contains(&node.state));
         nodes.retain(|node| !self.unready || is_unready(node));
+        nodes.retain(|node| !self.sick || node.is_sick());
         Ok(in_order(nodes))
     }
 }
@@ -92,9 +96,11 @@ fn is_unready(node: &NodeStatus) -> bool {
 
 /// The nodes that something is happening to, the worst first.
 pub fn troubled(nodes: &[NodeStatus]) -> Vec<&NodeStatus> {
-    let troubled = |node: &&NodeStatus| is_unready(node) || node.maintenance_seconds.is_some();
+    let troubled = |node: &&NodeStatus| {
+        node.is_sick() || is_unready(node) || node.maintenance_seconds.is_some()
+    };
     let mut nodes = in_order(nodes.iter().filter(troubled).collect());
-    nodes.sort_by_key(|node| (node.state != NodeState::Dead, node.fault.is_none()));
+    nodes.sort_by_key(|node| (!node.is_sick() && !node.behind, node.shards == 0, !node.is_sick()));
     nodes
 }
 
@@ -131,10 +137,12 @@ pub fn list_briefly(nodes: &[&NodeStatus]) -> String {
 }
 
 fn note(node: &NodeStatus) -> String {
+    let fault = node.fault.zip(node.fault_seconds).filter(|_| node.dead_seconds.is_none());
     let notes = [
+        fault.map(|(fault, seconds)| format!("{fault} for {}", time(seconds as f64))),
         node.dead_seconds.map(|seconds| format!("dead for {}", time(seconds as f64))),
         node.maintenance_seconds.map(|left| format!("maintenance ends in {}", time(left as f64))),
-        node.fault.filter(|_| node.state != NodeState::Dead).map(|fault| fault.to_string()),
+        node.behind.then(|| "lacks slivers".into()),
         (node.leaving && node.state == NodeState::Dead).then(|| "leaving".into()),
         (node.unready_slices > 0).then(|| format!("{} slices unready", node.unready_slices)),
     ];

@@ -52,6 +52,10 @@ pub fn changing_facts(status: &Status) -> Vec<(&'static str, String)> {
         _ => format!("none: {} shards too many have failed", -margin_shards),
     };
     let mut facts = vec![("Margin", margin)];
+    if !status.lost_blobs.is_empty() {
+        let lost = status.lost_blobs.len();
+        facts.push(("Lost", format!("{lost} or more blobs; `shardtide fsck` counts them")));
+    }
     facts.extend(change(status));
     facts.extend(unplug(&status.unplug));
     facts.extend([
@@ -67,14 +71,13 @@ fn change(status: &Status) -> Vec<(&'static str, String)> {
     let Some(change) = &status.change else {
         let next = status.next_change_seconds.map(|due| time(due as f64));
         let next = next.map_or(String::new(), |due| format!("; the next change starts in {due}"));
-        return vec![("Epoch", format!("{epoch}, settled{next}"))];
+        return vec![("Epoch", format!("{epoch}, settled{}{next}", epoch::without(status)))];
     };
-    let (elapsed, bound) = (time(change.elapsed_seconds), time(change.bound_seconds));
     let [copied, rebuilt, left] =
         [change.copied_bytes, change.rebuilt_bytes, change.left_bytes].map(size);
     let time_left = epoch::time_left(change);
     vec![
-        ("Epoch", format!("{epoch}, changing for {elapsed} of at most {bound}; {time_left}")),
+        ("Epoch", format!("{epoch}, {}; {time_left}", epoch::time_taken(change))),
         ("Moved", format!("{copied} copied, {rebuilt} rebuilt, {left} to go")),
         ("Waiting for", change.waiting_for.clone()),
     ]
@@ -97,10 +100,15 @@ fn census(nodes: &[&NodeStatus]) -> String {
     nodes.iter().for_each(|node| *counts.entry(node.state).or_default() += 1);
     let counts = counts.into_iter().map(|(state, count)| format!("{count} {}", state_name(state)));
     let counts = counts.collect::<Vec<_>>().join(", ");
-    match nodes.iter().filter(|node| node.maintenance_seconds.is_some()).count() {
-        0 => counts,
-        resting => format!("{counts}; {resting} in maintenance"),
-    }
+    let count = |like: fn(&NodeStatus) -> bool, what: &str| {
+        let count = nodes.iter().filter(|node| like(node)).count();
+        if count > 0 { format!("; {count} {what}") } else { String::new() }
+    };
+    // The dead have been counted.
+    let sick = count(|node| node.is_sick() && node.state != NodeState::Dead, "sick");
+    let behind = count(|node| node.behind, "behind");
+    let resting = count(|node| node.maintenance_seconds.is_some(), "in maintenance");
+    format!("{counts}{sick}{behind}{resting}")
 }
 
 /// Those that were stopped on purpose are not counted.

@@ -47,13 +47,9 @@ impl Sink<'_> {
         help: &str,
         series: impl IntoIterator<Item = ([(&'l str, &'l str); N], f64)>,
     ) {
-        // The encoder writes a label's value as it is, and operators choose names.
-        let escape =
-            |text: &str| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
         self.outcome = self.outcome.and_then(|()| {
             let mut family = self.encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             series.into_iter().try_for_each(|(labels, value)| {
-                let labels = labels.map(|(label, text)| (label, escape(text)));
                 ConstGauge::new(value).encode(family.encode_family(&labels)?)
             })
         });

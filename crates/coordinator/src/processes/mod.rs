@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::table::{MOST_PROCESSES, ProcessTable};
-use crate::Coordinator;
+use crate::{Coordinator, warnings::list};
 
 const DOCUMENT: &str = "processes";
 
@@ -35,6 +35,8 @@ pub struct Processes {
     heard: Mutex<Heard>,
     /// As of then.
     report: Mutex<Vec<ProcessStatus>>,
+    /// Held for each write, so that reports are adopted in order.
+    writing: tokio::sync::Mutex<()>,
 }
 
 impl Processes {
@@ -99,6 +101,7 @@ impl Coordinator {
     }
 
     async fn pool(&self, heard: Heard, standbys: Option<Vec<String>>) -> ledger::Result<()> {
+        let _turn = self.processes.writing.lock().await;
         let report = self.ledger.transact(vec![Fact::document(DOCUMENT)], |txn| {
             async move {
                 let now = txn.now();
@@ -141,10 +144,6 @@ pub fn warnings(processes: &[ProcessStatus]) -> Vec<String> {
     dead.chain(unready).collect()
 }
 
-fn few(mut names: impl Iterator<Item = String>) -> Option<String> {
-    let first = Vec::from_iter(names.by_ref().take(3)).join(", ");
-    match names.count() {
-        0 => Some(first).filter(|first| !first.is_empty()),
-        more => Some(format!("{first} and {more} more")),
-    }
+fn few(names: impl Iterator<Item = String>) -> Option<String> {
+    Some(list(&Vec::from_iter(names))).filter(|names| !names.is_empty())
 }

@@ -30,6 +30,20 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// As in JSON.
+    pub fn label(self) -> &'static str {
+        match self {
+            Fault::Silent => "silent",
+            Fault::CrashLoop => "crash_loop",
+            Fault::Unreachable => "unreachable",
+            Fault::ReadErrors => "read_errors",
+            Fault::WriteErrors => "write_errors",
+            Fault::Stalled => "stalled",
+            Fault::CutOffFromGateways => "cut_off_from_gateways",
+            Fault::Full => "full",
+        }
+    }
+
     /// Whether another node would do better. A full disk has done nothing wrong, and a gateway's
     /// bad link is as likely to be the gateway's fault.
     fn calls_for_replacement(self) -> bool {

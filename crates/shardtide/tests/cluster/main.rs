@@ -32,5 +32,6 @@ mod refusals;
 mod repair_traffic;
 mod resuming;
 mod security;
+mod trouble;
 mod upkeep;
 mod watch;

@@ -209,7 +209,9 @@ fn the_alerts_fire_when_they_should_and_on_metrics_that_exist() {
     let rules = fs::read_to_string(Path::new(DEPLOY).join("alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for metric in words.filter(|word| word.starts_with("shardtide_")) {
-        let served = [' ', '{'].iter().any(|next| pages.contains(&format!("\n{metric}{next}")));
+        // One that has a series for each sick node has none now, and only its type is given.
+        let forms = [format!("\n# TYPE {metric} gauge"), format!("\n{metric}{{")];
+        let served = forms.iter().any(|form| pages.contains(form));
         assert!(served, "nothing serves {metric}");
     }
 }
