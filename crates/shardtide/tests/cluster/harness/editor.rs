@@ -3,7 +3,7 @@
 use std::{
     io::{Read, Write},
     net::{Shutdown, TcpStream},
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed},
     thread,
     time::Duration,
 };
@@ -28,6 +28,13 @@ impl Blob {
     pub fn random(len: usize) -> Blob {
         let blob = Blob { seed: rand::random(), len, id: String::new() };
         Blob { id: blake3::hash(&blob.bytes()).to_string(), ..blob }
+    }
+
+    /// There are only 256, so they take turns: two drawn at random would now and then be one blob.
+    fn one_byte() -> Blob {
+        static NEXT: AtomicU8 = AtomicU8::new(0);
+        let byte = NEXT.fetch_add(1, Relaxed);
+        std::iter::repeat_with(|| Blob::random(1)).find(|blob| blob.bytes() == [byte]).unwrap()
     }
 
     /// The most that one stripe takes.
@@ -108,8 +115,8 @@ impl Cluster {
     /// Saves about 30 MB, in blobs from tiny to several megabytes.
     #[track_caller]
     pub fn fill(&self) -> Vec<Blob> {
-        let lens = [1, 70_000].into_iter().chain((1..=8).map(|i| i * 800_000 + 17));
-        let blobs: Vec<_> = lens.map(Blob::random).collect();
+        let lens = [70_000].into_iter().chain((1..=8).map(|i| i * 800_000 + 17));
+        let blobs = Vec::from_iter([Blob::one_byte()].into_iter().chain(lens.map(Blob::random)));
         for blob in &blobs {
             self.put(blob);
         }
