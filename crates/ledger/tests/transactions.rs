@@ -17,7 +17,7 @@ use sqlx::{Connection, PgConnection, query_scalar};
 
 on_both_databases!(
     coordinators_that_start_together_found_one_cluster,
-    the_first_format_is_migrated,
+    the_format_of_0_1_is_refused,
     a_newer_format_is_refused,
     transactions_run_one_at_a_time,
     a_failed_transaction_leaves_nothing,
@@ -66,18 +66,11 @@ async fn coordinators_that_start_together_found_one_cluster(db: &Scratch) {
     assert!(ledgers.iter().all(|ledger| ledger.mirror().view().fleet.cluster == cluster));
 }
 
-async fn the_first_format_is_migrated(db: &Scratch) {
-    let first = include_str!("../migrations/1_archive.sql");
-    db.execute(&format!(
-        "CREATE TABLE migrations (version BIGINT PRIMARY KEY); INSERT INTO migrations VALUES (1);
-         {} UPDATE head SET blobs = 7",
-        if matches!(db, Scratch::Sqlite(_)) {
-            first.replace("BYTEA", "BLOB")
-        } else {
-            first.into()
-        }
-    ));
-    assert_eq!(open(db).await.mirror().totals().0, 7);
+async fn the_format_of_0_1_is_refused(db: &Scratch) {
+    drop(open(db).await);
+    db.execute("DELETE FROM migrations WHERE version > 3");
+    let refusal = try_open(&db.url()).await.err().unwrap();
+    assert!(matches!(&refusal, Error::Unusable(why) if why.contains("0.1")), "{refusal}");
 }
 
 async fn a_newer_format_is_refused(db: &Scratch) {

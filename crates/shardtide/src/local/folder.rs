@@ -124,8 +124,9 @@ impl Folder {
     }
 
     fn read(dir: PathBuf, lock: File) -> Result<Folder> {
-        let state = serde_json::from_slice(&fs::read(dir.join(STATE))?)
-            .with_context(|| format!("{} is damaged", dir.join(STATE).display()))?;
+        let state = serde_json::from_slice(&fs::read(dir.join(STATE))?).with_context(|| {
+            format!("{} is damaged, or was made by Shardtide 0.1", dir.join(STATE).display())
+        })?;
         let token = fs::read_to_string(dir.join("token")).context("can't read the token")?;
         Ok(Folder { dir, token, state, _lock: lock })
     }

@@ -1,0 +1,1 @@
+-- No table changes. From here on the documents, and the fleet above all, are in 0.2's format.
