@@ -20,6 +20,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 
 - [planner](planner.md): volumes, and a balanced plan that moves little.
 - [epoch-change](epoch-change.md): the stages of a change that neither refuses uploads nor chases them.
+- [health](health.md): telling a sick node from a healthy one, and from a sick network.
 - [healing](healing.md): one loop for everything that leaves a node lacking slivers.
 - [storm-control](storm-control.md): rebuilding after many crashes without swamping the survivors.
 - [rebuild-order](rebuild-order.md): what a rebuild on 2,000 nodes waited for, and what its calls weigh.

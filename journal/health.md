@@ -1,0 +1,66 @@
+# A node's health
+
+**The problem.** 0.1 knew two things of a node: whether it had sent a heartbeat, and whether it said that its disk was stuck. Each of these was
+reproduced on b2838ed, most with `status` green.
+
+| fault | what 0.1 did | why |
+| --- | --- | --- |
+| it can call out, but can't be called | gave it shards, and released their old copies | healing and reporting need only outgoing calls |
+| a crash loop | never called it dead | each join counted as a heartbeat |
+| a disk that takes no writes | replaced it, and gave it shards again a change later | with no more writes to fail, the flag expired |
+| a disk that refuses reads; missed uploads; an old disk in mid-handoff | showed the full margin | nothing reported them |
+| maintenance | gave it more shards while it was down | the planner knew only who stays and who goes |
+| a partition that heals | replaced the last nodes to come back | an overdue change started once all but 2f shards were back |
+| a change that moved nothing | finished on time, with no warning | it gave up on slow holders *before* its bound, and a week's churn is within f |
+
+Now one pure function turns the evidence into at most one fault for each node, and everything else asks that. Before it was built, an independent review
+attacked the plan with arithmetic for 4,000 nodes. The figures in the next section are that arithmetic, not measurements.
+
+## Choices
+
+**Probe the disk from outside, or believe the node?** The plan was a probe that writes and reads. From three coordinators each second, that is 18% of every
+spindle, and a probe with a deadline fails on a busy disk, which starts a change, which makes disks busier. Members don't lie, and a node sees all its real
+I/O. So it is believed about its disk, and makes its own spot checks: a sliver drawn at random, and a synced write if there has been none. Slowness is
+never a fault. A probe shows only that the node can be called, and costs what a heartbeat does.
+
+**Complaints that trigger probes, or just probes?** Once a probe is that cheap, each coordinator can call back the nodes that call it, every third of
+dead-after. That finds a fault as soon as a complaint would, so there are no complaints. The others join in only for a node that has failed one.
+
+**A node that coordinators can call and gateways can't** would have kept the worst bug: a new subnet, 80 shards a week, and no uploads in the second week.
+So gateways report whom they can't call. If none can, the node counts against f, gains nothing and frees no predecessor. It is not replaced, since with
+one gateway that can't be told from the gateway's own bad link.
+
+**A leaky bucket, or streaks?** The review proposed one counter for each node, which fills during any fault and drains at a quarter of that rate. It catches
+intermittent faults with one rule. But late heartbeats would fill it on a saturated machine, and a node back from an hour's outage would stay replaceable for
+four times dead-after. We kept plain streaks, which an operator can read off a table. Only restarts and disk errors need a memory: a restart counts for three
+times dead-after, and a disk error for half of it.
+
+**Missed uploads as `unready`?** That flag exists, and would have been one line. But at 260,000 slivers a second and one miss in 10,000, about 100 slices
+always lack something. Uploads would be back in what a change waits for, and the fleet's 750 KB would be rewritten, and sent to every gateway, in every round.
+So a node reports replication lag, for each volume. That stays in the census, and only the margin looks at it.
+
+**An old disk in mid-handoff.** Counting every restart as a loss is simple, but a rolling upgrade would then take 80 shards off the margin for days. A join
+now counts as one only if the disk lacks a tick that the node has reported, of which an empty disk is the extreme case. At full size a node notes a tick
+every 100 s, so a fresher copy passes. That is caught by the successor, which reports lag for whatever its keepers turn out to lack.
+
+**A partition.** 0.1 looked only at nodes that already counted as dead, which misses both ends of one: the first nodes reach dead-after a heartbeat before
+the rest, and after a short one fewer than 2f ever do. An outage now begins when the holders of over 2f shards have been quiet for half of dead-after.
+The gate is in the planner too, so an operator's change can't evict the stragglers either.
+
+**Slow successors.** The review wanted to give up at the bound, and to replace whoever is still slow at twice that. But if the repair rate is simply more
+than the disks can do, all of a week's newcomers are slow, within f, and would be replaced every week for ever. So only *no* progress is a fault, and only while
+the fleet is within f. A disk that is merely slow makes each change late until it has caught up, and `status` names it.
+
+**Superseding.** With no room to replace its failed nodes, a fleet would have started an early change every two dead-afters, and never released anything.
+An early change now starts only if its plan takes their shards away.
+
+**A lost stripe.** The simple way is for holders to call themselves ready without it. That turns a partition into a loss: 600 nodes are cut off and replaced,
+some stripes look lost, the change finishes, and the 600 return to find that they may delete the only copies. So a holder names the keepers that it has asked,
+and only those are released. The margin stays negative, which is true.
+
+**Nodes that may not gain.** Correcting a finished plan would have repeated the planner's rules for nodes and domains. Instead such a node's upper bound is what it
+holds, and if that leaves no plan, the others' bounds are raised to what they would be without it.
+
+## Not built
+
+A budget for rot. A dead head loses 5% of a disk, the spot check gives a disk three tries, and so such a disk is healed again and again and never replaced.
