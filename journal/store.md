@@ -30,7 +30,7 @@ A sliver or an entry is written once: when its checksum fails it is forgotten, d
 checksum covers a secret salt and its position, so a blob that contains a log can't pass for one.
 
 **A full disk.** A removal must write before it frees anything, so a small reserve file (64 KiB, growing to about 0.1% of the
-store) is given up for it. No put is taken until the reserve is back. (At first all of it went at once, and could be lost.)
+store) is given up for it. No put is taken until the reserve is back. (At first all of it went at once, and [could be lost](full-disks.md).)
 
 ## Measured
 

@@ -34,6 +34,9 @@ impl Client {
     pub fn check_ready(&self, service: Service) -> Result<()> {
         self.view()?;
         self.session.check_renewed()?;
+        if service == Service::Uploads {
+            self.session.check_room()?;
+        }
         if service == Service::Uploads && !self.session.has_numbers() {
             return Err(Error::unavailable(Cause::Coordinator, "no stripe numbers are leased yet"));
         }

@@ -12,6 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use protocol::{
     Cause, Epoch, Lease, StripeId, UploadId, Volume,
+    fleet::Fleet,
     to_coordinator::{Renew, Renewed},
 };
 use rand::seq::IndexedRandom;
@@ -40,6 +41,7 @@ pub struct Session {
 struct State {
     leases: BTreeMap<Lease, Usage>,
     volume_bytes: Vec<u64>,
+    fill: f64,
     uploads: BTreeSet<u64>,
     next_upload: u64,
     /// Why the last renewal failed, if it did.
@@ -106,6 +108,22 @@ impl Session {
     /// Fails if the last renewal did. It takes a transaction like one that certifies.
     pub fn check_renewed(&self) -> Result<()> {
         self.state.lock().refusal.clone().map_or(Ok(()), Err)
+    }
+
+    /// Fails if the fleet is too full for new uploads. Those that have begun may finish.
+    pub fn check_room(&self) -> Result<()> {
+        let fill = self.state.lock().fill;
+        if fill < Fleet::REFUSE_UPLOADS_AT {
+            return Ok(());
+        }
+        let [fill, mark] = [fill, Fleet::REFUSE_UPLOADS_AT].map(|share| 100.0 * share);
+        Err(Error::Unavailable(
+            Cause::Full,
+            format!(
+                "the fleet is {fill:.0}% full, and takes no uploads from {mark:.0}%, to leave room \
+                 for repair; an operator must add nodes or delete blobs"
+            ),
+        ))
     }
 
     pub fn begin_upload(&self) -> Claim {
@@ -187,7 +205,7 @@ impl State {
     /// `before` is the leases as they were when the renewal was sent. Returns whether any has
     /// begun to wind down.
     fn adopt(&mut self, renewed: Renewed, before: &BTreeMap<Lease, Usage>) -> bool {
-        self.volume_bytes = renewed.volume_bytes;
+        (self.volume_bytes, self.fill) = (renewed.volume_bytes, renewed.fill);
         self.leases.retain(|lease, _| renewed.leases.contains_key(lease));
         let mut wound_down = false;
         for (lease, live) in renewed.leases {
@@ -240,7 +258,7 @@ mod tests {
     fn renew(state: &mut State, leases: &[(Lease, u32)]) -> Renew {
         let before = state.leases.clone();
         let leases = leases.iter().copied().collect();
-        state.adopt(Renewed { leases, volume_bytes: vec![0] }, &before);
+        state.adopt(Renewed { leases, volume_bytes: vec![0], fill: 0.0 }, &before);
         state.renewal(protocol::Session(1), [Volume(0)].into_iter())
     }
 

@@ -36,7 +36,7 @@ impl Coordinator {
         let states = fleet.members.iter().zip(fleet.shares()).map(|(m, share)| m.state(share));
         let dead = states.filter(|&state| state == NodeState::Dead).count();
         sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
-        space::measure(fleet, &census, sink);
+        space::measure(&mirror, &census, sink);
         // A coordinator without the ledger would keep alerts firing that the others have ended.
         if mirror.age() <= STALE_AFTER {
             self.measure_trouble(&mirror, &census, sink);

@@ -138,6 +138,7 @@ impl Coordinator {
         let nodes = || seats.iter().flat_map(Seat::nodes);
         let living = nodes().filter(|&node| !fleet.member(node).is_dead());
         Ok(Roster {
+            epoch: fleet.epoch,
             addresses: living.map(|it| (it, fleet.member(it).profile.address.clone())).collect(),
             readable: nodes().filter(|&node| fleet.member(node).is_readable()).collect(),
             healable: seats.iter().filter(|seat| fleet.member(seat.holder).is_writable()).count(),

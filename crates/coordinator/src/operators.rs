@@ -8,7 +8,7 @@ use protocol::{
     ContentId, Epoch, Refusal, StripeSet,
     catalog::{Edit, Once},
     check_stripe_count,
-    fleet::{Evidence, Plan},
+    fleet::{Evidence, Plan, Usage},
     report::Forecast,
     to_coordinator::{
         Advance, BlobsOf, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken,
@@ -20,13 +20,8 @@ use crate::{
     Coordinator,
     catalog::Reply,
     once::{answer, once},
+    space::usage,
 };
-
-/// What one slice of each volume stores.
-pub fn slice_bytes(mirror: &Mirror) -> Vec<u64> {
-    let shards = mirror.view().fleet.code.shards() as u64;
-    mirror.volume_bytes().iter().map(|bytes| bytes / shards).collect()
-}
 
 /// Begins a change. `epoch plan` shows the same plan without the switch.
 pub fn switch(txn: &mut Txn, plan: &Plan) -> Epoch {
@@ -39,15 +34,17 @@ pub fn switch(txn: &mut Txn, plan: &Plan) -> Epoch {
 
 impl Coordinator {
     pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, Refusal> {
+        let census = self.census();
         let look =
-            |mirror: &Mirror| (mirror.view().fleet.clone(), slice_bytes(mirror), mirror.now());
-        let (fleet, bytes, now) = self.current(look).await?;
-        Ok(fleet.plan(&bytes, now).map_err(Refusal::invalid)?.forecast)
+            |mirror: &Mirror| (mirror.view().fleet.clone(), usage(mirror, &census), mirror.now());
+        let (fleet, usage, now) = self.current(look).await?;
+        Ok(fleet.plan_to_fit(&usage, now).map_err(Refusal::invalid)?.forecast)
     }
 
     pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, Refusal> {
         // This finds a new instance, if there is one, so that its witnesses are the ones awaited.
-        let bytes = self.current(slice_bytes).await?;
+        let census = self.census();
+        let usage = self.current(|mirror| usage(mirror, &census)).await?;
         // A restored ledger could otherwise seat witnesses who know no better (rule 6).
         let witnessed = if call.trust_ledger { None } else { self.await_witnesses().await.ok() };
         let advance = self.ledger.decide(move |txn| {
@@ -68,7 +65,8 @@ impl Coordinator {
                     )))
                 }
                 _ => {
-                    let plan = txn.fleet().plan(&bytes, txn.now()).map_err(Refusal::invalid)?;
+                    let plan =
+                        txn.fleet().plan_to_fit(&usage, txn.now()).map_err(Refusal::invalid)?;
                     Ok(switch(txn, &plan))
                 }
             }
@@ -89,8 +87,9 @@ impl Coordinator {
     }
 
     pub(crate) async fn retire(self: Arc<Self>, call: Once<Retire>) -> Reply<()> {
-        let bytes = self.mirrored(slice_bytes)?;
-        self.obey(call, move |txn, order| retire(txn, order, &bytes)).await
+        let census = self.census();
+        let usage = self.mirrored(|mirror| usage(mirror, &census))?;
+        self.obey(call, move |txn, order| retire(txn, order, &usage)).await
     }
 
     pub(crate) async fn maintain(self: Arc<Self>, call: Once<Maintain>) -> Reply<()> {
@@ -128,11 +127,11 @@ impl Coordinator {
     }
 }
 
-fn retire(txn: &mut Txn, order: Retire, slice_bytes: &[u64]) -> Result<(), Refusal> {
+fn retire(txn: &mut Txn, order: Retire, usage: &Usage) -> Result<(), Refusal> {
     let mut fleet = txn.fleet().clone();
     fleet.set_leaving(&order.names, !order.undo)?;
     if !order.undo {
-        fleet.plan(slice_bytes, txn.now()).map_err(|why| {
+        fleet.plan_to_fit(usage, txn.now()).map_err(|why| {
             Refusal::Invalid(format!("the fleet can't do without those nodes: {why}"))
         })?;
     }

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use ledger::{Fact, Txn};
 use protocol::{
     Incarnation, NodeId, PublicKey, Tick,
-    fleet::{Evidence, Observation, Readiness},
+    fleet::{Evidence, Observation, Readiness, Usage},
     to_coordinator::Heartbeat,
 };
 use tokio::time::{Instant, sleep};
@@ -21,7 +21,7 @@ use crate::{
     Coordinator,
     census::{self, Census, Sightings},
     events::EventLog,
-    operators, retention,
+    operators, retention, space,
     trust::Trust,
 };
 
@@ -95,7 +95,7 @@ struct Round {
     census: Arc<Census>,
     trust: Trust,
     may_plan: bool,
-    slice_bytes: Vec<u64>,
+    usage: Usage,
 }
 
 /// What comes out of it.
@@ -138,7 +138,7 @@ impl Coordinator {
                 census: rounds.census.clone(),
                 trust: rounds.trust,
                 may_plan: census_due && now >= rounds.may_plan_from,
-                slice_bytes: operators::slice_bytes(&mirror),
+                usage: space::usage(&mirror, &rounds.census),
             };
             (round, settings)
         };
@@ -190,8 +190,7 @@ impl Round {
         fleet.settle(now);
         fleet.end_rests(now);
         if self.may_plan {
-            outcome.planned_in_vain =
-                change_if_due(txn, evidence, &self.slice_bytes) == Some(false);
+            outcome.planned_in_vain = change_if_due(txn, evidence, &self.usage) == Some(false);
         }
         if takes_census {
             let patience = SESSION_PATIENCE * txn.fleet().settings.dead_after;
@@ -205,10 +204,10 @@ impl Round {
 }
 
 /// If a change is due, says whether it has begun. `status` tells operators why none can.
-fn change_if_due(txn: &mut Txn, evidence: &Evidence, slice_bytes: &[u64]) -> Option<bool> {
+fn change_if_due(txn: &mut Txn, evidence: &Evidence, usage: &Usage) -> Option<bool> {
     let (fleet, now) = (txn.fleet(), txn.now());
     let trigger = fleet.trigger(evidence, now)?;
-    let plan = fleet.plan(slice_bytes, now).ok();
+    let plan = fleet.plan_to_fit(usage, now).ok();
     let plan = plan.filter(|plan| fleet.is_worth_starting(trigger, plan, now));
     let began = plan.map(|plan| operators::switch(txn, &plan));
     began.inspect(|epoch| tracing::info!(epoch = epoch.0, ?trigger, "starting a change"));

@@ -1,9 +1,26 @@
-//! What the nodes say of their disks, for operators.
+//! What the nodes say of their disks.
 
-use protocol::{NodeId, Space, fleet::Fleet, to_coordinator::Vitals};
+use ledger::Mirror;
+use protocol::{
+    NodeId, Space,
+    fleet::{Fleet, Usage},
+    to_coordinator::Vitals,
+};
 use telemetry::Sink;
 
 use crate::{census::Census, warnings::names};
+
+pub fn usage(mirror: &Mirror, census: &Census) -> Usage {
+    let shards = mirror.view().fleet.code.shards() as u64;
+    Usage {
+        slice_bytes: mirror.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
+        disks: census.vitals.iter().map(|vitals| vitals.space).collect(),
+    }
+}
+
+pub fn fill(mirror: &Mirror, census: &Census) -> f64 {
+    mirror.view().fleet.fill(&usage(mirror, census))
+}
 
 /// The living nodes whose last heartbeat was like this.
 fn nodes_with(fleet: &Fleet, census: &Census, like: impl Fn(&Vitals) -> bool) -> Vec<NodeId> {
@@ -21,7 +38,7 @@ fn forgotten_stripes(census: &Census) -> u64 {
     census.vitals.iter().map(|vitals| vitals.forgotten_stripes).max().unwrap_or(0)
 }
 
-pub fn warnings(fleet: &Fleet, census: &Census) -> Vec<String> {
+pub fn warnings(fleet: &Fleet, census: &Census, fill: f64) -> Vec<String> {
     let mut warnings = vec![];
     let witnesses = nodes_with(fleet, census, |vitals| vitals.forgotten_stripes > 0);
     if !witnesses.is_empty() {
@@ -31,6 +48,13 @@ pub fn warnings(fleet: &Fleet, census: &Census) -> Vec<String> {
              before other nodes delete those stripes.",
             forgotten_stripes(census),
             names(fleet, &witnesses)
+        ));
+    }
+    if fill >= Fleet::REFUSE_UPLOADS_AT {
+        warnings.push(format!(
+            "The fleet is {:.0}% full, so uploads are refused. Add nodes and advance the epoch, \
+             or delete blobs.",
+            100.0 * fill
         ));
     }
     let low = nodes_with(fleet, census, is_low);
@@ -44,8 +68,14 @@ pub fn warnings(fleet: &Fleet, census: &Census) -> Vec<String> {
     warnings
 }
 
-pub fn measure(fleet: &Fleet, census: &Census, sink: &mut Sink) {
-    let low = nodes_with(fleet, census, is_low).len();
+pub fn measure(mirror: &Mirror, census: &Census, sink: &mut Sink) {
+    sink.gauge("fill_ratio", "How full the fleet is", fill(mirror, census));
+    sink.gauge(
+        "refuse_uploads_at_ratio",
+        "The fill from which uploads are refused",
+        Fleet::REFUSE_UPLOADS_AT,
+    );
+    let low = nodes_with(&mirror.view().fleet, census, is_low).len();
     sink.gauge("nodes_low_on_space", "Nodes that delete without the delay", low as f64);
     sink.gauge(
         "forgotten_stripes",

@@ -8,7 +8,7 @@ use std::{
 
 use ledger::{Mirror, Owner};
 use protocol::{
-    NodeId, Refusal, StripeId,
+    NodeId, Refusal, Space, StripeId,
     fleet::{Change, Fleet, Hindrance, Member},
     report::{Machine, NodeState, NodeStatus, PastChange, Progress, Status},
     to_coordinator::{GetStatus, Vitals},
@@ -17,7 +17,7 @@ use protocol::{
 use crate::{
     Coordinator,
     census::Census,
-    operators, processes, space,
+    processes, space,
     warnings::{self, names},
 };
 
@@ -33,11 +33,11 @@ impl Coordinator {
         let census = self.census();
         let look = |mirror: &Mirror| {
             let status = status(mirror, &census, self.progress(mirror, &census));
-            (status, mirror.view().clone(), operators::slice_bytes(mirror), mirror.now())
+            (status, mirror.view().clone(), space::usage(mirror, &census), mirror.now())
         };
-        let (mut status, view, slice_bytes, now) = self.current(look).await?;
-        status.warnings.splice(..0, space::warnings(&view.fleet, &census));
-        status.warnings.extend(self.rehearsal.lock().await.warning(view, slice_bytes, now).await);
+        let (mut status, view, usage, now) = self.current(look).await?;
+        status.warnings.splice(..0, space::warnings(&view.fleet, &census, status.fill));
+        status.warnings.extend(self.rehearsal.lock().await.warning(view, usage, now).await);
         self.name_lost_stripes(&census, &mut status).await;
         status.processes = self.processes.report();
         status.warnings.extend(processes::warnings(&status.processes));
@@ -107,12 +107,16 @@ pub fn nodes(mirror: &Mirror, census: &Census) -> Vec<NodeStatus> {
     let (fleet, now) = (&mirror.view().fleet, mirror.now());
     let is_behind = |node, volume| census.evidence.is_behind(node, volume);
     let lasted = |member: &Member| Some(now.saturating_sub(member.diagnosis?.since));
+    let disk = |node| vitals(census)(node)?.space;
     let nodes = fleet.nodes().zip(fleet.shares()).map(|((node, member), share)| NodeStatus {
         name: member.profile.name.clone(),
         state: member.state(share),
         shards: share.most_shards,
         stored_bytes: vitals(census)(node).map_or(0, |vitals| vitals.stored_bytes),
         capacity: member.profile.capacity,
+        condemned_bytes: disk(node).map_or(0, |disk| disk.condemned),
+        free_bytes: disk(node).map(|disk| disk.free),
+        fill: disk(node).map(Space::fill),
         domain: member.profile.domain.clone(),
         address: member.profile.address.clone(),
         unready_slices: share.unready,
@@ -146,6 +150,8 @@ fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status 
         margin_shards,
         blobs,
         bytes,
+        fill: space::fill(mirror, census),
+        refuse_uploads_at: Fleet::REFUSE_UPLOADS_AT,
         cluster: fleet.cluster,
         public_keys: fleet.keys.clone(),
         repair_rate: fleet.settings.repair_rate,

@@ -15,7 +15,7 @@ use protocol::{
     to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, Setback, View, Watch},
 };
 
-use crate::{Coordinator, STALE_AFTER};
+use crate::{Coordinator, STALE_AFTER, space};
 
 /// Short enough that a gateway soon leaves a coordinator that has lost the ledger.
 const WATCH_FOR: Duration = STALE_AFTER;
@@ -38,7 +38,12 @@ impl Coordinator {
             self.ledger.mirror().view().fleet.volumes().filter(|v| call.wanted.contains(v));
         let facts = wanted.map(Fact::last_lease).chain([Fact::uploads_of(call.session)]).collect();
         let leases = self.prove(facts, |txn| renew(txn, call).boxed()).await?;
-        self.mirrored(|mirror| Renewed { leases, volume_bytes: mirror.volume_bytes() })
+        let census = self.census();
+        self.mirrored(|mirror| Renewed {
+            leases,
+            volume_bytes: mirror.volume_bytes(),
+            fill: space::fill(mirror, &census),
+        })
     }
 
     pub(crate) async fn certify(

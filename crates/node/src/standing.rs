@@ -133,7 +133,9 @@ impl Node {
         let (mut readiness, mut slivers) = (Readiness { epoch, ..Readiness::default() }, vec![]);
         for &slice in &standing.duties.held {
             let owed = &standing.owed[&slice.volume];
-            let [primaries, secondaries] = Axis::BOTH.map(|it| self.store.lacking(slice, it, owed));
+            let [primaries, secondaries] = Axis::BOTH.map(|axis| {
+                self.healing.findings.excuse(epoch, slice, self.store.lacking(slice, axis, owed))
+            });
             let (count, dropping) =
                 (primaries.len() + secondaries.len(), standing.dropping.contains(&slice));
             if count > 0 || dropping {

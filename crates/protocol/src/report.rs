@@ -27,6 +27,10 @@ pub struct Status {
     pub margin_shards: i64,
     pub blobs: u64,
     pub bytes: u64,
+    /// How full the fleet is, from 0 to 1: the fullest node, leaving out those with f shards.
+    pub fill: f64,
+    /// The fill from which new uploads are refused.
+    pub refuse_uploads_at: f64,
     pub cluster: ClusterId,
     /// The keys that have signed this cluster's certificates, the newest last.
     pub public_keys: Vec<PublicKey>,
@@ -102,6 +106,12 @@ pub struct NodeStatus {
     pub shards: usize,
     pub stored_bytes: u64,
     pub capacity: u64,
+    /// The part of `stored_bytes` that is waiting to be deleted.
+    pub condemned_bytes: u64,
+    /// What it could still store. Like `fill`, it is null until the node has said.
+    pub free_bytes: Option<u64>,
+    /// From 0 to 1: what it has to keep, over what it stores and could still store.
+    pub fill: Option<f64>,
     pub domain: String,
     pub address: String,
     /// Its slices that it has not yet reported complete.

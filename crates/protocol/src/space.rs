@@ -22,6 +22,14 @@ impl Space {
         self.stored.saturating_add(self.free)
     }
 
+    /// From 0 to 1. Condemned bytes count as free, since they go as soon as space is low.
+    pub fn fill(self) -> f64 {
+        match self.size() {
+            0 => 1.0,
+            size => self.stored.saturating_sub(self.condemned) as f64 / size as f64,
+        }
+    }
+
     pub fn is_low(self) -> bool {
         self.free == 0 || (self.free as f64) < Space::LOW * self.size() as f64
     }

@@ -79,7 +79,7 @@ pub struct Heartbeat {
     pub vitals: Vitals,
 }
 
-/// Figures for operators. No decision rests on them.
+/// Figures for operators, and for judging how full the fleet is. No blob's safety rests on them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
     pub stored_bytes: u64,
@@ -118,6 +118,7 @@ pub struct GetRoster(pub Volume);
 /// Who has each shard of a volume, and where the living among them are.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Roster {
+    pub epoch: Epoch,
     pub seats: Vec<Seat>,
     /// How many of them have a holder that is alive and can write, and so will be healed.
     pub healable: usize,
@@ -171,6 +172,8 @@ pub struct Renewed {
     pub leases: BTreeMap<Lease, u32>,
     /// What each volume stores, so that the emptier ones can be favoured.
     pub volume_bytes: Vec<u64>,
+    /// See [`Fleet::fill`].
+    pub fill: f64,
 }
 
 /// Makes a stripe live, on a quorum of acknowledgements.

@@ -9,14 +9,17 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Losses, NodeId, Runs, Shard, StripeSet, Volume,
+    Axis, Code, Epoch, Losses, NodeId, Runs, Shard, StripeSet, Volume,
     to_coordinator::Roster,
     to_node::{Holding, Survey},
 };
 use tokio::time::{Instant, sleep, timeout};
 use wire::Peer;
 
-use super::{findings::Lost, wants::Wants};
+use super::{
+    findings::{Excused, Lost},
+    wants::Wants,
+};
 use crate::{Node, rota::Rota};
 
 /// A survey is answered from memory, so when none has come in for this long the rest won't.
@@ -212,6 +215,36 @@ impl Atlas {
         Lost {
             stripes: hopeless.into_values().fold(StripeSet::new(), |all, tier| all | tier),
             asked,
+        }
+    }
+
+    /// What a node that is full needn't fetch in this epoch. That is nothing while a change could
+    /// finish without the nodes that can't write.
+    pub fn excused(&self, code: Code, epoch: Epoch) -> Excused {
+        if self.roster.epoch != epoch || self.roster.healable >= code.columns() {
+            return Excused::default();
+        }
+        let (seats, stripes) = (&self.roster.seats, &self.survey.stripes);
+        let mut lacks = vec![None; seats.len()];
+        for Source { node, holding, .. } in &self.sources {
+            for shard in &holding.shards {
+                // Until it has reported, a new holder may drop its copy from an earlier tenure.
+                let seat = &seats[shard.index()];
+                let stays = seat.is_ready() || seat.keepers.is_empty();
+                if seat.holder == *node && stays && self.roster.readable.contains(node) {
+                    lacks[shard.index()] = Some(&holding.lacks_primary | &holding.lacks_secondary);
+                }
+            }
+        }
+        let mut losses = Losses::default();
+        for (shard, lacks) in (0..).map(Shard).zip(lacks) {
+            losses.add(shard, lacks.unwrap_or_else(|| stripes.clone()));
+        }
+        let tiers = losses.tiers(stripes.clone());
+        let settled = (0..).map(Shard).zip(seats).filter(|(_, seat)| seat.keepers.is_empty());
+        Excused {
+            shards: settled.map(|(shard, _)| shard).collect(),
+            stripes: tiers.range(..=code.tolerance()).fold(StripeSet::new(), |all, it| all | it.1),
         }
     }
 

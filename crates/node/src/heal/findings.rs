@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use protocol::{Epoch, NodeId, Slice, StripeId, StripeSet, Volume, fleet::Loss};
+use protocol::{Epoch, NodeId, ShardSet, Slice, StripeId, StripeSet, Volume, fleet::Loss};
 use tokio::time::Instant;
 
 /// Time for a straggling upload to arrive, or else to be missed and repaired. At full size some
@@ -20,11 +20,12 @@ const LOST_NAMED: usize = 8;
 pub struct Findings(Mutex<BTreeMap<Volume, Found>>);
 
 struct Found {
-    /// What the next two were found in. A switch brings other keepers.
+    /// What the next three were found in. A switch brings other keepers.
     epoch: Epoch,
     /// Stripes that the keepers lack too.
     no_copy: StripeSet,
     lost: Lost,
+    excused: Excused,
     stalled_for: Duration,
     lag: Lag,
 }
@@ -35,6 +36,17 @@ pub struct Lost {
     pub stripes: StripeSet,
     /// The keepers that were among those to say so.
     pub asked: BTreeSet<NodeId>,
+}
+
+/// What a full node doesn't owe, since n − f of this epoch's holders have it.
+///
+/// Such a stripe is as safe as one that was certified in this epoch without the node. If the node
+/// owed it, a change could wait for space that only the change's end releases.
+#[derive(Default)]
+pub struct Excused {
+    /// Those that have no keepers, whose copies would be released on the node's word.
+    pub shards: ShardSet,
+    pub stripes: StripeSet,
 }
 
 impl Findings {
@@ -55,7 +67,8 @@ impl Findings {
                 *found = Found::new(epoch, std::mem::replace(&mut found.lag, Lag::new()));
             }
             found.lost.stripes &= &lacking;
-            let exposed = (&lacking - &owed[&volume]) | (&lacking & &found.no_copy);
+            let exposed = (&lacking - &owed[&volume])
+                | (&lacking & (&found.no_copy | &found.excused.stripes));
             let was_behind = found.lag.is_behind;
             found.lag.update(exposed);
             news |= found.lag.is_behind != was_behind;
@@ -75,6 +88,20 @@ impl Findings {
             }
             found.lost = lost;
         });
+    }
+
+    pub fn note_excused(&self, epoch: Epoch, volume: Volume, excused: Excused) {
+        self.with(epoch, volume, |found| found.excused = excused);
+    }
+
+    /// Takes out of what a slice lacks all that it is excused.
+    pub fn excuse(&self, epoch: Epoch, slice: Slice, mut lacking: StripeSet) -> StripeSet {
+        self.with(epoch, slice.volume, |Found { excused, .. }| {
+            if excused.shards.contains(slice.shard) {
+                lacking -= &excused.stripes;
+            }
+        });
+        lacking
     }
 
     pub fn note_stall(&self, volume: Volume, stalled_for: Duration) {
@@ -119,8 +146,8 @@ impl Findings {
 
 impl Found {
     fn new(epoch: Epoch, lag: Lag) -> Found {
-        let (no_copy, lost, stalled_for) = Default::default();
-        Found { epoch, no_copy, lost, stalled_for, lag }
+        let (no_copy, lost, excused, stalled_for) = Default::default();
+        Found { epoch, no_copy, lost, excused, stalled_for, lag }
     }
 }
 

@@ -115,6 +115,9 @@ impl<'a> Pass<'a> {
             self.volume,
             atlas.lost(all, 2 * self.code.tolerance()),
         );
+        let excused =
+            self.node.disk.condition().full.then(|| atlas.excused(self.code, self.repair.epoch));
+        findings.note_excused(self.repair.epoch, self.volume, excused.unwrap_or_default());
 
         let copies =
             if self.stalled > COPY_PATIENCE { vec![] } else { atlas.take_copies(&mut wants) };

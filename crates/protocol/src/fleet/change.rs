@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Contents, Fleet, Member, Profile, Seat};
+use super::{Contents, Fleet, Member, Seat};
 use crate::{
     Epoch, Incarnation, NodeId, Shard, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -77,22 +77,39 @@ impl Fleet {
 
     /// Plans the next change, given what one slice of each volume stores.
     pub fn plan(&self, slice_bytes: &[u64], now: Duration) -> Result<Plan, Unplannable> {
-        let bytes = |volume: Volume| slice_bytes.get(volume.index()).copied().unwrap_or(0);
-        let placements: Vec<_> = self.volumes().map(|v| self.placement(v, bytes(v))).collect();
+        self.plan_from(
+            &self.placements(slice_bytes),
+            |node| self.member(node).profile.capacity,
+            now,
+        )
+    }
+
+    pub(super) fn plan_from(
+        &self,
+        placements: &[Placement],
+        capacity: impl Fn(NodeId) -> u64,
+        now: Duration,
+    ) -> Result<Plan, Unplannable> {
+        let bytes = |volume: Volume| placements.get(volume.index()).map_or(0, |it| it.slice_bytes);
         let shares = self.shares();
         let without = |goes: &dyn Fn(&Member) -> bool| {
             let candidates = self.nodes().filter_map(|(id, member)| {
-                let Profile { capacity, ref domain, .. } = member.profile;
+                let (capacity, domain) = (capacity(id), &member.profile.domain);
                 let may_gain = member.is_writable() && !member.is_resting();
                 let stays = !goes(member) && (may_gain || shares[id.index()].held > 0);
                 stays.then_some(Candidate { id, capacity, domain, may_gain })
             });
-            planner::plan(self.code, &candidates.collect::<Vec<_>>(), &placements)
+            planner::plan(self.code, &candidates.collect::<Vec<_>>(), placements)
         };
         // A fleet with no room to replace its failed nodes can still make its other changes.
         let holders = without(&|it| it.leaving || self.is_due_for_replacement(it, now))
             .or_else(|why| without(&|it| it.leaving).map_err(|_| why))?;
         Ok(Plan { forecast: self.forecast(&holders, bytes), holders })
+    }
+
+    pub(super) fn placements(&self, slice_bytes: &[u64]) -> Vec<Placement> {
+        let bytes = |volume: Volume| slice_bytes.get(volume.index()).copied().unwrap_or(0);
+        self.volumes().map(|volume| self.placement(volume, bytes(volume))).collect()
     }
 
     fn placement(&self, volume: Volume, slice_bytes: u64) -> Placement {

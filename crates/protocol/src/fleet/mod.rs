@@ -11,6 +11,7 @@ mod health;
 mod margin;
 mod rest;
 mod schedule;
+mod space;
 mod witnesses;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -21,6 +22,7 @@ pub use health::{Diagnosis, Fault};
 pub use margin::Share;
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
+pub use space::Usage;
 pub use witnesses::{Outgoing, Panel};
 
 use crate::{

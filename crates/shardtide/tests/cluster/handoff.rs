@@ -161,10 +161,10 @@ fn an_incoming_node_whose_disk_fills_holds_nothing_up() {
     let disk = SmallDisk::mount(&cluster.process(&incoming[0]).data_dir, capacity);
     cluster.start(&incoming);
     cluster.await_state(&incoming, NodeState::Joining);
-    // The node has promised as much room as the others, and has a third of what it will need.
-    disk.resize(1_200_000);
 
     cluster.begin_held_change();
+    // The node had as much room as the others, and now has a third of what it will need.
+    disk.resize(1_200_000);
     let bound = cluster.status().change.unwrap().bound_seconds;
     assert!(bound > 2.0 * FOREVER.as_secs_f64(), "only the full disk may end the waiting");
     cluster.under_load(&mut blobs, |traffic| {

@@ -17,6 +17,7 @@ mod failover;
 mod failures;
 mod floods;
 mod full_disk;
+mod full_fleet;
 mod handoff;
 mod healing;
 mod joining;

@@ -1,0 +1,135 @@
+//! How full the fleet is, and plans that fit the room that its disks really have.
+
+use std::time::Duration;
+
+use super::{Fault, Fleet, Plan, Seat};
+use crate::{NodeId, Space, planner::Unplannable};
+
+/// What the fleet stores, and what its nodes last said of their disks.
+#[derive(Clone, Debug, Default)]
+pub struct Usage {
+    /// What one slice of each volume stores.
+    pub slice_bytes: Vec<u64>,
+    /// By [`NodeId`].
+    pub disks: Vec<Option<Space>>,
+}
+
+impl Usage {
+    fn disk(&self, node: NodeId) -> Option<Space> {
+        *self.disks.get(node.index())?
+    }
+}
+
+impl Fleet {
+    /// From this fill on, new uploads are refused. If a tenth of the nodes are then lost, the rest
+    /// can take over at 89%, which is within what a plan may fill.
+    pub const REFUSE_UPLOADS_AT: f64 = 0.8;
+
+    /// How full the fleet is, from 0 to 1. An upload can do without f shards, so this is the fill
+    /// of the next fullest, in the worst volume.
+    pub fn fill(&self, usage: &Usage) -> f64 {
+        let fill = |seat: &Seat| usage.disk(seat.holder).map_or(0.0, Space::fill);
+        let volumes = self.committee.iter().map(|seats| {
+            let mut fills = Vec::from_iter(seats.iter().map(fill));
+            *fills.select_nth_unstable_by(self.code.tolerance(), |a, b| b.total_cmp(a)).1
+        });
+        volumes.fold(0.0, f64::max)
+    }
+
+    /// Plans the next change by the capacities that the nodes declare, since those don't waver.
+    /// If that would leave a node past the mark, or waiting for a slice that it has no room for,
+    /// it goes by the disks' measured sizes instead, where it can.
+    pub fn plan_to_fit(&self, usage: &Usage, now: Duration) -> Result<Plan, Unplannable> {
+        let plan = self.plan(&usage.slice_bytes, now)?;
+        let is_stranded = |seat: &Seat| {
+            let is_full = self.member(seat.holder).fault() == Some(Fault::Full);
+            is_full && !seat.is_healed() && !seat.keepers.is_empty()
+        };
+        if !self.overfills(&plan, usage) && !self.committee.iter().flatten().any(is_stranded) {
+            return Ok(plan);
+        }
+        let mut placements = self.placements(&usage.slice_bytes);
+        for (placement, seats) in placements.iter_mut().zip(&self.committee) {
+            for (holder, _) in
+                placement.holders.iter_mut().zip(seats).filter(|it| is_stranded(it.1))
+            {
+                // The planner moves whatever is held by a node that it doesn't know.
+                holder.0 += self.members.len() as u32;
+            }
+        }
+        let size = |node| usage.disk(node).map_or(self.member(node).profile.capacity, Space::size);
+        Ok(self.plan_from(&placements, size, now).unwrap_or(plan))
+    }
+
+    fn overfills(&self, plan: &Plan, usage: &Usage) -> bool {
+        let mut loads = vec![0; self.members.len()];
+        for (holders, bytes) in plan.holders.iter().zip(&usage.slice_bytes) {
+            holders.iter().for_each(|holder| loads[holder.index()] += bytes);
+        }
+        let is_over = |(load, disk): (&u64, &Option<Space>)| {
+            disk.is_some_and(|disk| *load as f64 > Fleet::REFUSE_UPLOADS_AT * disk.size() as f64)
+        };
+        loads.iter().zip(&usage.disks).any(is_over)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Volume,
+        fleet::{
+            Diagnosis,
+            tests::{NOW, add, formed},
+        },
+    };
+
+    fn disk(stored: u64, condemned: u64, free: u64) -> Option<Space> {
+        Some(Space { stored, condemned, free })
+    }
+
+    /// Each of the ten nodes holds 16 slices, of 5 bytes.
+    fn usage(fleet: &Fleet, first: &[Option<Space>], rest: Option<Space>) -> Usage {
+        let mut disks = first.to_vec();
+        disks.resize(fleet.members.len(), rest);
+        Usage { slice_bytes: vec![5; fleet.committee.len()], disks }
+    }
+
+    fn slices_of(plan: &Plan, node: u32) -> usize {
+        plan.holders.iter().flatten().filter(|&&holder| holder == NodeId(node)).count()
+    }
+
+    #[test]
+    fn the_fleet_is_as_full_as_the_fullest_shard_that_an_upload_needs() {
+        let fleet = formed();
+        let fill = |first: &[_]| fleet.fill(&usage(&fleet, first, disk(10, 0, 90)));
+        assert_eq!(fill(&[disk(50, 0, 0), disk(50, 0, 0)]), 0.1);
+        assert_eq!(fill(&[disk(50, 0, 0), disk(0, 0, 0), disk(85, 0, 15)]), 0.85);
+        assert_eq!(fill(&[disk(100, 30, 0); 10]), 0.7);
+        assert_eq!(fill(&[None; 10]), 0.0);
+    }
+
+    #[test]
+    fn measured_sizes_change_a_plan_only_if_it_would_overfill_a_disk() {
+        let fleet = formed();
+        let plan =
+            |first| fleet.plan_to_fit(&usage(&fleet, &[first], disk(80, 0, 920)), NOW).unwrap();
+        assert_eq!(plan(disk(80, 0, 20)).forecast.moved_slices, 0);
+        assert!(slices_of(&plan(disk(80, 0, 0)), 0) <= 14);
+        // With no room anywhere, the fleet can still make its other changes.
+        assert!(fleet.plan_to_fit(&usage(&fleet, &[], disk(80, 0, 0)), NOW).is_ok());
+    }
+
+    #[test]
+    fn a_full_node_gives_up_the_slices_that_it_has_yet_to_receive() {
+        let mut fleet = formed();
+        let newcomer = add(&mut fleet, "n10");
+        fleet.set_leaving(&["n0".into()], true).unwrap();
+        fleet.switch(&fleet.plan(&[], NOW).unwrap(), NOW);
+        assert!(fleet.seats(Volume(0)).iter().any(|seat| seat.holder == newcomer));
+        fleet.members[10].diagnosis = Some(Diagnosis { fault: Fault::Full, since: NOW });
+        // Its disk is large enough, but is taken up by copies that it must keep.
+        let plan = fleet.plan_to_fit(&usage(&fleet, &[], disk(1000, 0, 0)), NOW).unwrap();
+        assert_eq!(slices_of(&plan, 10), 0);
+    }
+}

@@ -1,0 +1,133 @@
+//! A fleet whose nodes each have a small disk of their own, and fill it.
+
+use std::{fs::File, io::Write, thread::sleep};
+
+use protocol::{fleet::Fault, report::NodeState};
+use reqwest::Method;
+use serde_json::Value;
+
+use crate::harness::{Blob, Cluster, DEAD_AFTER, SmallDisk, eventually, isolated, nodes, wait_for};
+
+/// In the order in which they have to go.
+struct Fleet {
+    _disks: Vec<SmallDisk>,
+    cluster: Cluster,
+}
+
+impl Fleet {
+    /// Nothing is deleted in it but for want of space.
+    fn up() -> Fleet {
+        let (cluster, all) = (Cluster::up("--delete-after 1h"), nodes(0..20));
+        cluster.wipe(&all);
+        let mount = |name: &String| SmallDisk::mount(&cluster.process(name).data_dir, 16 << 20);
+        let _disks = all.iter().map(mount).collect();
+        cluster.start(&all);
+        cluster.run("retention --grace 0s").ok();
+        Fleet { _disks, cluster }
+    }
+
+    /// Somebody else takes all but this much of these nodes' disks.
+    fn crowd(&self, names: &[String], left: u64) {
+        for name in names {
+            let path = self.cluster.process(name).data_dir.join("ballast");
+            let mut ballast = File::options().create(true).append(true).open(path).unwrap();
+            while ballast.write_all(&[0; 4096]).is_ok() {}
+            ballast.set_len(ballast.metadata().unwrap().len() - left).unwrap();
+        }
+    }
+
+    fn save(&self, len: usize) -> Blob {
+        let blob = Blob::random(len);
+        self.cluster.put(&blob);
+        blob
+    }
+
+    fn await_refusal(&self) {
+        let ready = |path| self.cluster.anonymous(Method::GET, path).send().unwrap().status();
+        let refusal = wait_for("the gateway knows", || {
+            let answer = self.cluster.anonymous(Method::GET, "/readyz").send().unwrap();
+            let is_full = answer.json::<Value>().is_ok_and(|problem| problem["cause"] == "full");
+            is_full.then(|| self.cluster.try_put(&Blob::random(9)).unwrap())
+        });
+        assert!(refusal.status() == 503 && refusal.headers().contains_key("retry-after"));
+        let problem: Value = refusal.json().unwrap();
+        assert!(problem["detail"].as_str().unwrap().contains("% full"), "{problem}");
+        assert_eq!(ready("/readyz/reads"), 200);
+    }
+
+    fn await_upload(&self) -> Blob {
+        let blob = Blob::random(1_000_000);
+        eventually("an upload is saved", || self.cluster.try_put(&blob).unwrap().status() == 201);
+        blob
+    }
+}
+
+#[test]
+fn uploads_stop_at_the_mark_with_room_to_replace_f_shards_and_go_on_after_deletions() {
+    if !isolated() {
+        return;
+    }
+    let fleet = Fleet::up();
+    let cluster = &fleet.cluster;
+    let mut blobs = Vec::from_iter((0..20).map(|_| fleet.save(5_000_000)));
+    loop {
+        sleep(DEAD_AFTER / 3);
+        let status = cluster.status();
+        if status.fill >= status.refuse_uploads_at {
+            assert!(status.warnings.iter().any(|it| it.contains("uploads are refused")));
+            assert!(status.nodes.iter().all(|node| node.free_bytes > Some(2_000_000)));
+            break;
+        }
+        blobs.push(fleet.save(1_000_000));
+    }
+    fleet.await_refusal();
+    cluster.read_back(&blobs);
+
+    cluster.kill(&nodes(0..2));
+    cluster.operate("retire node-0 node-1").ok();
+    cluster.change();
+    cluster.await_healed(&blobs);
+
+    // A third goes. It stays on the disks, and counts as free.
+    blobs.drain(..7).for_each(|blob| drop(cluster.run(&format!("rm {}", blob.id)).ok()));
+    blobs.push(fleet.await_upload());
+    assert!(cluster.node("node-5").condemned_bytes > 0);
+    cluster.read_back(&blobs);
+}
+
+/// Four nodes each lack a stripe that they have no room for. That is more than f shards, and only
+/// the end of the change can give them room.
+#[test]
+fn adding_nodes_gets_a_fleet_out_though_others_have_filled_its_disks_to_the_last_byte() {
+    if !isolated() {
+        return;
+    }
+    let fleet = Fleet::up();
+    let cluster = &fleet.cluster;
+    let mut blobs = Vec::from_iter((0..14).map(|_| fleet.save(5_000_000)));
+    cluster.await_healed(&blobs);
+
+    // Full nodes with f shards refuse nobody's upload.
+    fleet.crowd(&nodes(0..2), 300_000);
+    eventually("they are full", || nodes(0..2).iter().all(|it| cluster.node(it).fill > Some(0.99)));
+    sleep(DEAD_AFTER);
+    blobs.push(fleet.save(5_000_000));
+    cluster.kill(&nodes(2..4));
+    blobs.push(fleet.await_upload());
+    fleet.crowd(&nodes(0..20), 0);
+    cluster.start(&nodes(2..4));
+    for name in nodes(0..4) {
+        eventually("it can't heal", || cluster.node(&name).fault == Some(Fault::Full));
+    }
+    fleet.await_refusal();
+    cluster.read_back(&blobs);
+
+    cluster.await_state(&cluster.add(3), NodeState::Joining);
+    cluster.change();
+    let shards: usize = nodes(0..4).iter().map(|name| cluster.node(name).shards).sum();
+    assert!(shards > 100, "those nodes were left with {shards} shards, so nothing was in the way");
+    blobs.push(fleet.await_upload());
+    cluster.await_healed(&blobs);
+    cluster.kill(&nodes(20..22));
+    cluster.read_back(&blobs);
+}
