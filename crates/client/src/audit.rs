@@ -47,6 +47,10 @@ impl Holdings {
         self.answers.insert(node, answer);
     }
 
+    pub fn has_answered(&self, node: NodeId) -> bool {
+        self.answers.contains_key(&node)
+    }
+
     /// Those of the stripes whose sliver a node lacks, or `None` if it has not said.
     pub fn lacks(&self, node: NodeId, shard: Shard, axis: Axis) -> Option<&StripeSet> {
         let holding = self.answers.get(&node)?.iter().find(|it| it.shards.contains(&shard));

@@ -1,6 +1,6 @@
 //! Naming the nodes that were in an operation's way.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt::Display};
 
 use protocol::{Cause, NodeId, fleet::Fleet};
 
@@ -21,15 +21,23 @@ impl NodeFailures {
     }
 
     /// An error that says what they led to, and names a few of them.
-    pub fn into_error(self, fleet: &Fleet, outcome: String) -> Error {
+    pub fn into_error(self, fleet: &Fleet, outcome: impl Display) -> Error {
         let name = |(&node, why)| format!("{} ({why})", fleet.member(node).profile.name);
         let named = Vec::from_iter(self.0.iter().take(NAMED).map(name)).join(", ");
         let why = match self.0.len() {
-            0 => outcome,
+            0 => outcome.to_string(),
             1..=NAMED => format!("{outcome}: {named}"),
             all => format!("{outcome}: {named} and {} more nodes", all - NAMED),
         };
         Error::Unavailable(Cause::Nodes, why)
+    }
+}
+
+impl<Why: ToString> FromIterator<(NodeId, Why)> for NodeFailures {
+    fn from_iter<I: IntoIterator<Item = (NodeId, Why)>>(failed: I) -> NodeFailures {
+        let mut failures = NodeFailures::default();
+        failed.into_iter().for_each(|(node, why)| failures.note(node, why));
+        failures
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use protocol::{
-    Axis, Cause, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
+    Axis, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
     catalog::Twin,
     fleet::{Fleet, Seat},
     report::{BlobHealth, StripeHealth},
@@ -18,6 +18,7 @@ use protocol::{
 use crate::{
     Client, Error, Result,
     audit::{Holdings, Until},
+    failures::NodeFailures,
 };
 
 /// An upload may be waiting, and the answer comes from memory.
@@ -72,11 +73,12 @@ impl Client {
         let findings = self.findings(fleet, suspects.collect(), Until::Readable).await;
         let mut lost = BTreeSet::from_iter(findings.stripes.iter().copied());
         lost.retain(|&id| !findings.is_readable(id, Silent::HasNothing));
-        if lost.iter().any(|&id| findings.is_readable(id, Silent::HasAll)) {
-            return Err(Error::unavailable(
-                Cause::Nodes,
-                "too few nodes say whether they still have the bytes",
-            ));
+        if let Some(id) = lost.iter().find(|&&id| findings.is_readable(id, Silent::HasAll)) {
+            let nodes = fleet.seats(id.volume).iter().flat_map(Seat::nodes);
+            let silent = nodes.filter(|&node| !findings.holdings[&id.volume].has_answered(node));
+            let outcome = "too few nodes say whether they still have the bytes";
+            let silent = NodeFailures::from_iter(silent.map(|node| (node, "no answer")));
+            return Err(silent.into_error(fleet, outcome));
         }
         Ok(lost)
     }

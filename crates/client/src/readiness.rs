@@ -15,8 +15,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Client, Error, Result, failures::NodeFailures};
 
-/// In each `dead_after` the nodes are judged this many times, and each is probed once. With 4,000
-/// nodes and the default of 10 s, a gateway sends 400 probes a second.
+/// Each node is probed once in this long, or in `dead_after` if that is less. With 4,000 nodes a
+/// gateway sends 400 probes a second.
+const LONGEST_PERIOD: Duration = Duration::from_secs(10);
+
+/// The nodes are judged this many times in a period, and a share of them is probed each time.
 const STEPS: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,10 +49,10 @@ impl Client {
     pub(crate) async fn watch_readiness(&self) {
         let mut logged = Err(Cause::Coordinator);
         for step in (0..STEPS).cycle() {
-            let mut pause = Duration::from_secs(1);
+            let mut period = LONGEST_PERIOD;
             if let Ok(view) = self.view() {
                 self.check_nodes(&view.fleet, step);
-                pause = view.fleet.settings.dead_after / STEPS as u32;
+                period = period.min(view.fleet.settings.dead_after);
             }
             let ready = self.check_ready(Service::Uploads);
             let state = ready.as_ref().map_err(Error::cause).copied();
@@ -59,7 +62,7 @@ impl Client {
                 Err(why) => tracing::warn!(cause = %why.cause().label(), "not ready: {why}"),
             }
             logged = state;
-            sleep(pause).await;
+            sleep(period / STEPS as u32).await;
         }
     }
 
@@ -75,9 +78,8 @@ impl Client {
                 unreachable.insert(node);
             } else if node.index() % STEPS == step {
                 // Only a link with a call waiting notices that its peer has fallen silent.
-                let (within, probe) =
-                    (fleet.settings.dead_after, Probe(member.profile.name.clone()));
-                host::spawn(async move { timeout(within, peer.call(&probe)).await });
+                let probe = Probe(member.profile.name.clone());
+                host::spawn(async move { timeout(LONGEST_PERIOD, peer.call(&probe)).await });
             }
         }
         *self.verdicts.0.lock() = [Service::Uploads, Service::Reads]
@@ -107,12 +109,10 @@ fn judge(fleet: &Fleet, unreachable: &BTreeSet<NodeId>, service: Service) -> Res
             fleet.seats(volume).iter().filter_map(|seat| Some((seat.holder, fault(seat)?)));
         let failed = faults.clone().count();
         if failed > may_fail {
-            let mut failures = NodeFailures::default();
-            faults.for_each(|(node, why)| failures.note(node, why));
             let outcome = format!(
                 "{failed} shards of volume {volume} can't be {done}, and at most {may_fail} may fail"
             );
-            return Err(failures.into_error(fleet, outcome));
+            return Err(NodeFailures::from_iter(faults).into_error(fleet, outcome));
         }
     }
     Ok(())

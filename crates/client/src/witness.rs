@@ -115,7 +115,7 @@ impl Client {
                 Err(_) if unasked.len() > 0 => wanted = asked + spare,
                 _ => {
                     awaited.into_iter().for_each(|node| failures.note(node, TIMED_OUT));
-                    return Err(failures.into_error(fleet, too_few().to_string()));
+                    return Err(failures.into_error(fleet, too_few()));
                 }
             }
         }

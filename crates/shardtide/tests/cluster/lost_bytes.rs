@@ -120,6 +120,7 @@ fn parts_are_not_lost_while_their_keepers_are_away() {
     cluster.await_state(&keepers, NodeState::Dead);
     assert_try_later(upload.finish());
     assert_try_later(upload.list());
+    assert_eq!(upload.list().text().unwrap().matches("(no heartbeat)").count(), 5);
 
     cluster.start(&keepers);
     cluster.await_state(&keepers, NodeState::Retiring);

@@ -107,6 +107,8 @@ fn a_restored_ledger_is_noticed_and_rebuilt(ledger: Ledger) {
     let (before, stored) = (cluster.status(), cluster.disk_bytes(&nodes(2..22)));
     db.restore();
     refuses_and_deletes_nothing(&cluster, &blobs[5], stored);
+    let readiness = || cluster.anonymous(Method::GET, "/readyz").send().unwrap().text().unwrap();
+    eventually("the gateway says why it isn't ready", || readiness().contains("restored"));
 
     cluster.run("ledger rebuild --dir cluster").ok();
     let read = cluster.anonymous(Method::GET, &blobs[5].path()).bearer_auth(token.trim());

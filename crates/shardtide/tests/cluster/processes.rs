@@ -6,7 +6,7 @@ use protocol::{
     processes::ProcessState::{self, Dead, Running, Stopped},
 };
 
-use crate::harness::{Cluster, SMALL, eventually, nodes, psql};
+use crate::harness::{Cluster, SMALL, Servers, eventually, isolated, nodes, psql};
 
 #[track_caller]
 fn await_states(cluster: &Cluster, expected: &[(&str, ProcessState)]) {
@@ -63,4 +63,17 @@ fn a_standby_that_stops_streaming_is_shown_dead_with_no_special_privilege() {
 
     let _third = primary.standby();
     await_states(&cluster, &[("walreceiver #2", Running)]);
+}
+
+#[test]
+fn after_a_failover_status_counts_one_standby_fewer() {
+    if !isolated() {
+        return;
+    }
+    let servers = Servers::start();
+    let cluster = Cluster::up(&format!("{SMALL} --ledger {}", servers.url));
+    let shows = |words| eventually(words, || cluster.run("status").stdout.contains(words));
+    shows("coordinator, 2 standbys");
+    servers.primary().kill();
+    shows("1 of 2 standbys");
 }
