@@ -42,32 +42,37 @@ tests:
             exp_annotations:
               summary: The change will run to its bound, or past it. `shardtide status` says what it waits for.
 
-  - name: full and fast-filling disks, but not one that is being handed its share
+  - name: fleets that are full, nearly full and filling fast, but not one that is steady
     interval: 5m
     input_series:
-      - { series: 'shardtide_stored_bytes{instance="full"}', values: '850x24' }
-      - { series: 'shardtide_capacity_bytes{instance="full"}', values: '1000x24' }
-      - { series: 'shardtide_owed_slivers{instance="full"}', values: '0x24' }
-      - { series: 'shardtide_stored_bytes{instance="filling"}', values: '600+1x24' }
-      - { series: 'shardtide_capacity_bytes{instance="filling"}', values: '1000x24' }
-      - { series: 'shardtide_owed_slivers{instance="filling"}', values: '0x24' }
-      - { series: 'shardtide_stored_bytes{instance="steady"}', values: '700x24' }
-      - { series: 'shardtide_capacity_bytes{instance="steady"}', values: '1000x24' }
-      - { series: 'shardtide_owed_slivers{instance="steady"}', values: '0x24' }
-      - { series: 'shardtide_stored_bytes{instance="incoming"}', values: '600+1x24' }
-      - { series: 'shardtide_capacity_bytes{instance="incoming"}', values: '1000x24' }
-      - { series: 'shardtide_owed_slivers{instance="incoming"}', values: '9x24' }
+      - { series: 'shardtide_fill_ratio{cluster="full"}', values: 0.8x24 }
+      - { series: 'shardtide_refuse_uploads_at_ratio{cluster="full"}', values: 0.8x24 }
+      - { series: 'shardtide_fill_ratio{cluster="nearly"}', values: 0.72x24 }
+      - { series: 'shardtide_refuse_uploads_at_ratio{cluster="nearly"}', values: 0.8x24 }
+      - { series: 'shardtide_fill_ratio{cluster="filling"}', values: 0.6+0.0001x24 }
+      - { series: 'shardtide_refuse_uploads_at_ratio{cluster="filling"}', values: 0.8x24 }
+      - { series: 'shardtide_fill_ratio{cluster="steady"}', values: 0.65x24 }
+      - { series: 'shardtide_refuse_uploads_at_ratio{cluster="steady"}', values: 0.8x24 }
     alert_rule_test:
-      - { eval_time: 30m, alertname: ShardtideDiskFilling }
+      - { eval_time: 30m, alertname: ShardtideFleetFilling }
       - eval_time: 2h
-        alertname: ShardtideDiskFilling
+        alertname: ShardtideFleetFilling
         exp_alerts:
-          - exp_labels: { severity: warning, instance: full }
+          - exp_labels: { severity: warning, cluster: full }
             exp_annotations:
-              summary: A node is over 80% full, or will be 90% in two weeks. Add nodes.
-          - exp_labels: { severity: warning, instance: filling }
+              summary: The fleet is nearly full, or will be full in two weeks. Add nodes.
+          - exp_labels: { severity: warning, cluster: nearly }
             exp_annotations:
-              summary: A node is over 80% full, or will be 90% in two weeks. Add nodes.
+              summary: The fleet is nearly full, or will be full in two weeks. Add nodes.
+          - exp_labels: { severity: warning, cluster: filling }
+            exp_annotations:
+              summary: The fleet is nearly full, or will be full in two weeks. Add nodes.
+      - eval_time: 10m
+        alertname: ShardtideFleetFull
+        exp_alerts:
+          - exp_labels: { severity: critical, cluster: full }
+            exp_annotations:
+              summary: The fleet is full, and refuses uploads. Add nodes and advance the epoch, or delete.
 
   - name: a sick node, and an overdue scrub
     interval: 1m

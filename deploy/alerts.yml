@@ -61,17 +61,25 @@ groups:
         annotations:
           summary: The last change gave up on nodes that are still not ready. `shardtide status` names them.
 
-      # No plan fills a node beyond 90%, so a fleet that is that full can't replace one.
-      - alert: ShardtideDiskFilling
+      # New nodes make room only once a change has finished, which takes days.
+      - alert: ShardtideFleetFilling
         expr: >
-          shardtide_stored_bytes / shardtide_capacity_bytes > 0.8
-            or predict_linear(shardtide_stored_bytes[1d], 14 * 86400) / shardtide_capacity_bytes > 0.9
-              and shardtide_stored_bytes / shardtide_capacity_bytes > 0.5
-              unless max_over_time(shardtide_owed_slivers[1d]) > 0
+          max by (cluster) (
+            shardtide_fill_ratio > shardtide_refuse_uploads_at_ratio - 0.1
+              or shardtide_fill_ratio > 0.5
+                and predict_linear(shardtide_fill_ratio[1d], 14 * 86400) > shardtide_refuse_uploads_at_ratio
+          )
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: A node is over 80% full, or will be 90% in two weeks. Add nodes.
+          summary: The fleet is nearly full, or will be full in two weeks. Add nodes.
+
+      - alert: ShardtideFleetFull
+        expr: max by (cluster) (shardtide_fill_ratio >= shardtide_refuse_uploads_at_ratio)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The fleet is full, and refuses uploads. Add nodes and advance the epoch, or delete.
 
       - alert: ShardtideNodeSick
         expr: max by (cluster, name, fault) (shardtide_node_fault_seconds) > 300

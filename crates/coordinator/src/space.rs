@@ -10,6 +10,9 @@ use telemetry::Sink;
 
 use crate::{census::Census, warnings::names};
 
+/// How far below the mark `status` begins to warn, as the alert does.
+const WARN_BEFORE: f64 = 0.1;
+
 pub fn usage(mirror: &Mirror, census: &Census) -> Usage {
     let shards = mirror.view().fleet.code.shards() as u64;
     Usage {
@@ -55,6 +58,13 @@ pub fn warnings(fleet: &Fleet, census: &Census, fill: f64) -> Vec<String> {
             "The fleet is {:.0}% full, so uploads are refused. Add nodes and advance the epoch, \
              or delete blobs.",
             100.0 * fill
+        ));
+    } else if fill >= Fleet::REFUSE_UPLOADS_AT - WARN_BEFORE {
+        warnings.push(format!(
+            "The fleet is {:.0}% full, and uploads stop at {:.0}%. Add nodes now: they make room \
+             only once a change has finished.",
+            (100.0 * fill).floor(),
+            100.0 * Fleet::REFUSE_UPLOADS_AT
         ));
     }
     let low = nodes_with(fleet, census, is_low);

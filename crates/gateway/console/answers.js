@@ -1,6 +1,6 @@
 // The three questions, and the epochs that have been.
 
-import { bar, count, few, key, make, number, row, show, size, time } from "./page.js";
+import { bar, count, few, key, make, number, percent, row, show, size, time } from "./page.js";
 
 export function showAnswers(status) {
   const { epoch, blobs, bytes, shards, tolerate } = status;
@@ -10,6 +10,7 @@ export function showAnswers(status) {
   show("safety", make("h2", "Is the data safe?"), safety(status));
   show("change", make("h2", "When will this change finish?"), change(status));
   show("unplug", make("h2", "Which machines can be unplugged?"), unplug(status));
+  show("space", make("h2", "How full is the fleet?"), space(status));
   show("epochs", epochs(status));
 }
 
@@ -72,6 +73,21 @@ function unplug({ unplug: machines, nodes }) {
     disks.length > 0 && make("p.quiet", "These nodes can stop, but their machines are in use:"),
     tags(disks),
     waiting > 0 && make("p.quiet", `Wait for ${count(waiting, "node")} still retiring.`),
+  ];
+}
+
+function space({ fill, refuse_uploads_at: mark, nodes }) {
+  const [tone, colour] =
+    fill >= mark ? [".bad", "dead"] : fill >= mark - 0.1 ? [".warn", "retiring"] : ["", "accent"];
+  const holders = nodes.filter((node) => node.shards > 0);
+  const condemned = holders.reduce((sum, node) => sum + node.condemned_bytes, 0);
+  return [
+    make(`p.answer${tone}`, fill >= mark ? `${percent(fill)}: no uploads` : percent(fill)),
+    bar(1, [colour, fill], ["active", Math.max(mark - fill, 0)]),
+    key(colour, "used"),
+    key("active", `for uploads, up to ${percent(mark)}`),
+    key("retired", "for repair"),
+    condemned > 0 && make("p.quiet", `${size(condemned)} awaits deletion, and counts as free.`),
   ];
 }
 

@@ -2,7 +2,7 @@
 // same, which is what keeps thousands of them quick.
 
 import { isSick, trouble } from "./health.js";
-import { $, count, key, make, number, show, size, time } from "./page.js";
+import { $, count, key, make, number, percent, show, size, time } from "./page.js";
 
 const LOOKS = ["active", "joining", "healing", "retiring", "retired", "maintenance", "sick", "dead"];
 const SMALL_FLEET = 80;
@@ -27,6 +27,7 @@ function describe(node) {
   return [
     `${node.name}, at ${node.address} in ${node.domain}`,
     `${node.state}; ${count(node.shards, "shard")}; ${size(node.stored_bytes)} of ${size(node.capacity)}`,
+    node.fill !== null && `${percent(node.fill)} full`,
     node.unready_slices > 0 && `${count(node.unready_slices, "slice")} unready`,
     node.dead_seconds === null && trouble(node),
     node.dead_seconds !== null && `dead for ${time(node.dead_seconds)}`,

@@ -34,6 +34,8 @@ export const number = (value) => value.toLocaleString("en");
 
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
+export const percent = (fraction) => `${Math.floor(100 * fraction)}%`;
+
 export function size(bytes) {
   const power = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), 6);
   const unit = ["B", "kB", "MB", "GB", "TB", "PB", "EB"][power];

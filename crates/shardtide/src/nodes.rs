@@ -7,7 +7,7 @@ use protocol::report::{NodeState, NodeStatus};
 use crate::{
     api::Api,
     failure::usage,
-    output::{size, table, time},
+    output::{percent, size, table, time},
 };
 
 /// The nodes that any of these name.
@@ -111,7 +111,8 @@ pub fn in_order(mut nodes: Vec<&NodeStatus>) -> Vec<&NodeStatus> {
 }
 
 pub fn list(nodes: &[&NodeStatus]) -> String {
-    let head = ["NODE", "STATE", "SHARDS", "STORED", "CAPACITY", "DOMAIN", "ADDRESS", "NOTE"];
+    let head =
+        ["NODE", "STATE", "SHARDS", "STORED", "CAPACITY", "FULL", "DOMAIN", "ADDRESS", "NOTE"];
     let rows = nodes.iter().map(|node| {
         [
             node.name.clone(),
@@ -119,6 +120,7 @@ pub fn list(nodes: &[&NodeStatus]) -> String {
             node.shards.to_string(),
             size(node.stored_bytes),
             size(node.capacity),
+            node.fill.map_or("-".into(), percent),
             node.domain.clone(),
             node.address.clone(),
             note(node),

@@ -51,6 +51,11 @@ pub fn size(bytes: u64) -> String {
     ByteSize(bytes).display().si().to_string()
 }
 
+/// Rounded down, so that it never seems to have reached a limit that it hasn't.
+pub fn percent(fraction: f64) -> String {
+    format!("{}%", (100.0 * fraction).floor())
+}
+
 /// In the two largest units that it has, such as `3h 20m`.
 pub fn time(seconds: f64) -> String {
     let exact = humantime::format_duration(Duration::from_secs(seconds.ceil() as u64));

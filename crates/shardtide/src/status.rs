@@ -11,7 +11,7 @@ use protocol::{
 use crate::{
     epoch,
     nodes::{self, state_name},
-    output::{few, size, table, time},
+    output::{few, percent, size, table, time},
 };
 
 /// A fleet of up to this many nodes is listed whole.
@@ -61,6 +61,7 @@ pub fn changing_facts(status: &Status) -> Vec<(&'static str, String)> {
     facts.extend([
         ("Nodes", census(&nodes)),
         ("Running", running(&status.processes)),
+        ("Space", space(status, &nodes)),
         ("Blobs", format!("{}, {}; {} on disk", status.blobs, size(status.bytes), size(stored))),
     ]);
     facts
@@ -109,6 +110,18 @@ fn census(nodes: &[&NodeStatus]) -> String {
     let behind = count(|node| node.behind, "behind");
     let resting = count(|node| node.maintenance_seconds.is_some(), "in maintenance");
     format!("{counts}{sick}{behind}{resting}")
+}
+
+fn space(status: &Status, nodes: &[&NodeStatus]) -> String {
+    let (fill, mark) = (percent(status.fill), percent(status.refuse_uploads_at));
+    let uploads = match status.fill >= status.refuse_uploads_at {
+        true => "UPLOADS ARE REFUSED".into(),
+        false => format!("uploads stop at {mark}"),
+    };
+    match nodes.iter().filter(|node| node.shards > 0).map(|node| node.condemned_bytes).sum() {
+        0 => format!("{fill} full; {uploads}"),
+        condemned => format!("{fill} full; {uploads}; {} awaits deletion", size(condemned)),
+    }
 }
 
 /// Those that were stopped on purpose are not counted.

@@ -6,7 +6,9 @@ use protocol::{fleet::Fault, report::NodeState};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, DEAD_AFTER, SmallDisk, eventually, isolated, nodes, wait_for};
+use crate::harness::{
+    Blob, Browser, Cluster, DEAD_AFTER, SmallDisk, eventually, isolated, nodes, wait_for,
+};
 
 /// In the order in which they have to go.
 struct Fleet {
@@ -130,4 +132,32 @@ fn adding_nodes_gets_a_fleet_out_though_others_have_filled_its_disks_to_the_last
     cluster.await_healed(&blobs);
     cluster.kill(&nodes(20..22));
     cluster.read_back(&blobs);
+}
+
+#[test]
+fn status_and_the_console_warn_before_the_fleet_is_full_and_say_when_it_is() {
+    if !isolated() {
+        return;
+    }
+    let fleet = Fleet::up();
+    let (cluster, listing) = (&fleet.cluster, fleet.cluster.listing());
+    let browser = Browser::open(&listing.gateways[0]);
+    browser.enter("#token", &listing.token);
+    browser.sees("#space", "up to 80%");
+    let fill_until = |words| {
+        eventually(words, || {
+            sleep(DEAD_AFTER / 3);
+            let shown = cluster.run("status").ok().contains(words);
+            if !shown {
+                cluster.try_put(&Blob::random(2_000_000)).unwrap();
+            }
+            shown
+        });
+    };
+    (0..17).for_each(|_| drop(fleet.save(5_000_000)));
+    fill_until("Add nodes now");
+    browser.sees("#space .warn", "7");
+    browser.screenshot("console-filling");
+    fill_until("UPLOADS ARE REFUSED");
+    browser.sees("#space", "no uploads");
 }
