@@ -1,8 +1,10 @@
 //! What the logs say of repairs and of operators' orders.
 
+use std::{process::Command, time::Instant};
+
 use reqwest::Method;
 
-use crate::harness::{Blob, Cluster, SMALL, eventually, nodes};
+use crate::harness::{Blob, Cluster, Ran, SMALL, eventually, isolated, nodes};
 
 /// Adds up a field over the lines that have these words.
 fn total(log: &str, words: &str, field: &str) -> u64 {
@@ -58,4 +60,31 @@ fn a_coordinator_logs_each_order_with_who_gave_it_and_how_it_ended() {
     let id = refused.headers()["x-request-id"].to_str().unwrap();
     logged(&["an order failed", id, "token revoke nobody", "why="]);
     assert!(!cluster.log("coordinator-0").contains(token.trim()));
+}
+
+#[test]
+fn a_node_that_misses_every_upload_logs_few_of_its_repairs_and_adds_up_the_rest() {
+    if !isolated() {
+        return;
+    }
+    let cluster = Cluster::up("");
+    let rules = format!(
+        "table ip cut {{ chain out {{ type filter hook output priority 0; \
+         ip saddr 127.0.0.1 ip daddr {} tcp dport {} drop; }}; }}",
+        cluster.node("node-0").host(),
+        cluster.node("node-0").address.rsplit_once(':').unwrap().1
+    );
+    Ran::of(Command::new("nft").arg(rules)).ok();
+    let rebuilt = || cluster.count("node-0", "sliver_written_bytes", "rebuild");
+    let began = Instant::now();
+    for _ in 0..5 {
+        let before = rebuilt();
+        cluster.put(&Blob::random(1000));
+        eventually("it has repaired that", || rebuilt() > before);
+    }
+    let logged = cluster.log("node-0").matches("repair began").count() as u64;
+    assert!((1..=1 + began.elapsed().as_secs() / 60).contains(&logged), "{logged}");
+    eventually("every byte is accounted for", || {
+        total(&cluster.log("node-0"), "rebuilt_bytes=", "rebuilt_bytes") == rebuilt()
+    });
 }
