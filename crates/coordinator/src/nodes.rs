@@ -38,6 +38,7 @@ impl Coordinator {
         let known = fleet.find(&call.profile.name).map(|node| &fleet.member(node).profile);
         let is_unreachable = known.is_none_or(|known| known.address != call.profile.address)
             && !self.prober.probe(&call.profile).await;
+        let name_is_free = self.check_name(&call, &fleet, &census).await;
         let admit = self.ledger.decide(move |txn| {
             if let Some(seen) = call.witness {
                 let fleet = txn.fleet();
@@ -63,6 +64,8 @@ impl Coordinator {
             if call.incarnation != next {
                 return Ok(Err(next));
             }
+            // Only now, so that a folder which is turned away still gives a backup away.
+            name_is_free?;
             let (node, incarnation) = txn.fleet_mut().join(call.profile);
             if census.evidence.disk_went_back(node, call.witness.map(|seen| seen.tick)) {
                 txn.fleet_mut().note_lost_disk(node);

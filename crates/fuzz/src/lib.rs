@@ -18,7 +18,7 @@ macro_rules! each_call {
         };
         $apply! {
             node: Put, Fetch, Across, Handoff, Salvage, Many<Survey>, Many<Symbols>, Scrub, Audit,
-                Witness, Probe, TakeInventory, Identify;
+                Witness, Probe, HasJoined, TakeInventory, Identify;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, BlobsOf, Announce;
             coordinator: Once<Retire>, Once<Maintain>, Once<SetRepairRate>, Once<GrantToken>,

@@ -83,6 +83,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Scrub),
         spell(b'n', Audit(survey())),
         spell(b'n', Probe("node-0".into())),
+        spell(b'n', HasJoined("node-0".into())),
         spell(b'n', TakeInventory),
         spell(b'n', Identify(stripe().id.slice(Shard(0)), numbers())),
     ]
@@ -123,7 +124,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         twin: Twin::Unexamined,
     };
     vec![
-        spell(b'c', Join { profile, incarnation, witness: Some(witness) }),
+        spell(b'c', Join { profile, incarnation, witness: Some(witness), stored_bytes: 0 }),
         spell(b'n', witness),
         spell(b'c', heartbeat),
         spell(b'c', GetRoster(VOLUME)),

@@ -139,7 +139,7 @@ fn a_late_copy_of_its_join_does_not_unseat_a_node() {
     };
     let before = member();
     let profile = before.profile.clone();
-    let again = Join { profile, incarnation: Incarnation(0), witness: None };
+    let again = Join { profile, incarnation: Incarnation(0), witness: None, stored_bytes: 0 };
     assert_eq!(rig.call(&rig.coordinator, &again).unwrap().err(), Some(Incarnation(1)));
     assert_eq!(member(), before);
 }

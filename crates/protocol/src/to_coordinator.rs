@@ -50,6 +50,7 @@ pub struct Join {
     pub incarnation: Incarnation,
     /// The ledger that the node's folder last saw.
     pub witness: Option<Witness>,
+    pub stored_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

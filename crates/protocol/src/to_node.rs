@@ -22,6 +22,7 @@ calls! {
     9: Witness => (), Control;
     10: Across => Vec<Shard>, Download;
     11: Probe => (), Control;
+    12: HasJoined => bool, Control;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
 }
@@ -185,6 +186,10 @@ pub struct Scrub;
 /// Is answered at once by the node of this name, and refused by any other.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Probe(pub String);
+
+/// Asks whether the process that answers has joined the cluster under this name.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HasJoined(pub String);
 
 /// Asks what is on the disk, for a ledger to be rebuilt from.
 #[derive(Debug, Serialize, Deserialize)]

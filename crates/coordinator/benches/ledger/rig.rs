@@ -91,7 +91,8 @@ impl Bench {
         let joins = stream::iter(nodes).map(async |n| {
             let (name, domain) = (format!("node-{n}"), format!("machine-{}", n / 2));
             let profile = Profile { name, address: address.clone(), domain, capacity: 60 << 40 };
-            let mut join = Join { profile, incarnation: Incarnation(0), witness: None };
+            let mut join =
+                Join { profile, incarnation: Incarnation(0), witness: None, stored_bytes: 0 };
             while let Err(next) = self.peer.call(&join).await? {
                 join.incarnation = next;
             }

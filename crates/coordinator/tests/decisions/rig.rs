@@ -1,6 +1,10 @@
 //! Real coordinators on one database, and callers that speak for nodes and gateways.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, LazyLock, mpsc},
+    thread,
+    time::Duration,
+};
 
 use coordinator::{Config, Coordinator};
 use ledger::testing::Scratch;
@@ -14,6 +18,7 @@ use protocol::{
 };
 use tokio::{
     net::TcpListener,
+    runtime::Runtime,
     time::{Instant, sleep},
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -28,8 +33,6 @@ pub const NEVER: Duration = Duration::from_secs(3600);
 pub struct Desk {
     coordinator: Arc<Coordinator>,
     peer: Peer,
-    /// Answers the probes of the nodes that join here.
-    nodes_address: String,
     _running: DropGuard,
 }
 
@@ -54,13 +57,18 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
     }
 }
 
-async fn answer_probes() -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let router = Router::new(Arc::new(())).call(|_, _: Probe| async { Ok(()) }).build();
-    tokio::spawn(async { Network::new(&SECRET.into()).serve(listener, router).await });
-    address
-}
+/// Where every node answers probes. It outlasts the coordinators, as a node's address does.
+static NODES_ADDRESS: LazyLock<String> = LazyLock::new(|| {
+    let (tell, address) = mpsc::channel();
+    let serve = async move {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        tell.send(listener.local_addr().unwrap().to_string()).unwrap();
+        let router = Router::new(Arc::new(())).call(|_, _: Probe| async { Ok(()) }).build();
+        Network::new(&SECRET.into()).serve(listener, router).await
+    };
+    thread::spawn(|| Runtime::new().unwrap().block_on(serve));
+    address.recv().unwrap()
+});
 
 impl Desk {
     pub async fn open(db: &Scratch, dead_after: Duration) -> Desk {
@@ -86,12 +94,7 @@ impl Desk {
         let peer = Network::new(&Secrets::from(SECRET)).peer(&address);
         let stop = CancellationToken::new();
         tokio::spawn(coordinator.clone().run(listener, stop.clone()));
-        Desk {
-            coordinator,
-            peer,
-            nodes_address: answer_probes().await,
-            _running: stop.drop_guard(),
-        }
+        Desk { coordinator, peer, _running: stop.drop_guard() }
     }
 
     /// It makes no rounds until it is run again, and keeps its memory and its connections.
@@ -120,9 +123,9 @@ impl Desk {
 
     pub async fn join(&self, node: usize, witness: Option<Witness>) -> Result<Joined, Refusal> {
         let name = format!("node-{node}");
-        let (address, domain) = (self.nodes_address.clone(), name.clone());
+        let (address, domain) = (NODES_ADDRESS.clone(), name.clone());
         let profile = Profile { name, address, domain, capacity: 1 << 40 };
-        let mut join = Join { profile, incarnation: Incarnation(0), witness };
+        let mut join = Join { profile, incarnation: Incarnation(0), witness, stored_bytes: 0 };
         loop {
             match self.call(&join).await? {
                 Ok(joined) => return Ok(joined),

@@ -1,0 +1,46 @@
+//! Two processes that claim one node's name. If the later always won, a supervisor that restarts
+//! the loser would have them take turns, and the node would never be whole.
+
+use std::time::Duration;
+
+use protocol::{Refusal, fleet::Fleet, to_coordinator::Join, to_node::HasJoined};
+use tokio::time::timeout;
+
+use crate::{Coordinator, census::Census};
+
+/// Every restart waits for this answer, and silence only lets the newcomer in.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+
+impl Coordinator {
+    /// Has a newcomer wait while another process is running as the node that it names.
+    pub(crate) async fn check_name(
+        &self,
+        call: &Join,
+        fleet: &Fleet,
+        census: &Census,
+    ) -> Result<(), Refusal> {
+        let name = &call.profile.name;
+        let Some(node) = fleet.find(name).filter(|&node| !fleet.member(node).is_dead()) else {
+            return Ok(());
+        };
+        // An empty folder may have taken the name while this one was away. Whichever is turned
+        // out has less, so it can't do the same.
+        let stored = census.vitals.get(node.index()).map(|vitals| vitals.stored_bytes);
+        if stored.is_some_and(|stored| call.stored_bytes / 2 > stored) {
+            return Ok(());
+        }
+        // The same address nearly always means a restart, and then it is the newcomer that
+        // answers there. But machines that were cloned share their host's name.
+        let address = &fleet.member(node).profile.address;
+        if *address == call.profile.address {
+            let (peer, ask) = (self.network.peer(address), HasJoined(name.clone()));
+            if !matches!(timeout(ANSWER_WITHIN, peer.call(&ask)).await, Ok(Ok(true))) {
+                return Ok(());
+            }
+        }
+        Err(Refusal::Unavailable(format!(
+            "another node called {name} is running at {address}; give this one another --name, \
+             or stop the other, and this one will join once that counts as dead"
+        )))
+    }
+}
