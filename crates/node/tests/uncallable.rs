@@ -45,13 +45,18 @@ impl Cluster {
 
     /// Starts a node behind a firewall, and gives the switch that lets calls in.
     async fn add(&self, name: &str, open: bool) -> watch::Sender<bool> {
+        self.add_sparing(0, name, open).await
+    }
+
+    /// The same, but so many connections, the first, get through whatever the switch says.
+    async fn add_sparing(&self, spared: usize, name: &str, open: bool) -> watch::Sender<bool> {
         let (mut config, listener) =
             place_node(self.dir.path(), name.into(), self.coordinators.clone()).await;
         let (outside, open) =
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), watch::Sender::new(open));
         let inside =
             std::mem::replace(&mut config.address, outside.local_addr().unwrap().to_string());
-        tokio::spawn(firewall(outside, inside, open.clone()));
+        tokio::spawn(firewall(outside, inside, spared, open.clone()));
         let node = Node::open(config, &SECRET.into(), network()).unwrap();
         tokio::spawn(node.clone().run(listener, CancellationToken::new()));
         node.wait_until_joined().await;
@@ -63,13 +68,14 @@ fn network() -> Network {
     Network::new(&SECRET.into())
 }
 
-async fn firewall(outside: TcpListener, inside: String, open: watch::Sender<bool>) {
-    while let Ok((mut caller, _)) = outside.accept().await {
+async fn firewall(outside: TcpListener, inside: String, spared: usize, open: watch::Sender<bool>) {
+    for nth in 0.. {
+        let Ok((mut caller, _)) = outside.accept().await else { return };
         let (mut node, mut open) = (TcpStream::connect(&inside).await.unwrap(), open.subscribe());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                _ = open.wait_for(|open| !open) => {}
+                _ = open.wait_for(|open| !open), if nth >= spared => {}
                 _ = copy_bidirectional(&mut caller, &mut node) => {}
             }
         });
@@ -105,4 +111,20 @@ async fn the_predecessor_of_a_node_that_has_just_become_uncallable_is_not_releas
 
     open.send_replace(true);
     await_retirement(client, 1).await;
+}
+
+/// The first connection is the coordinator's, which probes the node as it joins.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_newcomer_that_no_gateway_can_call_is_given_nothing_until_one_can() {
+    let cluster = Cluster::start().await;
+    let (client, open) = (&cluster.client, cluster.add_sparing(1, "newcomer", false).await);
+    assert_eq!(client.call(&PlanEpoch).await.unwrap().joining, ["newcomer"]);
+    let gateway = client.clone();
+    tokio::spawn(async move { gateway.run().await });
+    await_status(client, |status| status.nodes[4].fault == Some(Fault::CutOffFromGateways)).await;
+    assert!(client.call(&PlanEpoch).await.unwrap().joining.is_empty());
+
+    open.send_replace(true);
+    await_status(client, |status| status.nodes[4].fault.is_none()).await;
+    assert_eq!(client.call(&PlanEpoch).await.unwrap().joining, ["newcomer"]);
 }

@@ -2,6 +2,7 @@
 
 mod forgetting;
 mod left_running;
+mod probes;
 mod repeats;
 mod restored;
 mod rig;

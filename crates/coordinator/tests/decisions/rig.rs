@@ -58,7 +58,7 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
 }
 
 /// Where every node answers probes. It outlasts the coordinators, as a node's address does.
-static NODES_ADDRESS: LazyLock<String> = LazyLock::new(|| {
+pub static NODES_ADDRESS: LazyLock<String> = LazyLock::new(|| {
     let (tell, address) = mpsc::channel();
     let serve = async move {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -122,9 +122,17 @@ impl Desk {
     }
 
     pub async fn join(&self, node: usize, witness: Option<Witness>) -> Result<Joined, Refusal> {
+        self.join_at(NODES_ADDRESS.clone(), node, witness).await
+    }
+
+    pub async fn join_at(
+        &self,
+        address: String,
+        node: usize,
+        witness: Option<Witness>,
+    ) -> Result<Joined, Refusal> {
         let name = format!("node-{node}");
-        let (address, domain) = (NODES_ADDRESS.clone(), name.clone());
-        let profile = Profile { name, address, domain, capacity: 1 << 40 };
+        let profile = Profile { domain: name.clone(), name, address, capacity: 1 << 40 };
         let mut join = Join { profile, incarnation: Incarnation(0), witness, stored_bytes: 0 };
         loop {
             match self.call(&join).await? {
