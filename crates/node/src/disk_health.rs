@@ -131,3 +131,31 @@ impl DiskHealth {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEAD_AFTER: Duration = Duration::from_secs(10);
+
+    #[tokio::test(start_paused = true)]
+    async fn time_alone_ends_no_failure() {
+        let mut writes = Outcomes::default();
+        writes.note(false);
+        sleep(100 * DEAD_AFTER).await;
+        assert!(writes.is_failing(DEAD_AFTER));
+        writes.note(true);
+        assert!(!writes.is_failing(DEAD_AFTER));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failure_counts_for_half_of_dead_after_whatever_works_meanwhile() {
+        let mut writes = Outcomes::default();
+        writes.note(false);
+        sleep(DEAD_AFTER / 4).await;
+        writes.note(true);
+        assert!(writes.is_failing(DEAD_AFTER));
+        sleep(DEAD_AFTER / 4).await;
+        assert!(!writes.is_failing(DEAD_AFTER));
+    }
+}

@@ -34,6 +34,8 @@ enum Io {
     Read,
     /// Reads too, but they fail as on a bad sector.
     Sector,
+    /// Reads of anything but the node's identity.
+    Data,
     Sync,
 }
 
@@ -58,6 +60,9 @@ impl<T> Gated<T> {
 impl Disk for Gated<OsDisk> {
     fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let inner = self.inner.open(name, create)?;
+        if self.gated == Io::Data && name.starts_with("identity") {
+            return Ok(inner);
+        }
         Ok(Arc::new(Gated { inner, gated: self.gated, gate: self.gate.clone() }))
     }
 
@@ -283,6 +288,18 @@ async fn a_disk_that_fails_on_an_idle_node_is_replaced_and_gets_nothing_until_it
         assert_eq!(client.call(&PlanEpoch).await.unwrap().joining, ["sick"]);
     };
     join_all(cases.map(case)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_idle_disk_that_gives_back_its_identity_but_no_sliver_has_failed() {
+    let cluster = Cluster::start(Duration::from_secs(3)).await;
+    let gate = cluster.add("sick", Io::Data).await;
+    for name in ["b", "c", "d"] {
+        cluster.add(name, Io::Data).await;
+    }
+    cluster.save_blob().await;
+    *gate.write().await = true;
+    await_status(&cluster.client, |it| it.nodes[0].fault == Some(Fault::ReadErrors)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -2,6 +2,7 @@
 
 mod forgetting;
 mod left_running;
+mod old_disks;
 mod probes;
 mod repeats;
 mod restored;
