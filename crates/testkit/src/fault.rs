@@ -81,6 +81,17 @@ impl Kind {
         )
     }
 
+    /// Whether a node sends nothing while this lasts.
+    pub fn is_silent(self) -> bool {
+        matches!(self, Kind::Kill | Kind::PowerCut | Kind::Freeze | Kind::Overstay)
+    }
+
+    /// Whether it ends with a new process.
+    pub fn restarts(self) -> bool {
+        use Kind::*;
+        matches!(self, Kill | PowerCut | Restart | CrashLoop | Overstay | Wipe | Rollback)
+    }
+
     /// Whether a node may lack slivers for an unknown time after this has ended.
     pub fn lingers(self) -> bool {
         self == Kind::Rot

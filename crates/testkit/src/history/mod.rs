@@ -22,6 +22,12 @@ pub enum Event {
         epoch: u64,
         bound_seconds: f64,
     },
+    /// An operator started a change at some time between these. Unlike one that starts by itself,
+    /// it replaces the nodes that count as failed even if an outage is to blame.
+    Advanced {
+        from: Moment,
+        to: Moment,
+    },
     /// It lasts until the same kind is next [`Event::Healed`] on that process.
     Fault {
         at: Moment,
@@ -127,6 +133,9 @@ pub struct Node {
     pub unready_slices: usize,
     /// An operator has told it to retire.
     pub leaving: bool,
+    /// Whether it is in this epoch's committee, if the driver can tell. `status` doesn't say.
+    #[serde(default)]
+    pub is_holder: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -4,7 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Promise, Verdict, run::Run};
-use crate::history::{self, Event, Moment, Node, NodeState, Sample};
+use crate::{
+    fault::{Kind, Role},
+    history::{self, Event, Moment, Node, NodeState, Sample},
+};
 
 /// What was seen of one change.
 #[derive(Clone, Copy)]
@@ -18,10 +21,16 @@ struct Change {
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
     let changes = changes(run, verdict);
+    let slowed = run.while_any(|it| {
+        it.role == Role::Node && matches!(it.kind, Kind::SlowDisk | Kind::Partition | Kind::OneWay)
+    });
     for (epoch, change) in &changes {
         let took = run.excused.seconds_outside(change.began.1, change.still);
         let bound = change.bound.unwrap_or(0.0);
-        verdict.expect(Promise::ChangeWithinBound, took <= bound, || {
+        // The bound takes disks and links that keep up. Otherwise it gives up at twice that.
+        let limit =
+            if slowed.overlap(change.began.0, change.still) { 2.0 * bound + 1.0 } else { bound };
+        verdict.expect(Promise::ChangeWithinBound, took <= limit, || {
             format!("the change to epoch {epoch} still ran after {took:.1} s of {bound:.1}")
         });
     }
@@ -115,7 +124,9 @@ fn check_retirements(run: &Run, verdict: &mut Verdict) {
                 left_in.remove(&node.name);
                 continue;
             }
-            let left_in = *left_in.entry(&node.name).or_insert(sample.epoch);
+            // It may have been told just before a switch that came since the last sample.
+            let earliest = if before.epoch > 0 { before.epoch } else { sample.epoch };
+            let left_in = *left_in.entry(&node.name).or_insert(earliest);
             if node.state == NodeState::Retired {
                 // One that an earlier change left with old copies may be released in any calm,
                 // and so in the last instant of one, unseen.

@@ -3,8 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use super::{Promise, Verdict, run::Run};
-use crate::history::{self, Moment, Node, Sample};
+use super::{
+    Promise, Verdict,
+    run::{Fault, Run},
+};
+use crate::{
+    fault::Kind,
+    history::{self, Event, Moment, Node, Sample},
+};
 
 /// What the samples so far show of a node.
 struct Seen<'a> {
@@ -28,17 +34,22 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
             seen.node = node;
             if let Some(held) = seen.held.take_if(|_| node.shards == 0).filter(|_| !node.leaving) {
                 let (from, to) = (held.asked - notice, sample.answered);
-                verdict.expect(Promise::HealthyNodesStay, had_failed(run, node, from, to), || {
+                let had_cause = had_failed(run, node, from, to)
+                    || had_crash_loop(run, node, from, to)
+                    || run.excused.overlap(from, to) && was_ordered(run, held.asked, to)
+// A rebuilt ledger knows of no holder that had nothing yet, nor who was retiring.
+|| run.rebuilds().any(|(_, at)| (held.asked..=to).contains(&at));
+                verdict.expect(Promise::HealthyNodesStay, had_cause, || {
                     format!("{} was replaced by epoch {}, at {to:.3}", node.name, sample.epoch)
                 });
             }
         }
 
-        // `shards` counts old copies too, but none are left once everybody is ready.
+        // `shards` counts old copies too, but none are left once everybody is ready and well.
         let settled = !sample.changing && fleet.values().all(|it| it.node.unready_slices == 0);
         for seen in fleet.values_mut().filter(|it| it.node.shards > 0) {
             let is_new = seen.held.is_none_or(|held| held.epoch != sample.epoch);
-            if settled || seen.node.unready_slices > 0 {
+            if seen.node.is_holder.unwrap_or(settled || seen.node.unready_slices > 0) {
                 seen.held = Some(sample);
                 if is_new && switched_after.is_finite() {
                     let name = &seen.node.name;
@@ -65,11 +76,38 @@ fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     lengths.sum::<f64>() >= run.setup.dead_after / 2.0
 }
 
+/// Four restarts are a crash loop if each follows the last within three times dead-after, and it
+/// counts for as long again.
+fn had_crash_loop(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
+    let stable = 3.0 * run.setup.dead_after;
+    let faults = || run.faults_of(&node.name).iter().filter(|it| it.from <= to);
+    let restarts = faults().filter(|it| it.to >= from - 4.0 * stable).map(|it| match it.kind {
+        Kind::CrashLoop => 4,
+        kind => kind.restarts().into(),
+    });
+    restarts.sum::<usize>() >= 4 && faults().any(|it| it.to >= from - stable)
+}
+
+fn was_ordered(run: &Run, after: Moment, before: Moment) -> bool {
+    let is_order =
+        |it: &Event| matches!(*it, Event::Advanced { from, to } if from <= before && after <= to);
+    run.events.iter().any(is_order)
+}
+
 /// Whether a node was disabled throughout these moments, and for long enough before them to show.
 fn is_known_sick(run: &Run, name: &str, notice: f64, from: Moment, to: Moment) -> bool {
-    let mut faults = run.faults_of(name).iter().filter(|it| it.kind.disables() && it.to >= to);
+    let faults = run.faults_of(name);
+    // What is known of a process is forgotten when another takes its place, and the silent aren't probed.
+    let restarted = faults.iter().any(|it| {
+        (it.kind.restarts() || it.kind.is_silent()) && (from - notice..=to).contains(&it.to)
+    });
+    let mut disabling = faults.iter().filter(|it| it.kind.disables() && it.to >= to);
+    let is_known = |it: &Fault| {
+        it.from + notice <= from
+            && (!restarted || it.kind.is_silent() || it.kind == Kind::CrashLoop)
+    };
     // Silence is counted anew after an outage.
-    faults.any(|it| it.from + notice <= from) && !run.excused.overlap(from - notice, to)
+    disabling.any(is_known) && !run.excused.overlap(from - notice, to)
 }
 
 fn check_margin(

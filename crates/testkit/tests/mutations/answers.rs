@@ -117,6 +117,18 @@ fn bad_certificates() {
 }
 
 #[test]
+fn only_a_rebuild_excuses_a_thin_certificate_and_not_for_an_upload() {
+    let certificate = Certificate { fewest_shards: 31, ..certificate("a") };
+    let thin = Answer::new(Done, Body::Certificate { saved: Some(blob("a")), certificate });
+    let given = |request, at| {
+        broken_by([Event::Rebuilt { backup: 1.2, at }, once(2.0, 3.0, request, thin.clone())])
+    };
+    assert_eq!(given(Request::Certificate { blob: blob("a") }, 1.5), []);
+    assert_eq!(given(Request::Certificate { blob: blob("a") }, 4.0), [SavedOnlyWithAQuorum]);
+    assert_eq!(given(upload("a"), 1.5), [SavedOnlyWithAQuorum]);
+}
+
+#[test]
 fn writes_that_should_have_been_refused() {
     let during = |conditions, request, answer| {
         let audit = op(Effort::Audit, read("b"), vec![attempt(90.0, 91.0, whole("b"))]);

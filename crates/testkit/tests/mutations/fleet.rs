@@ -6,7 +6,7 @@ use super::*;
 
 fn node(name: &str, state: NodeState, shards: usize, unready_slices: usize) -> Node {
     let leaving = matches!(state, Retiring | Retired);
-    Node { name: name.into(), state, shards, unready_slices, leaving }
+    Node { name: name.into(), state, shards, unready_slices, leaving, is_holder: None }
 }
 
 /// It claims no margin, so that only the tests of the margin need think of it.
@@ -39,6 +39,9 @@ fn a_change_that_overruns() {
     assert_eq!(running_until(29.0, vec![]), []);
     assert_eq!(running_until(31.0, vec![]), [ChangeWithinBound]);
     assert_eq!(running_until(31.0, no_ledger(12.0, 15.0)), []);
+    assert_eq!(running_until(31.0, sick("n0", Kind::Kill, 12.0, 15.0)), [ChangeWithinBound]);
+    assert_eq!(running_until(50.0, sick("n0", Kind::SlowDisk, 12.0, 40.0)), []);
+    assert_eq!(running_until(52.0, sick("n0", Kind::SlowDisk, 12.0, 40.0)), [ChangeWithinBound]);
     let planned = Event::Planned { epoch: 2, bound_seconds: 15.0 };
     assert_eq!(running_until(29.0, vec![planned]), [ChangeWithinBound]);
 }
@@ -115,6 +118,12 @@ fn a_healthy_node_that_is_replaced() {
         let calm = sample(19.0, 1, false, &[]);
         broken_by_samples(&[calm, sample(20.0, 2, false, &[node("n0", state, 0, 0)])], faults)
     };
+    let ordered = Event::Advanced { from: 19.2, to: 19.3 };
+    let restart = |at| sick("n0", Kind::Restart, 15.0 + f64::from(at), 15.1 + f64::from(at));
+    let restarts = |count| (0..count).flat_map(restart).collect();
+    assert_eq!(replaced(Joining, restarts(4)), []);
+    assert_eq!(replaced(Joining, [no_ledger(2.0, 19.0), vec![ordered.clone()]].concat()), []);
+    assert_eq!(replaced(Joining, vec![Event::Rebuilt { backup: 18.0, at: 19.5 }]), []);
     assert_eq!(replaced(Retired, vec![]), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::Freeze, 15.0, 18.0)), []);
     for faults in [
@@ -124,6 +133,8 @@ fn a_healthy_node_that_is_replaced() {
         sick("n1", Kind::Freeze, 15.0, 18.0),
         fault("g", Role::Gateway, Kind::BadLink, 2.0, 30.0),
         no_ledger(2.0, 19.0),
+        vec![ordered.clone()],
+        restarts(3),
     ] {
         assert_eq!(replaced(Joining, faults), [HealthyNodesStay]);
     }
@@ -137,6 +148,10 @@ fn a_sick_node_that_is_given_shards() {
     };
     assert_eq!(seated(4, sick("n0", Kind::Uncallable, 10.0, 30.0)), [SickNodesGo]);
     assert_eq!(seated(4, sick("n0", Kind::Uncallable, 16.0, 30.0)), []);
+    let restarted =
+        |kind| [sick("n0", kind, 10.0, 30.0), sick("n0", Kind::Restart, 17.0, 17.1)].concat();
+    assert_eq!(seated(4, restarted(Kind::Uncallable)), []);
+    assert_eq!(seated(4, restarted(Kind::Freeze)), [SickNodesGo]);
     // It only keeps its old copies.
     assert_eq!(seated(0, sick("n0", Kind::Uncallable, 10.0, 30.0)), []);
 }

@@ -205,6 +205,8 @@ fn parts_that_are_forgotten_or_outlive_an_abort() {
     each_breaks(&[], sound);
     let forgetful = both(vec![(2, 3, lists(&[2]))]);
     assert_eq!(broken_by_rows(forgetful.clone(), &[period(1.0, 2.0, Conditions::DataLost)]), []);
+    let rebuilt = |at| broken_by_rows(forgetful.clone(), &[Event::Rebuilt { backup: 1.2, at }]);
+    assert_eq!((rebuilt(1.5), rebuilt(4.0)), (vec![], vec![PartsAreKept]));
     let unsound = vec![
         forgetful,
         both(vec![(2, 3, abort()), (4, 5, lists(&[1]))]),

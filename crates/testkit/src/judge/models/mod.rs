@@ -106,7 +106,10 @@ impl<'a> Search<'a, '_> {
                 || matches!(call.request, Request::Set { .. } | Request::Part { .. })
         };
         let loses_one = |&(backup, at): &(Moment, Moment)| {
-            let late = |call: &Call| call.is_unclear() || call.attempt.ended >= backup;
+            // Uploads in parts are lost whether or not the backup has them.
+            let is_part = |call: &Call| matches!(call.request, Request::Part { .. });
+            let late =
+                |call: &Call| call.is_unclear() || call.attempt.ended >= backup || is_part(call);
             calls.iter().filter(writes).any(|call| call.attempt.began <= at && late(call))
         };
         self.run.rebuilds().filter(loses_one).map(|(_, at)| at).fold(Moment::INFINITY, f64::min)
