@@ -3,7 +3,6 @@
 mod crashes;
 mod damage;
 mod lost_index;
-mod memory;
 mod order;
 
 use std::collections::BTreeMap;
@@ -15,8 +14,7 @@ use protocol::{
 };
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-use self::memory::MemoryDisk;
-use crate::{Error, Limits, Sliver, Store, index::Key};
+use crate::{Error, Limits, Sliver, Store, index::Key, memory::MemoryDisk};
 
 /// A new segment and a checkpoint every few commits.
 const TINY: Limits = Limits {

@@ -83,6 +83,12 @@ pub struct State {
     pub room: usize,
     /// Reading this block of this file is an I/O error.
     pub bad_block: Option<(String, u64)>,
+    /// Every step fails.
+    pub fails_writes: bool,
+    /// Every read fails, with an error that doesn't mean damage.
+    pub fails_reads: bool,
+    /// No read can be served without waiting for the disk.
+    pub is_cold: bool,
 }
 
 impl State {
@@ -131,15 +137,15 @@ impl State {
 
     fn step(&mut self) -> io::Result<()> {
         self.steps += 1;
-        if self.is_halted() || self.fail_at == Some(self.steps - 1) {
+        if self.is_halted() || self.fails_writes || self.fail_at == Some(self.steps - 1) {
             return Err(io::Error::other("a planned fault"));
         }
         Ok(())
     }
 
     fn take_block(&mut self, inode: usize, number: u64) -> io::Result<&mut Block> {
-        if !self.inodes[inode].cache.blocks.contains_key(&number) && self.blocks_used() >= self.room
-        {
+        let is_new = !self.inodes[inode].cache.blocks.contains_key(&number);
+        if is_new && self.room != usize::MAX && self.blocks_used() >= self.room {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.inodes[inode].dirty.insert(number);
@@ -163,6 +169,9 @@ impl MemoryDisk {
             halt_at: None,
             room: usize::MAX,
             bad_block: None,
+            fails_writes: false,
+            fails_reads: false,
+            is_cold: false,
         })))
     }
 
@@ -244,6 +253,12 @@ impl File for MemoryFile {
 
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<bytes::Bytes> {
         let mut state = self.disk.state();
+        if state.fails_reads {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        if state.is_cold && cache == Cache::Only {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         state.direct_reads += usize::from(cache == Cache::Bypass);
         let inode = &state.inodes[self.inode];
         let mut bytes = Vec::new();
