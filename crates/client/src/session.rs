@@ -241,6 +241,9 @@ impl Client {
             };
             let wound_down = session.state.lock().adopt(renewed, &before);
             session.renewed.notify_waiters();
+            // The ledger has a committee. Until the view has one too, there is no volume to ask
+            // for, and asking again at once would only load the ledger.
+            self.epoch_reaches(Epoch(1)).await;
             if !wound_down && session.has_numbers() {
                 let period = view.fleet.settings.dead_after.min(Duration::from_secs(2));
                 timeout(period, session.renew_now.notified()).await.ok();
