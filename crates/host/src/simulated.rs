@@ -17,6 +17,7 @@ use tokio::{
 
 /// One process's view of a simulated machine.
 pub trait Simulated: Send + Sync {
+    fn name(&self) -> &str;
     /// Takes note of a new task, so that it can be ended with its process.
     fn adopt(&self, task: AbortHandle);
     /// Asked before each poll of a task. One of a frozen process has to wait.

@@ -105,10 +105,11 @@ async fn manifests(
 ) -> Result<Vec<(Manifest, CertifiedStripe)>> {
     let client = Client::new(network, &[], 1 << 30);
     client.assume(View { tick, fleet: Arc::new(fleet.clone()), access: Arc::default() });
-    let lasts = stripes.iter().filter(|s| s.stripe.manifest_len > 0);
-    let reads = stream::iter(lasts).map(async |last| {
+    let lasts = Vec::from_iter(stripes.iter().filter(|s| s.stripe.manifest_len > 0).cloned());
+    let client = &client;
+    let reads = stream::iter(lasts).map(|last| async move {
         let failed = || format!("nothing was changed: can't read stripe {}", last.stripe.id);
-        Ok((client.manifest(last).await.with_context(failed)?, last.clone()))
+        Ok((client.manifest(&last).await.with_context(failed)?, last))
     });
     reads.buffered(MANIFESTS_AT_ONCE).try_collect().await
 }

@@ -1,0 +1,95 @@
+//! The ledger's SQLite file, and an administrator's backups and restores of it.
+
+use std::{cell::Cell, fs, path::PathBuf, time::Duration};
+
+use rusqlite::{
+    Connection,
+    backup::{Backup, StepResult},
+};
+use testkit::history::Moment;
+use tokio::time::sleep;
+
+use crate::{
+    report,
+    world::{World, now},
+};
+
+pub struct Database {
+    path: PathBuf,
+    /// When the last outage ended, and when the last restore was followed by its rebuild. Each is
+    /// infinite while it goes on.
+    away_until: Cell<Moment>,
+    restored_until: Cell<Moment>,
+}
+
+pub struct Snapshot {
+    pub taken: Moment,
+    copy: Connection,
+}
+
+impl Database {
+    pub fn new() -> Database {
+        let [away_until, restored_until] = [Moment::NEG_INFINITY; 2].map(Cell::new);
+        Database { path: report::scratch().join("ledger"), away_until, restored_until }
+    }
+
+    pub fn url(&self) -> String {
+        format!("sqlite://{}", self.path.display())
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.restored_until.get() == Moment::INFINITY
+    }
+
+    pub fn was_restored_after(&self, moment: Moment) -> bool {
+        self.restored_until.get() >= moment
+    }
+
+    /// Whether it was of no use at some time after this, for either reason.
+    pub fn was_away_after(&self, moment: Moment) -> bool {
+        self.away_until.get() > moment || self.was_restored_after(moment)
+    }
+
+    pub fn set_away(&self, world: &World, away: bool) {
+        world.set_ledger_away(away);
+        self.away_until.set(if away { Moment::INFINITY } else { now() });
+    }
+
+    pub fn note_rebuilt(&self) {
+        self.restored_until.set(now());
+    }
+
+    pub fn back_up(&self) -> Snapshot {
+        let mut copy = Connection::open_in_memory().expect("memory");
+        assert!(copy_all(&self.open(), &mut copy), "a reader never waits");
+        Snapshot { taken: now(), copy }
+    }
+
+    /// SQLite's `.restore`, which is atomic, so coordinators may be left running.
+    pub async fn restore(&self, snapshot: &Snapshot) {
+        while !copy_all(&snapshot.copy, &mut self.open()) {
+            sleep(Duration::from_millis(3)).await;
+        }
+        self.restored_until.set(Moment::INFINITY);
+    }
+
+    /// Puts a new file in the place of the old. The coordinators must have stopped.
+    pub async fn replace(&self, snapshot: &Snapshot) {
+        for suffix in ["", "-wal", "-shm"] {
+            fs::remove_file(format!("{}{suffix}", self.path.display())).ok();
+        }
+        self.restore(snapshot).await;
+    }
+
+    fn open(&self) -> Connection {
+        let db = Connection::open(&self.path).expect("the ledger's file");
+        db.busy_timeout(Duration::ZERO).expect("a setting");
+        db
+    }
+}
+
+/// False if somebody has the lock.
+fn copy_all(from: &Connection, to: &mut Connection) -> bool {
+    let copied = Backup::new(from, to).and_then(|backup| backup.step(-1));
+    copied.expect("a copy of the ledger") == StepResult::Done
+}

@@ -1,0 +1,142 @@
+//! Once the faults stop, everything must heal and the garbage must go.
+
+use std::{collections::BTreeSet, rc::Rc};
+
+use futures::future::join_all;
+use protocol::{
+    Axis, Shard, StripeId, catalog::DropHolds, fleet::Fleet, report::Fsck, to_coordinator::GetLive,
+};
+use testkit::{
+    fault::Role,
+    history::{Conditions, Effort, Event},
+};
+use tokio::time::sleep;
+
+use crate::{
+    cluster::{Cluster, eventually},
+    operator::Operator,
+    truth::{Key, slivers_in},
+    workload::Blob,
+    world::{now, seconds},
+};
+
+const HEALS: &str = "once faults stop, everything heals";
+const GARBAGE_GOES: &str = "once faults stop, the garbage goes";
+
+/// In seconds, for each of those.
+const WITHIN: f64 = 120.0;
+
+pub async fn check(cluster: &Rc<Cluster>, operator: &Operator, blobs: Vec<Rc<Blob>>) {
+    tracing::info!("the faults have stopped");
+    if let Some(from) = cluster.data_lost_at.get() {
+        // Rot that nobody has read isn't known as a loss yet.
+        eventually(HEALS, WITHIN, async || fsck(cluster).await).await;
+        cluster.truth.check_disks(cluster);
+        join_all(blobs.iter().filter(|blob| blob.is_lost()).map(|blob| blob.release_all())).await;
+        tidy(cluster, &blobs).await;
+        cluster.record(Event::Period { from, to: now(), conditions: Conditions::DataLost });
+    } else {
+        tidy(cluster, &blobs).await;
+    }
+    replace_the_sick(cluster, operator).await;
+
+    let Fsck { blobs: count, degraded, unreadable } = eventually(HEALS, WITHIN, async || {
+        let found = fsck(cluster).await?;
+        (found.degraded == 0).then_some(found).ok_or(format!("{found:?}"))
+    })
+    .await;
+    cluster.record(Event::Fsck { blobs: count, degraded, unreadable });
+    let (kept, dropped): (Vec<_>, Vec<_>) = blobs.iter().partition(|blob| blob.is_kept());
+    let is_certain = |blob: &&&Rc<Blob>| !(blob.predates_rebuild() && blob.was_released());
+    join_all(kept.iter().filter(is_certain).map(|blob| blob.read(Effort::Audit))).await;
+    join_all(dropped.iter().filter(|it| !it.predates_rebuild()).map(|it| it.audit_release())).await;
+
+    // A running gateway may leave a little garbage under its open leases.
+    for gateway in cluster.all(Role::Gateway) {
+        gateway.stop();
+    }
+    eventually(GARBAGE_GOES, WITHIN, async || compare_disks(cluster, &kept).await).await;
+}
+
+/// Editors abort their unfinished uploads, and release the blobs that they don't mean to keep.
+async fn tidy(cluster: &Cluster, blobs: &[Rc<Blob>]) {
+    join_all(blobs.iter().map(|blob| blob.abort())).await;
+    let unwanted = blobs.iter().filter(|blob| !blob.is_kept() && !blob.predates_rebuild());
+    join_all(unwanted.map(|blob| blob.release_all())).await;
+    // A rebuild puts a hold of its own on all that it finds, which only an admin can drop.
+    for id in blobs.iter().filter(|it| !it.is_kept() && it.predates_rebuild()).map(|it| it.id()) {
+        cluster.ask(async move |client| client.edit(DropHolds(id, None)).await).await.ok();
+    }
+    sleep(seconds(cluster.scenario.grace_seconds as f64 + 2.0)).await;
+}
+
+/// Makes changes until one has finished, and no node that is disabled for good is needed.
+async fn replace_the_sick(cluster: &Cluster, operator: &Operator) {
+    eventually(HEALS, WITHIN, async || {
+        operator.await_finish().await;
+        let fleet = cluster.fleet().ok_or("the console has no view")?;
+        let is_sick = |name: &str| cluster.server(name).is_none_or(|it| it.is_beyond_repair());
+        let mut needed = fleet.members.iter().zip(fleet.shares());
+        let trouble = match needed.find(|(it, share)| share.held > 0 && is_sick(&it.profile.name)) {
+            Some((member, _)) => format!("{} still holds shards", member.profile.name),
+            None if fleet.change().is_some() => "a change doesn't finish".into(),
+            None => return Ok(()),
+        };
+        operator.replace(0).await;
+        operator.advance().await;
+        Err(trouble)
+    })
+    .await;
+}
+
+async fn fsck(cluster: &Cluster) -> Result<Fsck, String> {
+    cluster.ask(async |client| client.fsck().await).await
+}
+
+/// The ledger must list only the stripes of the blobs that are kept, and each working node must
+/// have exactly its own shards of those.
+async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<(), String> {
+    let fleet = cluster.ask(async |client| client.refresh_view().await).await?.fleet;
+    let mut live = BTreeSet::new();
+    for volume in fleet.volumes() {
+        let numbers = cluster.ask(async move |client| client.call(&GetLive(volume)).await).await?;
+        live.extend(numbers.iter().map(|number| StripeId { volume, number }));
+    }
+    // A rebuild keeps for good whatever it can read, also what a failed upload has left on so few
+    // shards that the next fault loses it.
+    let is_rebuilt = cluster.ledger.was_restored_after(0.0);
+    let is_hopeless = |stripe| is_rebuilt && !cluster.truth.can_decode(stripe);
+    if !is_rebuilt {
+        let mut wanted = BTreeSet::new();
+        for id in kept.iter().map(|blob| blob.id()) {
+            let blob = cluster.ask(async move |client| client.find(id).await).await?;
+            wanted.extend(blob.stripes.iter().map(|it| it.stripe.id));
+        }
+        if let Some(stripe) = live.symmetric_difference(&wanted).next() {
+            return Err(format!(
+                "the ledger and the blobs that are kept differ in stripe {stripe}"
+            ));
+        }
+    }
+    for node in cluster.all(Role::Node).iter().filter(|node| !node.is_beyond_repair()) {
+        let (name, store) = (node.name(), node.store().ok_or("a node hasn't started")?);
+        let (held, due) = (slivers_in(&store), slivers_due(&fleet, &live, name));
+        let is_excused = |key: &Key| due.contains(key) && is_hopeless(key.stripe());
+        if let Some(key) = held.symmetric_difference(&due).find(|key| !is_excused(key)) {
+            let how = if held.contains(key) { "still has" } else { "lacks" };
+            return Err(format!("{name} {how} {key}"));
+        }
+    }
+    Ok(())
+}
+
+fn slivers_due(fleet: &Fleet, live: &BTreeSet<StripeId>, name: &str) -> BTreeSet<Key> {
+    let (node, mut due) = (fleet.find(name), BTreeSet::new());
+    for &stripe in live {
+        let seats = (0..).map(Shard).zip(fleet.seats(stripe.volume));
+        for (shard, _) in seats.filter(|(_, seat)| Some(seat.holder) == node) {
+            due.extend(Axis::BOTH.map(|axis| Key::new(stripe, shard, axis)));
+        }
+    }
+    due
+}

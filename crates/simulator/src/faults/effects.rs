@@ -1,0 +1,219 @@
+//! What each kind of fault does to a machine.
+
+use std::{rc::Rc, time::Duration};
+
+use protocol::to_node::Scrub;
+use rand::{random, random_range, seq::IndexedRandom};
+use store::memory::MemoryDisk;
+use testkit::{
+    fault::{Kind, Role},
+    history::Event,
+};
+use tokio::time::{sleep, timeout};
+use wire::Network;
+
+use super::{Faults, Term};
+use crate::{
+    scenario::one_of,
+    server::{Server, address_of, secrets},
+    world::{Cut, Route, now},
+};
+
+/// Whether it can take slivers off a disk.
+pub fn destroys(kind: Kind) -> bool {
+    matches!(kind, Kind::Wipe | Kind::Rollback | Kind::Rot)
+}
+
+/// A disk has one of these at a time.
+pub fn needs_disk(kind: Kind) -> bool {
+    destroys(kind) || matches!(kind, Kind::FullDisk | Kind::NoWrites | Kind::NoReads)
+}
+
+/// Half of all crashes wait to strike inside a commit: between two steps of a node's disk, or
+/// between two of a coordinator's messages to the ledger.
+pub async fn aim(victim: &Server, kind: Kind) {
+    let is_crash = matches!(kind, Kind::Kill | Kind::PowerCut | Kind::Restart);
+    let Some(process) = victim.process().filter(|_| is_crash && random()) else { return };
+    match victim.role() {
+        Role::Node => {
+            let mut disk = victim.machine.disk.state();
+            disk.halt_at = Some(disk.steps + random_range(0..6));
+        }
+        Role::Coordinator => {
+            victim.machine.condition().ledger_messages_left = Some(random_range(0..12));
+        }
+        Role::Gateway => return,
+    }
+    timeout(Duration::from_millis(500), process.died()).await.ok();
+}
+
+impl Faults {
+    /// Returns once the fault has been healed.
+    pub(super) async fn inflict(&self, victim: &Rc<Server>, kind: Kind, mut term: Term) {
+        let (machine, name) = (&victim.machine, String::from(victim.name()));
+        match kind {
+            Kind::Kill | Kind::Overstay => self.keep_down(victim, term.over()).await,
+            Kind::Restart => self.keep_down(victim, sleep(Duration::from_millis(20))).await,
+            Kind::PowerCut => {
+                // Unlike a process that dies, it tells none of its peers.
+                let silence = self.cut(move |route| route.from == name || route.to == name);
+                let outage = async {
+                    machine.disk.state().cut_power();
+                    term.over().await;
+                    drop(silence);
+                };
+                self.keep_down(victim, outage).await;
+            }
+            Kind::CrashLoop => {
+                let over = term.over();
+                tokio::pin!(over);
+                let mut is_over = false;
+                while !is_over {
+                    let down = timeout(Duration::from_millis(random_range(100..900)), &mut over);
+                    is_over = self.keep_down(victim, down).await.is_ok();
+                    sleep(Duration::from_millis(random_range(0..300))).await;
+                }
+            }
+            Kind::Freeze | Kind::Stale => {
+                if kind == Kind::Stale {
+                    // Longer than a session may be silent.
+                    term.time += 7 * self.cluster.scenario.settings.dead_after;
+                }
+                machine.freeze();
+                term.over().await;
+                machine.thaw();
+            }
+            Kind::Wipe => self.swap_disk(victim, None, term).await,
+            Kind::Rollback => {
+                let old = self.snapshots.borrow_mut().remove(&name);
+                self.swap_disk(victim, old, term).await;
+            }
+            Kind::Rot => self.rot(victim, term).await,
+            Kind::SlowDisk => {
+                match one_of(&[30, 300, 2000, 0]) {
+                    0 => machine.condition().disk_hangs = true,
+                    most => machine.condition().disk_slowness = Duration::from_millis(most),
+                }
+                machine.disk.state().is_cold = true;
+                term.over().await;
+                machine.disk.state().is_cold = false;
+                let mut condition = machine.condition();
+                (condition.disk_hangs, condition.disk_slowness) = (false, Duration::ZERO);
+            }
+            Kind::FullDisk => {
+                let used = machine.disk.state().blocks_used();
+                machine.disk.state().room = used + random_range(0..8);
+                term.over().await;
+                machine.disk.state().room = usize::MAX;
+            }
+            Kind::NoWrites => {
+                machine.disk.state().fails_writes = true;
+                term.over().await;
+                machine.disk.state().fails_writes = false;
+            }
+            Kind::NoReads => {
+                machine.disk.state().fails_reads = true;
+                term.over().await;
+                machine.disk.state().fails_reads = false;
+            }
+            Kind::Clock => {
+                let error = one_of(&[3, 3600, 100_000_000]);
+                machine.condition().clock_error = random_range(-error..=error);
+                term.over().await;
+                machine.condition().clock_error = 0;
+            }
+            Kind::Partition | Kind::OneWay | Kind::Uncallable | Kind::Split | Kind::BadLink => {
+                self.partition(victim, kind, term).await;
+            }
+        }
+    }
+
+    async fn partition(&self, victim: &Server, kind: Kind, term: Term) {
+        let (name, outward) = (String::from(victim.name()), random::<bool>());
+        let names = |servers: Vec<Rc<Server>>| {
+            Vec::from_iter(servers.iter().map(|it| it.name().to_string()))
+        };
+        let one_node = one_of(&names(self.cluster.all(Role::Node)));
+        let mut some = names(self.cluster.servers());
+        some.retain(|_| random());
+        let is_partial = matches!(kind, Kind::Partition | Kind::OneWay) && random();
+        // A few nodes that no coordinator hears can't be told from crashed ones, so the judge must know.
+        let mut also_struck = self.cluster.all(Role::Node);
+        also_struck.retain(|node| {
+            is_partial
+                && victim.role() == Role::Coordinator
+                && some.iter().any(|it| it == node.name())
+        });
+        let is_peer = move |other: &str| match kind {
+            Kind::BadLink => other == one_node,
+            Kind::Split => other.starts_with('n') && other != one_node,
+            _ => !is_partial || some.iter().any(|it| it == other),
+        };
+        let _cut = self.cut(move |route| {
+            let sent = route.from == name && is_peer(route.to);
+            let received = route.to == name && is_peer(route.from);
+            match kind {
+                Kind::Uncallable => route.server == name,
+                Kind::OneWay if outward => sent,
+                Kind::OneWay => received,
+                _ => sent || received,
+            }
+        });
+        let (at, role, kind) = (now(), Role::Node, Kind::BadLink);
+        term.over().await;
+        for name in names(also_struck) {
+            self.cluster.record(Event::Fault { at, name: name.clone(), role, kind });
+            self.cluster.record(Event::Healed { at: now(), name, kind });
+        }
+    }
+
+    fn cut(&self, blocks: impl Fn(&Route) -> bool + Send + 'static) -> Cut {
+        self.cluster.world.network.cut(blocks)
+    }
+
+    async fn keep_down<T>(&self, victim: &Rc<Server>, meanwhile: impl Future<Output = T>) -> T {
+        victim.stop();
+        let done = meanwhile.await;
+        victim.start(&self.cluster);
+        done
+    }
+
+    /// For an old copy, or with `None` for an empty disk.
+    async fn swap_disk(&self, node: &Rc<Server>, disk: Option<MemoryDisk>, term: Term) {
+        let swap = async {
+            self.cluster.truth.note_destroyed(&self.cluster, node);
+            node.replace_disk(disk.unwrap_or_else(|| MemoryDisk::new(random())));
+            term.over().await;
+        };
+        self.keep_down(node, swap).await;
+    }
+
+    /// It ends with a scrub, since rot that nobody has found would go on counting against f.
+    async fn rot(&self, node: &Server, term: Term) {
+        self.cluster.truth.check_disks(&self.cluster);
+        node.note_damaged();
+        let extents = node.machine.disk.state().extents();
+        let extents = extents.iter().filter(|(_, bytes)| !bytes.is_empty());
+        let extents: Vec<_> = extents.filter(|(file, _)| !file.starts_with("identity")).collect();
+        for (file, bytes) in extents.sample(&mut rand::rng(), one_of(&[1, 5, 50])) {
+            let (offset, bit) = (random_range(bytes.clone()), 1 << random_range(0..8));
+            node.machine.disk.state().rot(file, offset, bit);
+        }
+        term.over().await;
+        let scrubs = async {
+            while self.cluster.server(node.name()).is_some() && self.scrub(node).await.is_err() {
+                sleep(Duration::from_millis(500)).await;
+            }
+        };
+        term.healed.run_until_cancelled(scrubs).await;
+    }
+
+    async fn scrub(&self, node: &Server) -> Result<(), String> {
+        let address = address_of(node.name());
+        let scrub = async move |_| {
+            let scrubbed = Network::new(&secrets()).peer(&address).call(&Scrub).await;
+            scrubbed.map_err(|why| client::Error::Invalid(why.to_string()))
+        };
+        self.cluster.ask(scrub).await
+    }
+}

@@ -1,0 +1,141 @@
+//! The shipped nodes, coordinators, ledger and client in one process, on one thread, in virtual
+//! time. A seed decides everything, so a failure can be replayed. See `docs/simulation.md`.
+//!
+//! | module | its part |
+//! | --- | --- |
+//! | [`world`] | machines, the network, the clock and entropy |
+//! | [`cluster`], [`server`], [`database`] | the processes that run on those |
+//! | [`scenario`], [`cases`] | what a seed draws |
+//! | [`workload`], [`operator`], [`faults`] | what is done to the cluster |
+//! | [`monitor`], [`truth`], [`ending`] | what is seen of it, and the checks that only a simulator can make |
+//! | [`run`], [`batch`], [`report`] | one seed, many, and how each ended |
+
+mod batch;
+mod cases;
+mod cluster;
+mod database;
+mod ending;
+mod faults;
+mod monitor;
+mod operator;
+mod report;
+mod run;
+mod scenario;
+mod server;
+mod truth;
+mod workload;
+mod world;
+
+use std::{num::NonZero, ops::Range, process::ExitCode, thread, time::Duration};
+
+use clap::{Parser, ValueEnum};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+use tracing_subscriber::{EnvFilter, fmt::format::Writer};
+
+use crate::{cases::Case, scenario::Scenario, world::trace};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Real time in which virtual time must move. A loop that never waits would stop it for good.
+const HUNG_AFTER: Duration = Duration::from_secs(30);
+
+/// Run a whole cluster in virtual time, with faults, and check every promise
+#[derive(Parser)]
+#[command(name = "scripts/simulate")]
+struct Options {
+    /// One seed to replay, or FROM..TO, which leaves out TO
+    #[arg(value_parser = parse_seeds)]
+    seeds: Seeds,
+    /// Print the processes' logs, such as `--log` or `--log info,simulator=debug,node=debug`
+    #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "info")]
+    log: Option<String>,
+    /// How many seeds to run at once [default: one for each core]
+    #[arg(long)]
+    jobs: Option<NonZero<usize>>,
+    /// Begin no more seeds once one has failed
+    #[arg(long)]
+    until_failure: bool,
+    /// Narrow the scenario to one that has shown a bug
+    #[arg(long, conflicts_with = "weeks")]
+    case: Option<Case>,
+    /// In place of a drawn scenario, this many of the archive's weekly changes
+    #[arg(long)]
+    weeks: Option<u64>,
+    /// The archive's nodes
+    #[arg(long, default_value = "2000", requires = "weeks")]
+    nodes: usize,
+    /// As one of many seeds: keep to one core, and print only how it ended, as JSON
+    #[arg(long, hide = true)]
+    job: bool,
+}
+
+#[derive(Clone)]
+enum Seeds {
+    One(u64),
+    Many(Range<u64>),
+}
+
+fn parse_seeds(text: &str) -> Result<Seeds, std::num::ParseIntError> {
+    match text.split_once("..") {
+        Some((from, to)) => Ok(Seeds::Many(from.parse()?..to.parse()?)),
+        None => text.parse().map(Seeds::One),
+    }
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    match options.seeds.clone() {
+        Seeds::One(seed) => simulate(seed, options),
+        Seeds::Many(seeds) => {
+            let Options { jobs, until_failure, case, weeks, nodes, .. } = options;
+            let jobs = jobs.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+            let archive =
+                weeks.map(|weeks| [format!("--weeks={weeks}"), format!("--nodes={nodes}")]);
+            let case = case
+                .and_then(|case| case.to_possible_value())
+                .map(|it| format!("--case={}", it.get_name()));
+            batch::run(
+                seeds,
+                jobs,
+                until_failure,
+                &Vec::from_iter(archive.into_iter().flatten().chain(case)),
+            )
+        }
+    }
+}
+
+/// The simulation and SQLite's threads take turns, and waking another core costs more than a turn.
+fn keep_to_one_core() {
+    let mut core = CpuSet::new();
+    core.set(sched_getcpu());
+    sched_setaffinity(None, &core).ok();
+}
+
+fn simulate(seed: u64, Options { log, case, weeks, nodes, job, .. }: Options) -> ! {
+    if let Some(filter) = log {
+        let clock: fn(&mut Writer) -> _ = |to| {
+            let host = host::simulated();
+            write!(to, "{:8.3} {:7}", world::now(), host.as_ref().map_or("", |host| host.name()))
+        };
+        let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
+        log.with_timer(clock).with_ansi(false).init();
+    }
+    if job {
+        keep_to_one_core();
+    }
+    report::begin(seed, job);
+    let draw = move || match (weeks, case) {
+        (Some(weeks), _) => Scenario::archive(nodes, weeks),
+        (None, Some(case)) => case.narrow(Scenario::draw()),
+        (None, None) => Scenario::draw(),
+    };
+    thread::spawn(move || report::end(world::run(seed, async || run::run(draw()).await)));
+    loop {
+        let before = trace::last_step();
+        thread::sleep(HUNG_AFTER);
+        if trace::last_step() == before {
+            report::fail("time passes", "something loops without waiting, or is deadlocked".into());
+        }
+    }
+}

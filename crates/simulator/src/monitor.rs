@@ -1,0 +1,194 @@
+//! Watches the cluster throughout a run: samples `status`, has the disks looked at, and records
+//! when the faults go beyond what the promises about time allow for.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
+
+use protocol::{
+    fleet::Fleet,
+    report::{NodeState, NodeStatus, Status},
+    to_coordinator::GetStatus,
+};
+use testkit::{
+    fault::Role,
+    history::{self, Conditions, Event, Moment, Sample},
+};
+use tokio::time::sleep;
+
+use crate::{
+    cluster::Cluster,
+    faults::{RECOVERY, failed_shards},
+    report,
+    world::now,
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const SAMPLE_EVERY: Duration = Duration::from_millis(200);
+
+pub struct Monitor {
+    cluster: Rc<Cluster>,
+    /// With the time at which it was asked for.
+    latest: RefCell<Option<(Moment, Rc<Status>)>>,
+    /// As the history last showed each.
+    nodes: RefCell<BTreeMap<String, history::Node>>,
+    /// The conditions that have held since this moment.
+    period: Cell<(Moment, Option<Conditions>)>,
+    blind_until: Cell<Moment>,
+    /// Whether any process has had a fault in this epoch.
+    had_faults: Cell<bool>,
+    epochs: Cell<u64>,
+}
+
+impl Monitor {
+    pub fn new(cluster: &Rc<Cluster>) -> Rc<Monitor> {
+        let (latest, nodes, period, blind_until, had_faults, epochs) = Default::default();
+        let cluster = cluster.clone();
+        Rc::new(Monitor { cluster, latest, nodes, period, blind_until, had_faults, epochs })
+    }
+
+    pub async fn run(self: Rc<Self>) {
+        tokio::join!(self.keep_looking(), self.keep_sampling());
+    }
+
+    /// The changes that have begun.
+    pub fn epochs(&self) -> u64 {
+        self.epochs.get()
+    }
+
+    /// The newest status, if it was asked for after this moment.
+    pub fn status_after(&self, moment: Moment) -> Option<Rc<Status>> {
+        self.latest.borrow().clone().filter(|(asked, _)| *asked >= moment).map(|(_, it)| it)
+    }
+
+    /// Records the period that is still open.
+    pub fn finish(&self) {
+        self.enter(None);
+    }
+
+    async fn keep_looking(&self) {
+        let cluster = &*self.cluster;
+        loop {
+            cluster.truth.check_disks(cluster);
+            let (servers, since) = (cluster.servers(), now() - LOOK_EVERY.as_secs_f64());
+            let impaired = || servers.iter().filter(|it| it.was_impaired_after(since));
+            if cluster.ledger.was_away_after(since)
+                || impaired().any(|it| it.role() == Role::Coordinator)
+            {
+                self.blind_until.set(now());
+            }
+            if impaired().next().is_some() {
+                self.had_faults.set(true);
+            }
+            self.enter(self.conditions());
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    fn conditions(&self) -> Option<Conditions> {
+        let cluster = &*self.cluster;
+        let is_beyond_f = failed_shards(cluster, |_| false) > cluster.scenario.code.tolerance();
+        let lately = now() - RECOVERY;
+        let has_no_coordinator =
+            cluster.all(Role::Coordinator).iter().all(|it| it.was_impaired_after(lately));
+        if is_beyond_f || has_no_coordinator || cluster.ledger.was_away_after(lately) {
+            Some(Conditions::Degraded)
+        } else {
+            None
+        }
+    }
+
+    fn enter(&self, next: Option<Conditions>) {
+        let (from, current) = self.period.get();
+        if current != next {
+            if let Some(conditions) = current {
+                self.cluster.record(Event::Period { from, to: now(), conditions });
+            }
+            self.period.set((now() - LOOK_EVERY.as_secs_f64(), next));
+        }
+    }
+
+    async fn keep_sampling(&self) {
+        loop {
+            let asked = now();
+            let status = self.cluster.ask(async |client| client.call(&GetStatus).await).await;
+            // A restored ledger that nobody has shown up yet tells of the past.
+            if let Some(status) = status.ok().filter(|_| !self.cluster.ledger.is_restored()) {
+                self.take_in(asked, status);
+            }
+            sleep(SAMPLE_EVERY).await;
+        }
+    }
+
+    fn take_in(&self, asked: Moment, status: Status) {
+        let cluster = &*self.cluster;
+        // The console hears of a switch within moments, and the next sample will do.
+        let Some(fleet) = cluster.fleet().filter(|fleet| fleet.epoch == status.epoch) else {
+            return;
+        };
+        cluster.record(Event::Status(self.sample(asked, &status, &fleet)));
+        cluster.truth.check_disks(cluster);
+        cluster.truth.check_margin(cluster, &status, asked, self.blind_until.get());
+        for retired in status.nodes.iter().filter(|node| node.state == NodeState::Retired) {
+            if let Some(node) = cluster.server(&retired.name) {
+                cluster.truth.check_retired(cluster, &node);
+                cluster.unplug(&node);
+            }
+        }
+        let epoch = status.epoch;
+        let before = self.latest.replace(Some((asked, Rc::new(status))));
+        // A rebuild skips many numbers, so this counts the changes that it sees.
+        if before.is_some_and(|(_, before)| before.epoch != epoch) {
+            self.epochs.set(self.epochs.get() + 1);
+            report::count(|counts| {
+                counts.epochs += 1;
+                counts.epochs_with_faults += u64::from(self.had_faults.take());
+            });
+        }
+    }
+
+    fn sample(&self, asked: Moment, status: &Status, fleet: &Fleet) -> Sample {
+        let mut known = self.nodes.borrow_mut();
+        let members = fleet.members.iter().zip(fleet.shares());
+        let holders: BTreeSet<_> =
+            members.filter(|(_, share)| share.held > 0).map(|(it, _)| &it.profile.name).collect();
+        let mut nodes: Vec<_> =
+            status.nodes.iter().map(|it| describe(it, holders.contains(&it.name))).collect();
+        // A rebuilt ledger has forgotten some.
+        let listed: BTreeSet<_> = status.nodes.iter().map(|it| &it.name).collect();
+        let forgotten = known.values().filter(|it| !listed.contains(&it.name));
+        nodes.extend(forgotten.map(|it| history::Node {
+            shards: 0,
+            unready_slices: 0,
+            is_holder: Some(false),
+            ..it.clone()
+        }));
+        nodes.retain(|node| known.get(&node.name) != Some(node));
+        known.extend(nodes.iter().map(|node| (node.name.clone(), node.clone())));
+        Sample {
+            asked,
+            answered: now(),
+            epoch: status.epoch.0.into(),
+            changing: status.changing,
+            bound_seconds: status.change.as_ref().map(|change| change.bound_seconds),
+            margin_shards: status.margin_shards,
+            nodes_can_fail: status.nodes_can_fail,
+            nodes,
+        }
+    }
+}
+
+fn describe(node: &NodeStatus, is_holder: bool) -> history::Node {
+    let state = serde_json::to_value(node.state).and_then(serde_json::from_value);
+    history::Node {
+        name: node.name.clone(),
+        state: state.expect("the history knows each state"),
+        shards: node.shards,
+        unready_slices: node.unready_slices,
+        leaving: node.leaving,
+        is_holder: Some(is_holder),
+    }
+}

@@ -1,0 +1,268 @@
+//! A machine with its role, and a supervisor that starts its process again whenever that ends.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Result;
+use client::Client;
+use coordinator::Coordinator;
+use node::Node;
+use parking_lot::Mutex;
+use protocol::{Secret, Secrets};
+use store::{Store, memory::MemoryDisk};
+use testkit::{
+    fault::{Kind, Role},
+    history::{Event, Moment},
+};
+use tokio::{task::spawn_local, time::sleep};
+use tokio_util::sync::CancellationToken;
+use wire::Network;
+
+use crate::{
+    cluster::Cluster,
+    scenario::Scenario,
+    world::{Machine, Process, now},
+};
+
+/// After a process has ended by itself.
+const RESTART_AFTER: Duration = Duration::from_millis(500);
+
+const GATEWAY_MEMORY: usize = 256 << 20;
+
+pub fn secrets() -> Secrets {
+    Secret([1; 32]).into()
+}
+
+pub fn address_of(name: &str) -> String {
+    format!("{name}:1")
+}
+
+#[derive(Clone)]
+pub enum Program {
+    Node {
+        domain: String,
+        capacity: u64,
+    },
+    Coordinator,
+    /// The client library, which is all of a gateway but HTTP.
+    Gateway,
+}
+
+pub struct Server {
+    pub machine: Arc<Machine>,
+    program: Program,
+    process: RefCell<Option<Arc<Process>>>,
+    /// Set by each process, once it has opened them.
+    handles: Arc<Mutex<Handles>>,
+    /// It runs while each stop has had its start.
+    stops: Cell<usize>,
+    faults: RefCell<BTreeMap<Kind, Fault>>,
+    restarted_at: Cell<Moment>,
+    healed_at: Cell<Moment>,
+    /// Its disk may have lost bytes, so its store may lose slivers at any later time.
+    damaged: Cell<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Disabled {
+    pub since: Moment,
+    pub noticed_by: Moment,
+}
+
+struct Fault {
+    since: Moment,
+    for_good: bool,
+}
+
+#[derive(Default)]
+struct Handles {
+    store: Option<Store>,
+    client: Option<Arc<Client>>,
+}
+
+impl Server {
+    /// It has yet to be started.
+    pub fn new(machine: Arc<Machine>, program: Program) -> Rc<Server> {
+        let (process, handles, faults, restarted_at, damaged) = Default::default();
+        let (stops, healed_at) = (Cell::new(1), Cell::new(Moment::NEG_INFINITY));
+        Rc::new(Server {
+            machine,
+            program,
+            process,
+            handles,
+            stops,
+            faults,
+            restarted_at,
+            healed_at,
+            damaged,
+        })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.machine.name
+    }
+
+    pub fn role(&self) -> Role {
+        match self.program {
+            Program::Node { .. } => Role::Node,
+            Program::Coordinator => Role::Coordinator,
+            Program::Gateway => Role::Gateway,
+        }
+    }
+
+    pub fn process(&self) -> Option<Arc<Process>> {
+        self.process.borrow().clone()
+    }
+
+    /// That of the last process, which still shows what was durable when that ended.
+    pub fn store(&self) -> Option<Store> {
+        self.handles.lock().store.clone()
+    }
+
+    pub fn client(&self) -> Option<Arc<Client>> {
+        self.handles.lock().client.clone()
+    }
+
+    pub fn has_fault(&self, like: impl Fn(Kind) -> bool) -> bool {
+        self.faults.borrow().keys().copied().any(like)
+    }
+
+    /// By the fault that `status` should notice first.
+    pub fn disabled(&self, scenario: &Scenario) -> Option<Disabled> {
+        let faults = self.faults.borrow();
+        let disabling = faults.iter().filter(|(kind, _)| kind.disables());
+        let each = disabling.map(|(&kind, &Fault { since, .. })| {
+            // Probes and a node's own checks begin anew with each process, and after a silence.
+            let from = if kind.is_silent() || kind == Kind::CrashLoop {
+                since
+            } else {
+                since.max(self.restarted_at.get())
+            };
+            Disabled { since, noticed_by: from + scenario.time_to_notice(kind) }
+        });
+        each.min_by(|a, b| a.noticed_by.total_cmp(&b.noticed_by))
+    }
+
+    pub fn is_beyond_repair(&self) -> bool {
+        self.faults.borrow().values().any(|fault| fault.for_good)
+    }
+
+    /// Whether it has a fault that can get in its way, or has had one since this moment.
+    pub fn was_impaired_after(&self, moment: Moment) -> bool {
+        self.has_fault(|kind| kind != Kind::Clock) || self.healed_at.get() > moment
+    }
+
+    pub fn note_fault(&self, kind: Kind, for_good: bool) {
+        self.faults.borrow_mut().insert(kind, Fault { since: now(), for_good });
+    }
+
+    pub fn note_healed(&self, kind: Kind) {
+        self.faults.borrow_mut().remove(&kind);
+        if kind.restarts() || kind.is_silent() {
+            self.restarted_at.set(now());
+        }
+        if kind != Kind::Clock {
+            self.healed_at.set(now());
+        }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged.get()
+    }
+
+    pub fn note_damaged(&self) {
+        self.damaged.set(true);
+    }
+
+    /// It must have been stopped.
+    pub fn replace_disk(&self, disk: MemoryDisk) {
+        self.handles.lock().store = None;
+        disk.state().cut_power();
+        std::mem::swap(&mut *self.machine.disk.state(), &mut disk.state());
+    }
+
+    /// Kills the process, and keeps it from being started again.
+    pub fn stop(&self) {
+        self.stops.set(self.stops.get() + 1);
+        self.handles.lock().client = None;
+        if let Some(process) = self.process.take() {
+            process.kill();
+        }
+    }
+
+    pub fn start(self: &Rc<Self>, cluster: &Rc<Cluster>) {
+        self.stops.set(self.stops.get() - 1);
+        self.launch(cluster);
+    }
+
+    fn launch(self: &Rc<Self>, cluster: &Rc<Cluster>) {
+        if self.stops.get() > 0 || self.process.borrow().is_some() {
+            return;
+        }
+        let process = self.machine.start_process();
+        let main = process.spawn(self.main(cluster, process.clone()));
+        self.process.replace(Some(process));
+        let (this, cluster) = (self.clone(), cluster.clone());
+        spawn_local(async move {
+            // If it was killed, then whoever did that sees to the rest.
+            let Ok(ended) = main.await else { return };
+            this.stop();
+            this.explain_exit(&cluster, ended);
+            sleep(RESTART_AFTER).await;
+            this.start(&cluster);
+        });
+    }
+
+    fn explain_exit(&self, cluster: &Cluster, ended: Result<()>) {
+        let how = ended.err().map_or("it stopped".into(), |error| format!("{error:#}"));
+        tracing::info!("{} has exited: {how}", self.name());
+        let disk_fails = |kind| matches!(kind, Kind::FullDisk | Kind::NoWrites | Kind::NoReads);
+        let excused = self.has_fault(disk_fails)
+            || self.machine.disk.state().is_halted()
+            || cluster.ledger.is_restored();
+        if !excused {
+            cluster.record(Event::Crashed { name: self.name().into(), how });
+        }
+    }
+
+    fn main(
+        &self,
+        cluster: &Cluster,
+        process: Arc<Process>,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let (program, machine, handles) =
+            (self.program.clone(), self.machine.clone(), self.handles.clone());
+        let (code, settings) = (cluster.scenario.code, cluster.scenario.settings);
+        let (ledger, coordinators) = (cluster.ledger.url(), cluster.coordinator_addresses());
+        async move {
+            let (name, address) = (machine.name.clone(), address_of(&machine.name));
+            let (network, never) = (Network::new(&secrets()), CancellationToken::new());
+            let listener = process.listen(&address);
+            match program {
+                Program::Node { domain, capacity } => {
+                    let (data_dir, capacity) = (name.clone().into(), Some(capacity));
+                    let config =
+                        node::Config { name, data_dir, address, domain, capacity, coordinators };
+                    let node = Node::open_on(machine.disk.clone(), config, &secrets(), network)?;
+                    handles.lock().store = Some(node.store().clone());
+                    node.run(listener, never).await
+                }
+                Program::Coordinator => {
+                    let config = coordinator::Config { ledger, code, settings };
+                    Coordinator::open(config, &secrets(), network).await?.run(listener, never).await
+                }
+                Program::Gateway => {
+                    let client = Client::new(network, &coordinators, GATEWAY_MEMORY);
+                    handles.lock().client = Some(client.clone());
+                    client.run().await;
+                    Ok(())
+                }
+            }
+        }
+    }
+}

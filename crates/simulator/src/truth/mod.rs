@@ -1,0 +1,104 @@
+//! What is really on the disks, and the checks that only a simulator can make with that.
+//!
+//! The code hides small losses: a blob reads back though a shard of it has been deleted by mistake.
+//! So these look at every sliver of the blobs that editors are sure to be keeping.
+
+mod copies;
+mod margin;
+
+use std::{cell::RefCell, collections::BTreeMap};
+
+use protocol::{
+    Axis, Certificate, CertifiedStripe, Code, ContentId, Shard, StripeId, report::Status,
+};
+use testkit::history::Moment;
+
+pub use self::copies::{Key, slivers_in};
+use self::{copies::Copies, margin::Margin};
+use crate::{cluster::Cluster, report::fail, scenario::Scenario, server::Server};
+
+pub struct Truth {
+    code: Code,
+    copies: RefCell<Copies>,
+    margin: RefCell<Margin>,
+    watched: RefCell<BTreeMap<ContentId, Vec<CertifiedStripe>>>,
+}
+
+impl Truth {
+    pub fn new(scenario: &Scenario) -> Truth {
+        let margin = RefCell::new(Margin::new(scenario));
+        Truth {
+            code: scenario.code,
+            margin,
+            copies: RefCell::default(),
+            watched: RefCell::default(),
+        }
+    }
+
+    /// From now on none of this blob's stripes may be deleted.
+    pub fn watch(&self, certificate: &Certificate) {
+        self.watched.borrow_mut().insert(certificate.id, certificate.stripes.clone());
+    }
+
+    /// An editor is about to do something that may rightly drop its stripes.
+    pub fn unwatch(&self, blob: ContentId) {
+        self.watched.borrow_mut().remove(&blob);
+    }
+
+    /// Looks at every disk that has changed.
+    pub fn check_disks(&self, cluster: &Cluster) {
+        if self.copies.borrow_mut().update(cluster) {
+            self.require_copies("the last copy of a certified shard is never deleted");
+        }
+    }
+
+    /// To be called before a fault replaces all that is on a node's disk.
+    pub fn note_destroyed(&self, cluster: &Cluster, node: &Server) {
+        self.check_disks(cluster);
+        self.copies.borrow_mut().remove(node.name(), true);
+    }
+
+    /// To be called before a node that `status` calls retired is carried away.
+    pub fn check_retired(&self, cluster: &Cluster, node: &Server) {
+        self.check_disks(cluster);
+        self.copies.borrow_mut().remove(node.name(), false);
+        self.require_copies("a retired node is not needed");
+    }
+
+    /// `blind_until` is the last moment at which a coordinator or the ledger had a fault.
+    pub fn check_margin(
+        &self,
+        cluster: &Cluster,
+        status: &Status,
+        asked: Moment,
+        blind_until: Moment,
+    ) {
+        let watched = self.watched.borrow();
+        let stripes = watched.values().flatten().map(|it| it.stripe.id);
+        let mut margin = self.margin.borrow_mut();
+        margin.update(cluster, &self.copies.borrow(), stripes);
+        if let Err(how) = margin.check(status.margin_shards, asked, blind_until) {
+            fail("status claims no more margin than the disks have", how);
+        }
+    }
+
+    /// Whether n − 2f of a stripe's primary slivers are left, on any disks.
+    pub fn can_decode(&self, stripe: StripeId) -> bool {
+        let (copies, shards) = (self.copies.borrow(), (0..self.code.shards() as u16).map(Shard));
+        let keys = shards.map(|shard| Key::new(stripe, shard, Axis::Primary));
+        keys.filter(|key| !copies.holders(*key).is_empty()).count() >= self.code.rows()
+    }
+
+    /// Each shard that a certificate names has both its slivers somewhere, unless a fault took them.
+    fn require_copies(&self, check: &str) {
+        let copies = self.copies.borrow();
+        for (blob, stripes) in self.watched.borrow().iter() {
+            for CertifiedStripe { stripe, shards, .. } in stripes {
+                let keys = |shard| Axis::BOTH.map(|axis| Key::new(stripe.id, shard, axis));
+                if let Some(key) = shards.iter().flat_map(keys).find(|key| copies.is_lost(*key)) {
+                    fail(check, format!("no disk has {key} of blob {blob}"));
+                }
+            }
+        }
+    }
+}

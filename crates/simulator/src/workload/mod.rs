@@ -1,0 +1,90 @@
+//! Editors, who upload, read, delete and revive blobs while the faults go on.
+
+mod blob;
+mod calls;
+
+use std::{cell::RefCell, rc::Rc};
+
+use rand::{random_range, seq::IndexedRandom};
+use testkit::history::{Effort, Manner};
+use tokio::time::sleep;
+use tokio_util::task::TaskTracker;
+
+pub use self::blob::Blob;
+use crate::{cluster::Cluster, scenario::one_of, world::seconds};
+
+/// Requests are due whether or not others have been answered, but no more than this many wait.
+const EDITORS: usize = 8;
+
+/// So many blobs are saved first and never released, to go through every change.
+const MASTERS: usize = 2;
+
+/// Blobs that have been released are asked for while they are among this many of the newest.
+const RECENT: usize = 8;
+
+pub struct Workload {
+    cluster: Rc<Cluster>,
+    blobs: RefCell<Vec<Rc<Blob>>>,
+    editors: TaskTracker,
+}
+
+impl Workload {
+    pub async fn begin(cluster: &Rc<Cluster>) -> Rc<Workload> {
+        let (blobs, editors) = Default::default();
+        let workload = Rc::new(Workload { cluster: cluster.clone(), blobs, editors });
+        for _ in 0..MASTERS {
+            workload.new_blob(false).upload(Manner::Plain).await;
+        }
+        workload
+    }
+
+    /// Makes requests until it is dropped.
+    pub async fn run(self: &Rc<Self>) {
+        loop {
+            sleep(seconds(random_range(0.0..2.0) / self.cluster.scenario.load.requests_per_second))
+                .await;
+            if self.editors.len() < EDITORS {
+                self.editors.spawn_local(self.clone().edit());
+            }
+        }
+    }
+
+    /// Waits for the requests that are under way, and gives every blob that was ever sent.
+    pub async fn finish(&self) -> Vec<Rc<Blob>> {
+        self.editors.close();
+        self.editors.wait().await;
+        self.blobs.take()
+    }
+
+    async fn edit(self: Rc<Self>) {
+        let blobs = self.blobs.borrow().clone();
+        let is_mutable = |blob: &&Rc<Blob>| !blob.predates_rebuild();
+        let releasable: Vec<_> =
+            blobs[MASTERS..].iter().filter(is_mutable).filter(|it| it.is_kept()).collect();
+        let kept: Vec<_> = blobs.iter().filter(|it| it.is_kept() && !it.was_released()).collect();
+        let recent: Vec<_> = blobs.iter().rev().take(RECENT).filter(is_mutable).collect();
+        let pick = |among: &[&Rc<Blob>]| among.choose(&mut rand::rng()).map(|&blob| blob.clone());
+        let is_crowded = releasable.len() > self.cluster.scenario.load.blobs_kept;
+        let readable = pick(one_of(&[&kept, &kept, &recent]));
+
+        match (random_range(0..100), readable, pick(&recent), pick(&releasable)) {
+            (0..20, Some(blob), ..) => blob.read(Effort::Retried).await,
+            (20..35, Some(blob), ..) => blob.read_range().await,
+            (35..43, _, Some(blob), _) => blob.upload(Manner::Again).await,
+            (43..47, _, Some(blob), _) => blob.hold().await,
+            (47..60, .., Some(blob)) => blob.release().await,
+            (60.., .., Some(blob)) if is_crowded => blob.release().await,
+            (60..70, ..) => self.new_blob(true).upload_in_parts().await,
+            (70..74, ..) => self.new_blob(false).upload(Manner::Cut { chunked: true }).await,
+            (74..75, ..) => self.new_blob(false).upload(Manner::Misnamed).await,
+            (75..78, ..) => self.new_blob(false).upload(Manner::Slow).await,
+            _ => self.new_blob(false).upload(one_of(&[Manner::Plain, Manner::Named])).await,
+        }
+    }
+
+    fn new_blob(&self, in_parts: bool) -> Rc<Blob> {
+        let blob = Blob::draw(&self.cluster, in_parts);
+        self.blobs.borrow_mut().push(blob.clone());
+        blob
+    }
+}

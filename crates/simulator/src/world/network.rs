@@ -1,0 +1,240 @@
+//! TCP, as far as a program can tell: bytes arrive in order, late, or not until a cut has healed.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker, ready},
+    time::Duration,
+};
+
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf},
+    sync::mpsc,
+    time::{Instant, Sleep, sleep, sleep_until},
+};
+
+use super::{Latency, Machine, trace};
+
+/// How often a dial's first packet is sent again.
+const REDIAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Network {
+    latency: Latency,
+    state: Arc<Mutex<State>>,
+}
+
+type Blocks = Box<dyn Fn(&Route) -> bool + Send>;
+
+#[derive(Default)]
+struct State {
+    listeners: BTreeMap<String, Listener>,
+    cuts: BTreeMap<u64, Blocks>,
+    cuts_made: u64,
+    /// Readers whose next packet is held up by a cut.
+    held_up: Vec<Waker>,
+}
+
+#[derive(Clone)]
+struct Listener {
+    machine: Arc<Machine>,
+    callers: mpsc::UnboundedSender<Box<dyn host::Stream>>,
+}
+
+/// One direction of one connection, by the names of the machines.
+pub struct Route<'a> {
+    pub from: &'a str,
+    pub to: &'a str,
+    /// The one of the two that accepted the connection.
+    pub server: &'a str,
+}
+
+/// It heals when this is dropped.
+#[must_use]
+pub struct Cut(Network, u64);
+
+impl Network {
+    pub fn new(latency: Latency) -> Network {
+        Network { latency, state: Arc::default() }
+    }
+
+    /// Holds up the packets on these routes.
+    pub fn cut(&self, blocks: impl Fn(&Route) -> bool + Send + 'static) -> Cut {
+        let state = &mut *self.state.lock();
+        state.cuts_made += 1;
+        state.cuts.insert(state.cuts_made, Box::new(blocks));
+        Cut(self.clone(), state.cuts_made)
+    }
+
+    pub fn listen(&self, machine: &Arc<Machine>, address: &str) -> wire::Listener {
+        let (callers, accepted) = mpsc::unbounded_channel();
+        let listener = Listener { machine: machine.clone(), callers };
+        self.state.lock().listeners.insert(address.into(), listener);
+        wire::Listener::Simulated(accepted)
+    }
+
+    /// For a machine that is carried away. Dials to it are refused from now on.
+    pub fn forget(&self, address: &str) {
+        self.state.lock().listeners.remove(address);
+    }
+
+    pub async fn dial(
+        self,
+        caller: Arc<Machine>,
+        address: String,
+    ) -> io::Result<Box<dyn host::Stream>> {
+        let refused = io::ErrorKind::ConnectionRefused;
+        sleep(self.latency.draw() + self.latency.draw()).await;
+        let Listener { machine, callers } = loop {
+            let listener = self.state.lock().listeners.get(&address).cloned().ok_or(refused)?;
+            let (caller, server) = (&*caller.name, &*listener.machine.name);
+            let is_cut = |from, to| self.state.lock().is_cut(&Route { from, to, server });
+            if !is_cut(caller, server) && !is_cut(server, caller) {
+                break listener;
+            }
+            sleep(REDIAL).await;
+        };
+        let names = [caller.name.clone(), machine.name.clone()];
+        let connection = Arc::new(Connection { network: self, names, pipes: Default::default() });
+        let end = |side| {
+            let (connection, unread) = (connection.clone(), Bytes::new());
+            Box::new(End { connection, side, unread, timer: None }) as Box<dyn host::Stream>
+        };
+        callers.send(end(SERVER)).map_err(|_| refused)?;
+        Ok(end(1 - SERVER))
+    }
+}
+
+impl State {
+    fn is_cut(&self, route: &Route) -> bool {
+        self.cuts.values().any(|blocks| blocks(route))
+    }
+}
+
+impl Drop for Cut {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.cuts.remove(&self.1);
+        state.held_up.drain(..).for_each(Waker::wake);
+    }
+}
+
+const SERVER: usize = 1;
+
+/// Its arrays are by side. Each side reads its own pipe.
+struct Connection {
+    network: Network,
+    names: [String; 2],
+    pipes: [Mutex<Pipe>; 2],
+}
+
+#[derive(Default)]
+struct Pipe {
+    /// With the time at which each arrives. An empty one is the end of the stream.
+    packets: VecDeque<(Instant, Bytes)>,
+    reader: Option<Waker>,
+}
+
+struct End {
+    connection: Arc<Connection>,
+    side: usize,
+    /// The rest of the packet that arrived last.
+    unread: Bytes,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl End {
+    fn send(&self, bytes: Bytes) {
+        let delay = self.connection.network.latency.draw();
+        trace::note(bytes.len() as u64);
+        let mut pipe = self.connection.pipes[1 - self.side].lock();
+        pipe.packets.push_back((Instant::now() + delay, bytes));
+        pipe.reader.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn poll_packet(&mut self, cx: &mut Context) -> Poll<Bytes> {
+        let Connection { network, names, pipes } = &*self.connection;
+        let mut pipe = pipes[self.side].lock();
+        let Some((arrives, bytes)) = pipe.packets.front().cloned() else {
+            pipe.reader = Some(cx.waker().clone());
+            return Poll::Pending;
+        };
+        if arrives > Instant::now() {
+            let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(arrives)));
+            ready!(timer.as_mut().poll(cx));
+        }
+        self.timer = None;
+        let (from, to, server) = (&names[1 - self.side], &names[self.side], &names[SERVER]);
+        let mut network = network.state.lock();
+        if network.is_cut(&Route { from, to, server }) {
+            network.held_up.push(cx.waker().clone());
+            return Poll::Pending;
+        }
+        if !bytes.is_empty() {
+            pipe.packets.pop_front();
+        }
+        Poll::Ready(bytes)
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        self.send(Bytes::new());
+    }
+}
+
+impl host::Stream for End {}
+
+impl AsyncBufRead for End {
+    fn poll_fill_buf(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<&[u8]>> {
+        let this = self.get_mut();
+        if this.unread.is_empty() {
+            this.unread = ready!(this.poll_packet(cx));
+        }
+        Poll::Ready(Ok(&this.unread))
+    }
+
+    fn consume(mut self: Pin<&mut Self>, len: usize) {
+        self.unread.advance(len);
+        if self.unread.is_empty() {
+            // Or an idle connection would keep its last packet's memory.
+            self.unread = Bytes::new();
+        }
+    }
+}
+
+impl AsyncRead for End {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        to: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let bytes = ready!(self.as_mut().poll_fill_buf(cx))?;
+        let len = bytes.len().min(to.remaining());
+        to.put_slice(&bytes[..len]);
+        self.consume(len);
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// A write never waits: the buffers have no bound.
+impl AsyncWrite for End {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        if !bytes.is_empty() {
+            self.send(Bytes::copy_from_slice(bytes));
+        }
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}

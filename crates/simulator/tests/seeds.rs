@@ -1,0 +1,50 @@
+//! A fixed set of seeds, and that a seed can be replayed.
+//!
+//! Any change to the code changes what each seed does. If one fails, replay it with
+//! `scripts/simulate SEED --log` and fix what it shows. Don't choose other seeds.
+
+use std::process::Command;
+
+/// Gives what it printed, and fails if it did.
+fn simulate(arguments: &[&str]) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_simulator")).args(arguments).output().unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    let end = printed.floor_char_boundary(printed.len().saturating_sub(8000));
+    assert!(output.status.success(), "{arguments:?}: {}", &printed[end..]);
+    printed
+}
+
+fn trace_of(arguments: &[&str]) -> u64 {
+    let printed = simulate(arguments);
+    let hash = printed.lines().last().unwrap().strip_prefix("trace ").unwrap();
+    u64::from_str_radix(hash, 16).unwrap()
+}
+
+#[test]
+fn the_first_hundred_seeds_keep_every_promise() {
+    assert!(simulate(&["0..100"]).contains("100 seeds, 0 failed"));
+}
+
+#[test]
+fn a_small_archive_keeps_every_promise_through_its_weekly_changes() {
+    simulate(&["1", "--weeks", "8", "--nodes", "200"]);
+}
+
+#[test]
+fn a_seed_has_the_same_trace_twice_and_with_its_log_and_on_one_core() {
+    let traces = ["1", "2", "3"].map(|seed| {
+        let trace = trace_of(&[seed]);
+        assert_eq!(trace_of(&[seed]), trace);
+        assert_eq!(trace_of(&[seed, "--log", "debug"]), trace);
+        let on_one_core: serde_json::Value =
+            serde_json::from_str(&simulate(&[seed, "--job"])).unwrap();
+        assert_eq!(on_one_core["trace"], trace);
+        trace
+    });
+    assert!(traces[0] != traces[1] && traces[1] != traces[2]);
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_of_the_first_committee_waits_for_it() {
+    simulate(&["0..8", "--case", "instant-calls"]);
+}
