@@ -187,6 +187,8 @@ impl Scenario {
             Kind::Uncallable => dead_after * 4.0 / 3.0 + 3.0,
             // It takes four restarts, and a simulated loop needs up to 1.2 s for each.
             Kind::CrashLoop => dead_after.max(3.6) + 1.2,
+            // An idle disk is checked when it has gone untried for dead-after, a quarter of that late.
+            Kind::NoReads | Kind::NoWrites => dead_after * 1.25,
             _ => dead_after,
         }
     }

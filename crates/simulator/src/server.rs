@@ -132,10 +132,13 @@ impl Server {
         self.faults.borrow().keys().copied().any(like)
     }
 
-    /// By the fault that `status` should notice first.
-    pub fn disabled(&self, scenario: &Scenario) -> Option<Disabled> {
+    /// By the fault that `status` should notice first. A previous holder is only read from, so it
+    /// needs no disk that takes writes.
+    pub fn disabled(&self, scenario: &Scenario, is_holder: bool) -> Option<Disabled> {
         let faults = self.faults.borrow();
-        let disabling = faults.iter().filter(|(kind, _)| kind.disables());
+        let disabling = faults
+            .iter()
+            .filter(|(kind, _)| kind.disables() && (is_holder || **kind != Kind::NoWrites));
         let each = disabling.map(|(&kind, &Fault { since, .. })| {
             // Probes and a node's own checks begin anew with each process, and after a silence.
             let from = if kind.is_silent() || kind == Kind::CrashLoop {

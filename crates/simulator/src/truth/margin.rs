@@ -5,18 +5,13 @@
 //! after [`Scenario::time_to_notice`], and one with no copy after [`TIME_TO_MISS`]. Both begin anew
 //! when a coordinator or the ledger has a fault, and the second when the holder has one. Rot counts once the sliver has been read.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::collections::BTreeMap;
 
 use protocol::{Axis, Code, Shard, StripeId};
 use testkit::history::Moment;
 
 use super::copies::{Copies, Key};
-use crate::{
-    cluster::Cluster,
-    scenario::Scenario,
-    server::{Disabled, Server},
-    world::now,
-};
+use crate::{cluster::Cluster, scenario::Scenario, server::Disabled, world::now};
 
 /// In seconds. A node gives a gateway 3 s to deliver a sliver and itself 5 s to repair it, and
 /// then tells a coordinator.
@@ -62,17 +57,25 @@ impl Margin {
         copies: &Copies,
         stripes: impl Iterator<Item = StripeId>,
     ) {
+        let Some(fleet) = cluster.fleet() else { return };
         let mut before = std::mem::take(&mut self.missing);
         for stripe in stripes {
             let mut before = before.remove(&stripe).unwrap_or_default();
-            let absence = |shard| {
+            let absence = |shard: Shard| {
                 let holders = copies.holders(Key::new(stripe, shard, Axis::Primary)).iter();
-                let causes = holders.map(|node| cluster.server(node)?.disabled(&cluster.scenario));
+                let holder = fleet
+                    .seats(stripe.volume)
+                    .get(shard.index())
+                    .map(|seat| &*fleet.member(seat.holder).profile.name);
+                let causes = holders.map(|node| {
+                    cluster.server(node)?.disabled(&cluster.scenario, holder == Some(node))
+                });
                 let causes = causes.collect::<Option<Vec<_>>>()?.into_iter();
                 let cause = causes.max_by(|a, b| a.noticed_by.total_cmp(&b.noticed_by));
                 let is_disturbed = || {
                     cause.is_none()
-                        && holder_of(cluster, stripe, shard)
+                        && holder
+                            .and_then(|name| cluster.server(name))
                             .is_some_and(|it| it.was_impaired_after(now() - 0.5))
                 };
                 let same = before.remove(&shard).filter(|it| it.cause == cause && !is_disturbed());
@@ -93,10 +96,4 @@ impl Margin {
         }
         Ok(())
     }
-}
-
-fn holder_of(cluster: &Cluster, stripe: StripeId, shard: Shard) -> Option<Rc<Server>> {
-    let fleet = cluster.fleet()?;
-    let seat = fleet.seats(stripe.volume).get(shard.index())?;
-    cluster.server(&fleet.member(seat.holder).profile.name)
 }
