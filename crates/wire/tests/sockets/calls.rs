@@ -151,3 +151,19 @@ async fn an_impatient_caller_leaves_a_server_that_sits_on_its_call() {
         soon(either.call_impatiently(&Hold(()), Duration::from_secs(1))).await.unwrap();
     }
 }
+
+/// As in a rolling restart: each server is down when the call tries it, but never both at once.
+#[tokio::test]
+async fn a_call_goes_back_to_a_server_that_has_restarted_meanwhile() {
+    // Which one it tries first is drawn at random.
+    for _ in 0..12 {
+        let (first, second) = (Server::start().await.stop().await, Server::start().await);
+        let either = wire::AnyOf::new(&member(), &[first.clone(), second.address.clone()]);
+        let call = tokio::spawn(async move { either.call(&Hold(())).await });
+        until(|| second.entered() == 1).await;
+        let first = Server::at(&first, member()).await;
+        first.open_gate();
+        second.stop().await;
+        assert_eq!(soon(call).await.unwrap(), Ok(()));
+    }
+}
