@@ -5,15 +5,18 @@ use std::{num::NonZeroUsize, ops::RangeInclusive, path::PathBuf, sync::Arc, time
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use tokio::sync::watch;
+use testkit::{
+    history::{Event, Setup},
+    judge::Verdict,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    check::Verdict,
-    history::{Event, Recorder},
+    clients::{Clients, Workload, editors::Editors, read},
     latency::Latencies,
-    load::{Load, Workload},
-    operator::{Access, Operator},
+    operator::{Access, Operator, Status},
+    recorder::Recorder,
+    run::Watcher,
 };
 
 /// Often enough to place a change, and seldom enough to cost a large fleet nothing.
@@ -63,13 +66,17 @@ pub async fn run(args: Args) -> Result<()> {
         sizes: args.sizes.start().0..=args.sizes.end().0,
         landmarks: &[],
     };
-    let recorder = Arc::new(Recorder::new(args.history.as_deref())?);
-    let load = Load::new(&args.access, args.clients.get(), recorder.clone())?;
-    let operator = Operator::new(std::env::current_exe()?, args.access);
-    let clients = load.connect().await;
+    let recorder = args.history.as_deref().map(Recorder::to_file).transpose()?;
+    let recorder = Arc::new(recorder.unwrap_or_default());
+    let users = Arc::new(Clients::new(&args.access, args.clients.get(), recorder.clone())?);
+    let operator = Arc::new(Operator::new(std::env::current_exe()?, args.access));
+    let clients = users.connect().await;
     ensure!(clients > 0, "no gateway answers");
-    let latest = watch::Sender::new(operator.status().await?);
+    let Status { shards, tolerate, .. } = operator.status()?;
+    recorder.record(Event::Began(Setup { shards, tolerate, ..Setup::default() }));
+    let watcher = Watcher::start(operator.clone(), recorder.clone(), STATUS_EVERY);
 
+    let editors = Editors::new(users.clone());
     let stop = CancellationToken::new();
     let timer = async {
         _ = tokio::time::timeout(args.duration, tokio::signal::ctrl_c()).await;
@@ -77,17 +84,18 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let work = async {
         match args.closed_loop {
-            true => load.clone().closed_loop(workload, stop.clone()).await,
-            false => load.clone().open_loop(workload, stop.clone()).await,
+            true => editors.closed_loop(workload, stop.clone()).await,
+            false => editors.open_loop(workload, stop.clone()).await,
         }
     };
     tokio::select! {
         _ = async { tokio::join!(timer, work) } => {}
-        _ = operator.follow(STATUS_EVERY, &recorder, &latest) => {}
-        _ = load.stay_connected() => {}
+        _ = users.stay_connected() => {}
     }
+    drop(watcher);
     if args.history.is_some() {
-        load.audit(&operator).await?;
+        users.audit(users.kept().iter().map(read)).await;
+        users.verify_certificates(&operator)?;
         recorder.record(Event::Ended);
     }
 
@@ -101,6 +109,6 @@ pub async fn run(args: Args) -> Result<()> {
     } else {
         print!("seed {seed}, {clients} clients connected\n{latencies}{verdict}");
     }
-    ensure!(verdict.violations() == 0, "a promise was broken");
+    ensure!(verdict.broken().is_empty(), "a promise was broken");
     Ok(())
 }

@@ -4,24 +4,23 @@ use std::{
     num::NonZeroUsize,
     ops::RangeInclusive,
     path::{Path, PathBuf},
-    process::Stdio,
+    process::{Command, Stdio},
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
-use tokio::process::Command;
+use testkit::{fault::Kind, judge::Verdict};
 
 use crate::{
-    check::Verdict,
     conductor::{HISTORY, conduct},
-    faults, history,
+    faults,
     latency::Latencies,
-    programs,
-    schedule::Kind,
+    programs, recorder,
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -35,7 +34,7 @@ pub struct Args {
     /// How many drills run at once. Each takes about a core
     #[arg(long, default_value = "1")]
     parallel: NonZeroUsize,
-    /// Faults to do without. This changes what a seed means
+    /// Faults to do without, beside those that this machine can't provide. This changes what a seed means
     #[arg(long, value_delimiter = ',', value_name = "FAULT")]
     without: Vec<Kind>,
     /// An empty ledger for a single drill. The drill has its own network, so name a Unix socket
@@ -81,8 +80,7 @@ struct Outcome {
 }
 
 /// Prints the verdicts. Fails unless every promise was kept.
-#[tokio::main(worker_threads = 2)]
-pub async fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
     let json = args.json;
     if let Some(Subcommand::Check { history }) = &args.command {
         return check(history, args.max_stall, json);
@@ -90,20 +88,27 @@ pub async fn run(args: Args) -> Result<()> {
     let random = rand::random::<u32>().into();
     let seeds = args.seeds.clone().unwrap_or(random..=random);
     if args.inside {
-        return args.conduct(*seeds.start()).await;
+        return args.conduct(*seeds.start());
     }
     let alone = seeds.start() == seeds.end();
     ensure!(alone || args.ledger.is_none(), "drills can't share a ledger: give one seed");
     let mut probe = namespaces();
-    programs::run(probe.arg("true")).await.context("a drill needs namespaces of its own")?;
+    programs::run(probe.arg("true")).context("a drill needs namespaces of its own")?;
 
-    let outcomes = stream::iter(seeds).map(|seed| args.isolate(seed));
-    let outcomes = outcomes.buffer_unordered(args.parallel.get()).inspect_ok(|outcome| {
-        if !json {
-            outcome.print(alone);
+    args.without.extend(impossible_faults(&args.without));
+
+    let (seeds, outcomes) = (Mutex::new(seeds), Mutex::new(vec![]));
+    let next_seed = || seeds.lock().next();
+    let drill_in_turn = || {
+        while let Some(seed) = next_seed() {
+            let outcome = args.isolate(seed);
+            let mut outcomes = outcomes.lock();
+            outcome.iter().filter(|_| !json).for_each(|outcome| outcome.print(alone));
+            outcomes.push(outcome);
         }
-    });
-    let outcomes: Vec<_> = outcomes.try_collect().await?;
+    };
+    thread::scope(|scope| (0..args.parallel.get()).for_each(|_| _ = scope.spawn(drill_in_turn)));
+    let outcomes: Vec<_> = outcomes.into_inner().into_iter().collect::<Result<_>>()?;
     let failed = outcomes.iter().filter(|outcome| !outcome.passed).count();
     let changes: usize = outcomes.iter().map(|outcome| outcome.verdict.changes).sum();
     let faults: usize = outcomes.iter().map(|outcome| outcome.verdict.faults).sum();
@@ -120,35 +125,34 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn check(paths: &[PathBuf], max_stall: Duration, json: bool) -> Result<()> {
-    let histories: Vec<_> = paths.iter().map(|path| history::read(path)).collect::<Result<_>>()?;
+    let histories: Vec<_> = paths.iter().map(|path| recorder::read(path)).collect::<Result<_>>()?;
     let mut verdict = Verdict::default();
-    histories.iter().for_each(|events| verdict.check(events, max_stall));
+    histories.iter().for_each(|events| verdict.add(events, max_stall));
     let latencies = Latencies::new(&histories);
     if json {
         println!("{}", json!({"latency": latencies, "verdict": verdict}));
     } else {
         print!("{latencies}{}\n{verdict}", summary(&verdict));
     }
-    ensure!(verdict.violations() == 0, "a promise was broken");
+    ensure!(verdict.broken().is_empty(), "a promise was broken");
     Ok(())
 }
 
 impl Args {
     /// Runs one drill in a copy of this program, and judges the history that it leaves.
-    async fn isolate(&self, seed: u64) -> Result<Outcome> {
+    fn isolate(&self, seed: u64) -> Result<Outcome> {
         let started = Instant::now();
         let dir = tempfile::Builder::new().prefix(&format!("drill-{seed}-")).tempdir_in(&self.dir);
         let dir = dir.with_context(|| format!("can't make a folder in {:?}", self.dir))?;
         let mut inner = namespaces();
         inner.arg(std::env::current_exe()?).args(self.flags(seed)).args(["--inside", "--dir"]);
-        let output = inner.arg(dir.path()).stdin(Stdio::null()).kill_on_drop(true).output().await?;
+        let output = inner.arg(dir.path()).stdin(Stdio::null()).output()?;
         let complaint = String::from_utf8_lossy(&output.stderr).trim().to_owned();
 
         let history = dir.path().join(HISTORY);
         ensure!(history.exists(), "{complaint}");
-        let mut verdict = Verdict::default();
-        verdict.check(&history::read(&history)?, self.max_stall);
-        let passed = output.status.success() && verdict.violations() == 0;
+        let verdict = Verdict::of(&recorder::read(&history)?, self.max_stall);
+        let passed = output.status.success() && verdict.broken().is_empty();
         Ok(Outcome {
             seed,
             passed,
@@ -160,34 +164,43 @@ impl Args {
         })
     }
 
-    async fn conduct(&self, seed: u64) -> Result<()> {
+    fn conduct(&self, seed: u64) -> Result<()> {
         // The namespace's first process is the shell. Faults must never reach the host's rules.
         ensure!(std::os::unix::process::parent_id() == 1, "--inside is for the drill's own use");
         // faketime names its shared memory by pid, and pids repeat from one namespace to the next.
         // The drill's folder may be in /dev/shm, so it is put back afterwards.
         let setup = r#"ip link set lo up && cd "$0" && mount -t tmpfs drill /dev/shm &&
             mkdir -p "$0" && mount --no-canonicalize --bind . "$0""#;
-        programs::run(Command::new("sh").args(["-c", setup]).arg(std::path::absolute(&self.dir)?))
-            .await?;
+        programs::run(Command::new("sh").args(["-c", setup]).arg(std::path::absolute(&self.dir)?))?;
         let mut kinds = Kind::value_variants().to_vec();
         kinds.retain(|kind| !self.without.contains(kind));
-        for &kind in &kinds {
-            faults::ensure_possible(kind).await?;
-        }
         let program = self.program.clone().map_or_else(std::env::current_exe, Ok)?;
-        conduct(program, &self.dir, seed, &kinds, self.ledger.as_deref()).await
+        conduct(program, &self.dir, seed, &kinds, self.ledger.as_deref())
     }
 
     /// The arguments that repeat a drill.
     fn flags(&self, seed: u64) -> Vec<String> {
-        let without = self.without.iter().filter_map(Kind::to_possible_value);
         let program = self.program.as_deref().map(Path::display);
         (["drill".to_owned(), format!("--seed={seed}")].into_iter())
-            .chain(without.map(|kind| format!("--without={}", kind.get_name())))
+            .chain(self.without.iter().map(|kind| format!("--without={kind}")))
             .chain(self.ledger.iter().map(|url| format!("--ledger={url}")))
             .chain(program.map(|path| format!("--program={path}")))
             .collect()
     }
+}
+
+/// The faults that this machine can't provide, other than these. It says why of each.
+fn impossible_faults(unwanted: &[Kind]) -> Vec<Kind> {
+    let is_impossible = |kind: &Kind| {
+        let Some((needs, probe)) = faults::needs(*kind) else { return false };
+        let failed = programs::run(namespaces().args(["sh", "-c", probe])).is_err();
+        if failed {
+            eprintln!("Doing without the {kind} fault, which needs {needs}.");
+        }
+        failed
+    };
+    let wanted = Kind::value_variants().iter().filter(|kind| !unwanted.contains(kind));
+    wanted.copied().filter(is_impossible).collect()
 }
 
 /// Runs its arguments with their own network, mounts and processes. So no fault touches the host,

@@ -1,29 +1,28 @@
 //! One drill, from starting its cluster to the last look at it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
+    sync::{Arc, mpsc},
+    thread::{self, Scope, ScopedJoinHandle, sleep},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use futures::{FutureExt, future::try_join_all};
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep, timeout},
-    try_join,
+use parking_lot::Mutex;
+use rand::RngExt;
+use testkit::{
+    fault::{Kind, Role},
+    history::{Manner, NodeState, Setup},
 };
-use tokio_util::sync::CancellationToken;
 
 use crate::{
-    clerks::Clerks,
-    cluster::{Cluster, Listing},
-    faults::Saboteur,
-    history::{Event, Recorder, now},
-    load::{Load, Workload},
-    operator::{Fsck, Operator, Status},
-    schedule::{COORDINATORS, Kind, Role, Round, Schedule, Stage},
+    Cluster, Faults, Recorder, Run,
+    clients::{Ask, Content, Workload, upload},
+    faults::{Injected, network::Firewall},
+    operator::Status,
+    programs,
+    schedule::{Blow, COORDINATORS, DEAD_AFTER, GATEWAYS, Round, Schedule, Shape, Stage, Target},
 };
 
 pub const HISTORY: &str = "history.jsonl";
@@ -34,239 +33,270 @@ const LANDMARKS: &[(u64, u64)] =
 /// Shared among the nodes, this makes a change last a few seconds: long enough to be hit.
 const FLEET_REPAIR_RATE: u64 = 80_000_000;
 const CALM: Duration = Duration::from_secs(2);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// How long the drill waits for what should have happened long before.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// How long the cluster has to notice that a node is disabled.
+const NOTICE: Duration = Duration::from_secs(15);
+/// A clerk gives up on a write after this, so that some are abandoned while they run.
+const CLERKS_TIMEOUT: Duration = Duration::from_secs(3);
+/// The one whose links go bad.
+const POORLY_LINKED: Target = (Role::Gateway, 0);
 
 /// Runs the drill in `dir`, and leaves its history there. The caller ends the processes.
-pub async fn conduct(
+pub fn conduct(
     program: PathBuf,
     dir: &Path,
     seed: u64,
     kinds: &[Kind],
     ledger: Option<&str>,
 ) -> Result<()> {
-    let locks = ledger.is_none_or(|url| !url.starts_with("postgres"));
-    let schedule = Schedule::new(seed, kinds, locks);
-    let recorder = Arc::new(Recorder::new(Some(&dir.join(HISTORY)))?);
-    let rate = FLEET_REPAIR_RATE / schedule.shape.nodes as u64;
-    let cluster =
-        Cluster::up(program.clone(), dir.join("cluster"), schedule.shape, rate, ledger).await?;
-    recorder.record(Event::Ledger { coordinators: COORDINATORS, locks });
-
-    let Listing { access, s3, .. } = cluster.listing()?;
-    let load = Load::new(&access, 6, recorder.clone())?;
-    let operator = Operator::new(program, access.clone());
-    let clerks = Clerks::hire(&operator, access, s3, recorder.clone(), seed).await?;
-    let status = watch::Sender::new(operator.status().await?);
-    let saboteur = Saboteur {
-        cluster: &cluster,
-        load: &load,
-        recorder: &recorder,
-        status: status.subscribe(),
-        attic: dir.join("attic"),
-        turns: Default::default(),
+    let ledger_locks = ledger.is_none_or(|url| !url.starts_with("postgres"));
+    let schedule = Schedule::new(seed, kinds, ledger_locks);
+    let recorder = Arc::new(Recorder::to_file(&dir.join(HISTORY))?);
+    let cluster = Arc::new(Cluster::new(program, dir.join("cluster"), recorder));
+    start(&cluster, schedule.shape, ledger)?;
+    if kinds.contains(&Kind::BadLink) {
+        cluster.move_to_own_group(&name(POORLY_LINKED))?;
+    }
+    let setup = Setup {
+        coordinators: COORDINATORS,
+        ledger_locks,
+        dead_after: DEAD_AFTER.as_secs_f64(),
+        notice: Some(NOTICE.as_secs_f64()),
+        ..Setup::default()
     };
-    let conductor = Conductor {
-        schedule,
-        cluster: &cluster,
-        operator: &operator,
-        recorder: &recorder,
-        status: &status,
-        saboteur,
-    };
-
+    let run = Run::begin(cluster.clone(), setup)?;
     let workload = Workload {
         seed,
         // Even the smallest blob costs a sliver on every shard.
-        uploads_per_second: if conductor.schedule.shape.shards < 1000 { 8.0 } else { 3.0 },
+        uploads_per_second: if schedule.shape.shards < 1000 { 8.0 } else { 3.0 },
         reads_per_second: 20.0,
         sizes: 100..=1_500_000,
         landmarks: LANDMARKS,
     };
-    let stop = CancellationToken::new();
-    let editors = tokio::spawn(load.clone().open_loop(workload, stop.clone()));
-    let drill = async {
-        let play = async { conductor.play().await.inspect(|()| stop.cancel()) };
-        try_join!(play, clerks.work(stop.clone()).map(Ok))?;
-        editors.await?;
-        // Before `fsck`, which could set off repairs that reads should not need.
-        load.audit(&operator).await?;
-        clerks.audit().await;
-        conductor.fsck().await
-    };
-    let ended = tokio::select! {
-        ended = drill => ended,
-        failed = conductor.watch_processes() => failed,
-        never = operator.follow(LOOK_EVERY, &recorder, &status) => never,
-    };
-    conductor.count_the_dead()?;
-    ended.map(|()| recorder.record(Event::Ended))
+    run.start_load(workload, Some(CLERKS_TIMEOUT));
+
+    let faults = Faults::new(cluster, dir.join("attic"));
+    let (turns, lasting) = Default::default();
+    let conductor = Conductor { schedule, run: &run, faults, turns, lasting };
+    let played = conductor.play().and_then(|()| run.audit()).and_then(|()| run.fsck());
+    run.end(played.is_ok()).and(played)
+}
+
+fn start(cluster: &Cluster, shape: Shape, ledger: Option<&str>) -> Result<()> {
+    let Shape { nodes, shards, tolerate } = shape;
+    let mut up = cluster.local(&format!(
+        "up --detach --nodes {nodes} --shards {shards} --tolerate {tolerate} \
+         --gateways {GATEWAYS} --coordinators {COORDINATORS} \
+         --repair-rate {}KB --dead-after {DEAD_AFTER:?} --delete-after 0s",
+        FLEET_REPAIR_RATE / nodes as u64 / 1000
+    ));
+    programs::run(up.args(ledger.into_iter().flat_map(|url| ["--ledger", url]))).map(drop)
 }
 
 struct Conductor<'a> {
     schedule: Schedule,
-    cluster: &'a Cluster,
-    operator: &'a Operator,
-    recorder: &'a Recorder,
-    status: &'a watch::Sender<Status>,
-    saboteur: Saboteur<'a>,
+    run: &'a Run,
+    faults: Faults,
+    /// A process has one fault at a time. Each blow waits until the one before it has hung up.
+    turns: Mutex<BTreeMap<Target, mpsc::Receiver<()>>>,
+    /// The faults that were left in place, and since when.
+    lasting: Mutex<BTreeMap<Target, (Injected, Instant)>>,
 }
 
+type Dealing<'scope> = Vec<ScopedJoinHandle<'scope, Result<()>>>;
+
 impl Conductor<'_> {
-    async fn play(&self) -> Result<()> {
-        let rounds = &self.schedule.rounds;
-        let current = watch::Sender::new(None);
-        let in_turn = async {
-            sleep(CALM).await;
-            let mut leaving = BTreeSet::new();
-            for (number, round) in rounds.iter().enumerate() {
-                self.cluster.add(round.joining.len()).await?;
-                self.back_up(number).await?;
-                current.send_replace(Some(number));
-                self.round(round, &mut leaving).await.with_context(|| format!("round {number}"))?;
+    fn play(&self) -> Result<()> {
+        sleep(CALM);
+        let mut leaving = BTreeSet::new();
+        thread::scope(|scope| {
+            let mut across_rounds = vec![];
+            for (number, round) in self.schedule.rounds.iter().enumerate() {
+                self.run.cluster.add(round.joining.len())?;
+                self.back_up(number)?;
+                let stale = round.blows.iter().filter(|blow| blow.kind == Kind::Stale);
+                across_rounds.extend(stale.map(|blow| scope.spawn(|| self.hold_up(blow))));
+                self.round(number, &mut leaving).with_context(|| format!("round {number}"))?;
             }
-            // A leaver is kept for as long as its successor is down, which by now none is.
-            let names = self.names(leaving.iter())?;
-            let retired = |status: &Status| {
-                status.nodes.iter().all(|node| node.is_retired() || !names.contains(&node.name))
-            };
-            self.until("the leavers to be retired", retired).await?;
-            self.unplug_retired(&mut leaving).await
-        };
-        let across_rounds = rounds.iter().enumerate().flat_map(|(number, round)| {
-            let current = &current;
-            round.blows.iter().filter(|blow| blow.kind == Kind::Stale).map(move |blow| async move {
-                current.subscribe().wait_for(|&current| current >= Some(number)).await?;
-                self.saboteur.deal(blow).await
-            })
-        });
-        try_join!(in_turn, try_join_all(across_rounds)).map(drop)
+            join(across_rounds)
+        })?;
+        // A leaver is kept for as long as its successor is down, which by now none is.
+        let is_empty = |status: &Status| leaving.iter().all(|&node| is_spare(status, node));
+        self.run.until("the leavers and the disabled nodes to be replaced", is_empty)?;
+        self.unplug(&mut leaving)
     }
 
     /// Copies the disks that this round or the next will roll back, so that some are an epoch old.
-    async fn back_up(&self, number: usize) -> Result<()> {
+    fn back_up(&self, number: usize) -> Result<()> {
         let rounds = &self.schedule.rounds[number..];
         let blows = rounds.iter().take(2).flat_map(|round| &round.blows);
-        for blow in
-            blows.filter(|it| it.kind == Kind::Rollback && it.target.1 < rounds[0].joining.end)
-        {
-            self.saboteur.back_up(blow.target.1).await?;
-        }
-        Ok(())
+        let mut due =
+            blows.filter(|it| it.kind == Kind::Rollback && it.target.1 < rounds[0].joining.end);
+        due.try_for_each(|blow| self.faults.back_up(&name(blow.target)))
     }
 
-    async fn round(&self, round: &Round, leaving: &mut BTreeSet<usize>) -> Result<()> {
-        let deal = |stage| {
-            let due =
-                round.blows.iter().filter(move |it| it.stage == stage && it.kind != Kind::Stale);
-            try_join_all(due.map(|blow| self.saboteur.deal(blow)))
-        };
-        let leavers = self.names(round.leaving.iter())?;
-        let retire = async |flags: &[&str]| {
-            let names = leavers.iter().map(String::as_str);
-            let args: Vec<_> =
-                ["retire"].into_iter().chain(flags.iter().copied()).chain(names).collect();
-            self.operator.order(&args).await
-        };
-        self.until("the new nodes to join", |status| status.nodes.len() >= round.joining.end)
-            .await?;
-        retire(&[]).await?;
-        leaving.extend(round.leaving.iter().filter(|_| !round.reversed));
+    fn round(&self, number: usize, leaving: &mut BTreeSet<usize>) -> Result<()> {
+        let (run, round) = (self.run, &self.schedule.rounds[number]);
+        run.until("the new nodes to join", |status| status.nodes.len() >= round.joining.end)?;
+        self.retire(round, &[])?;
+        leaving.extend(round.leaving.iter().filter(|_| !round.reversed).chain(&round.disabled));
+        self.wait_for_notice(round);
 
-        let mut finish = async |mut epoch| {
+        thread::scope(|scope| {
+            let mut dealing = self.deal(scope, round, Stage::Calm);
+            sleep(CALM);
+            dealing.extend(self.deal(scope, round, Stage::Switch));
+            let mut epoch = run.advance(&[])?;
+            dealing.extend(self.deal(scope, round, Stage::Heal));
             if round.reversed {
-                sleep(Duration::from_millis(700)).await;
-                retire(&["--undo"]).await?;
-                epoch = self.advance(epoch, &["--supersede"]).await?;
+                sleep(Duration::from_millis(700));
+                self.retire(round, &["--undo"])?;
+                epoch = run.advance(&["--supersede"])?;
             }
             let finished = |status: &Status| status.epoch >= epoch && !status.changing;
-            self.until(&format!("the change to epoch {epoch} to finish"), finished).await?;
-            try_join!(deal(Stage::Release), self.unplug_retired(leaving)).map(drop)
-        };
-        let change = async {
-            sleep(CALM).await;
-            let from = self.status.borrow().epoch;
-            let switch = async {
-                let epoch = self.advance(from, &[]).await?;
-                try_join!(deal(Stage::Heal), finish(epoch))
-            };
-            try_join!(deal(Stage::Switch), switch)
-        };
-        try_join!(deal(Stage::Calm), change)?;
+            run.until(&format!("the change to epoch {epoch} to finish"), finished)?;
+            dealing.extend(self.deal(scope, round, Stage::Release));
+            self.unplug(leaving).and(join(dealing))
+        })?;
         self.check_shares();
+        number
+            .checked_sub(1)
+            .map_or(Ok(()), |before| self.heal_ailing(&self.schedule.rounds[before]))
+    }
+
+    fn retire(&self, round: &Round, flags: &[&str]) -> Result<()> {
+        let names: Vec<_> = round.leaving.iter().map(|&node| name((Role::Node, node))).collect();
+        let mut args = [&["retire"], flags].concat();
+        args.extend(names.iter().map(String::as_str));
+        if names.is_empty() { Ok(()) } else { self.run.operator.order(&args).map(drop) }
+    }
+
+    /// Nobody tells the cluster which nodes are disabled. It gets the time to find out.
+    fn wait_for_notice(&self, round: &Round) {
+        let since = |node: &usize| Some(self.lasting.lock().get(&(Role::Node, *node))?.1);
+        if let Some(latest) = round.disabled.iter().filter_map(since).max() {
+            sleep(NOTICE.saturating_sub(latest.elapsed()));
+        }
+    }
+
+    /// Ends this round's lasting faults that leave a node of some use, and so perhaps in place.
+    fn heal_ailing(&self, round: &Round) -> Result<()> {
+        let ails =
+            |it: &&Blow| it.lasts.is_none() && it.target.0 == Role::Node && !it.kind.disables();
+        for blow in round.blows.iter().filter(ails) {
+            let fault = self.lasting.lock().remove(&blow.target);
+            fault.map_or(Ok(()), |(fault, _)| self.faults.heal(fault))?;
+        }
         Ok(())
     }
 
-    /// Starts a change, and returns its epoch.
-    async fn advance(&self, from: u64, flags: &[&str]) -> Result<u64> {
-        let (epoch, bound_seconds) = (from + 1, self.operator.plan().await?.bound_seconds);
-        self.operator
-            .order(&[&["epoch", "advance", "--from", &from.to_string()], flags].concat())
-            .await?;
-        self.recorder.record(Event::Planned { epoch, bound_seconds });
-        Ok(epoch)
+    fn deal<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        round: &'scope Round,
+        stage: Stage,
+    ) -> Dealing<'scope> {
+        let due = round.blows.iter().filter(|it| it.stage == stage && it.kind != Kind::Stale);
+        let deal = |blow: &'scope Blow| {
+            let (before, _turn) = self.queue(blow.target);
+            scope.spawn(move || {
+                let _turn = _turn;
+                sleep(blow.delay);
+                before();
+                self.strike(blow)
+            })
+        };
+        due.map(deal).collect()
     }
 
-    async fn unplug_retired(&self, leaving: &mut BTreeSet<usize>) -> Result<()> {
-        let status = self.status.borrow().clone();
-        let mut retired = vec![];
-        for (&node, name) in leaving.iter().zip(self.names(leaving.iter())?) {
-            if status.nodes.iter().any(|it| it.name == name && it.is_retired()) {
-                retired.push(node);
-            }
+    /// Returns what waits for the turn, and what ends it when dropped.
+    fn queue(&self, target: Target) -> (impl FnOnce() + Send + use<>, mpsc::Sender<()>) {
+        let (turn, ended) = mpsc::channel();
+        let before = self.turns.lock().insert(target, ended);
+        (move || before.into_iter().for_each(|before| _ = before.recv()), turn)
+    }
+
+    fn strike(&self, blow: &Blow) -> Result<()> {
+        let (victim, dice) = (name(blow.target), &mut blow.dice.clone());
+        if self.lasting.lock().contains_key(&blow.target) {
+            return Ok(());
         }
-        leaving.retain(|node| !retired.contains(node));
-        try_join_all(retired.into_iter().map(|node| self.saboteur.unplug(node))).await.map(drop)
+        let fault = match blow.kind {
+            Kind::BadLink => self.faults.cut_off(&name(POORLY_LINKED), blow.kind, &[victim])?,
+            // A node or two stay in touch, so that the coordinators aren't wholly blind.
+            Kind::Split => {
+                let nodes = self.run.cluster.listing()?.names(Role::Node);
+                self.faults.cut_off(&victim, blow.kind, &nodes[dice.random_range(0..3)..])?
+            }
+            kind => self.faults.inject(&victim, kind, dice)?,
+        };
+        let Some(lasts) = blow.lasts else {
+            self.lasting.lock().insert(blow.target, (fault, Instant::now()));
+            return Ok(());
+        };
+        sleep(lasts);
+        self.faults.heal(fault)
+    }
+
+    /// Lets a gateway gather acknowledgements for an upload but not certify it, and freezes it so.
+    fn hold_up(&self, blow: &Blow) -> Result<()> {
+        let (cluster, gateway) = (&self.run.cluster, [name(blow.target)]);
+        let content = Content { key: blow.dice.clone().random(), size: 100_000 };
+        let upload = |content| {
+            let blob = self.run.clients.catalog.add(content);
+            self.run.ask(Ask::retried(upload(&blob, Manner::Plain)).via(blow.target.1));
+        };
+        sleep(blow.delay);
+        // A first upload makes sure that it has a lease, and its connections open.
+        upload(content.first_half());
+        let mut coordinators = cluster.listing()?.processes;
+        coordinators.retain(|process| process.role == Role::Coordinator);
+        let cut = |it: &_| Firewall::open_connections(it, &coordinators);
+        let fault = self.faults.inject_by(&gateway[0], Kind::Stale, cut)?;
+        thread::scope(|scope| {
+            scope.spawn(|| upload(content));
+            sleep(Duration::from_millis(500));
+            cluster.freeze(&gateway)?;
+            sleep(blow.lasts.unwrap_or_default());
+            self.faults.heal(fault).and_then(|()| cluster.thaw(&gateway))
+        })
+    }
+
+    /// Does what an operator may to the nodes that `status` no longer needs: kills and wipes them.
+    fn unplug(&self, leaving: &mut BTreeSet<usize>) -> Result<()> {
+        let status = self.run.status();
+        for node in leaving.extract_if(.., |&node| is_spare(&status, node)) {
+            let (wait, _turn) = self.queue((Role::Node, node));
+            wait();
+            self.lasting.lock().remove(&(Role::Node, node));
+            self.faults.wipe(&[name((Role::Node, node))])?;
+        }
+        Ok(())
     }
 
     /// The schedule counts on even shares. If they aren't, a violation may be the drill's fault.
     fn check_shares(&self) {
-        let (status, share) = (self.status.borrow(), self.schedule.shape.share());
+        let (status, share) = (self.run.status(), self.schedule.shape.share());
         if let Some(node) = status.nodes.iter().find(|node| node.shards > share) {
             let (name, shards, epoch) = (&node.name, node.shards, status.epoch);
-            let text = format!(
+            self.run.cluster.recorder.remark(format!(
                 "in epoch {epoch} {name} had {shards} shards, not {share}: faults may exceed f"
-            );
-            self.recorder.record(Event::Remark { text });
+            ));
         }
     }
+}
 
-    /// Gives the cluster time to mend what it has missed, and what `fsck` itself finds.
-    async fn fsck(&self) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            let Fsck { blobs, degraded, unreadable } = self.operator.fsck().await?;
-            if degraded == 0 || unreadable > 0 || Instant::now() > deadline {
-                self.recorder.record(Event::Fsck { blobs, degraded, unreadable });
-                return Ok(());
-            }
-            sleep(Duration::from_secs(1)).await;
-        }
-    }
+/// As a local cluster names its processes.
+fn name((role, number): Target) -> String {
+    format!("{role}-{number}")
+}
 
-    async fn watch_processes(&self) -> Result<()> {
-        loop {
-            self.count_the_dead()?;
-            sleep(LOOK_EVERY).await;
-        }
-    }
+/// Whether a node is retired or, if nobody has retired it, has been relieved of all its shards.
+fn is_spare(status: &Status, number: usize) -> bool {
+    let name = name((Role::Node, number));
+    let mut nodes = status.nodes.iter().filter(|node| node.name == name);
+    nodes.any(|it| if it.leaving { it.state == NodeState::Retired } else { it.shards == 0 })
+}
 
-    fn count_the_dead(&self) -> Result<()> {
-        for name in self.cluster.newly_dead()? {
-            self.recorder.record(Event::Died { at: now(), name });
-        }
-        Ok(())
-    }
-
-    async fn until(&self, what: &str, done: impl FnMut(&Status) -> bool) -> Result<()> {
-        let mut status = self.status.subscribe();
-        let waited = timeout(PATIENCE, status.wait_for(done)).await;
-        waited.with_context(|| format!("waited {PATIENCE:?} for {what}"))??;
-        Ok(())
-    }
-
-    fn names<'a>(&self, nodes: impl Iterator<Item = &'a usize>) -> Result<Vec<String>> {
-        nodes.map(|&node| Ok(self.cluster.find((Role::Node, node))?.name)).collect()
-    }
+fn join(dealing: Dealing) -> Result<()> {
+    dealing.into_iter().try_for_each(|thread| thread.join().expect("a blow doesn't panic"))
 }

@@ -3,8 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
-
-use crate::history::{self, Event, Manner, Moment, Operation, Request};
+use testkit::history::{self, Body, Effort, Event, Manner, Moment, Operation, Outcome, Request};
 
 /// By kind of operation, then for `all`, `calm` and `changing`.
 #[derive(Debug, Serialize)]
@@ -54,20 +53,28 @@ impl Latencies {
 /// Leaves out what is slow or refused on purpose, and duplicates, which could flatter.
 fn kind(op: &Operation) -> Option<&'static str> {
     match op.request {
-        Request::Put(Manner::Plain | Manner::Chunked | Manner::Named) => Some("upload"),
-        Request::Put(_) | Request::ReadBack => None,
-        _ if op.last().answer.status == Some(404) => Some("absent"),
-        Request::Get => Some("read"),
-        Request::Range(_) => Some("range"),
-        Request::Head | Request::Certificate => Some("lookup"),
+        _ if op.effort != Effort::Retried || op.pauses > 0.0 => None,
+        Request::Upload { manner: Manner::Plain | Manner::Chunked | Manner::Named, .. } => {
+            Some("upload")
+        }
+        Request::Read { .. } | Request::Head { .. } | Request::Certificate { .. }
+            if op.last().answer.outcome == Outcome::NotFound =>
+        {
+            Some("absent")
+        }
+        Request::Read { span: None, .. } => Some("read"),
+        Request::Read { .. } => Some("range"),
+        Request::Head { .. } | Request::Certificate { .. } => Some("lookup"),
+        _ => None,
     }
 }
 
 fn bytes_moved(op: &Operation) -> u64 {
-    match op.request {
+    match (&op.request, &op.last().answer.body) {
         _ if !op.succeeded() => 0,
-        Request::Put(_) => op.size,
-        _ => op.last().answer.received,
+        (Request::Upload { blob, .. }, _) => blob.size,
+        (_, Body::Bytes { received, .. }) => *received,
+        _ => 0,
     }
 }
 
@@ -91,7 +98,8 @@ impl Figures {
         let mut times: Vec<_> = operations.iter().map(|op| op.last().ended - op.due).collect();
         times.sort_by(f64::total_cmp);
         let ms = |percent: usize| 1e3 * times[(times.len() * percent).div_ceil(100) - 1];
-        let failed = |op: &&&Operation| !op.succeeded() && op.last().answer.status != Some(404);
+        let failed =
+            |op: &&&Operation| !op.succeeded() && op.last().answer.outcome != Outcome::NotFound;
         Figures {
             count: operations.len(),
             failed: operations.iter().filter(failed).count(),

@@ -1,34 +1,42 @@
-//! Checks a cluster's promises from outside: through its command line, its HTTP API and signals.
+//! Drives a real cluster from outside: through its command line, its HTTP API and signals.
 //!
-//! `load` and `clerks` play the users and `conductor` the operator, who follows a seeded `schedule`
-//! of changes and `faults`. None judges anything. They write what they did and saw to a
-//! `history`, and `check` holds that against each promise afterwards.
+//! [`Cluster`] starts and stops processes, [`Faults`] does worse to them, and [`clients`] play the
+//! users. A [`Run`] puts them together. None judges anything: they record what they did and saw,
+//! and `testkit` holds that against each promise afterwards.
+//!
+//! The cluster tests script these by hand. `shardtide drill` has a `conductor` follow a seeded
+//! `schedule`.
 
 pub mod bench;
-mod check;
-mod clerks;
-mod cluster;
+pub mod clients;
+pub mod cluster;
 mod command;
 mod conductor;
-mod faults;
-mod history;
+pub mod faults;
 mod latency;
-mod load;
 mod operator;
 mod programs;
+mod recorder;
+mod run;
 mod schedule;
 
 use std::{ops::RangeInclusive, str::FromStr};
 
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 
-pub use crate::command::{Args, run};
+pub use crate::{
+    cluster::Cluster,
+    command::{Args, run},
+    faults::Faults,
+    recorder::{Recorder, now},
+    run::Run,
+};
 
 /// A named algorithm, so that a seed means the same on every machine.
-type Dice = Xoshiro256PlusPlus;
+pub type Dice = Xoshiro256PlusPlus;
 
 /// Dice for one purpose, so that drawing more for one thing changes no other.
-fn dice(seed: u64, purpose: &str, number: u64) -> Dice {
+pub fn dice(seed: u64, purpose: &str, number: u64) -> Dice {
     Dice::from_seed(*blake3::hash(format!("{seed} {purpose} {number}").as_bytes()).as_bytes())
 }
 

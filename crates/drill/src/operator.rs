@@ -4,22 +4,19 @@ use std::{
     collections::HashSet,
     io::Write,
     path::PathBuf,
-    process::Stdio,
+    process::Command,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Duration,
+    thread::sleep,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, de::DeserializeOwned};
-use tokio::{
-    process::Command,
-    sync::watch,
-    time::{Instant, sleep, timeout},
-};
+use testkit::history::{Event, Node, Sample};
 
 use crate::{
-    history::{Event, Node, Recorder, Sample, now},
-    programs::text,
+    programs::{run_within, text},
+    recorder::{Recorder, now},
 };
 
 const TRY_LATER: i32 = 75;
@@ -48,6 +45,10 @@ pub struct Access {
 pub struct Status {
     pub epoch: u64,
     pub changing: bool,
+    pub shards: usize,
+    pub tolerate: usize,
+    pub margin_shards: i64,
+    pub nodes_can_fail: usize,
     pub change: Option<Bound>,
     pub public_keys: Vec<String>,
     pub nodes: Vec<Node>,
@@ -77,87 +78,77 @@ impl Operator {
         Operator { program, access, gateway: 0.into() }
     }
 
-    pub async fn status(&self) -> Result<Status> {
-        self.ask(&["status"], QUICK).await
+    pub fn status(&self) -> Result<Status> {
+        self.ask(&["status"], QUICK)
     }
 
-    pub async fn plan(&self) -> Result<Bound> {
-        self.ask(&["epoch", "plan"], QUICK).await
+    pub fn plan(&self) -> Result<Bound> {
+        self.ask(&["epoch", "plan"], QUICK)
     }
 
-    pub async fn fsck(&self) -> Result<Fsck> {
-        self.ask(&["fsck"], PATIENCE).await
+    pub fn fsck(&self) -> Result<Fsck> {
+        self.ask(&["fsck"], PATIENCE)
     }
 
     /// Runs a command that is safe to repeat, until it has been done.
-    pub async fn order(&self, args: &[&str]) -> Result<()> {
-        self.ask::<serde_json::Value>(args, QUICK).await.map(drop)
+    pub fn order(&self, args: &[&str]) -> Result<serde_json::Value> {
+        self.ask(args, QUICK)
     }
 
     /// Whether `shardtide verify` accepts the certificate, offline, under any of the keys.
-    pub async fn verify(&self, certificate: &str, keys: &[String]) -> Result<bool> {
+    pub fn verify(&self, certificate: &str, keys: &[String]) -> Result<bool> {
         let mut file = tempfile::NamedTempFile::new()?;
         file.write_all(certificate.as_bytes())?;
         for key in keys {
             let mut verify = Command::new(&self.program);
+            verify.env("SHARDTIDE_ENDPOINT", "http://127.0.0.1:1");
             verify.arg("verify").arg(file.path()).args(["--key", key]);
-            if verify.output().await?.status.success() {
+            if verify.output()?.status.success() {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Records the cluster's status at this interval, and publishes the latest.
-    pub async fn follow(
-        &self,
-        every: Duration,
-        recorder: &Recorder,
-        latest: &watch::Sender<Status>,
-    ) -> ! {
-        let mut known = HashSet::new();
-        loop {
-            let asked = now();
-            if let Ok(Some(status)) = self.ask_once::<Status>(&["status"], QUICK).await {
-                recorder.record(Event::Status(Sample {
-                    asked,
-                    answered: now(),
-                    epoch: status.epoch,
-                    changing: status.changing,
-                    bound_seconds: status.change.as_ref().map(|change| change.bound_seconds),
-                    nodes: status.nodes.iter().filter(|&n| !known.contains(n)).cloned().collect(),
-                }));
-                known = status.nodes.iter().cloned().collect();
-                latest.send_replace(status);
-            }
-            sleep(every).await;
-        }
+    /// Records the cluster's status, if it gives one at once. Nodes that are as they were in the
+    /// one `before` are left out of the record.
+    pub fn sample(&self, before: &Status, recorder: &Recorder) -> Option<Status> {
+        let asked = now();
+        let status = self.ask_once::<Status>(&["status"], QUICK).ok()??;
+        let known: HashSet<_> = before.nodes.iter().collect();
+        recorder.record(Event::Status(Sample {
+            asked,
+            answered: now(),
+            epoch: status.epoch,
+            changing: status.changing,
+            bound_seconds: status.change.as_ref().map(|change| change.bound_seconds),
+            margin_shards: status.margin_shards,
+            nodes_can_fail: status.nodes_can_fail,
+            nodes: status.nodes.iter().filter(|node| !known.contains(node)).cloned().collect(),
+        }));
+        Some(status)
     }
 
-    async fn ask<T: DeserializeOwned>(&self, args: &[&str], limit: Duration) -> Result<T> {
+    fn ask<T: DeserializeOwned>(&self, args: &[&str], limit: Duration) -> Result<T> {
         let deadline = Instant::now() + PATIENCE;
         while Instant::now() < deadline {
-            match self.ask_once(args, limit).await? {
+            match self.ask_once(args, limit)? {
                 Some(answer) => return Ok(answer),
-                None => sleep(Duration::from_millis(100)).await,
+                None => sleep(Duration::from_millis(100)),
             }
         }
         bail!("`shardtide {}` was put off for {PATIENCE:?}", args.join(" "))
     }
 
     /// `None` means try later.
-    async fn ask_once<T: DeserializeOwned>(
-        &self,
-        args: &[&str],
-        limit: Duration,
-    ) -> Result<Option<T>> {
+    fn ask_once<T: DeserializeOwned>(&self, args: &[&str], limit: Duration) -> Result<Option<T>> {
         let turn = self.gateway.load(Relaxed);
         let mut command = Command::new(&self.program);
-        command.args(args).arg("--json").stdin(Stdio::null()).kill_on_drop(true);
+        command.args(args).arg("--json");
         command.env("SHARDTIDE_ENDPOINT", &self.access.gateways[turn % self.access.gateways.len()]);
         command.env("SHARDTIDE_TOKEN", &self.access.token);
         command.envs(self.access.ca_file.iter().map(|path| ("SHARDTIDE_CA_FILE", path)));
-        let output = timeout(limit, command.output()).await.ok().transpose()?;
+        let output = run_within(limit, &mut command)?;
         let Some(output) = output.filter(|output| output.status.code() != Some(TRY_LATER)) else {
             self.gateway.fetch_max(turn + 1, Relaxed);
             return Ok(None);

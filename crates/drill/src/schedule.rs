@@ -6,12 +6,11 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use clap::ValueEnum;
 use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
 };
-use serde::{Deserialize, Serialize};
+use testkit::fault::{Kind, Role};
 
 use crate::{Dice, dice};
 
@@ -22,38 +21,7 @@ pub const GATEWAYS: usize = 3;
 const ROUNDS: usize = 3;
 const FAULTS_IN_A_STAGE: usize = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Kind {
-    /// SIGKILL, and a start later
-    Kill,
-    /// SIGSTOP, and SIGCONT later
-    Freeze,
-    /// SIGTERM, and a start at once
-    Restart,
-    /// A node comes back with an empty disk
-    Wipe,
-    /// A node comes back with an old copy of its disk
-    Rollback,
-    /// Bits flip in a node's files
-    Rot,
-    /// A node's reads, writes and syncs take long (needs strace)
-    SlowDisk,
-    /// A node's disk has no room (needs tmpfs)
-    FullDisk,
-    /// Packets to and from some peers, or all, are lost (needs nft)
-    Partition,
-    /// Packets or calls are lost in one direction (needs nft and ss)
-    OneWay,
-    /// A process runs with its clock hours or years off (needs faketime)
-    Clock,
-    /// A gateway is frozen between its acknowledgements and certifying, until its leases have
-    /// closed and an epoch has passed (needs nft and ss)
-    Stale,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     Calm,
     Switch,
@@ -88,14 +56,6 @@ impl Shape {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Node,
-    Coordinator,
-    Gateway,
-}
-
 /// A process: the how-manyth of its role to be started.
 pub type Target = (Role, usize);
 
@@ -104,9 +64,10 @@ pub struct Blow {
     pub stage: Stage,
     /// From the start of the stage.
     pub delay: Duration,
+    /// For [`Kind::BadLink`] it is the node that a gateway can't reach, since that counts against f.
     pub target: Target,
     pub kind: Kind,
-    /// `None` is for good.
+    /// `None` is for good, or for a node that is still of some use, until the next round has ended.
     pub lasts: Option<Duration>,
     /// For the details: which bits, which peers, how far off.
     pub dice: Dice,
@@ -115,7 +76,10 @@ pub struct Blow {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Round {
     pub joining: Range<usize>,
+    /// Those that the operator retires. None has a lasting fault.
     pub leaving: Vec<usize>,
+    /// Those that an earlier round disabled for good. The cluster must replace them unasked.
+    pub disabled: Vec<usize>,
     /// Mid-change the leavers are recalled and the change superseded, so their slices come back.
     pub reversed: bool,
     pub blows: Vec<Blow>,
@@ -143,6 +107,7 @@ impl Schedule {
             failed: BTreeSet::new(),
             rotten: BTreeSet::new(),
             ruined: BTreeSet::new(),
+            ailing: BTreeSet::new(),
         };
         let mut rounds: Vec<_> = (0..ROUNDS).map(|_| drafter.round()).collect();
         if kinds.contains(&Kind::Stale) && drafter.dice.random() {
@@ -153,11 +118,17 @@ impl Schedule {
                 .blows
                 .push(Blow { lasts: Some(7 * DEAD_AFTER), ..stale });
         }
-        // Faults that never heal are mended as an operator would: by replacing the nodes.
-        let leaving = drafter.ruined_members();
-        if !leaving.is_empty() {
-            let joining = drafter.started..drafter.started + leaving.len();
-            rounds.push(Round { joining, leaving, ..Round::default() });
+        let steady = rounds.iter_mut().filter(|round| !round.reversed).collect::<Vec<_>>();
+        if kinds.contains(&Kind::Split) && !steady.is_empty() && drafter.dice.random() {
+            let at = drafter.dice.random_range(0..steady.len());
+            steady.into_iter().nth(at).expect("in range").blows.extend(drafter.split());
+        }
+        // One more change, with spares for the nodes whose faults last.
+        let disabled = drafter.ruined_members();
+        let spares = disabled.len() + drafter.ailing.len();
+        if spares > 0 {
+            let joining = drafter.started..drafter.started + spares;
+            rounds.push(Round { joining, disabled, ..Round::default() });
         }
         Schedule { shape, rounds }
     }
@@ -178,17 +149,20 @@ struct Drafter<'a> {
     rotten: BTreeSet<usize>,
     /// Those with a fault for good.
     ruined: BTreeSet<Target>,
+    /// The nodes with a fault that lasts through the next round.
+    ailing: BTreeSet<usize>,
 }
 
 impl Drafter<'_> {
     fn round(&mut self) -> Round {
-        let leaving = self.leavers();
-        let reversed = self.ruined_members().is_empty() && self.dice.random_bool(0.2);
+        let (leaving, disabled) = (self.leavers(), self.ruined_members());
+        let ailing = std::mem::take(&mut self.ailing);
+        let reversed = disabled.is_empty() && ailing.is_empty() && self.dice.random_bool(0.2);
         let first_joiner = self.started;
-        let stays = |node: &usize| reversed || !leaving.contains(node);
+        let stays = |node: &usize| reversed || !leaving.contains(node) && !disabled.contains(node);
         let mut next: BTreeSet<_> = self.members.iter().copied().filter(stays).collect();
         next.insert(first_joiner);
-        let mut next_failed = &next & &self.rotten;
+        let mut next_failed = &next & &(&self.rotten | &ailing);
 
         let mut blows = vec![];
         for stage in [Stage::Calm, Stage::Switch, Stage::Heal, Stage::Release] {
@@ -206,7 +180,11 @@ impl Drafter<'_> {
                         },
                     )
                 };
-                let nodes: Vec<_> = nodes.into_iter().filter(within_f).collect();
+                let nodes: Vec<_> = nodes
+                    .into_iter()
+                    .filter(within_f)
+                    .filter(|it| !ailing.contains(it) && !self.ailing.contains(it))
+                    .collect();
                 let moving = |node| node == first_joiner || leaving.contains(&node);
                 let Some(mut blow) = self.aim(stage, &nodes, moving, &hit) else { continue };
                 if self.unforgiving
@@ -215,7 +193,10 @@ impl Drafter<'_> {
                     && self.dice.random_bool(0.25)
                 {
                     blow.lasts = None;
-                    self.ruined.insert(blow.target);
+                    match blow.target {
+                        (Role::Node, node) if !blow.kind.disables() => self.ailing.insert(node),
+                        target => self.ruined.insert(target),
+                    };
                 }
                 if let (Role::Node, node) = blow.target {
                     self.failed.extend(self.members.get(&node));
@@ -236,7 +217,7 @@ impl Drafter<'_> {
         self.started += 1 + self.shape.nodes.saturating_sub(next.iter().filter(is_sound).count());
         next.extend(first_joiner..self.started);
         (self.members, self.failed) = (next, next_failed);
-        Round { joining: first_joiner..self.started, leaving, reversed, blows }
+        Round { joining: first_joiner..self.started, leaving, disabled, reversed, blows }
     }
 
     /// A few nodes or, at times, so many that nothing could be read if they left with their data.
@@ -244,14 +225,15 @@ impl Drafter<'_> {
         let few = self.shape.nodes_can_fail();
         let count =
             if self.dice.random_bool(0.2) { 2 * few + 1 } else { self.dice.random_range(1..=few) };
-        let mut leaving = self.ruined_members();
-        let mut others: Vec<_> = self.members.iter().filter(|n| !leaving.contains(n)).collect();
+        let disabled = self.ruined_members();
+        let is_well = |node: &&usize| !disabled.contains(node) && !self.ailing.contains(node);
+        let mut others: Vec<_> = self.members.iter().filter(is_well).copied().collect();
         others.shuffle(&mut self.dice);
         if self.dice.random() {
             others.sort_by_key(|node| !self.failed.contains(node));
         }
-        leaving.extend(others.into_iter().take(count.saturating_sub(leaving.len())));
-        leaving
+        others.truncate(count.saturating_sub(disabled.len()));
+        others
     }
 
     fn ruined_members(&self) -> Vec<usize> {
@@ -283,17 +265,25 @@ impl Drafter<'_> {
         };
         let target = *targets.choose_weighted(&mut self.dice, weight).ok()?;
         let suits = |kind: &&Kind| match kind {
-            Kind::Kill | Kind::Freeze | Kind::Restart | Kind::Clock => true,
             // Gateways share one address.
             Kind::Partition | Kind::OneWay => target.0 != Role::Gateway,
-            Kind::Wipe | Kind::Rollback | Kind::Rot | Kind::SlowDisk | Kind::FullDisk => {
-                target.0 == Role::Node
-            }
-            Kind::Stale => false,
+            Kind::BadLink => target.0 == Role::Node,
+            Kind::Stale | Kind::Split => false,
+            kind => kind.suits(target.0),
         };
         let kinds: Vec<_> = self.kinds.iter().filter(suits).collect();
         let kind = **kinds.choose(&mut self.dice)?;
         Some(self.blow(stage, target, kind))
+    }
+
+    /// Cuts every coordinator off at once, after a switch, for long enough that nodes seem dead.
+    fn split(&mut self) -> Vec<Blow> {
+        let stage = if self.dice.random() { Stage::Heal } else { Stage::Release };
+        let lasts = Some(DEAD_AFTER.mul_f64(self.dice.random_range(1.5..4.0)));
+        let blow = Blow { lasts, ..self.blow(stage, (Role::Coordinator, 0), Kind::Split) };
+        (0..COORDINATORS)
+            .map(|at| Blow { target: (Role::Coordinator, at), ..blow.clone() })
+            .collect()
     }
 
     fn blow(&mut self, stage: Stage, target: Target, kind: Kind) -> Blow {
@@ -326,6 +316,8 @@ impl Drafter<'_> {
 
 #[cfg(test)]
 mod tests {
+    use clap::ValueEnum;
+
     use super::*;
 
     fn schedule(seed: u64) -> Schedule {
@@ -340,7 +332,10 @@ mod tests {
             // Committee `at` is exposed in the round that makes it and in the one that ends it.
             for at in 0..=rounds.len() {
                 let blows = rounds.iter().enumerate().take(at + 1).flat_map(|(number, round)| {
-                    let lingers = |blow: &Blow| blow.lasts.is_none() || blow.kind == Kind::Rot;
+                    let lingers = move |blow: &Blow| {
+                        let lasts = blow.kind.disables() || number + 2 >= at;
+                        blow.lasts.is_none() && lasts || blow.kind == Kind::Rot
+                    };
                     round.blows.iter().filter(move |blow| number + 1 >= at || lingers(blow))
                 });
                 let failed: BTreeSet<_> =
@@ -350,6 +345,7 @@ mod tests {
                 assert!(members.len() >= shape.nodes, "seed {seed}, committee {at}");
                 if let Some(round) = rounds.get(at) {
                     members.retain(|node| round.reversed || !round.leaving.contains(node));
+                    members.retain(|node| !round.disabled.contains(node));
                     members.extend(round.joining.clone());
                 }
             }
@@ -361,6 +357,16 @@ mod tests {
         let blows = |seed| schedule(seed).rounds.into_iter().flat_map(|round| round.blows);
         assert!((0..100).all(|seed| blows(seed).count() >= 20 && schedule(seed) == schedule(seed)));
         let met: BTreeSet<_> = (0..100).flat_map(blows).map(|it| (it.kind, it.stage)).collect();
-        assert_eq!(met.len(), 4 * (Kind::value_variants().len() - 1) + 1);
+        // A split comes at two stages only, and a stale gateway at one.
+        assert_eq!(met.len(), 4 * (Kind::value_variants().len() - 2) + 2 + 1);
+    }
+
+    /// `six_drills_keep_every_promise` runs these.
+    #[test]
+    fn the_first_six_seeds_bring_every_fault() {
+        let rounds = || (1..=6).flat_map(|seed| schedule(seed).rounds);
+        let met: BTreeSet<_> = rounds().flat_map(|round| round.blows).map(|it| it.kind).collect();
+        assert_eq!(Vec::from_iter(met), Kind::value_variants());
+        assert!(rounds().any(|round| !round.disabled.is_empty()));
     }
 }

@@ -15,8 +15,10 @@ use axum::{
     http::{Method, StatusCode, header},
     response::Response,
 };
+use clap::ValueEnum;
 use serde_json::Value;
 use tempfile::TempDir;
+use testkit::fault::Kind;
 
 const SHARDTIDE: &str = env!("CARGO_BIN_EXE_shardtide");
 
@@ -25,7 +27,9 @@ fn six_drills_keep_every_promise() {
     let output = shardtide(&["drill", "--seeds", "1..6", "--parallel", &parallel().to_string()]);
     let report = String::from_utf8_lossy(&output.stdout);
     println!("{report}");
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let complaints = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{complaints}");
+    assert!(!complaints.contains("Doing without"), "this test needs every fault: {complaints}");
     assert_eq!(report.matches(" passed ").count(), 6);
 }
 
@@ -38,7 +42,8 @@ fn a_drill_catches_a_lying_program() {
         r#"#!/bin/sh
         case "$1 $2" in
         "epoch plan") {SHARDTIDE} "$@" | sed 's/"bound_seconds":[0-9.]*/"bound_seconds":0.01/' ;;
-        "status "*) said=$({SHARDTIDE} "$@") && echo "$said" | sed 's/"retiring"/"retired"/g' ;;
+        "status "*) said=$({SHARDTIDE} "$@") && echo "$said" | sed 's/"retiring"/"retired"/g
+            s/"margin_shards":/&10/; s/"unready_slices":0/"unready_slices":1/g' ;;
         "verify "*) ;;
         "fsck "*)
             kill -9 $(grep -la 'gateway-2[.]toml' /proc/[0-9]*/cmdline | cut -d/ -f3)
@@ -50,19 +55,20 @@ fn a_drill_catches_a_lying_program() {
     fs::write(&liar, script).unwrap();
     fs::set_permissions(&liar, fs::Permissions::from_mode(0o755)).unwrap();
 
-    let faults =
-        "kill,freeze,restart,wipe,rollback,rot,slow-disk,full-disk,partition,one-way,clock,stale";
+    let faults = Vec::from_iter(Kind::value_variants().iter().map(Kind::to_string)).join(",");
     let (liar, dir) = (text(&liar), text(dir.path()));
     let flags =
-        ["drill", "--json", "--seed=1", "--without", faults, "--program", liar, "--dir", dir];
+        ["drill", "--json", "--seed=1", "--without", &faults, "--program", liar, "--dir", dir];
     let output = shardtide(&flags);
     assert_eq!(output.status.code(), Some(1));
     let expected = [
         "certificates-verify",
         "change-within-bound",
         "fsck-clean",
+        "margin-is-true",
         "no-process-dies",
         "retired-can-be-wiped",
+        "successors-ready",
     ];
     assert_eq!(broken(&json(&output)["drills"][0]), expected.map(String::from).into());
 }
@@ -83,6 +89,7 @@ enum Bug {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bench_history_shows_each_bug_of_a_gateway() {
     let cluster = Cluster::up();
+    let listing = cluster.driver.listing().unwrap();
     let cases: [(Bug, &[&str]); 8] = [
         (Bug::None, &[]),
         (Bug::FlipsABit, &["right-bytes"]),
@@ -94,11 +101,11 @@ async fn a_bench_history_shows_each_bug_of_a_gateway() {
         (Bug::Stalls, &["bounded-stalls"]),
     ];
     for (seed, (bug, expected)) in cases.into_iter().enumerate() {
-        let endpoint = proxy(cluster.listing["gateways"][0].as_str().unwrap().into(), bug).await;
+        let endpoint = proxy(listing.gateways[0].clone(), bug).await;
         let history = cluster.dir.path().join("history");
-        let token = cluster.listing["token"].as_str().unwrap();
         let load = format!("bench --seed={seed} --duration=2s --sizes=1KB..50KB --reads=4000");
-        let place = ["--endpoint", &endpoint, "--token", token, "--history", text(&history)];
+        let place =
+            ["--endpoint", &endpoint, "--token", &listing.token, "--history", text(&history)];
         shardtide(&load.split(' ').chain(place).collect::<Vec<_>>());
 
         let checked = shardtide(&["drill", "check", "--json", text(&history)]);
@@ -157,25 +164,23 @@ async fn sabotage(bug: Bug, method: Method, answer: Response) -> Response {
 }
 
 struct Cluster {
+    driver: drill::Cluster,
     dir: TempDir,
-    listing: Value,
 }
 
 impl Cluster {
     fn up() -> Cluster {
         let dir = TempDir::new().unwrap();
-        let flags =
-            ["--detach", "--nodes=4", "--shards=4", "--tolerate=1", "--dir", text(dir.path())];
-        let up = shardtide(&[&["local", "up"], &flags[..]].concat());
+        let driver = drill::Cluster::new(SHARDTIDE.into(), dir.path().into(), Default::default());
+        let up = driver.local("up --detach --nodes=4 --shards=4 --tolerate=1").output().unwrap();
         assert!(up.status.success(), "{up:?}");
-        let listing = fs::read(dir.path().join("cluster.json")).unwrap();
-        Cluster { dir, listing: serde_json::from_slice(&listing).unwrap() }
+        Cluster { driver, dir }
     }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        shardtide(&["local", "down", "--dir", text(self.dir.path())]);
+        self.driver.local("down").output().ok();
     }
 }
 

@@ -60,6 +60,12 @@ pub enum Kind {
     PowerCut,
 }
 
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
 impl Kind {
     pub fn suits(self, role: Role) -> bool {
         match self {

@@ -1,265 +1,263 @@
-//! Deals the blows of a schedule, and mends them.
+//! Injects each kind of fault into a real cluster, and heals it.
+//!
+//! Those of the network and of full disks change the namespaces that this runs in, so the caller
+//! must have its own.
 
-mod disk;
-mod network;
+pub mod disk;
+pub mod network;
 
 use std::{
+    any::Any,
     collections::{BTreeMap, BTreeSet},
     fs,
     path::PathBuf,
+    process::Command,
     sync::Arc,
+    thread,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use rand::{RngExt, seq::IndexedRandom};
-use rustix::process::Signal;
-use tokio::{
-    process::Command,
-    sync::{Mutex, OwnedMutexGuard, watch},
-    time::sleep,
-};
+use testkit::fault::{Kind, Role};
 
-use self::{disk::Brake, network::Cut};
+use self::{
+    disk::{SmallDisk, Tracer},
+    network::Firewall,
+};
 use crate::{
+    Dice,
     cluster::{Cluster, Process},
-    history::{Event, Fault, Recorder, now},
-    load::{Content, Load},
-    operator::Status,
-    programs::run,
-    schedule::{Blow, Kind, Role, Target},
+    programs::{Repeated, run},
 };
 
-/// Fails, naming the flag that does without it, if this machine can't provide a fault.
-pub async fn ensure_possible(kind: Kind) -> Result<()> {
-    let probe = match kind {
-        Kind::SlowDisk => "strace -o /dev/null -e inject=fsync:delay_enter=1ms true",
-        Kind::FullDisk => "unshare --mount mount -t tmpfs drill /tmp",
-        Kind::Partition | Kind::OneWay | Kind::Stale => "nft list ruleset && ss -Htn",
-        Kind::Clock => "faketime -m -f +0 true",
-        _ => return Ok(()),
-    };
-    let name = kind.to_possible_value().expect("none is hidden").get_name().to_owned();
-    let advice =
-        || format!("no {name} fault here: install what it needs, or pass --without {name}");
-    run(Command::new("sh").args(["-c", probe])).await.map(drop).with_context(advice)
+/// How long a node that overstays is given for its maintenance.
+const MAINTENANCE: &str = "2s";
+/// A node in a crash loop is down for this long each time, which is less than any dead-after.
+const CRASH_LOOP_PAUSE: Duration = Duration::from_secs(1);
+
+/// What a fault needs of the machine, and a shell command that fails if that is missing.
+pub fn needs(kind: Kind) -> Option<(&'static str, &'static str)> {
+    Some(match kind {
+        Kind::SlowDisk | Kind::NoWrites | Kind::NoReads => {
+            ("strace", "strace -o /dev/null -e inject=fsync:delay_enter=1ms true")
+        }
+        Kind::FullDisk => ("tmpfs", "unshare --mount mount -t tmpfs drill /tmp"),
+        Kind::Partition | Kind::OneWay | Kind::Uncallable | Kind::Split | Kind::Stale => {
+            ("nft and ss", "nft list ruleset && ss -Htn")
+        }
+        Kind::BadLink => {
+            ("nft and root", "nft list ruleset && setpriv --regid 61000 --keep-groups true")
+        }
+        Kind::Clock => ("faketime", "faketime -m -f +0 true"),
+        Kind::PowerCut => ("a simulated disk", "false"),
+        _ => return None,
+    })
 }
 
-pub struct Saboteur<'a> {
-    pub cluster: &'a Cluster,
-    pub load: &'a Load,
-    pub recorder: &'a Recorder,
-    pub status: watch::Receiver<Status>,
+pub struct Faults {
+    cluster: Arc<Cluster>,
     /// Where copies of disks are kept.
-    pub attic: PathBuf,
-    /// A process has one fault at a time, and the next waits its turn.
-    pub turns: parking_lot::Mutex<BTreeMap<Target, Arc<Mutex<Condition>>>>,
+    attic: PathBuf,
+    /// The folders that have become file systems of their own, by node.
+    small_disks: Mutex<BTreeMap<String, SmallDisk>>,
+    /// For each node, the files that rot has hit since its folder was last empty.
+    rotten: Mutex<BTreeMap<String, BTreeSet<String>>>,
 }
 
-#[derive(Default)]
-pub struct Condition {
-    on_tmpfs: bool,
-    /// The files that rot has hit since the folder was last empty.
-    rotten: BTreeSet<String>,
-    /// A fault that was left in place.
-    lasting: Option<Remedy>,
+/// A fault that is in place. [`Faults::heal`] ends it. If it is only dropped, what it has set up
+/// outside the process is removed, and the process is left as it is.
+#[must_use]
+pub struct Injected {
+    name: String,
+    kind: Kind,
+    cause: Box<dyn Any + Send>,
 }
 
-enum Remedy {
-    Nothing,
-    Start,
-    Thaw,
-    Restart,
-    Release(Brake),
-    MakeRoom,
-    Mend(Cut),
-}
-
-impl Saboteur<'_> {
-    pub async fn deal(&self, blow: &Blow) -> Result<()> {
-        // It joins the queue at once, so that a later stage's blow can't overtake it.
-        let (mut condition, ()) = tokio::join!(self.turn(blow.target), sleep(blow.delay));
-        let process = self.cluster.find(blow.target)?;
-        let gateways = self.cluster.listing()?.access.gateways;
-        self.recorder.record(Event::Fault(Fault {
-            at: now(),
-            name: process.name.clone(),
-            role: process.role,
-            gateway: (process.role == Role::Gateway).then(|| gateways[blow.target.1].clone()),
-            kind: blow.kind,
-            stage: blow.stage,
-            changing: self.status.borrow().changing,
-        }));
-        let context = || format!("{:?} of {}", blow.kind, process.name);
-        let remedy = self.strike(blow, &process, &mut condition).await.with_context(context)?;
-        match blow.lasts {
-            None => condition.lasting = Some(remedy),
-            Some(_) if blow.kind == Kind::Stale => {}
-            Some(lasts) => {
-                sleep(lasts).await;
-                self.mend(blow.target, remedy, &mut condition).await.with_context(context)?;
-                self.recorder.record(Event::Healed { at: now(), name: process.name });
-            }
-        }
-        Ok(())
+impl Faults {
+    pub fn new(cluster: Arc<Cluster>, attic: PathBuf) -> Faults {
+        Faults { cluster, attic, small_disks: Mutex::default(), rotten: Mutex::default() }
     }
 
-    /// Copies a node's disk while it runs, as a careless backup would. Files may vanish meanwhile.
-    pub async fn back_up(&self, node: usize) -> Result<()> {
-        let process = self.cluster.find((Role::Node, node))?;
-        let backup = self.attic.join(&process.name);
-        if !backup.exists() {
-            _ = disk::copy(&process.data_dir, &backup).await;
-        }
-        Ok(())
-    }
-
-    /// Does to a retired node what an operator may: kills it and wipes its disk.
-    pub async fn unplug(&self, node: usize) -> Result<()> {
-        let mut condition = self.turn((Role::Node, node)).await;
-        let process = self.cluster.find((Role::Node, node))?;
-        if let Some(Remedy::Release(brake)) = condition.lasting.take() {
-            brake.release().await?;
-        }
-        self.cluster.stop(&process, Signal::KILL).await?;
-        disk::empty(&process.data_dir).await?;
-        self.recorder.record(Event::Unplugged { at: now(), name: process.name });
-        Ok(())
-    }
-
-    async fn turn(&self, target: Target) -> OwnedMutexGuard<Condition> {
-        let turn = self.turns.lock().entry(target).or_default().clone();
-        turn.lock_owned().await
-    }
-
-    async fn strike(
-        &self,
-        blow: &Blow,
-        process: &Process,
-        condition: &mut Condition,
-    ) -> Result<Remedy> {
-        let (cluster, dir, dice) = (self.cluster, &process.data_dir, &mut blow.dice.clone());
-        Ok(match blow.kind {
-            Kind::Freeze => process.signal(Signal::STOP).map(|()| Remedy::Thaw)?,
-            Kind::Restart => cluster.stop(process, Signal::TERM).await.map(|()| Remedy::Start)?,
-            Kind::Kill | Kind::Wipe | Kind::Rollback => {
-                cluster.stop(process, Signal::KILL).await?;
-                if blow.kind != Kind::Kill {
-                    disk::empty(dir).await?;
-                    condition.rotten.clear();
+    /// The dice choose the details: which bits, which peers, how slow.
+    pub fn inject(&self, name: &str, kind: Kind, dice: &mut Dice) -> Result<Injected> {
+        let (cluster, names) = (&*self.cluster, &[name.to_owned()]);
+        self.inject_by(name, kind, |process| -> Result<Box<dyn Any + Send>> {
+            let trace = |calls: &str, effect: &str| Tracer::attach(process, calls, effect);
+            match kind {
+                Kind::Kill => cluster.kill(names)?,
+                Kind::Freeze => cluster.freeze(names)?,
+                Kind::Restart => cluster.terminate(names)?,
+                Kind::CrashLoop => return Ok(Box::new(self.crash_loop(name)?)),
+                Kind::Overstay => self.overstay(name)?,
+                Kind::Wipe => self.wipe(names)?,
+                Kind::Rollback => {
+                    self.wipe(names)?;
+                    disk::copy(&self.attic.join(name), &process.data_dir)?;
                 }
-                if blow.kind == Kind::Rollback {
-                    disk::copy(&self.attic.join(&process.name), dir).await?;
+                Kind::Rot => self.rot(name, dice.random_range(1..=40), 0, dice)?,
+                Kind::SlowDisk => {
+                    let delay = format!("delay_enter={}ms", dice.random_range(20..800));
+                    return Ok(Box::new(trace(&[disk::READS, disk::WRITES].join(","), &delay)?));
                 }
-                Remedy::Start
-            }
-            Kind::Rot => {
-                condition.rotten.append(&mut disk::rot(dir, dice)?);
-                Remedy::Nothing
-            }
-            Kind::SlowDisk => {
-                Remedy::Release(Brake::apply(process, dice.random_range(20..800)).await?)
-            }
-            Kind::FullDisk => {
-                if !std::mem::replace(&mut condition.on_tmpfs, true) {
-                    cluster.stop(process, Signal::KILL).await?;
-                    disk::move_to_tmpfs(dir, &self.attic.join(format!("{}-moving", process.name)))
-                        .await?;
-                    self.start(process, condition, &[]).await?;
+                Kind::NoWrites => return Ok(Box::new(trace(disk::WRITES, "error=EROFS")?)),
+                // EIO would be taken for damage, which is healed by writing the sliver again.
+                Kind::NoReads => return Ok(Box::new(trace(disk::READS, "error=ENXIO")?)),
+                Kind::FullDisk => self.fill_disk(process)?,
+                Kind::Partition | Kind::OneWay => {
+                    let (all, one_way) = (cluster.listing()?.processes, kind == Kind::OneWay);
+                    return Ok(Box::new(Firewall::drawn(process, &all, one_way, dice)?));
                 }
-                disk::fill(dir).await.map(|()| Remedy::MakeRoom)?
+                Kind::Uncallable => return Ok(Box::new(Firewall::deafen(process)?)),
+                Kind::Clock => self.skew(name, dice)?,
+                Kind::Split | Kind::BadLink | Kind::Stale | Kind::PowerCut => {
+                    bail!("it takes more than one process")
+                }
             }
-            Kind::Partition | Kind::OneWay => {
-                let (all, one_way) = (cluster.listing()?.processes, blow.kind == Kind::OneWay);
-                Remedy::Mend(Cut::partition(process, &all, one_way, dice).await?)
-            }
-            Kind::Clock => {
-                let offset = ["+3h", "-3h", "+40d", "-40d", "+11y", "-11y"].choose(dice);
-                self.skew(blow.target, offset.expect("not empty"), condition)
-                    .await
-                    .map(|()| Remedy::Restart)?
-            }
-            Kind::Stale => {
-                let content = Content { key: dice.random(), size: 100_000 };
-                self.hold_up(blow, process, content).await.map(|()| Remedy::Nothing)?
-            }
+            Ok(Box::new(()))
         })
     }
 
-    async fn mend(&self, target: Target, remedy: Remedy, condition: &mut Condition) -> Result<()> {
-        let process = self.cluster.find(target)?;
-        match remedy {
-            Remedy::Nothing => Ok(()),
-            Remedy::Start => self.start(&process, condition, &[]).await,
-            Remedy::Thaw => process.signal(Signal::CONT),
-            Remedy::Restart => {
-                self.cluster.stop(&process, Signal::KILL).await?;
-                self.start(&process, condition, &[]).await
+    /// Parts a process from these others. A gateway must be in a group of its own.
+    pub fn cut_off(&self, name: &str, kind: Kind, peers: &[String]) -> Result<Injected> {
+        let peers: Vec<_> =
+            peers.iter().map(|it| self.cluster.process(it)).collect::<Result<_>>()?;
+        self.inject_by(name, kind, |process| match process.role {
+            Role::Gateway => {
+                Firewall::from_group(self.cluster.group(name).context("it has no group")?, &peers)
             }
-            Remedy::Release(brake) => brake.release().await,
-            Remedy::MakeRoom => disk::make_room(&process.data_dir).await,
-            Remedy::Mend(cut) => cut.mend().await,
+            _ => Firewall::between(process, &peers),
+        })
+    }
+
+    /// Records a fault of this kind, which lasts until what `cause` returns is dropped.
+    pub fn inject_by<T: Send + 'static>(
+        &self,
+        name: &str,
+        kind: Kind,
+        cause: impl FnOnce(&Process) -> Result<T>,
+    ) -> Result<Injected> {
+        let process = self.cluster.process(name)?;
+        // Maintenance is no fault until the node has stopped.
+        if kind != Kind::Overstay {
+            self.cluster.begin_fault(&process, kind);
         }
+        let cause = cause(&process).with_context(|| format!("{kind} of {name}"))?;
+        self.cluster.begin_fault(&process, kind);
+        Ok(Injected { name: name.into(), kind, cause: Box::new(cause) })
+    }
+
+    pub fn heal(&self, Injected { name, kind, cause }: Injected) -> Result<()> {
+        drop(cause);
+        let names = std::slice::from_ref(&name);
+        let healed = match kind {
+            Kind::Freeze => self.cluster.thaw(names),
+            Kind::Kill | Kind::Restart | Kind::CrashLoop | Kind::Overstay => self.start(&name, &[]),
+            Kind::Wipe | Kind::Rollback => self.start(&name, &[]),
+            Kind::Clock => self.cluster.kill(names).and_then(|()| self.start(&name, &[])),
+            Kind::FullDisk => self.small_disks.lock()[&name].make_room(),
+            _ => Ok(()),
+        };
+        healed.with_context(|| format!("healing {kind} of {name}"))?;
+        self.cluster.end_fault(&name, kind);
+        Ok(())
+    }
+
+    /// Copies a node's disk for [`Kind::Rollback`] while it runs, as a careless backup would, unless
+    /// there is a copy already. Files may vanish meanwhile.
+    pub fn back_up(&self, name: &str) -> Result<()> {
+        let (dir, backup) = (self.cluster.process(name)?.data_dir, self.attic.join(name));
+        if !backup.exists() {
+            _ = disk::copy(&dir, &backup);
+        }
+        Ok(())
+    }
+
+    /// Kills nodes, and empties their folders.
+    pub fn wipe(&self, names: &[String]) -> Result<()> {
+        self.cluster.kill(names)?;
+        for name in names {
+            disk::empty(&self.cluster.process(name)?.data_dir)?;
+            self.rotten.lock().remove(name);
+        }
+        Ok(())
+    }
+
+    /// Flips up to so many bits under a running node, in files of at least this size.
+    pub fn rot(&self, name: &str, flips: usize, least: u64, dice: &mut Dice) -> Result<()> {
+        let process = self.cluster.process(name)?;
+        self.cluster.begin_fault(&process, Kind::Rot);
+        let hit = disk::rot(&process.data_dir, flips, least, dice)?;
+        self.rotten.lock().entry(name.into()).or_default().extend(hit);
+        Ok(())
     }
 
     /// Rot can reach every copy of what a node needs to know its own folder. It may then refuse
     /// to start, if it tells the operator what to do. No other refusal is put up with.
-    async fn start(
-        &self,
-        process: &Process,
-        condition: &mut Condition,
-        environment: &[(&str, &str)],
-    ) -> Result<()> {
-        let nameless =
-            ["identity-0", "identity-1"].iter().all(|file| condition.rotten.contains(*file));
-        match self.cluster.start(process, environment).await {
+    fn start(&self, name: &str, environment: &[(&str, &str)]) -> Result<()> {
+        let names = &[name.to_owned()];
+        let is_rotten = |file| self.rotten.lock().get(name).is_some_and(|it| it.contains(file));
+        let nameless = is_rotten("identity-0") && is_rotten("identity-1");
+        match self.cluster.start_with(names, environment) {
             Err(refusal) if nameless && refusal.to_string().contains("empty it") => {
-                let text = format!("{} was emptied, as it asked to be after rot", process.name);
-                self.recorder.record(Event::Remark { text });
-                disk::empty(&process.data_dir).await?;
-                condition.rotten.clear();
-                self.cluster.start(process, environment).await
+                self.cluster.recorder.remark(format!("{name} was emptied, as it asked after rot"));
+                self.wipe(names).and_then(|()| self.cluster.start_with(names, environment))
             }
             started => started,
         }
     }
 
+    /// Starts a node after each pause, as a supervisor would, and kills it once it has come up.
+    fn crash_loop(&self, name: &str) -> Result<Repeated> {
+        let (cluster, names) = (self.cluster.clone(), [name.to_owned()]);
+        cluster.kill(&names)?;
+        Ok(Repeated::every(CRASH_LOOP_PAUSE, move || {
+            // A start that fails is one more crash.
+            cluster.start(&names).ok();
+            thread::sleep(Duration::from_millis(100));
+            cluster.kill(&names).ok();
+        }))
+    }
+
+    /// If other faults leave no margin for maintenance, the node just stops.
+    fn overstay(&self, name: &str) -> Result<()> {
+        match self.cluster.operator()?.order(&["maintenance", name, "--for", MAINTENANCE]) {
+            Err(refusal) if refusal.to_string().contains("would be away") => {
+                self.cluster.recorder.remark(format!("{name} was refused its maintenance"));
+            }
+            ordered => _ = ordered?,
+        }
+        self.cluster.begin_fault(&self.cluster.process(name)?, Kind::Overstay);
+        self.cluster.kill(&[name.into()])
+    }
+
+    fn fill_disk(&self, Process { name, data_dir, .. }: &Process) -> Result<()> {
+        if !self.small_disks.lock().contains_key(name) {
+            self.cluster.kill(std::slice::from_ref(name))?;
+            let disk = SmallDisk::replace(data_dir, &self.attic.join(format!("{name}-moving")))?;
+            self.small_disks.lock().insert(name.clone(), disk);
+            self.start(name, &[])?;
+        }
+        self.small_disks.lock()[name].fill()
+    }
+
     /// Starts a process again with its wall clock off.
-    async fn skew(&self, target: Target, offset: &str, condition: &mut Condition) -> Result<()> {
+    fn skew(&self, name: &str, dice: &mut Dice) -> Result<()> {
+        let offset =
+            ["+3h", "-3h", "+40d", "-40d", "+11y", "-11y"].choose(dice).expect("not empty");
         // The wrapper would wait for the process to end, so only its library is borrowed.
         let library =
-            run(Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]))
-                .await?;
+            run(Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]))?;
         let environment = [
             ("LD_PRELOAD", &*library),
             ("FAKETIME", offset),
             ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
         ];
-        let process = self.cluster.find(target)?;
-        self.cluster.stop(&process, Signal::KILL).await?;
-        self.start(&process, condition, &environment).await?;
-        let pid = self.cluster.find(target)?.pid()?.as_raw_nonzero();
-        let maps = fs::read_to_string(format!("/proc/{pid}/maps"))?;
+        self.cluster.kill(&[name.into()])?;
+        self.start(name, &environment)?;
+        let maps = fs::read_to_string(format!("/proc/{}/maps", self.cluster.process(name)?.pid))?;
         ensure!(maps.contains("libfaketime"), "its clock can't be set; pass --without clock");
         Ok(())
-    }
-
-    /// Lets a gateway gather acknowledgements for an upload but not certify it, and freezes it so.
-    async fn hold_up(&self, blow: &Blow, gateway: &Process, content: Content) -> Result<()> {
-        // A first upload makes sure that it has a lease, and its connections open.
-        self.load.upload_through(blow.target.1, content.first_half()).await;
-        let cut = Cut::from_ledger(gateway, &self.cluster.listing()?.processes).await?;
-        let freeze = async {
-            sleep(Duration::from_millis(500)).await;
-            gateway.signal(Signal::STOP)?;
-            sleep(blow.lasts.unwrap_or_default()).await;
-            cut.mend().await?;
-            gateway.signal(Signal::CONT)?;
-            // From here on the gateway has no excuse.
-            self.recorder.record(Event::Healed { at: now(), name: gateway.name.clone() });
-            Ok(())
-        };
-        tokio::join!(self.load.upload_through(blow.target.1, content), freeze).1
     }
 }

@@ -1,84 +1,114 @@
-//! Lost packets, by nftables rules in the drill's own network namespace.
+//! Lost packets, by nftables rules in a network namespace of one's own.
+
+use std::{
+    process::Command,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use anyhow::{Context, Result, ensure};
 use rand::{RngExt, seq::IndexedRandom};
-use tokio::process::Command;
+use testkit::fault::Role;
 
-use crate::{Dice, cluster::Process, programs::run, schedule::Role};
+use crate::{Dice, cluster::Process, programs::run};
 
-/// A table of rules that drop packets. A process has one fault at a time, so it names the table.
-pub struct Cut(String);
+/// A table of rules, which drop packets until this is dropped.
+pub struct Firewall(String);
 
-impl Cut {
-    /// Parts a process from all others, or from all of one role.
-    pub async fn partition(
+impl Firewall {
+    /// Parts a process from these others.
+    pub fn between(process: &Process, peers: &[Process]) -> Result<Firewall> {
+        Firewall::dropping("input", &directions(process, peers)?)
+    }
+
+    /// Parts a process from all others or from all of one role, in one direction or both.
+    pub fn drawn(
         process: &Process,
         all: &[Process],
         one_way: bool,
         dice: &mut Dice,
-    ) -> Result<Cut> {
+    ) -> Result<Firewall> {
         let roles = [None, None, Some(Role::Node), Some(Role::Gateway), Some(Role::Coordinator)];
         let mut role = *roles.choose(dice).expect("not empty");
         // Coordinators don't talk to each other.
         role.take_if(|role| *role == Role::Coordinator && process.role == Role::Coordinator);
-        let peers =
-            all.iter().filter(|it| it.name != process.name && role.is_none_or(|r| r == it.role));
-        let peers = peers.map(Process::host).collect::<Result<Vec<_>>>()?.join(",");
-        let host = process.host()?;
-        ensure!(!peers.split(',').any(|peer| peer == host), "{} shares {host}", process.name);
-
-        let inward = format!("ip saddr {{ {peers} }} ip daddr {host}");
-        let outward = format!("ip saddr {host} ip daddr {{ {peers} }}");
+        let is_peer = |it: &&Process| it.name != process.name && role.is_none_or(|r| r == it.role);
+        let peers: Vec<_> = all.iter().filter(is_peer).cloned().collect();
+        let [inward, outward] = directions(process, &peers)?;
         let rules = match one_way.then(|| dice.random_range(0..3)) {
             None => vec![inward, outward],
             Some(0) => vec![inward],
             Some(1) => vec![outward],
-            // Its own calls go through, so it looks alive, but nobody can call it.
-            Some(_) => {
-                vec![format!("{inward} tcp dport {{ {} }}", ports(process, "listening").await?)]
-            }
+            Some(_) => vec![format!("{inward} tcp dport {}", ports(process, "listening")?)],
         };
-        Cut::new(process, &rules).await
+        Firewall::dropping("input", &rules)
     }
 
-    /// Holds back what a gateway sends to the coordinators on the connections that it has open.
-    pub async fn from_ledger(gateway: &Process, all: &[Process]) -> Result<Cut> {
-        let coordinators = all.iter().filter(|it| it.role == Role::Coordinator);
-        let hosts = coordinators.map(Process::host).collect::<Result<Vec<_>>>()?.join(",");
-        let (host, ports) = (gateway.host()?, ports(gateway, "established").await?);
-        Cut::new(
-            gateway,
-            &[format!("ip saddr {host} ip daddr {{ {hosts} }} tcp sport {{ {ports} }}")],
-        )
-        .await
+    /// Nobody can call the process, though its own calls go through and its metrics can be read.
+    pub fn deafen(process: &Process) -> Result<Firewall> {
+        let (host, port) = (process.host(), service_port(process)?);
+        Firewall::dropping("input", &[format!("ip daddr {host} tcp dport {port}")])
     }
 
-    async fn new(process: &Process, matches: &[String]) -> Result<Cut> {
-        let table = format!("ip cut-{}", process.name);
+    /// The process hears calls on the connections that it has, and its answers are lost.
+    pub fn mute(process: &Process) -> Result<Firewall> {
+        let (host, port) = (process.host(), service_port(process)?);
+        Firewall::dropping("input", &[format!("ip saddr {host} tcp sport {port}")])
+    }
+
+    /// Holds back what a gateway sends to these on the connections that it has open.
+    pub fn open_connections(gateway: &Process, peers: &[Process]) -> Result<Firewall> {
+        let [_, outward] = directions(gateway, peers)?;
+        let ports = ports(gateway, "established")?;
+        Firewall::dropping("input", &[format!("{outward} tcp sport {ports}")])
+    }
+
+    /// Gateways share an address, so one's packets are told by its Unix group.
+    pub fn from_group(group: u32, peers: &[Process]) -> Result<Firewall> {
+        Firewall::dropping("output", &[format!("meta skgid {group} ip daddr {}", hosts(peers))])
+    }
+
+    /// Each of `matches` is in nftables' own language.
+    pub fn dropping(hook: &str, matches: &[String]) -> Result<Firewall> {
+        static TABLES: AtomicUsize = AtomicUsize::new(0);
+        let table = format!("ip fault-{}", TABLES.fetch_add(1, Relaxed));
         let rules: String = matches.iter().map(|packets| format!("{packets} drop; ")).collect();
-        nft(&format!(
-            "table {table} {{ chain cut {{ type filter hook input priority 0; {rules} }}; }}"
-        ))
-        .await?;
-        Ok(Cut(table))
-    }
-
-    pub async fn mend(self) -> Result<()> {
-        nft(&format!("delete table {}", self.0)).await
+        let chain = format!("chain rules {{ type filter hook {hook} priority 0; {rules} }}");
+        run(Command::new("nft").arg(format!("table {table} {{ {chain}; }}")))?;
+        Ok(Firewall(table))
     }
 }
 
-async fn nft(script: &str) -> Result<()> {
-    run(Command::new("nft").arg(script)).await.map(drop)
+impl Drop for Firewall {
+    fn drop(&mut self) {
+        run(Command::new("nft").arg(format!("delete table {}", self.0))).ok();
+    }
 }
 
-/// The local ports of the process's sockets in this state, with commas between.
-async fn ports(process: &Process, state: &str) -> Result<String> {
-    let sockets = run(Command::new("ss").args(["-Htnp", "state", state])).await?;
-    let owner = format!("pid={},", process.pid()?.as_raw_nonzero());
+/// What matches the packets to the process, and those from it.
+fn directions(process: &Process, peers: &[Process]) -> Result<[String; 2]> {
+    let host = process.host();
+    ensure!(peers.iter().all(|peer| peer.host() != host), "{} shares {host}", process.name);
+    let peers = hosts(peers);
+    Ok([format!("ip saddr {peers} ip daddr {host}"), format!("ip saddr {host} ip daddr {peers}")])
+}
+
+fn hosts(processes: &[Process]) -> String {
+    format!("{{ {} }}", processes.iter().map(Process::host).collect::<Vec<_>>().join(","))
+}
+
+/// In a local cluster it is the one before the port for metrics.
+fn service_port(process: &Process) -> Result<u16> {
+    Ok(reqwest::Url::parse(&process.metrics)?.port().context("no port for metrics")? - 1)
+}
+
+/// The local ports of the process's sockets in this state.
+fn ports(process: &Process, state: &str) -> Result<String> {
+    let sockets = run(Command::new("ss").args(["-Htnp", "state", state]))?;
+    let owner = format!("pid={},", process.pid);
     let port = |line| Some(str::split_whitespace(line).nth(2)?.rsplit_once(':')?.1);
     let ports: Option<Vec<_>> =
         sockets.lines().filter(|line| line.contains(&owner)).map(port).collect();
     let ports = ports.filter(|ports| !ports.is_empty());
-    Ok(ports.with_context(|| format!("{} has no {state} socket", process.name))?.join(","))
+    let ports = ports.with_context(|| format!("{} has no {state} socket", process.name))?;
+    Ok(format!("{{ {} }}", ports.join(",")))
 }

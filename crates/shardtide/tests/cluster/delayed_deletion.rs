@@ -128,14 +128,14 @@ fn a_node_that_is_low_on_space_does_not_wait_and_says_so() {
     }
     let cluster = Cluster::up(&format!("{SMALL} --delete-after 1h"));
     cluster.wipe(&nodes(0..1));
-    let disk = SmallDisk::mount(&cluster.process("node-0").data_dir, 1 << 30);
+    let disk = SmallDisk::mount(&cluster.process("node-0").data_dir, 1 << 30).unwrap();
     cluster.start(&nodes(0..1));
     let blobs = [8_000_000, 8_000_000].map(Blob::random);
     blobs.iter().for_each(|blob| drop(cluster.put(blob)));
     cluster.await_healed(&blobs);
     let gauge = |who, name| cluster.gauge(who, name, "");
     let (stored, of_another) = (gauge("node-0", "stored_bytes"), gauge("node-1", "stored_bytes"));
-    disk.resize(stored / 100 * 107);
+    disk.resize(stored / 100 * 107).unwrap();
     eventually("status says so", || warns(&cluster, "on node-0, so garbage there is deleted"));
     assert_eq!((gauge("node", "low_on_space"), gauge("coordinator", "nodes_low_on_space")), (1, 1));
 

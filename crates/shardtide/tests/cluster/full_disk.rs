@@ -27,7 +27,7 @@ struct Machine {
 impl Machine {
     fn up(flags: &str) -> Machine {
         let (cluster, mount_point) = (Cluster::unstarted(), TempDir::new().unwrap());
-        let _disk = SmallDisk::mount(mount_point.path(), 256 << 20);
+        let _disk = SmallDisk::mount(mount_point.path(), 256 << 20).unwrap();
         symlink(mount_point.path(), cluster.path("cluster")).unwrap();
         let dead_after = DEAD_AFTER.as_secs();
         cluster.local(&format!("up --detach --dead-after {dead_after}s {flags}")).ok();

@@ -21,7 +21,8 @@ impl Fleet {
     fn up() -> Fleet {
         let (cluster, all) = (Cluster::up("--delete-after 1h"), nodes(0..20));
         cluster.wipe(&all);
-        let mount = |name: &String| SmallDisk::mount(&cluster.process(name).data_dir, 16 << 20);
+        let mount =
+            |name: &String| SmallDisk::mount(&cluster.process(name).data_dir, 16 << 20).unwrap();
         let _disks = all.iter().map(mount).collect();
         cluster.start(&all);
         cluster.run("retention --grace 0s").ok();

@@ -158,13 +158,13 @@ fn an_incoming_node_whose_disk_fills_holds_nothing_up() {
     let incoming = cluster.replace(&leaving);
     cluster.kill(&incoming);
     let capacity = cluster.node("node-0").capacity;
-    let disk = SmallDisk::mount(&cluster.process(&incoming[0]).data_dir, capacity);
+    let disk = SmallDisk::mount(&cluster.process(&incoming[0]).data_dir, capacity).unwrap();
     cluster.start(&incoming);
     cluster.await_state(&incoming, NodeState::Joining);
 
     cluster.begin_held_change();
     // The node had as much room as the others, and now has a third of what it will need.
-    disk.resize(1_200_000);
+    disk.resize(1_200_000).unwrap();
     let bound = cluster.status().change.unwrap().bound_seconds;
     assert!(bound > 2.0 * FOREVER.as_secs_f64(), "only the full disk may end the waiting");
     cluster.under_load(&mut blobs, |traffic| {

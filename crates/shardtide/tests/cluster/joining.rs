@@ -33,7 +33,7 @@ fn the_unit_starts_no_node_whose_disk_is_not_mounted() {
     Ran::of(Command::new("umount").arg(&folder)).ok();
     assert!(files(&folder).is_empty() && cluster.status().nodes.len() == 4);
 
-    let _disk = SmallDisk::mount(&folder, 1 << 20);
+    let _disk = SmallDisk::mount(&folder, 1 << 20).unwrap();
     let _node = Running::of(&mut cluster.command(&start));
     eventually("it has joined", || cluster.status().nodes.len() == 5);
 }

@@ -21,6 +21,7 @@ mod full_fleet;
 mod handoff;
 mod healing;
 mod joining;
+mod judged;
 mod logs;
 mod lost_bytes;
 mod lost_ledger;

@@ -3,22 +3,19 @@
 use std::collections::BTreeSet;
 
 use super::{Promise, Verdict, run::Run};
-use crate::history::{self, Conditions, Effort, Event, Moment, Outcome, Request};
+use crate::history::{self, Blob, Effort, Event, Outcome, Request};
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
-    let losses = run.periods(|conditions| conditions == Conditions::DataLost);
-    let kept = run.blobs().filter(|(_, it)| it.certified.is_finite() && it.released.is_infinite());
-    let kept = kept.filter(|(_, it)| !losses.overlap(it.offered, Moment::INFINITY));
-    let kept: Vec<_> = kept.map(|(id, _)| id).collect();
-
+    let kept = run.kept();
     let ended = run.events.iter().any(|event| matches!(event, Event::Ended));
-    let saved_any = run.blobs().any(|(_, life)| life.certified.is_finite());
+    let saved_any =
+        run.calls().any(|it| it.request.saves().is_some() && it.outcome() == Outcome::Done);
     verdict.expect(Promise::ReadableAtEnd, ended && saved_any, || {
         "the run saved nothing, or broke off before it had read everything back".into()
     });
     let read_back = check_audits(run, verdict);
-    for id in kept.iter().filter(|_| ended) {
-        verdict.expect(Promise::ReadableAtEnd, read_back.contains(id), || {
+    for Blob { id, .. } in kept.iter().filter(|_| ended) {
+        verdict.expect(Promise::ReadableAtEnd, read_back.contains(&**id), || {
             format!("{id} was not read back")
         });
     }

@@ -34,11 +34,13 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
             seen.node = node;
             if let Some(held) = seen.held.take_if(|_| node.shards == 0).filter(|_| !node.leaving) {
                 let (from, to) = (held.asked - notice, sample.answered);
-                let had_cause = had_failed(run, node, from, to)
+                // A ledger that has gone back knows of no holder that had nothing yet, nor who was
+                // retiring.
+                let forgotten = run.rebuilds().any(|(backup, at)| backup <= to && held.asked <= at);
+                let had_cause = forgotten
+                    || had_failed(run, node, from, to)
                     || had_crash_loop(run, node, from, to)
-                    || run.excused.overlap(from, to) && was_ordered(run, held.asked, to)
-// A rebuilt ledger knows of no holder that had nothing yet, nor who was retiring.
-|| run.rebuilds().any(|(_, at)| (held.asked..=to).contains(&at));
+                    || run.excused.overlap(from, to) && was_ordered(run, held.asked, to);
                 verdict.expect(Promise::HealthyNodesStay, had_cause, || {
                     format!("{} was replaced by epoch {}, at {to:.3}", node.name, sample.epoch)
                 });

@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use serde::Serialize;
 
 use self::run::Run;
-use crate::history::{self, Event};
+use crate::history::{self, Blob, Event};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -113,7 +113,7 @@ impl Verdict {
         let epochs = || history::samples(events).map(|sample| sample.epoch);
         self.changes += (epochs().max().unwrap_or(0) - epochs().min().unwrap_or(0)) as usize;
         self.operations += history::operations(events).count();
-        self.faults += events.iter().filter(|it| matches!(it, Event::Fault { .. })).count();
+        self.faults += run.faults_dealt();
     }
 
     /// Checks only what each answer said, and not how long it took.
@@ -134,6 +134,12 @@ impl Verdict {
         findings.checks += 1;
         findings.violations.extend((!kept).then(otherwise));
     }
+}
+
+/// The blobs that a driver must read back: those that were saved, and that nobody has tried to let
+/// go of, nor a loss beyond f may have taken.
+pub fn kept_blobs(events: &[Event]) -> Vec<Blob> {
+    Run::new(events).kept().into_iter().cloned().collect()
 }
 
 impl fmt::Display for Verdict {

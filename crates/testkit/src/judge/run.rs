@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::spans::Spans;
 use crate::{
     fault::{Kind, Role},
-    history::{self, Attempt, Conditions, Event, Moment, Operation, Outcome, Request, Setup},
+    history::{self, Attempt, Blob, Conditions, Event, Moment, Operation, Outcome, Request, Setup},
 };
 
 pub struct Run<'a> {
@@ -92,8 +92,15 @@ impl<'a> Run<'a> {
         self.blobs.get(id).copied().unwrap_or_default()
     }
 
-    pub fn blobs(&self) -> impl Iterator<Item = (&'a str, Life)> {
-        self.blobs.iter().map(|(id, life)| (*id, *life))
+    /// The blobs that were saved after the last loss, and never released.
+    pub fn kept(&self) -> BTreeSet<&'a Blob> {
+        let losses = self.periods(|conditions| conditions == Conditions::DataLost);
+        let is_kept = |call: &Call| {
+            let saved = call.request.saves().filter(|_| call.outcome() == Outcome::Done);
+            saved.is_some_and(|blob| self.life(&blob.id).released.is_infinite())
+                && !losses.overlap(call.attempt.began, Moment::INFINITY)
+        };
+        self.calls().filter(is_kept).filter_map(|call| call.request.saves()).collect()
     }
 
     pub fn names(&self) -> &BTreeMap<&'a str, Vec<Call<'a>>> {
@@ -102,6 +109,15 @@ impl<'a> Run<'a> {
 
     pub fn faults_of(&self, name: &str) -> &[Fault] {
         self.faults.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    /// Leaves out those that were only a step of another, such as each kill of a crash loop.
+    pub fn faults_dealt(&self) -> usize {
+        let dealt = |faults: &Vec<Fault>| {
+            let is_step = |it: &Fault| faults.iter().any(|of| of.from < it.from && it.to <= of.to);
+            faults.iter().filter(|it| !is_step(it)).count()
+        };
+        self.faults.values().map(dealt).sum()
     }
 
     /// When some process had a fault of this sort.

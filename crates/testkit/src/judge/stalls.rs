@@ -61,7 +61,9 @@ fn lost_a_race(run: &Run, read: &Call) -> bool {
         && answer.detail.as_ref().is_some_and(|why| RACES.iter().any(|race| why.contains(race)));
     let is_rival = |write: &Call| match read.request {
         Request::ReadName { name } => write.request.name() == Some(name),
-        Request::Read { blob, .. } if run.life(&blob.id).released.is_finite() => {
+        Request::Read { blob, .. } | Request::Head { blob } | Request::Certificate { blob }
+            if run.life(&blob.id).released.is_finite() =>
+        {
             let names_it =
                 |name| run.names()[name].iter().any(|it| it.request.blob() == Some(blob));
             write.request.blob() == Some(blob) || write.request.name().is_some_and(names_it)

@@ -8,7 +8,8 @@ impl Cluster {
     /// The metrics of the running processes with this role or name.
     pub fn metrics(&self, who: &str) -> String {
         let processes = self.listing().processes.into_iter();
-        let chosen = processes.filter(|p| (p.role == who || p.name == who) && p.is_running());
+        let chosen =
+            processes.filter(|p| (p.role.to_string() == who || p.name == who) && p.is_running());
         chosen.map(|p| self.http.get(p.metrics).send().unwrap().text().unwrap()).collect()
     }
 

@@ -4,6 +4,7 @@ mod browser;
 mod commands;
 mod editor;
 mod faults;
+mod judged;
 mod ledger_servers;
 mod measures;
 mod operator;
@@ -14,21 +15,26 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     process::Command,
-    sync::atomic::AtomicUsize,
+    sync::{Arc, atomic::AtomicUsize},
     thread,
     time::Duration,
 };
 
 pub use browser::Browser;
 pub use commands::{Ran, Running, shell};
+use drill::{Faults, Recorder};
+pub use drill::{
+    cluster::{Listing, Process},
+    faults::disk::SmallDisk,
+};
 pub use editor::{Blob, Over, assert_try_later, cut_upload};
-pub use faults::{Fault, SmallDisk, isolated, signal};
+pub use faults::{Fault, dice, isolated, signal};
+pub use judged::Judged;
 use ledger::testing::Postgres;
 pub use ledger_servers::{Server, Servers, psql};
 use parking_lot::{Condvar, Mutex};
-use serde::Deserialize;
 use tempfile::TempDir;
-pub use waiting::{FOREVER, eventually, wait_for};
+pub use waiting::{FOREVER, eventually, pause, wait_for};
 use walkdir::WalkDir;
 
 pub const DEAD_AFTER: Duration = Duration::from_secs(3);
@@ -57,40 +63,9 @@ macro_rules! on_both_ledgers {
     )*};
 }
 
-/// `cluster.json`.
-#[derive(Deserialize)]
-pub struct Listing {
-    pub gateways: Vec<String>,
-    pub token: String,
-    pub s3: S3,
-    pub processes: Vec<Process>,
-}
-
-impl Listing {
-    /// A gateway's host and port.
-    pub fn address(&self, gateway: usize) -> &str {
-        self.gateways[gateway].strip_prefix("http://").unwrap()
-    }
-}
-
-#[derive(Deserialize)]
-pub struct S3 {
-    pub endpoints: Vec<String>,
-    access_key: String,
-    secret_key: String,
-    region: String,
-}
-
-#[derive(Deserialize)]
-pub struct Process {
-    pub name: String,
-    pub role: String,
-    pub pid: i32,
-    pub data_dir: PathBuf,
-    pub metrics: String,
-}
-
 pub struct Cluster {
+    pub faults: Faults,
+    pub driver: Arc<drill::Cluster>,
     root: TempDir,
     http: reqwest::blocking::Client,
     /// The gateway that editors use.
@@ -121,8 +96,13 @@ impl Cluster {
 
     /// Only the folder.
     pub fn unstarted() -> Cluster {
+        let root = TempDir::with_prefix("shardtide-test-").unwrap();
+        let (program, dir) = (env!("CARGO_BIN_EXE_shardtide").into(), root.path().join("cluster"));
+        let driver = Arc::new(drill::Cluster::new(program, dir, Arc::new(Recorder::default())));
         Cluster {
-            root: TempDir::with_prefix("shardtide-test-").unwrap(),
+            faults: Faults::new(driver.clone(), root.path().join("attic")),
+            driver,
+            root,
             http: http_client(),
             gateway: AtomicUsize::new(0),
             _postgres: None,
@@ -143,11 +123,11 @@ impl Cluster {
     }
 
     pub fn listing(&self) -> Listing {
-        serde_json::from_slice(&fs::read(self.path("cluster/cluster.json")).unwrap()).unwrap()
+        self.driver.listing().unwrap()
     }
 
     pub fn process(&self, name: &str) -> Process {
-        self.listing().processes.into_iter().find(|process| process.name == name).unwrap()
+        self.driver.process(name).unwrap()
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -166,17 +146,18 @@ impl Cluster {
 
     /// The program with these arguments, pointed at this cluster.
     pub fn command(&self, args: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_shardtide"));
+        let mut command = self.driver.command();
         command.args(args.split_whitespace()).current_dir(self.root.path());
-        if self.path("cluster/cluster.json").exists() {
-            let Listing { gateways, token, .. } = self.listing();
-            command.env("SHARDTIDE_ENDPOINT", gateways.join(",")).env("SHARDTIDE_TOKEN", token);
-        }
         command
     }
 
     pub fn run(&self, args: &str) -> Ran {
-        Ran::of(&mut self.command(args))
+        let ran = Ran::of(&mut self.command(args));
+        // `local up`, `local start` and `ledger rebuild` start processes behind the driver's back.
+        if args.contains("--dir cluster") {
+            self.driver.adopt_started().ok();
+        }
+        ran
     }
 
     pub fn local(&self, args: &str) -> Ran {

@@ -30,12 +30,12 @@ impl Cluster {
 
     #[track_caller]
     pub fn add(&self, count: usize) -> Vec<String> {
-        self.local(&format!("add {count}")).ok().lines().map(String::from).collect()
+        self.driver.add(count).unwrap()
     }
 
     #[track_caller]
     pub fn start(&self, names: &[String]) {
-        self.local(&format!("start {}", names.join(" "))).ok();
+        self.driver.start(names).unwrap();
     }
 
     /// Retires these nodes and adds as many, which it names. The epoch stays.
@@ -71,9 +71,16 @@ impl Cluster {
         self.await_finish();
     }
 
+    /// A change may finish without the holders that have failed, so that alone shows little. Each
+    /// node that the test hasn't harmed must also be ready, unless what it lacks has been lost.
     #[track_caller]
     pub fn await_finish(&self) {
-        eventually("the change has finished", || !self.status().changing);
+        let status =
+            wait_for("the change has finished", || Some(self.status()).filter(|it| !it.changing));
+        for node in status.nodes.iter().filter(|node| !self.driver.was_harmed(&node.name)) {
+            let excused = node.unready_slices == 0 || !status.lost_blobs.is_empty();
+            assert!(excused, "the change finished without {}", node.name);
+        }
     }
 
     #[track_caller]

@@ -24,3 +24,8 @@ pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     wait_for(what, || holds().then_some(()));
 }
+
+/// Sleeps for between a third of so many seconds and all of them, so that runs differ.
+pub fn pause(most: f64) {
+    thread::sleep(Duration::from_secs_f64(rand::random_range(most / 3.0..most)));
+}

@@ -36,7 +36,9 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         let parts: Vec<_> = calls.iter().copied().filter(is_about_parts).collect();
         let first = parts.iter().map(|call| call.attempt.began).fold(Moment::INFINITY, f64::min);
         let last = parts.iter().map(|call| call.attempt.ended).fold(first, f64::max);
-        if !parts.is_empty() && !losses.overlap(first, last) {
+        if parts.iter().any(|it| matches!(it.request, Request::Part { .. }))
+            && !losses.overlap(first, last)
+        {
             search.run(Promise::PartsAreKept, &PartsModel, BTreeMap::new(), &parts, parts::steps);
         }
         if run.life(id).released.is_finite() {

@@ -2,13 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use rand::{RngExt, seq::IndexedRandom};
+use rand::RngExt;
+use testkit::history::{Blob, Manner, Request, Span};
 
 use super::content::Content;
-use crate::{
-    Dice, dice,
-    history::{Manner, Request, Span},
-};
+use crate::{Dice, dice};
 
 /// Long enough that no other run can have saved the same bytes, nor even half of them.
 const UNIQUE_BYTES: u64 = 64;
@@ -33,7 +31,7 @@ pub enum Wish {
     Duplicate(f64),
     Read(f64, Dice),
     /// Asks for a blob that nobody has uploaded.
-    Absent(Content, Request),
+    Absent(Content, Dice),
 }
 
 impl Workload {
@@ -75,26 +73,33 @@ impl Workload {
 
 fn read(mut dice: Dice) -> Wish {
     if dice.random_bool(0.05) {
-        let ways = [Request::Get, Request::Head, Request::Certificate];
-        let request = *ways.choose(&mut dice).expect("not empty");
-        Wish::Absent(Content { key: dice.random(), size: UNIQUE_BYTES }, request)
+        Wish::Absent(Content { key: dice.random(), size: UNIQUE_BYTES }, dice)
     } else {
         Wish::Read(age(&mut dice), dice)
     }
 }
 
-/// How to read a blob of this size: mostly by ranges.
-pub fn way_to_read(mut dice: Dice, size: u64) -> Request {
-    let first = dice.random_range(0..size.max(1));
+/// Mostly by ranges.
+pub fn way_to_read(mut dice: Dice, blob: Blob) -> Request {
+    let (size, first) = (blob.size, dice.random_range(0..blob.size.max(1)));
     let len = spread(&mut dice, 1..=4 << 20);
-    match dice.random_range(0..100) {
-        0..8 => Request::Head,
-        8..16 => Request::Certificate,
-        16..40 => Request::Get,
-        _ if size == 0 => Request::Get,
-        40..48 => Request::Range(Span::From(size.saturating_sub(len))),
-        48..56 => Request::Range(Span::Last(len)),
-        _ => Request::Range(Span::Between(first, first + len - 1)),
+    let span = match dice.random_range(0..100) {
+        0..8 => return Request::Head { blob },
+        8..16 => return Request::Certificate { blob },
+        16..40 => None,
+        _ if size == 0 => None,
+        40..48 => Some(Span::From(size.saturating_sub(len))),
+        48..56 => Some(Span::Last(len)),
+        _ => Some(Span::Between(first, first + len - 1)),
+    };
+    Request::Read { blob, span }
+}
+
+pub fn way_to_look_up(mut dice: Dice, blob: Blob) -> Request {
+    match dice.random_range(0..3) {
+        0 => Request::Read { blob, span: None },
+        1 => Request::Head { blob },
+        _ => Request::Certificate { blob },
     }
 }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use testkit::history::Blob;
 
 const CHUNK_BYTES: u64 = 256 << 10;
 
@@ -12,12 +13,6 @@ pub struct Content {
     pub size: u64,
 }
 
-#[derive(Clone, Debug)]
-pub struct Blob {
-    pub content: Content,
-    pub id: String,
-}
-
 impl Content {
     fn bytes(self, offset: u64, len: usize) -> Vec<u8> {
         let mut stream = blake3::Hasher::new_keyed(&self.key).finalize_xof();
@@ -25,6 +20,10 @@ impl Content {
         let mut bytes = vec![0; len];
         stream.fill(&mut bytes);
         bytes
+    }
+
+    pub fn range(self, range: Range<u64>) -> Bytes {
+        self.bytes(range.start, (range.end - range.start) as usize).into()
     }
 
     pub fn chunks(self, range: Range<u64>) -> impl Iterator<Item = Bytes> {
@@ -43,14 +42,10 @@ impl Content {
         Content { size: self.size / 2, ..self }
     }
 
-    pub async fn named(self) -> Blob {
-        let hash = move || {
-            let mut hasher = blake3::Hasher::new();
-            self.chunks(0..self.size).for_each(|chunk| _ = hasher.update(&chunk));
-            hasher.finalize().to_string()
-        };
-        let id = tokio::task::spawn_blocking(hash).await.expect("hashing doesn't panic");
-        Blob { content: self, id }
+    pub fn blob(self) -> Blob {
+        let mut hasher = blake3::Hasher::new();
+        self.chunks(0..self.size).for_each(|chunk| _ = hasher.update(&chunk));
+        Blob { id: hasher.finalize().to_string(), size: self.size }
     }
 }
 
@@ -58,11 +53,11 @@ impl Content {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn any_stretch_is_checked_against_the_whole() {
+    #[test]
+    fn any_stretch_is_checked_against_the_whole() {
         let content = Content { key: [3; 32], size: 700_001 };
         let mut whole: Vec<u8> = content.chunks(0..content.size).flatten().collect();
-        assert_eq!(content.named().await.id, blake3::hash(&whole).to_string());
+        assert_eq!(content.blob().id, blake3::hash(&whole).to_string());
         assert_eq!(content.first_difference(300_007, &whole[300_007..]), None);
         assert_eq!(content.first_difference(300_008, &whole[300_007..400_000]), Some(300_008));
         whole.push(0);

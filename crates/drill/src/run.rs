@@ -1,0 +1,168 @@
+//! A run: a cluster that is watched and put under load, from its beginning to the last look at it.
+
+use std::{
+    sync::Arc,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use testkit::history::{Conditions, Event, Setup};
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    clients::{
+        Ask, Clients, Reply, Workload,
+        clerks::{self, Clerks},
+        editors::Editors,
+        read,
+    },
+    cluster::Cluster,
+    operator::{Fsck, Operator, Status},
+    programs::{Repeated, wait_for},
+    recorder::{Recorder, now},
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How long a run waits for what should have happened long before.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Run {
+    pub cluster: Arc<Cluster>,
+    pub operator: Arc<Operator>,
+    pub clients: Arc<Clients>,
+    watcher: Watcher,
+    _undertaker: Repeated,
+    load: Mutex<Option<Load>>,
+    runtime: Runtime,
+}
+
+struct Load {
+    stop: CancellationToken,
+    tasks: TaskTracker,
+    clerks: Arc<Clerks>,
+}
+
+impl Run {
+    /// Sets the grace period to nothing. From here on it records the cluster's status, and any
+    /// process that ends by itself.
+    pub fn begin(cluster: Arc<Cluster>, setup: Setup) -> Result<Run> {
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let (operator, recorder) = (Arc::new(cluster.operator()?), cluster.recorder.clone());
+        let clients = Arc::new(Clients::of(&cluster.listing()?, 6, recorder.clone())?);
+        let Status { shards, tolerate, .. } = operator.status()?;
+        recorder.record(Event::Began(Setup { shards, tolerate, ..setup }));
+        runtime.block_on(clerks::prepare(&clients, &operator))?;
+
+        let watcher = Watcher::start(operator.clone(), recorder, LOOK_EVERY);
+        let watched = cluster.clone();
+        let _undertaker = Repeated::every(LOOK_EVERY, move || _ = watched.record_deaths());
+        let run =
+            Run { cluster, operator, clients, watcher, _undertaker, load: None.into(), runtime };
+        run.until("a status", |status| status.epoch > 0).map(|()| run)
+    }
+
+    /// Sets editors and clerks to work. A clerk gives up on a write after `timeout`.
+    pub fn start_load(&self, workload: Workload, timeout: Option<Duration>) {
+        let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
+        let editors = Editors::new(self.clients.clone());
+        let clerks = Clerks::new(self.clients.clone(), editors.clone(), workload.seed, timeout);
+        tasks.spawn_on(editors.open_loop(workload, stop.clone()), self.runtime.handle());
+        tasks.spawn_on(clerks.clone().work(stop.clone()), self.runtime.handle());
+        tasks.close();
+        *self.load.lock() = Some(Load { stop, tasks, clerks });
+    }
+
+    /// Waits for what is under way, and has the clerks check and drop all that they have kept.
+    pub fn stop_load(&self) {
+        let Some(Load { stop, tasks, clerks }) = self.load.lock().take() else { return };
+        stop.cancel();
+        self.block_on(tasks.wait());
+        self.block_on(clerks.audit());
+    }
+
+    pub fn ask(&self, ask: Ask) -> Reply {
+        self.block_on(self.clients.ask(ask))
+    }
+
+    pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        self.runtime.block_on(work)
+    }
+
+    /// Records that these conditions held for as long as `work` ran.
+    pub fn period<T>(&self, conditions: Conditions, work: impl FnOnce() -> T) -> T {
+        let (from, result) = (now(), work());
+        self.cluster.recorder.record(Event::Period { from, to: now(), conditions });
+        result
+    }
+
+    /// The latest that was recorded.
+    pub fn status(&self) -> Status {
+        self.watcher.latest.lock().clone()
+    }
+
+    pub fn until(&self, what: &str, mut done: impl FnMut(&Status) -> bool) -> Result<()> {
+        wait_for(what, TIMEOUT, || done(&self.watcher.latest.lock()))
+    }
+
+    /// Starts a change, records what its plan promised, and returns its epoch.
+    pub fn advance(&self, flags: &[&str]) -> Result<u64> {
+        let from = self.operator.status()?.epoch;
+        let (epoch, bound_seconds) = (from + 1, self.operator.plan()?.bound_seconds);
+        self.operator
+            .order(&[&["epoch", "advance", "--from", &from.to_string()], flags].concat())?;
+        self.cluster.recorder.record(Event::Planned { epoch, bound_seconds });
+        Ok(epoch)
+    }
+
+    /// Stops the load, and checks that every blob that should be there is. `fsck` comes last,
+    /// since it could set off repairs that reads should not need.
+    pub fn audit(&self) -> Result<()> {
+        self.stop_load();
+        self.block_on(self.clients.audit(self.clients.kept().iter().map(read)));
+        self.clients.verify_certificates(&self.operator)
+    }
+
+    /// Gives the cluster time to mend what it has missed, and what `fsck` itself finds.
+    pub fn fsck(&self) -> Result<()> {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let Fsck { blobs, degraded, unreadable } = self.operator.fsck()?;
+            if degraded == 0 || unreadable > 0 || Instant::now() > deadline {
+                self.cluster.recorder.record(Event::Fsck { blobs, degraded, unreadable });
+                return Ok(());
+            }
+            sleep(Duration::from_secs(1));
+        }
+    }
+
+    /// Records the crashes that it hasn't yet, and that the run has ended if it went `well`.
+    pub fn end(&self, well: bool) -> Result<()> {
+        self.cluster.record_deaths()?;
+        self.cluster.record_panics()?;
+        well.then(|| self.cluster.recorder.record(Event::Ended));
+        Ok(())
+    }
+}
+
+/// Records a cluster's status until it is dropped.
+pub struct Watcher {
+    latest: Arc<Mutex<Status>>,
+    _thread: Repeated,
+}
+
+impl Watcher {
+    pub fn start(operator: Arc<Operator>, recorder: Arc<Recorder>, every: Duration) -> Watcher {
+        let latest = Arc::new(Mutex::new(Status::default()));
+        let published = latest.clone();
+        let _thread = Repeated::every(every, move || {
+            let before = published.lock().clone();
+            if let Some(status) = operator.sample(&before, &recorder) {
+                *published.lock() = status;
+            }
+        });
+        Watcher { latest, _thread }
+    }
+}

@@ -1,0 +1,318 @@
+//! Changes that meet failures, under the load of editors and clerks.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+    process::Stdio,
+    slice::from_ref,
+    thread::{self, sleep},
+    time::{Duration, Instant},
+};
+
+use drill::{
+    clients::{Ask, read, upload},
+    now,
+};
+use parking_lot::{Mutex, RwLock};
+use protocol::report::NodeState;
+use rand::seq::SliceRandom;
+use reqwest::{Method, blocking::Body};
+use testkit::{
+    fault::{Kind, Role},
+    history::{Conditions, Manner},
+};
+
+use crate::harness::{Blob, Judged, Running, eventually, isolated, pause};
+
+#[test]
+fn leavers_crash_at_the_switch_and_deep_into_a_long_handoff() {
+    let cluster = Judged::up("");
+    cluster.gently(|| {
+        let leavers = cluster.victims::<2>();
+        cluster.replace(&leavers);
+        cluster.during_a_change(|| {
+            pause(0.6);
+            cluster.freeze(&leavers[..1]);
+            cluster.kill(&leavers[1..]);
+        });
+        cluster.recover();
+
+        // At the usual rate the bound is mostly its constant, and a crash may follow the copying.
+        let leavers = cluster.victims::<2>();
+        cluster.replace(&leavers);
+        cluster.with_repair_taking(8, || {
+            cluster.during_a_change(|| {
+                for leaver in &leavers {
+                    pause(3.0);
+                    cluster.wipe(from_ref(leaver));
+                }
+            })
+        });
+    });
+    cluster.judge();
+}
+
+#[test]
+fn successors_die_and_freeze_and_return_in_the_next_change() {
+    let cluster = Judged::up("");
+    cluster.gently(|| {
+        let successors = cluster.replace(&cluster.victims::<2>());
+        let (lost, asleep) = successors.split_at(1);
+        cluster.during_a_change(|| {
+            pause(1.0);
+            cluster.wipe(lost);
+            cluster.freeze(asleep);
+        });
+        cluster.start(lost);
+        cluster.during_a_change(|| cluster.thaw(asleep));
+        cluster.recover();
+    });
+    cluster.judge();
+}
+
+#[test]
+fn nobody_can_call_two_nodes_during_a_change() {
+    if !isolated() {
+        return;
+    }
+    let cluster = Judged::up("");
+    cluster.gently(|| {
+        let [leaver, stayer] = cluster.victims();
+        let mut three = [cluster.replace(from_ref(&leaver)).remove(0), leaver, stayer];
+        three.shuffle(&mut rand::rng());
+        let faults = [0, 1].map(|at| cluster.inject(&three[at], Kind::Uncallable));
+        pause(2.0);
+        cluster.during_a_change(|| ());
+        faults.into_iter().for_each(|fault| cluster.heal(fault));
+    });
+    cluster.judge();
+}
+
+/// Only leavers can witness the switch, and f of their shards fail as it is made.
+#[test]
+fn the_whole_fleet_is_replaced() {
+    let cluster = Judged::up("");
+    cluster.gently(|| {
+        let [dead, asleep] = cluster.victims();
+        cluster.replace(&cluster.in_state(NodeState::Active));
+        cluster.freeze(&[asleep]);
+        cluster.during_a_change(|| cluster.kill(&[dead]));
+    });
+    cluster.judge();
+}
+
+/// A new coordinator once refused calls until it had heard from the nodes.
+#[test]
+fn coordinators_and_nodes_restart_in_turn() {
+    let cluster = Judged::up("");
+    let restart = |name: &String| {
+        cluster.terminate(from_ref(name));
+        cluster.start(from_ref(name));
+    };
+    cluster.gently(|| {
+        for name in cluster.listing().names(Role::Coordinator).iter().cycle().take(4) {
+            restart(name);
+            cluster.status();
+        }
+        for name in cluster.victims::<3>() {
+            cluster.operate(&format!("maintenance {name} --for 10m")).ok();
+            restart(&name);
+            eventually("it is ready", || cluster.node(&name).unready_slices == 0);
+            cluster.operate(&format!("maintenance {name} --end")).ok();
+            cluster.await_full_margin();
+        }
+    });
+    cluster.judge();
+}
+
+#[test]
+fn everything_is_killed_twice_in_one_change() {
+    let cluster = Judged::up("");
+    cluster.start_load();
+    cluster.replace(&cluster.victims::<1>());
+    cluster.with_repair_taking(4, || {
+        cluster.during_a_change(|| {
+            for _ in 0..2 {
+                pause(1.5);
+                let mut everyone = cluster.names();
+                everyone.shuffle(&mut rand::rng());
+                cluster.run.period(Conditions::Degraded, || {
+                    cluster.kill(&everyone);
+                    cluster.start(&everyone);
+                });
+            }
+        })
+    });
+    cluster.judge();
+}
+
+#[test]
+fn what_a_gateway_has_looked_up_stays_readable_while_the_ledger_is_away() {
+    let cluster = Judged::up("");
+    let (blobs, coordinators) = (cluster.masters(), cluster.listing().names(Role::Coordinator));
+    let read_through_one = || {
+        for blob in &blobs {
+            assert!(cluster.ask(Ask::once(read(blob)).via(1)).is_success());
+        }
+    };
+    cluster.start_load();
+    cluster.replace(&cluster.victims::<1>());
+    cluster.during_a_change(|| {
+        read_through_one();
+        cluster.kill(&coordinators);
+        sleep(Duration::from_secs(5));
+        read_through_one();
+        cluster.start(&coordinators);
+    });
+    cluster.judge();
+}
+
+/// Before their successors have anything. One more node would be too many.
+#[test]
+fn leavers_that_return_empty_count_against_f() {
+    let cluster = Judged::up("");
+    cluster.masters();
+    let [leavers @ .., other] = cluster.victims::<3>();
+    cluster.replace(&leavers);
+    cluster.during_a_change_held_up(|| {
+        cluster.wipe(&leavers);
+        cluster.start(&leavers);
+        sleep(Duration::from_secs(6));
+        assert!(cluster.status().margin_shards <= 0);
+        cluster.run(&format!("maintenance {other} --for 1m")).fails(1, "would be away");
+    });
+    cluster.judge();
+}
+
+/// Until the change has finished, an old node has as much to lose as before.
+#[test]
+fn while_the_fleet_doubles_as_many_nodes_can_fail_as_status_says() {
+    let cluster = Judged::up("");
+    cluster.masters();
+    let old = cluster.victims::<10>();
+    cluster.add(10);
+    cluster.during_a_change_held_up(|| {
+        sleep(Duration::from_secs(3));
+        let spared = &old[..cluster.status().nodes_can_fail];
+        assert!((1..=2).contains(&spared.len()), "each has 4 shards, of 8 that may fail");
+        cluster.kill(spared);
+        cluster.await_state(spared, NodeState::Dead);
+        assert!(cluster.status().margin_shards >= 0);
+        cluster.read_all();
+        cluster.start(spared);
+    });
+    cluster.judge();
+}
+
+#[test]
+fn once_there_are_enough_racks_any_can_die() {
+    let cluster = Judged::up("--rack-size 3");
+    let is_warned = || cluster.status().warnings.iter().any(|it| it.contains("rack-"));
+    assert!(is_warned());
+    cluster.add(5);
+    cluster.gently(|| {
+        cluster.recover();
+        assert!(!is_warned());
+        let rack = format!("rack-{}", rand::random_range(0..5));
+        let in_rack = cluster.status().nodes.into_iter().filter(|node| node.domain == rack);
+        let names: Vec<_> = in_rack.map(|node| node.name).collect();
+        cluster.kill(&names);
+        cluster.save(1 << 20);
+        cluster.read_all();
+        cluster.start(&names);
+    });
+    cluster.judge();
+}
+
+/// Together they have sent more than the gateway's memory. It has fewer than 32 clients, so it may
+/// be slow but may not refuse.
+#[test]
+fn silent_uploads_keep_nobody_out_and_end_well_after_a_change() {
+    let (cluster, small) = (Judged::up(""), ["gateway-0".to_owned()]);
+    cluster.terminate(&small);
+    let flags = "gateway --config cluster/config/gateway-0.toml --memory 200MB";
+    let _gateway = Running::of(cluster.command(flags).stdout(Stdio::null()).stderr(Stdio::null()));
+    cluster.use_gateway(0);
+    let blobs = [(); 28].map(|()| Blob::random(rand::random_range(1 << 20..20 << 20)));
+    let (old, resume) = (cluster.save(17 << 20), RwLock::new(()));
+    let fall_silent = |blob: &Blob| {
+        let (body, mut editor) = io::pipe().unwrap();
+        let put = cluster.request(Method::PUT, "/v1/blobs").body(Body::new(body));
+        let (put, bytes) = (thread::spawn(|| put.send()), blob.bytes());
+        let (early, late) = bytes.split_at(rand::random_range(blob.len / 2..blob.len));
+        let sent = editor.write_all(early);
+        drop(resume.read());
+        sent.and_then(|()| editor.write_all(late)).unwrap();
+        drop(editor);
+        assert_eq!(put.join().unwrap().unwrap().status(), 201);
+    };
+    thread::scope(|scope| {
+        let began = Instant::now();
+        let _silence = resume.write();
+        for blob in &blobs {
+            scope.spawn(|| fall_silent(blob));
+            sleep(Duration::from_millis(100));
+        }
+        for _ in 0..8 {
+            for request in [upload(&cluster.blob(400_000), Manner::Plain), read(&old)] {
+                assert!(cluster.ask(Ask::once(request).via(0)).is_success());
+            }
+            sleep(Duration::from_millis(500));
+        }
+        cluster.replace(&cluster.victims::<1>());
+        cluster.during_a_change(|| ());
+        // Longer than a transfer waits for memory.
+        sleep(Duration::from_secs(25).saturating_sub(began.elapsed()));
+    });
+    cluster.read_back(&blobs);
+    cluster.judge();
+}
+
+/// Of three leavers two are dead, so that some shards are copied and some rebuilt, after the
+/// helpers have been idle. `repair_traffic` has a tighter limit, but counts only from the start.
+#[test]
+fn between_any_two_readings_repair_keeps_to_its_rate() {
+    /// What may be under way, and for how many seconds an idle helper may save up its reading.
+    const COUNTERS: [(&str, f64); 2] = [("network_received_bytes", 0.0), ("disk_read_bytes", 2.0)];
+    const BATCHES: f64 = (16 << 20) as f64;
+
+    let cluster = Judged::up("");
+    (0..12).for_each(|_| _ = cluster.save(32 << 20));
+    let leavers = cluster.victims::<3>();
+    cluster.replace(&leavers);
+    let mut nodes = cluster.listing().names(Role::Node);
+    nodes.retain(|name| !leavers[..2].contains(name));
+    // Each reading was true at some time between its two moments.
+    let readings = Mutex::new(BTreeMap::<_, Vec<_>>::new());
+    let read_meters = || {
+        for (name, (counter, _)) in nodes.iter().flat_map(|name| COUNTERS.map(|it| (name, it))) {
+            let asked = now();
+            let bytes =
+                cluster.count(name, counter, "copy") + cluster.count(name, counter, "rebuild");
+            readings.lock().entry((counter, name)).or_default().push((asked, now(), bytes as f64));
+        }
+    };
+    let rate = cluster.with_repair_taking(12, || {
+        sleep(Duration::from_secs(4));
+        cluster.kill(&leavers[..2]);
+        cluster.meanwhile(&[&read_meters], || {
+            cluster.run.advance(&[]).unwrap();
+            cluster.await_finish();
+        });
+        cluster.status().repair_rate as f64
+    });
+    for (counter, saved_seconds) in COUNTERS {
+        let readings = readings.lock();
+        let meters = || readings.iter().filter(|(key, _)| key.0 == counter);
+        assert!(meters().any(|(_, it)| it[it.len() - 1].2 > 2.0 * BATCHES), "little was repaired");
+        for ((_, name), readings) in meters() {
+            let mut least = f64::INFINITY;
+            for (asked, answered, bytes) in readings {
+                least = least.min(bytes - rate * asked);
+                let ahead = bytes - rate * answered - least;
+                assert!(ahead <= BATCHES + saved_seconds * rate, "{name}'s {counter}: {ahead}");
+            }
+        }
+    }
+    cluster.judge();
+}
