@@ -264,3 +264,72 @@ impl Atlas {
         losses
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::{
+        Secret,
+        fleet::{Contents, Seat},
+    };
+    use wire::Network;
+
+    use super::*;
+
+    type Change = fn(&mut Atlas);
+
+    const EPOCH: Epoch = Epoch(2);
+
+    /// Four shards, of which one may fail. Every node is full, and node 0 lacks stripes 1 and 2.
+    /// Node 1 lacks stripe 2 as well.
+    fn atlas() -> Atlas {
+        let nodes = || (0..4).map(NodeId);
+        let seat =
+            |holder| Seat { holder, since: Epoch(1), contents: Contents::Lacking, keepers: vec![] };
+        let roster = Roster {
+            epoch: EPOCH,
+            seats: nodes().map(seat).collect(),
+            healable: 0,
+            addresses: [].into(),
+            readable: nodes().collect(),
+        };
+        let mut atlas = Atlas::new(Volume(0), [1, 2].into(), roster);
+        let network = Network::new(&Secret([1; 32]).into());
+        for (node, lacks) in nodes().zip([&[1, 2][..], &[2], &[], &[]]) {
+            let holding = Holding {
+                shards: vec![Shard(node.0 as u16)],
+                lacks_primary: StripeSet::new(),
+                lacks_secondary: lacks.iter().collect(),
+            };
+            let (peer, repute, told) =
+                (network.peer("nowhere"), Repute::Sound.into(), false.into());
+            atlas.sources.push(Source { peer, holding, node, handing_over: false, repute, told });
+        }
+        atlas
+    }
+
+    fn excused_after(change: Change) -> Vec<u32> {
+        let mut atlas = atlas();
+        change(&mut atlas);
+        let Excused { shards, stripes } = atlas.excused(Code::new(4, 1).unwrap(), EPOCH);
+        stripes.into_iter().filter(|_| shards.contains(Shard(0))).collect()
+    }
+
+    #[tokio::test]
+    async fn a_full_node_is_excused_only_what_a_quorum_of_this_epoch_surely_has() {
+        assert_eq!(excused_after(|_| ()), [1]);
+        let none: [(&str, Change); 7] = [
+            ("a holder is silent", |atlas| drop(atlas.sources.pop())),
+            ("a holder is unreadable", |atlas| _ = atlas.roster.readable.pop_last()),
+            ("a copy is not the holder's", |atlas| atlas.sources[3].node = NodeId(2)),
+            ("a new holder hasn't reported", |atlas| atlas.roster.seats[3].keepers.push(NodeId(9))),
+            ("its own keeper would be released", |atlas| {
+                atlas.roster.seats[0].keepers.push(NodeId(9))
+            }),
+            ("the holders are another epoch's", |atlas| atlas.roster.epoch = Epoch(1)),
+            ("the change can finish without it", |atlas| atlas.roster.healable = 3),
+        ];
+        for (why, change) in none {
+            assert_eq!(excused_after(change), [0; 0], "{why}");
+        }
+    }
+}

@@ -16,17 +16,21 @@ struct Fleet {
     cluster: Cluster,
 }
 
+fn on_small_disks(cluster: &Cluster, names: &[String]) -> Vec<SmallDisk> {
+    cluster.wipe(names);
+    let mount =
+        |name: &String| SmallDisk::mount(&cluster.process(name).data_dir, 16 << 20).unwrap();
+    let disks = names.iter().map(mount).collect();
+    cluster.start(names);
+    disks
+}
+
 impl Fleet {
     /// Nothing is deleted in it but for want of space.
     fn up() -> Fleet {
-        let (cluster, all) = (Cluster::up("--delete-after 1h"), nodes(0..20));
-        cluster.wipe(&all);
-        let mount =
-            |name: &String| SmallDisk::mount(&cluster.process(name).data_dir, 16 << 20).unwrap();
-        let _disks = all.iter().map(mount).collect();
-        cluster.start(&all);
+        let cluster = Cluster::up("--delete-after 1h");
         cluster.run("retention --grace 0s").ok();
-        Fleet { _disks, cluster }
+        Fleet { _disks: on_small_disks(&cluster, &nodes(0..20)), cluster }
     }
 
     /// Somebody else takes all but this much of these nodes' disks.
@@ -125,7 +129,11 @@ fn adding_nodes_gets_a_fleet_out_though_others_have_filled_its_disks_to_the_last
     fleet.await_refusal();
     cluster.read_back(&blobs);
 
-    cluster.await_state(&cluster.add(3), NodeState::Joining);
+    // By the capacities that the nodes declare, the old ones would be left past the mark.
+    let added = cluster.add(4);
+    let _disks = on_small_disks(cluster, &added);
+    let is_measured = |name: &String| cluster.node(name).free_bytes.is_some_and(|it| it < 16 << 20);
+    eventually("their size is known", || added.iter().all(is_measured));
     cluster.change();
     let shards: usize = nodes(0..4).iter().map(|name| cluster.node(name).shards).sum();
     assert!(shards > 100, "those nodes were left with {shards} shards, so nothing was in the way");
@@ -161,4 +169,32 @@ fn status_and_the_console_warn_before_the_fleet_is_full_and_say_when_it_is() {
     browser.screenshot("console-filling");
     fill_until("UPLOADS ARE REFUSED");
     browser.sees("#space", "no uploads");
+}
+
+/// Every node that stays has been given slices, and has no room for them.
+#[test]
+fn a_change_that_is_stuck_on_full_disks_is_superseded_by_one_that_fits() {
+    if !isolated() {
+        return;
+    }
+    let fleet = Fleet::up();
+    let (cluster, leaving) = (&fleet.cluster, nodes(0..4));
+    let mut blobs = Vec::from_iter((0..14).map(|_| fleet.save(5_000_000)));
+    cluster.await_healed(&blobs);
+    cluster.operate(&format!("retire {}", leaving.join(" "))).ok();
+    cluster.begin_held_change();
+    fleet.crowd(&nodes(0..20), 0);
+    cluster.operate("repair-rate 50MB").ok();
+    eventually("it is stuck", || cluster.status().change.unwrap().blocked);
+    fleet.await_refusal();
+
+    cluster.await_state(&cluster.add(5), NodeState::Joining);
+    cluster.operate("epoch advance --supersede").ok();
+    cluster.await_finish();
+    cluster.await_state(&leaving, NodeState::Retired);
+    cluster.kill(&leaving);
+    blobs.push(fleet.await_upload());
+    cluster.under_load(&mut blobs, |traffic| traffic.go_on());
+    cluster.await_healed(&blobs);
+    cluster.read_back(&blobs);
 }
