@@ -51,6 +51,7 @@ fn a_ledger_that_goes_back_unannounced_costs_a_rebuild_and_no_blob() {
     blobs.extend(cluster.fill());
     cluster.await_healed(&blobs);
     cluster.await_state(&nodes(0..6), NodeState::Retired);
+    eventually("the release is logged", || cluster.log("node-0").contains("slices are released"));
     let stored = |who: &str| cluster.gauge(who, "stored_bytes", "");
     let (before, of_a_successor) = (stored("node"), stored(&successors[0]));
 
@@ -142,6 +143,7 @@ fn a_node_that_is_low_on_space_does_not_wait_and_says_so() {
     cluster.run("retention --grace 0s").ok();
     cluster.run(&format!("rm {}", blobs[0].id)).ok();
     eventually("it has deleted", || gauge("node-0", "stored_bytes") < stored);
+    eventually("it is logged", || cluster.log("node-0").contains("deleted slivers early"));
     eventually("it has room again", || !warns(&cluster, "without the delay"));
     assert_eq!(gauge("node-1", "stored_bytes"), of_another);
     cluster.read_back(&blobs[1..]);
