@@ -61,6 +61,19 @@ and only those are released. The margin stays negative, which is true.
 **Nodes that may not gain.** Correcting a finished plan would have repeated the planner's rules for nodes and domains. Instead such a node's upper bound is what it
 holds, and if that leaves no plan, the others' bounds are raised to what they would be without it.
 
+## Wrong guesses
+
+An independent review of the first build (06d1b1d) showed each of these with a failing test.
+
+- *A keeper that says it lacks a lost stripe can go.* Not if its disk is only unmounted: eight such nodes were released, and the blobs stayed lost when the disks
+  came back. A node that has ever lost a disk now stays until the blob is deleted or uploaded again.
+- *A node knows how long it has been stalled.* After the coordinators had been away for 175 s, a healthy successor said so, and the change gave up on it at 180 s
+  of a 486 s bound. The node now says only whether it is stalled. The coordinators count the time, while it is in touch and the fleet is within f.
+- *Rewriting the identity file shows that a disk takes writes.* It needs no new block. A disk that failed only the log's writes passed, and was given shards
+  again, which was the very bug. The check now appends to the log, and cuts that off again.
+- *An excused stall is no fault.* It also erased any fault that ranked below it, and the margin was 4 where it should have been −2.
+- *Old restarts can be forgotten at a heartbeat.* A silent node sends none, so three restarts, an hour's rest and a clean start made a crash loop.
+
 ## Not built
 
 A budget for rot. A dead head loses 5% of a disk, the spot check gives a disk three tries, and so such a disk is healed again and again and never replaced.

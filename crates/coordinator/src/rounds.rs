@@ -12,7 +12,7 @@ use futures::FutureExt;
 use ledger::{Fact, Txn};
 use protocol::{
     Incarnation, NodeId, PublicKey, Tick,
-    fleet::{Evidence, Observation, Readiness, Usage},
+    fleet::{Evidence, Observation, Reports, Usage},
     to_coordinator::Heartbeat,
 };
 use tokio::time::{Instant, sleep};
@@ -35,7 +35,7 @@ const SESSION_PATIENCE: u32 = 6;
 pub struct Rounds {
     seen: Sightings,
     /// Each node's newest word since the last round.
-    readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
+    readiness: Reports,
     ticks_on_disk: BTreeMap<NodeId, Tick>,
     pub census: Arc<Census>,
     census_due: Instant,
@@ -88,7 +88,7 @@ impl Rounds {
 /// What goes into one round's transaction.
 struct Round {
     key: PublicKey,
-    readiness: BTreeMap<NodeId, (Incarnation, Readiness)>,
+    readiness: Reports,
     ticks_on_disk: BTreeMap<NodeId, Tick>,
     /// `None` if no census is due.
     seen: Option<Sightings>,
@@ -188,6 +188,7 @@ impl Round {
             return Ok(outcome);
         }
         fleet.settle(now);
+        fleet.release_despite_losses(&self.readiness);
         fleet.end_rests(now);
         if self.may_plan {
             outcome.planned_in_vain = change_if_due(txn, evidence, &self.usage) == Some(false);

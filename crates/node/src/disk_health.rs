@@ -17,7 +17,7 @@ const READ_HUNG_AFTER: Duration = Put::WITHIN;
 /// Between spot checks, at most. They take about three seeks, which is 0.3% of a hard disk.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 
-/// A spot check needs no space, so without a real write only time can end a disk's being full.
+/// A spot check needs only a block, so without a real write only time ends a disk's being full.
 const FULL_FOR: Duration = Duration::from_secs(30);
 
 pub struct DiskHealth {
@@ -98,7 +98,10 @@ impl DiskHealth {
         let mut state = self.state.lock();
         match outcome {
             Ok(_) => state.writes.note(true),
-            Err(store::Error::Full) => state.full_at = Some(Instant::now()),
+            Err(store::Error::Full) => {
+                state.full_at = Some(Instant::now());
+                state.writes.note(true);
+            }
             Err(error @ (store::Error::Disk(_) | store::Error::Stopped)) => {
                 if !state.writes.is_failing(state.dead_after) {
                     tracing::error!("a write failed: {error}");
@@ -118,7 +121,7 @@ impl DiskHealth {
             };
             if writes {
                 let store = self.store.clone();
-                let check = self.writes.watch(background::run(move || store.check_writes()));
+                let check = self.writes.watch(async move { store.check_writes().await });
                 check.await.iter().for_each(|outcome| self.note_write(outcome));
             }
             // Real reads don't stand in for this one, since the page cache may have served them.

@@ -37,6 +37,8 @@ enum Io {
     /// Reads of anything but the node's identity.
     Data,
     Sync,
+    /// Syncs of anything but the node's identity.
+    DataSync,
 }
 
 /// One kind of I/O waits for as long as the gate is locked, and fails if it then says so.
@@ -62,6 +64,11 @@ impl Disk for Gated<OsDisk> {
         let inner = self.inner.open(name, create)?;
         if self.gated == Io::Data && name.starts_with("identity") {
             return Ok(inner);
+        }
+        if self.gated == Io::DataSync {
+            let gate =
+                if name.starts_with("identity") { Arc::default() } else { self.gate.clone() };
+            return Ok(Arc::new(Gated { inner, gated: Io::Sync, gate }));
         }
         Ok(Arc::new(Gated { inner, gated: self.gated, gate: self.gate.clone() }))
     }
@@ -264,6 +271,7 @@ async fn a_disk_that_fails_on_an_idle_node_is_replaced_and_gets_nothing_until_it
         (Io::Read, Fault::ReadErrors),
         (Io::Sector, Fault::ReadErrors),
         (Io::Sync, Fault::WriteErrors),
+        (Io::DataSync, Fault::WriteErrors),
     ];
     let case = async |(gated, fault): (Io, Fault)| {
         let cluster = Cluster::start(Duration::from_secs(3)).await;

@@ -67,16 +67,7 @@ impl Identity {
                 return Ok(());
             }
         }
-        self.save(&mut register, Some(seen))
-    }
-
-    /// Writes it again as it is. That takes no new space.
-    pub fn rewrite(&self) -> Result<(), Error> {
-        let mut register = self.register.lock();
-        self.save(&mut register, self.witness())
-    }
-
-    fn save(&self, register: &mut Register, witness: Option<Witness>) -> Result<(), Error> {
+        let witness = Some(seen);
         register.save(&Saved { node: self.node.clone(), salt: self.salt, witness }.encode())?;
         *self.witness.lock() = witness;
         Ok(())

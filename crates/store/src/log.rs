@@ -55,6 +55,16 @@ impl Log {
         committed
     }
 
+    /// Appends a block that is no record, and cuts it off again as it would a failed commit.
+    pub fn check(&mut self) -> io::Result<()> {
+        self.trim()?;
+        let file = self.segment()?;
+        self.ragged = true;
+        file.write(self.end.offset(), &[&PADDING])?;
+        file.sync()?;
+        self.trim()
+    }
+
     /// The record at `position`, if a sound header is there.
     pub fn read(&self, position: Position, cache: Cache) -> io::Result<Option<Record>> {
         let name = Name::Segment(position.segment);

@@ -46,6 +46,9 @@ impl Writer {
         self.put(turn.uploads);
         self.put(turn.repairs);
         self.remove(turn.removals);
+        if !turn.checks.is_empty() {
+            answer(turn.checks, &self.log.check().map_err(Error::from));
+        }
         self.do_chores();
         true
     }

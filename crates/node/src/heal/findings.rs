@@ -26,7 +26,6 @@ struct Found {
     no_copy: StripeSet,
     lost: Lost,
     excused: Excused,
-    stalled_for: Duration,
     lag: Lag,
 }
 
@@ -104,19 +103,8 @@ impl Findings {
         lacking
     }
 
-    pub fn note_stall(&self, volume: Volume, stalled_for: Duration) {
-        self.0.lock().entry(volume).and_modify(|found| found.stalled_for = stalled_for);
-    }
-
     pub fn behind(&self) -> Vec<Volume> {
         self.0.lock().iter().filter(|(_, found)| found.lag.is_behind).map(|it| *it.0).collect()
-    }
-
-    /// A node is not to blame for a stripe that is lost.
-    pub fn stalled_for(&self) -> Duration {
-        let volumes = self.0.lock();
-        let repairable = volumes.values().filter(|found| found.lost.stripes.is_empty());
-        repairable.map(|found| found.stalled_for).max().unwrap_or_default()
     }
 
     pub fn some_lost(&self) -> Vec<StripeId> {
@@ -146,8 +134,8 @@ impl Findings {
 
 impl Found {
     fn new(epoch: Epoch, lag: Lag) -> Found {
-        let (no_copy, lost, excused, stalled_for) = Default::default();
-        Found { epoch, no_copy, lost, excused, stalled_for, lag }
+        let (no_copy, lost, excused) = Default::default();
+        Found { epoch, no_copy, lost, excused, lag }
     }
 }
 

@@ -54,6 +54,9 @@ pub struct Loss {
     pub asked: Vec<NodeId>,
 }
 
+/// Each node's newest word, and the run of it that gave that.
+pub type Reports = BTreeMap<NodeId, (Incarnation, Readiness)>;
+
 impl Readiness {
     fn loss(&self, slice: Slice) -> Option<&Loss> {
         self.lost.binary_search_by_key(&slice, |loss| loss.slice).ok().map(|at| &self.lost[at])
@@ -200,18 +203,9 @@ impl Fleet {
         });
     }
 
-    /// Takes in nodes' words on their slices, but for those that are about another epoch or from
-    /// an earlier run of the node.
-    pub fn report(&mut self, reports: &BTreeMap<NodeId, (Incarnation, Readiness)>) {
-        let mut words = vec![None; self.members.len()];
-        for (node, (incarnation, readiness)) in reports {
-            if let Some(member) = self.members.get(node.index())
-                && (member.incarnation, self.epoch) == (*incarnation, readiness.epoch)
-            {
-                words[node.index()] = Some(readiness);
-            }
-        }
-        let changing = self.change().is_some();
+    /// Takes in nodes' words on their slices.
+    pub fn report(&mut self, reports: &Reports) {
+        let words = self.current_words(reports);
         for (volume, seats) in (0..).map(Volume).zip(&mut self.committee) {
             for (shard, seat) in (0..).map(Shard).zip(seats) {
                 let Some(word) = words[seat.holder.index()] else { continue };
@@ -222,15 +216,37 @@ impl Fleet {
                     (Ok(_), None) if seat.contents == Contents::Arriving => Contents::Arriving,
                     (Ok(_), None) => Contents::Lacking,
                 };
-                // Rule 4 for such a seat: its keepers go one by one, as each is asked.
-                if let Some(loss) = word.loss(slice)
-                    && !changing
-                    && !self.members[seat.holder.index()].has_failed()
+            }
+        }
+    }
+
+    /// Rule 4 for slices that lack a lost stripe: each keeper goes once it has been asked for it.
+    /// But "I don't have it" proves nothing from a node whose real disk may only be unmounted.
+    pub fn release_despite_losses(&mut self, reports: &Reports) {
+        if self.change().is_some() {
+            return;
+        }
+        for (holder, word) in (0..).map(NodeId).zip(self.current_words(reports)) {
+            for Loss { slice, asked } in word.iter().flat_map(|word| &word.lost) {
+                let seats = self.committee.get_mut(slice.volume.index());
+                let seat = seats.and_then(|seats| seats.get_mut(slice.shard.index()));
+                if let Some(seat) = seat.filter(|seat| seat.holder == holder)
+                    && !self.members[holder.index()].has_failed()
                 {
-                    seat.keepers.retain(|keeper| !loss.asked.contains(keeper));
+                    seat.keepers
+                        .retain(|it| !asked.contains(it) || self.members[it.index()].lost_a_disk);
                 }
             }
         }
+    }
+
+    /// By [`NodeId`], without those that are about another epoch or from an earlier run.
+    fn current_words<'a>(&self, reports: &'a Reports) -> Vec<Option<&'a Readiness>> {
+        let current = self.nodes().map(|(node, member)| {
+            let (run, word) = reports.get(&node)?;
+            ((*run, word.epoch) == (member.incarnation, self.epoch)).then_some(word)
+        });
+        current.collect()
     }
 
     /// When the running change stops waiting for holders that are well but slow: at twice its

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Diagnosis, Fault, Fleet, Member};
+use super::{Diagnosis, Fault, Fleet};
 use crate::{Epoch, Incarnation, NodeId, Tick, Volume};
 
 /// One more than changing the cluster's secret takes.
@@ -20,6 +20,9 @@ const STABLE_RUN: u32 = 3;
 /// Longer than repair takes to try copying, rebuilding and a full decode in turn.
 const STALLED_AFTER: Duration = Duration::from_secs(120);
 
+/// Two heartbeats are never further apart, unless the node is out of touch.
+const IN_TOUCH: Duration = Duration::from_secs(2);
+
 /// How long a healthy node may need to find that a partition has healed: for one dial to time
 /// out, and for the backoff before the next.
 const RECONNECT: Duration = Duration::from_secs(5);
@@ -28,8 +31,8 @@ const RECONNECT: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Condition {
     pub disk: DiskCondition,
-    /// How long its repairs have been failing, in the volume where that is longest.
-    pub stalled_for: Duration,
+    /// A try at repair has come to nothing, and none has stored anything since.
+    pub stalled: bool,
     /// Volumes in which it has for some seconds lacked slivers that no previous holder has.
     pub behind: Vec<Volume>,
 }
@@ -76,6 +79,8 @@ struct Record {
     heard_at: Duration,
     witnessed: Tick,
     condition: Condition,
+    /// How long it has been stalled while in touch, with a sound disk and sound sources.
+    stalled_for: Duration,
     /// The latest epoch in which this run of it has passed a probe.
     probed_in: Option<Epoch>,
     restarts: Option<Streak>,
@@ -108,6 +113,7 @@ impl Evidence {
     pub fn note_joins(&mut self, fleet: &Fleet, now: Duration) {
         self.nodes.resize(fleet.members.len(), Record::default());
         for (record, member) in self.nodes.iter_mut().zip(&fleet.members) {
+            record.restarts.take_if(|it| now > it.last + STABLE_RUN * fleet.settings.dead_after);
             let earlier = record.incarnation.replace(member.incarnation);
             if let Some(earlier) = earlier {
                 let restarts = member.incarnation.0.saturating_sub(earlier.0);
@@ -126,6 +132,13 @@ impl Evidence {
         match seen {
             Observation::Heartbeat { .. } if at < record.heard_at => {}
             Observation::Heartbeat { condition, witnessed } => {
+                let gap = at - record.heard_at;
+                let is_to_blame = gap <= IN_TOUCH && condition.disk == DiskCondition::default();
+                record.stalled_for = match condition.stalled {
+                    true if is_to_blame => record.stalled_for + gap,
+                    true => record.stalled_for,
+                    false => Duration::ZERO,
+                };
                 (record.heard_at, record.condition, record.witnessed) = (at, condition, witnessed);
             }
             Observation::ProbePassed(epoch) => {
@@ -207,29 +220,31 @@ impl Evidence {
 }
 
 impl Record {
-    fn forget_old_restarts(&mut self, dead_after: Duration) {
-        self.restarts.take_if(|streak| self.heard_at >= streak.last + STABLE_RUN * dead_after);
-    }
-
     /// Its worst fault. Those that others judge are given only once they have lasted dead-after.
-    fn diagnose(&self, member: &Member, dead_after: Duration, now: Duration) -> Option<Diagnosis> {
-        let Condition { disk, stalled_for, .. } = self.condition;
+    fn diagnose(
+        &self,
+        before: Option<Diagnosis>,
+        dead_after: Duration,
+        now: Duration,
+    ) -> Option<Diagnosis> {
+        let disk = self.condition.disk;
         let lasting = |streak: Option<Streak>| streak?.start_if_longer_than(dead_after);
         let restarts = self.restarts.filter(|streak| streak.count >= CRASH_LOOP_RESTARTS);
         // It failed the probe when it joined, or before it restarted, and has passed none since.
-        let unproven = member.fault() == Some(Fault::Unreachable) && self.probed_in.is_none();
+        let unproven =
+            before.is_some_and(|it| it.fault == Fault::Unreachable) && self.probed_in.is_none();
         let faults = [
             (Fault::Silent, (now > self.heard_at + dead_after).then_some(self.heard_at)),
             (Fault::CrashLoop, lasting(restarts)),
             (Fault::Unreachable, lasting(self.failed_probes).or(unproven.then_some(now))),
             (Fault::ReadErrors, disk.reads_fail.then_some(now)),
             (Fault::WriteErrors, disk.writes_fail.then_some(now)),
-            (Fault::Stalled, (stalled_for > STALLED_AFTER && !disk.full).then_some(now)),
+            (Fault::Stalled, (self.stalled_for > STALLED_AFTER && !disk.full).then_some(now)),
             (Fault::CutOffFromGateways, lasting(self.gateway_complaints)),
             (Fault::Full, disk.full.then_some(now)),
         ];
         let (fault, since) = faults.into_iter().find_map(|(fault, since)| Some((fault, since?)))?;
-        Some(Diagnosis { fault, since }.following(member.diagnosis))
+        Some(Diagnosis { fault, since }.following(before))
     }
 
     /// The first signs of a partition, which reach the nodes' diagnoses only one by one.
@@ -244,11 +259,14 @@ impl Fleet {
     pub fn diagnose(&mut self, evidence: &mut Evidence, now: Duration) {
         let dead_after = self.settings.dead_after;
         evidence.note_joins(self, now);
-        for (member, record) in self.members.iter_mut().zip(&mut evidence.nodes) {
-            record.forget_old_restarts(dead_after);
-            member.diagnosis = record.diagnose(member, dead_after, now);
+        let before = self.members.iter().map(|member| member.diagnosis).collect::<Vec<_>>();
+        self.diagnose_each(evidence, &before, now);
+        // Within f, whatever a node lacks can be had from the others. Beyond it, a node whose
+        // repairs get nowhere may not be to blame.
+        if evidence.nodes.iter().any(|it| it.stalled_for > Duration::ZERO) && self.margin() < 0 {
+            evidence.nodes.iter_mut().for_each(|record| record.stalled_for = Duration::ZERO);
+            self.diagnose_each(evidence, &before, now);
         }
-        self.excuse_stalls_beyond_f();
 
         let troubled = self.most_shards_with(|node, member| {
             member.has_failed() || evidence.nodes[node.index()].is_out_of_touch(dead_after, now)
@@ -259,13 +277,10 @@ impl Fleet {
         }
     }
 
-    /// Within f, whatever a node lacks can be had from the others. Beyond it, a node whose
-    /// repairs get nowhere may not be to blame.
-    fn excuse_stalls_beyond_f(&mut self) {
-        let is_stalled = |member: &Member| member.fault() == Some(Fault::Stalled);
-        if self.members.iter().any(is_stalled) && self.margin() < 0 {
-            let stalled = self.members.iter_mut().filter(|member| is_stalled(member));
-            stalled.for_each(|member| member.diagnosis = None);
+    fn diagnose_each(&mut self, evidence: &Evidence, before: &[Option<Diagnosis>], now: Duration) {
+        for ((member, record), &before) in self.members.iter_mut().zip(&evidence.nodes).zip(before)
+        {
+            member.diagnosis = record.diagnose(before, self.settings.dead_after, now);
         }
     }
 }

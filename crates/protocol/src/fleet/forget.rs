@@ -25,7 +25,14 @@ impl Fleet {
         let gone = members.find(|(share, m)| long_dead(m) && m.state(*share) == NodeState::Retired);
         if let Some((_, member)) = gone {
             let profile = profile.clone();
-            *member = Member { profile, since: tick, leaving: false, rests_until: None, ..*member };
+            *member = Member {
+                profile,
+                since: tick,
+                leaving: false,
+                rests_until: None,
+                lost_a_disk: false,
+                ..*member
+            };
             self.forgot = tick;
         }
     }

@@ -16,7 +16,7 @@ mod witnesses;
 
 use std::{collections::BTreeSet, time::Duration};
 
-pub use change::{Change, Hindrance, Loss, Plan, Readiness};
+pub use change::{Change, Hindrance, Loss, Plan, Readiness, Reports};
 pub use evidence::{Condition, DiskCondition, Evidence, Observation};
 pub use health::{Diagnosis, Fault};
 pub use margin::Share;
@@ -91,6 +91,8 @@ pub struct Member {
     pub rests_until: Option<Duration>,
     /// What has been observed.
     pub diagnosis: Option<Diagnosis>,
+    /// It has come back without what it held. The real disk may yet turn up.
+    pub lost_a_disk: bool,
 }
 
 /// Who has one slice.
@@ -281,7 +283,9 @@ impl Fleet {
         let since = earlier.map_or(self.forgot, |member| member.since);
         // A restart cures nothing but silence.
         let diagnosis = earlier.filter(|member| !member.is_dead()).and_then(|it| it.diagnosis);
-        let member = Member { profile, incarnation, since, leaving, rests_until, diagnosis };
+        let lost_a_disk = earlier.is_some_and(|member| member.lost_a_disk);
+        let member =
+            Member { profile, incarnation, since, leaving, rests_until, diagnosis, lost_a_disk };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,
             None => self.members.push(member),
@@ -301,6 +305,7 @@ impl Fleet {
             if seat.relies_on().any(|other| other == node) {
                 seat.contents = Contents::Lacking;
             }
+            self.members[node.index()].lost_a_disk |= seat.nodes().any(|other| other == node);
         }
     }
 

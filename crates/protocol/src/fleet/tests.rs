@@ -167,13 +167,19 @@ fn a_change_steps_past_a_lost_stripe_and_releases_only_the_keepers_that_were_ask
         for (node, Duties { epoch, held, .. }) in (0..).map(NodeId).zip(fleet.duties()) {
             let lost = held.iter().map(|&slice| Loss { slice, asked: vec![NodeId(10)] }).collect();
             let readiness = Readiness { epoch, unready: held, lost };
-            fleet.report(&[(node, (Incarnation(0), readiness))].into());
+            let reports = [(node, (Incarnation(0), readiness))].into();
+            fleet.report(&reports);
+            fleet.release_despite_losses(&reports);
         }
         fleet.settle(NOW);
         [0, 10].map(|node| state(fleet, node))
     };
     assert_eq!(report_losses(&mut fleet), [NodeState::Retiring; 2]);
     assert!(fleet.change().is_none() && fleet.margin() < 0 && fleet.is_in_doubt(Volume(0)));
+
+    let mut unmounted = fleet.clone();
+    unmounted.note_lost_disk(NodeId(10));
+    assert_eq!(report_losses(&mut unmounted), [NodeState::Retiring; 2]);
     assert_eq!(report_losses(&mut fleet), [NodeState::Retiring, NodeState::Retired]);
 }
 

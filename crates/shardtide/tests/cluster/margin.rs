@@ -70,9 +70,12 @@ fn a_lost_blob_is_named_and_holds_up_no_change() {
     eventually("it is named", || named() == [&*lost.id]);
     assert!(cluster.status().warnings[0].contains(&lost.id));
 
-    // One leaver has its part of the lost blob, and the other doesn't.
+    // One leaver has its part of the lost blob, and the other never had any.
     let mut blobs = cluster.fill();
-    for leaving in [nodes(7..9), nodes(0..1)] {
+    let emptied = nodes(7..8);
+    let successor = cluster.replace(&emptied);
+    cluster.change();
+    for leaving in [nodes(8..9), successor] {
         cluster.replace(&leaving);
         cluster.change();
         cluster.await_state(&leaving, NodeState::Retired);
@@ -83,6 +86,7 @@ fn a_lost_blob_is_named_and_holds_up_no_change() {
 
     cluster.put(&lost);
     eventually("all is well", || named().is_empty() && cluster.status().margin_shards == 100);
+    cluster.await_state(&emptied, NodeState::Retired);
     blobs.push(lost);
     cluster.await_healed(&blobs);
     cluster.read_back(&blobs);
@@ -105,6 +109,28 @@ fn nodes_that_were_replaced_while_away_keep_the_blobs_that_seemed_lost_without_t
     cluster.start(&away);
     cluster.await_state(&away, NodeState::Retired);
     cluster.wipe(&away);
+    cluster.await_healed(&blobs);
+    cluster.read_back(&blobs);
+}
+
+/// They answer that they have nothing, and that is true only until their disks are mounted.
+#[test]
+fn nodes_that_were_replaced_while_empty_keep_the_blobs_that_seemed_lost_without_their_disks() {
+    let (cluster, empty) = (Cluster::up(""), nodes(0..8));
+    let blobs = cluster.fill();
+    cluster.await_healed(&blobs);
+    empty.iter().for_each(|name| cluster.snapshot(name, &cluster.path(name)));
+    cluster.wipe(&empty);
+    cluster.start(&empty);
+    cluster.replace(&empty);
+    cluster.change();
+    sleep(2 * DEAD_AFTER);
+    assert!(empty.iter().all(|name| cluster.node(name).state == NodeState::Retiring));
+
+    empty.iter().for_each(|name| cluster.swap_disk(name, &cluster.path(name)));
+    cluster.start(&empty);
+    cluster.await_state(&empty, NodeState::Retired);
+    cluster.wipe(&empty);
     cluster.await_healed(&blobs);
     cluster.read_back(&blobs);
 }

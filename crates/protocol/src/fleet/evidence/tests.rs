@@ -65,7 +65,7 @@ impl Watch {
             match acts(node) {
                 Acts::Silent => continue,
                 Acts::Disk(disk) => condition.disk = disk,
-                Acts::Stalled => condition.stalled_for = 2 * STALLED_AFTER,
+                Acts::Stalled => condition.stalled = true,
                 _ => {}
             }
             note(Observation::Heartbeat { condition, witnessed: Tick(7) });
@@ -109,6 +109,10 @@ fn a_fault_gets_a_node_replaced_only_once_it_has_lasted_dead_after() {
     ];
     for (acts, fault, margin, replaced) in cases {
         let mut watch = Watch::new();
+        if acts == Acts::Stalled {
+            watch.run(120, 1, acts);
+            assert_eq!(watch.fault(), None);
+        }
         watch.run(10, 1, acts);
         assert_eq!(watch.replaced(), 0, "{fault:?}");
         watch.run(1, 1, acts);
@@ -172,7 +176,7 @@ fn one_failure_that_turns_into_another_has_lasted_throughout_but_being_full_does
 #[test]
 fn a_node_is_not_blamed_for_stalling_when_its_sources_have_failed() {
     let mut watch = Watch::new();
-    for _ in 0..11 {
+    for _ in 0..300 {
         watch.step(|node| match node.0 {
             0 => Acts::Stalled,
             1..=2 => Acts::Silent,
@@ -180,6 +184,41 @@ fn a_node_is_not_blamed_for_stalling_when_its_sources_have_failed() {
         });
     }
     assert_eq!((watch.fault(), watch.replaced()), (None, 2));
+    watch.run(100, 1, Acts::Stalled);
+    assert_eq!(watch.fault(), None, "it has its full time once they are back");
+}
+
+#[test]
+fn a_node_is_not_blamed_for_stalling_while_it_could_reach_no_coordinator() {
+    let mut watch = Watch::new();
+    watch.run(5, 1, Acts::Stalled);
+    watch.run(300, 1, Acts::Silent);
+    watch.run(100, 1, Acts::Stalled);
+    assert_eq!(watch.fault(), None);
+}
+
+#[test]
+fn a_stall_that_is_excused_hides_no_other_fault() {
+    let mut watch = Watch::new();
+    for _ in 0..300 {
+        watch.run(1, 3, Acts::Stalled);
+        let Watch { fleet, evidence, now } = &mut watch;
+        for record in &mut evidence.nodes[..3] {
+            record.gateway_complaints =
+                Some(Streak { first: Duration::ZERO, last: *now, count: 9 });
+        }
+        fleet.diagnose(evidence, *now);
+        assert_eq!(watch.fleet.margin(), -2);
+    }
+}
+
+#[test]
+fn a_restart_after_a_long_silence_is_no_crash_loop() {
+    let mut watch = Watch::new();
+    watch.run(3, 1, Acts::Restarts);
+    watch.run(3600, 1, Acts::Silent);
+    watch.run(1, 1, Acts::Restarts);
+    assert_eq!((watch.fault(), watch.replaced()), (None, 0));
 }
 
 #[test]
