@@ -74,6 +74,9 @@ An independent review of the first build (06d1b1d) showed each of these with a f
 - *An excused stall is no fault.* It also erased any fault that ranked below it, and the margin was 4 where it should have been −2.
 - *Old restarts can be forgotten at a heartbeat.* A silent node sends none, so three restarts, an hour's rest and a clean start made a crash loop.
 
+And a black-box check found that *a stall ends with the work*. A node that couldn't call its peers was replaced, had nothing left to repair, seemed well, and was given
+shards in the very next change. Now an idle node stays stalled, as does one that has just started, until most of five peers have answered it.
+
 ## Not built
 
 A budget for rot. A dead head loses 5% of a disk, the spot check gives a disk three tries, and so such a disk is healed again and again and never replaced.

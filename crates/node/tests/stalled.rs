@@ -10,7 +10,7 @@ use node::Node;
 use protocol::{
     Call, Refusal,
     fleet::Fault,
-    to_coordinator::{GetStatus, Heartbeat, Join, Retire},
+    to_coordinator::{GetStatus, Heartbeat, Join, PlanEpoch, Retire},
 };
 use rig::{ADVANCE, SECRET, await_status, place_node, start_coordinator};
 use tokio::{net::TcpListener, time::sleep};
@@ -68,4 +68,8 @@ async fn a_successor_whose_repairs_get_nowhere_for_two_minutes_is_replaced() {
     assert_eq!(status.nodes[4].fault, Some(Fault::Stalled));
     client.call(&ADVANCE).await.unwrap();
     await_status(client, |status| status.nodes[4].shards == 0 && status.margin_shards == 1).await;
+
+    // It now has nothing to repair, and that must not pass for a cure.
+    sleep(Duration::from_secs(6)).await;
+    assert!(client.call(&PlanEpoch).await.unwrap().joining.is_empty());
 }

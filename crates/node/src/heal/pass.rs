@@ -204,7 +204,7 @@ impl<'a> Pass<'a> {
             self.node.write(slivers, purpose).await?;
             self.repair.note_written(purpose, bytes);
             self.progressed.store(true, Relaxed);
-            self.node.healing.stalled.store(false, Relaxed);
+            self.node.healing.stall.set(false);
         }
         Ok(())
     }

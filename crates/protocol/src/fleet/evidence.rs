@@ -31,7 +31,7 @@ const RECONNECT: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Condition {
     pub disk: DiskCondition,
-    /// A try at repair has come to nothing, and none has stored anything since.
+    /// Its repairs are storing nothing, or it has none to make and can't call its peers.
     pub stalled: bool,
     /// Volumes in which it has for some seconds lacked slivers that no previous holder has.
     pub behind: Vec<Volume>,

@@ -175,16 +175,22 @@ fn one_failure_that_turns_into_another_has_lasted_throughout_but_being_full_does
 
 #[test]
 fn a_node_is_not_blamed_for_stalling_when_its_sources_have_failed() {
-    let mut watch = Watch::new();
-    for _ in 0..300 {
-        watch.step(|node| match node.0 {
-            0 => Acts::Stalled,
-            1..=2 => Acts::Silent,
-            _ => Acts::Well,
-        });
-    }
-    assert_eq!((watch.fault(), watch.replaced()), (None, 2));
-    watch.run(100, 1, Acts::Stalled);
+    let after_a_stall_with = |dead: u32| {
+        let mut watch = Watch::new();
+        for _ in 0..300 {
+            watch.step(|node| match node.0 {
+                0 => Acts::Stalled,
+                other if other <= dead => Acts::Silent,
+                _ => Acts::Well,
+            });
+            assert_eq!(watch.fault(), None);
+        }
+        assert_eq!(watch.replaced(), dead as usize);
+        watch
+    };
+    after_a_stall_with(2);
+    let mut watch = after_a_stall_with(3);
+    watch.run(119, 1, Acts::Stalled);
     assert_eq!(watch.fault(), None, "it has its full time once they are back");
 }
 
