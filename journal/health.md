@@ -77,6 +77,10 @@ An independent review of the first build (06d1b1d) showed each of these with a f
 And a black-box check found that *a stall ends with the work*. A node that couldn't call its peers was replaced, had nothing left to repair, seemed well, and was given
 shards in the very next change. Now an idle node stays stalled, as does one that has just started, until most of five peers have answered it.
 
+The same check found a loss that 0.1 had too. Six of ten disks gave I/O errors for 5 s during an `fsck`, as when an enclosure is reset, and came back intact.
+Each error had been taken for a bad sector, and 32 of 33 blobs were gone for good. An error now counts as damage only if it comes again after the disk has given
+back its identity file. Never forgetting on an error would be simpler, but then a bad sector would never be repaired.
+
 ## Not built
 
 A budget for rot. A dead head loses 5% of a disk, the spot check gives a disk three tries, and so such a disk is healed again and again and never replaced.

@@ -336,6 +336,23 @@ async fn a_change_that_has_moved_nothing_by_its_bound_says_that_it_is_late_and_t
     await_status(client, |status| status.margin_shards == 1 && status.warnings.is_empty()).await;
 }
 
+/// As when an enclosure is reset. Every disk gives the error of a bad sector, for every read.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn disks_that_fail_every_read_for_a_while_lose_nothing() {
+    let cluster = Cluster::start(Duration::from_secs(10)).await;
+    let mut gates = vec![];
+    for name in ["a", "b", "c", "d"] {
+        gates.push(cluster.add(name, Io::Sector).await);
+    }
+    cluster.save_blob().await;
+    for fails in [true, false] {
+        join_all(gates.iter().map(async |gate| *gate.write().await = fails)).await;
+        join_all((0..4).map(|node| fetch(&cluster.client, node, 1))).await;
+    }
+    let found = cluster.client.fsck().await.unwrap();
+    assert_eq!(found, Fsck { blobs: 1, degraded: 0, unreadable: 0 });
+}
+
 type Locked = OwnedRwLockWriteGuard<bool>;
 
 struct Cluster {

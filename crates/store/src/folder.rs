@@ -92,13 +92,30 @@ impl Folder {
         self.open(name)?.map_or(Ok(false), |file| file.has_name())
     }
 
-    /// Bytes that are missing or unreadable are left out, for the caller's checksum to notice.
+    /// Bytes that are missing or damaged are left out, for the caller's checksum to notice.
+    ///
+    /// A bad sector and a disk that is briefly away give the same error, and the first has slivers
+    /// forgotten. So an error means damage only if it comes again after the disk has answered.
     pub fn read(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
-        let read = |file: Arc<dyn File>| file.read(offset, len, cache);
-        empty_if_lost(match cache {
-            Cache::Only => self.get_at_once(name).and_then(read),
-            _ => self.reads.time(|| self.get(name, false).and_then(read)),
-        })
+        if cache == Cache::Only {
+            return empty_if_lost(
+                self.get_at_once(name).and_then(|it| it.read(offset, len, cache)),
+            );
+        }
+        match self.read_once(name, offset, len, cache) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
+            Err(_) if self.answers() => empty_if_lost(self.read_once(name, offset, len, cache)),
+            outcome => outcome,
+        }
+    }
+
+    /// Whether the disk itself, and not the page cache, gives a byte of either identity file.
+    pub fn answers(&self) -> bool {
+        (0..2).any(|side| self.read_once(Name::Identity(side), 0, 1, Cache::Bypass).is_ok())
+    }
+
+    fn read_once(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
+        self.reads.time(|| self.get(name, false)?.read(offset, len, cache))
     }
 
     pub fn delete(&self, name: Name) -> io::Result<()> {
