@@ -20,12 +20,12 @@ const LOST_NAMED: usize = 8;
 pub struct Findings(Mutex<BTreeMap<Volume, Found>>);
 
 struct Found {
-    /// What the next three were found in. A switch brings other keepers.
+    /// What the next two were found in. A switch brings other keepers.
     epoch: Epoch,
-    /// Stripes that the keepers lack too.
-    no_copy: StripeSet,
     lost: Lost,
     excused: Excused,
+    /// Stripes that the keepers lacked too, when they were last asked.
+    no_copy: StripeSet,
     lag: Lag,
 }
 
@@ -61,11 +61,13 @@ impl Findings {
         let (mut volumes, mut news) = (self.0.lock(), false);
         volumes.retain(|volume, _| lacking.contains_key(volume));
         for (volume, lacking) in lacking {
-            let found = volumes.entry(volume).or_insert_with(|| Found::new(epoch, Lag::new()));
+            let found = volumes.entry(volume).or_insert_with(|| Found::new(epoch));
             if found.epoch != epoch {
-                *found = Found::new(epoch, std::mem::replace(&mut found.lag, Lag::new()));
+                (found.epoch, found.lost, found.excused) =
+                    (epoch, Lost::default(), Excused::default());
             }
             found.lost.stripes &= &lacking;
+            found.no_copy &= &lacking;
             let exposed = (&lacking - &owed[&volume])
                 | (&lacking & (&found.no_copy | &found.excused.stripes));
             let was_behind = found.lag.is_behind;
@@ -133,9 +135,9 @@ impl Findings {
 }
 
 impl Found {
-    fn new(epoch: Epoch, lag: Lag) -> Found {
+    fn new(epoch: Epoch) -> Found {
         let (no_copy, lost, excused) = Default::default();
-        Found { epoch, no_copy, lost, excused, lag }
+        Found { epoch, no_copy, lost, excused, lag: Lag::new() }
     }
 }
 

@@ -53,8 +53,7 @@ impl Fleet {
     /// Whether a shard has failed, or would have if these nodes were away too.
     fn has_failed(&self, seat: &Seat, away: impl Fn(NodeId) -> bool) -> bool {
         seat.is_lacking()
-            || self.member(seat.holder).has_failed()
-            || seat.relies_on().any(|node| away(node) || !self.member(node).is_readable())
+            || seat.relies_on().any(|node| away(node) || self.member(node).has_failed())
     }
 
     fn margin_of(&self, volume: Volume, away: impl Fn(NodeId) -> bool) -> i64 {
