@@ -1,6 +1,6 @@
 //! Once the faults stop, everything must heal and the garbage must go.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
 use futures::future::join_all;
 use protocol::{
@@ -55,7 +55,9 @@ pub async fn check(cluster: &Rc<Cluster>, operator: &Operator, blobs: Vec<Rc<Blo
     for gateway in cluster.all(Role::Gateway) {
         gateway.stop();
     }
-    eventually(GARBAGE_GOES, WITHIN, async || compare_disks(cluster, &kept).await).await;
+    let fleet =
+        eventually(GARBAGE_GOES, WITHIN, async || compare_disks(cluster, &kept).await).await;
+    cluster.truth.check_contents(cluster, &fleet);
 }
 
 /// Editors abort their unfinished uploads, and release the blobs that they don't mean to keep.
@@ -95,7 +97,7 @@ async fn fsck(cluster: &Cluster) -> Result<Fsck, String> {
 
 /// The ledger must list only the stripes of the blobs that are kept, and each working node must
 /// have exactly its own shards of those.
-async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<(), String> {
+async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Fleet>, String> {
     let fleet = cluster.ask(async |client| client.refresh_view().await).await?.fleet;
     let mut live = BTreeSet::new();
     for volume in fleet.volumes() {
@@ -127,7 +129,7 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<(), Stri
             return Err(format!("{name} {how} {key}"));
         }
     }
-    Ok(())
+    Ok(fleet)
 }
 
 fn slivers_due(fleet: &Fleet, live: &BTreeSet<StripeId>, name: &str) -> BTreeSet<Key> {

@@ -226,7 +226,7 @@ impl Server {
         tracing::info!("{} has exited: {how}", self.name());
         let disk_fails = |kind| matches!(kind, Kind::FullDisk | Kind::NoWrites | Kind::NoReads);
         let excused = self.has_fault(disk_fails)
-            || self.machine.disk.state().is_halted()
+            || self.machine.disk.state().halt_at.is_some()
             || cluster.ledger.is_restored();
         if !excused {
             cluster.record(Event::Crashed { name: self.name().into(), how });

@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use protocol::to_node::Scrub;
-use rand::{random, random_range, seq::IndexedRandom};
+use rand::{random, random_bool, random_range, seq::IndexedRandom};
 use store::memory::MemoryDisk;
 use testkit::{
     fault::{Kind, Role},
@@ -37,7 +37,13 @@ pub async fn aim(victim: &Server, kind: Kind) {
     match victim.role() {
         Role::Node => {
             let mut disk = victim.machine.disk.state();
-            disk.halt_at = Some(disk.steps + random_range(0..6));
+            // Some disks fail a write or a sync first.
+            if random_bool(0.3) {
+                disk.fail_at = Some(disk.steps + random_range(0..4));
+                disk.halt_at = Some(disk.steps + random_range(4..30));
+            } else {
+                disk.halt_at = Some(disk.steps + random_range(0..6));
+            }
         }
         Role::Coordinator => {
             victim.machine.condition().ledger_messages_left = Some(random_range(0..12));

@@ -3,13 +3,16 @@
 //! The code hides small losses: a blob reads back though a shard of it has been deleted by mistake.
 //! So these look at every sliver of the blobs that editors are sure to be keeping.
 
+mod contents;
 mod copies;
 mod margin;
 
 use std::{cell::RefCell, collections::BTreeMap};
 
 use protocol::{
-    Axis, Certificate, CertifiedStripe, Code, ContentId, Shard, StripeId, report::Status,
+    Axis, Certificate, CertifiedStripe, Code, ContentId, Shard, StripeId,
+    fleet::{Fleet, Seat},
+    report::Status,
 };
 use testkit::history::Moment;
 
@@ -79,6 +82,21 @@ impl Truth {
         margin.update(cluster, &self.copies.borrow(), stripes);
         if let Err(how) = margin.check(status.margin_shards, asked, blind_until) {
             fail("status claims no more margin than the disks have", how);
+        }
+    }
+
+    /// For a fleet that has healed: every holder has the right bytes of each blob that is watched.
+    pub fn check_contents(&self, cluster: &Cluster, fleet: &Fleet) {
+        let store_of =
+            |seat: &Seat| cluster.server(&fleet.member(seat.holder).profile.name)?.store();
+        for CertifiedStripe { stripe, .. } in self.watched.borrow().values().flatten() {
+            let holders: Option<Vec<_>> =
+                fleet.seats(stripe.id.volume).iter().map(store_of).collect();
+            if let Err(how) =
+                contents::check(self.code, stripe, &holders.expect("they have healed"))
+            {
+                fail("every sliver has the right bytes", format!("of stripe {}, {how}", stripe.id));
+            }
         }
     }
 

@@ -70,6 +70,7 @@ impl Machine {
     pub fn start_process(self: &Arc<Self>) -> Arc<Process> {
         static STARTED: AtomicU64 = AtomicU64::new(0);
         self.disk.state().halt_at = None;
+        self.disk.state().fail_at = None;
         self.condition().ledger_messages_left = None;
         Arc::new(Process {
             machine: self.clone(),
