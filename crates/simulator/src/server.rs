@@ -144,7 +144,11 @@ impl Server {
             let from = if kind.is_silent() || kind == Kind::CrashLoop {
                 since
             } else {
-                since.max(self.restarted_at.get())
+                if faults.contains_key(&Kind::CrashLoop) {
+                    now()
+                } else {
+                    since.max(self.restarted_at.get())
+                }
             };
             Disabled { since, noticed_by: from + scenario.time_to_notice(kind) }
         });

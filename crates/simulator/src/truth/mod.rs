@@ -52,6 +52,7 @@ impl Truth {
     pub fn check_disks(&self, cluster: &Cluster) {
         if self.copies.borrow_mut().update(cluster) {
             self.require_copies("the last copy of a certified shard is never deleted");
+            self.update_margin(cluster);
         }
     }
 
@@ -76,11 +77,8 @@ impl Truth {
         asked: Moment,
         blind_until: Moment,
     ) {
-        let watched = self.watched.borrow();
-        let stripes = watched.values().flatten().map(|it| it.stripe.id);
-        let mut margin = self.margin.borrow_mut();
-        margin.update(cluster, &self.copies.borrow(), stripes);
-        if let Err(how) = margin.check(status.margin_shards, asked, blind_until) {
+        self.update_margin(cluster);
+        if let Err(how) = self.margin.borrow().check(status.margin_shards, asked, blind_until) {
             fail("status claims no more margin than the disks have", how);
         }
     }
@@ -105,6 +103,12 @@ impl Truth {
         let (copies, shards) = (self.copies.borrow(), (0..self.code.shards() as u16).map(Shard));
         let keys = shards.map(|shard| Key::new(stripe, shard, Axis::Primary));
         keys.filter(|key| !copies.holders(*key).is_empty()).count() >= self.code.rows()
+    }
+
+    fn update_margin(&self, cluster: &Cluster) {
+        let watched = self.watched.borrow();
+        let stripes = watched.values().flatten().map(|it| it.stripe.id);
+        self.margin.borrow_mut().update(cluster, &self.copies.borrow(), stripes);
     }
 
     /// Each shard that a certificate names has both its slivers somewhere, unless a fault took them.

@@ -88,16 +88,13 @@ async fn upload(
     let (mut upload, half) = (client.upload().await?, content.bytes.len() / 2);
     upload.write(content.bytes.slice(..half)).await?;
     match manner {
+        Manner::Cut { .. } => return Ok(Reply::default()),
         Manner::Slow => upload.wait_for(sleep(PAUSE)).await?,
         Manner::Misnamed => upload.write(Bytes::from_static(b"?")).await?,
         _ => {}
     }
     upload.write(content.bytes.slice(half..)).await?;
     let staged = upload.stage((manner != Manner::Plain).then_some(content.id)).await?;
-    // As late as an editor can hang up, so that it leaves slivers on the nodes.
-    if let Manner::Cut { .. } = manner {
-        return Ok(Reply::default());
-    }
     Ok(certified(staged.hold(holder).await?.0))
 }
 

@@ -72,6 +72,8 @@ fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     let faults = run.faults_of(&node.name).iter().filter(|it| it.from <= to);
     let lengths = faults.map(|it| match it.to {
         _ if it.kind.lingers() => f64::INFINITY,
+        // A change moves shards off a disk that has no room for them, however new that is.
+        end if end >= from && it.kind == Kind::FullDisk => f64::INFINITY,
         end if end >= from => end.min(to) - it.from,
         _ => 0.0,
     });
@@ -101,7 +103,7 @@ fn is_known_sick(run: &Run, name: &str, notice: f64, from: Moment, to: Moment) -
     let faults = run.faults_of(name);
     // What is known of a process is forgotten when another takes its place, and the silent aren't probed.
     let restarted = faults.iter().any(|it| {
-        (it.kind.restarts() || it.kind.is_silent()) && (from - notice..=to).contains(&it.to)
+        (it.kind.restarts() || it.kind.is_silent()) && it.from <= to && it.to >= from - notice
     });
     let mut disabling = faults.iter().filter(|it| it.kind.disables() && it.to >= to);
     let is_known = |it: &Fault| {

@@ -124,6 +124,7 @@ fn a_healthy_node_that_is_replaced() {
     assert_eq!(replaced(Joining, restarts(4)), []);
     assert_eq!(replaced(Joining, [no_ledger(2.0, 19.0), vec![ordered.clone()]].concat()), []);
     assert_eq!(replaced(Joining, vec![Event::Rebuilt { backup: 18.0, at: 19.5 }]), []);
+    assert_eq!(replaced(Joining, sick("n0", Kind::FullDisk, 19.0, 19.5)), []);
     assert_eq!(replaced(Retired, vec![]), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::Freeze, 15.0, 18.0)), []);
     for faults in [
