@@ -167,3 +167,19 @@ async fn a_call_goes_back_to_a_server_that_has_restarted_meanwhile() {
         assert_eq!(soon(call).await.unwrap(), Ok(()));
     }
 }
+
+#[tokio::test]
+async fn a_late_answer_ends_the_wait_for_the_last_server() {
+    let servers = [Server::start().await, Server::start().await];
+    let addresses = servers.each_ref().map(|server| server.address.clone());
+    let either = wire::AnyOf::new(&member(), &addresses);
+    let recover = async {
+        let entered = || servers.iter().filter(|server| server.entered() > 0);
+        until(|| entered().count() > 0).await;
+        let first = entered().next().unwrap();
+        until(|| entered().count() > 1).await;
+        first.open_gate();
+    };
+    let call = either.call_impatiently(&Hold(()), Duration::from_secs(1));
+    soon(async { tokio::join!(call, recover) }).await.0.unwrap();
+}
