@@ -97,17 +97,26 @@ impl Monitor {
         if is_beyond_f || has_no_coordinator || cluster.ledger.was_away_after(lately) {
             Some(Conditions::Degraded)
         } else {
-            None
+            let is_gentle =
+                !cluster.scenario.faults.every_role && cluster.data_lost_at.get().is_none();
+            is_gentle.then_some(Conditions::Gentle)
         }
     }
 
     fn enter(&self, next: Option<Conditions>) {
         let (from, current) = self.period.get();
         if current != next {
+            // The change came at some time since the last look, and that time is not gentle.
+            let was_gentle = current == Some(Conditions::Gentle);
+            let at = if was_gentle || current.is_none() {
+                now() - LOOK_EVERY.as_secs_f64()
+            } else {
+                now()
+            };
             if let Some(conditions) = current {
-                self.cluster.record(Event::Period { from, to: now(), conditions });
+                self.cluster.record(Event::Period { from, to: at, conditions });
             }
-            self.period.set((now() - LOOK_EVERY.as_secs_f64(), next));
+            self.period.set((at, next));
         }
     }
 
@@ -133,7 +142,7 @@ impl Monitor {
         cluster.truth.check_disks(cluster);
         cluster.truth.check_margin(cluster, &status, asked, self.blind_until.get());
         for retired in status.nodes.iter().filter(|node| node.state == NodeState::Retired) {
-            if let Some(node) = cluster.server(&retired.name) {
+            if let Some(node) = cluster.server(&retired.name).filter(|it| !it.will_return.get()) {
                 cluster.truth.check_retired(cluster, &node);
                 cluster.unplug(&node);
             }

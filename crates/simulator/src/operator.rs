@@ -9,7 +9,7 @@ use protocol::{
 };
 use rand::{random_bool, random_range, seq::SliceRandom};
 use testkit::{
-    fault::Role,
+    fault::{Kind, Role},
     history::{Event, Moment},
 };
 use tokio::time::{sleep, timeout};
@@ -43,7 +43,7 @@ impl Operator {
     }
 
     pub async fn make_changes(&mut self, faults: &Rc<Faults>) {
-        let Changes { count, replaced, crashes, superseding, resizing, unattended } =
+        let Changes { count, replaced, crashes, superseding, undoing, resizing, unattended } =
             self.cluster.scenario.changes;
         while self.monitor.epochs() < count {
             let usual = self.cluster.scenario.nodes;
@@ -57,16 +57,35 @@ impl Operator {
                 self.await_status(|status| status.epoch != epoch).await;
                 continue;
             }
+            let returning = leavers.first().filter(|_| random_bool(undoing));
+            returning.inspect(|node| node.will_return.set(true));
             self.advance().await;
-            for leaver in leavers.into_iter().take(crashes) {
-                faults.crash_for_good(leaver, seconds(random_range(0.0..0.5)));
+            for leaver in leavers.iter().take(crashes) {
+                faults.crash_for_good(leaver.clone(), seconds(random_range(0.0..0.5)));
             }
             if random_bool(superseding) {
                 sleep(Duration::from_millis(random_range(0..1500))).await;
             } else {
                 self.await_finish().await;
             }
+            if let Some(node) = returning {
+                self.bring_back(node, faults).await;
+            }
         }
+    }
+
+    /// Gives a node slices again that it may just have been told to drop.
+    async fn bring_back(&self, node: &Rc<Server>, faults: &Rc<Faults>) {
+        // It may have had no slices to hand over, and be gone already.
+        if self.cluster.server(node.name()).is_none() {
+            return;
+        }
+        let order = Retire { names: vec![node.name().into()], undo: true };
+        let undone = self.cluster.ask(async move |client| client.order(order).await).await;
+        faults.offer(node, Kind::Partition);
+        self.advance().await;
+        // After a refusal the order may yet take effect, so the node stays plugged in for good.
+        node.will_return.set(undone.is_err());
     }
 
     /// Adds and retires nodes so that the fleet has its size, with this many new. Gives the leavers.

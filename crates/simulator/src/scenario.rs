@@ -43,8 +43,10 @@ pub struct Changes {
     /// So many of each change's leavers crash during it, and never return. If there are any, each
     /// change replaces exactly `replaced` nodes.
     pub crashes: usize,
-    /// The chances that a change is superseded, and that it doubles or halves the fleet.
+    /// The chances that a change is superseded, that its leavers are brought back by the next, and
+    /// that it doubles or halves the fleet.
     pub superseding: f64,
+    pub undoing: f64,
     pub resizing: f64,
     /// The operator adds and retires nodes, but leaves the changes to the schedule.
     pub unattended: bool,
@@ -124,6 +126,7 @@ impl Scenario {
                 replaced: one_of(&[1, 1, 2, 4]),
                 crashes: 0,
                 superseding: one_of(&[0.0, 0.2, 0.6]),
+                undoing: one_of(&[0.0, 0.0, 0.4]),
                 resizing: one_of(&[0.0, 0.0, 0.1]),
                 unattended,
             },
@@ -171,6 +174,7 @@ impl Scenario {
                 replaced: (nodes * 8).div_ceil(100),
                 crashes: (nodes * 30).div_ceil(2000),
                 superseding: 0.0,
+                undoing: 0.0,
                 resizing: 0.0,
                 unattended: false,
             },

@@ -55,6 +55,8 @@ pub enum Program {
 
 pub struct Server {
     pub machine: Arc<Machine>,
+    /// The operator means to undo its retirement, so it is not to be unplugged.
+    pub will_return: Cell<bool>,
     program: Program,
     process: RefCell<Option<Arc<Process>>>,
     /// Set by each process, once it has opened them.
@@ -88,10 +90,11 @@ struct Handles {
 impl Server {
     /// It has yet to be started.
     pub fn new(machine: Arc<Machine>, program: Program) -> Rc<Server> {
-        let (process, handles, faults, restarted_at, damaged) = Default::default();
+        let (process, handles, faults, restarted_at, damaged, will_return) = Default::default();
         let (stops, healed_at) = (Cell::new(1), Cell::new(Moment::NEG_INFINITY));
         Rc::new(Server {
             machine,
+            will_return,
             program,
             process,
             handles,

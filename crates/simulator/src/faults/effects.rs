@@ -140,9 +140,13 @@ impl Faults {
             Vec::from_iter(servers.iter().map(|it| it.name().to_string()))
         };
         let one_node = one_of(&names(self.cluster.all(Role::Node)));
-        let mut some = names(self.cluster.servers());
-        some.retain(|_| random());
-        let is_partial = matches!(kind, Kind::Partition | Kind::OneWay) && random();
+        let mut some = self.cluster.servers();
+        match random() {
+            true => some.retain(|_| random()),
+            false => some.retain(|it| it.role() == Role::Coordinator),
+        }
+        let some = names(some);
+        let is_partial = matches!(kind, Kind::Partition | Kind::OneWay) && random_bool(0.6);
         // A few nodes that no coordinator hears can't be told from crashed ones, so the judge must know.
         let mut also_struck = self.cluster.all(Role::Node);
         also_struck.retain(|node| {

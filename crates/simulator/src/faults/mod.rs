@@ -120,7 +120,18 @@ impl Faults {
         if kind == Kind::Split {
             return self.begin_everywhere(self.cluster.all(role), kind, self.draw_time());
         }
-        let victim = self.choose_victim(role);
+        self.deal_to(self.choose_victim(role), kind);
+    }
+
+    /// Deals this fault now, if the scenario has that kind and room for it.
+    pub fn offer(self: &Rc<Self>, victim: &Rc<Server>, kind: Kind) {
+        if self.cluster.scenario.faults.kinds.contains(&kind) && self.dealing.try_lock().is_ok() {
+            self.deal_to(victim.clone(), kind);
+        }
+    }
+
+    fn deal_to(self: &Rc<Self>, victim: Rc<Server>, kind: Kind) {
+        let (mix, role) = (&self.cluster.scenario.faults, victim.role());
         let clashes =
             |other| other == kind || effects::needs_disk(kind) && effects::needs_disk(other);
         if victim.has_fault(clashes) {

@@ -8,7 +8,7 @@ use super::{
     run::{Fault, Run},
 };
 use crate::{
-    fault::Kind,
+    fault::{Kind, Role},
     history::{self, Event, Moment, Node, Sample},
 };
 
@@ -49,6 +49,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
 
         // `shards` counts old copies too, but none are left once everybody is ready and well.
         let settled = !sample.changing && fleet.values().all(|it| it.node.unready_slices == 0);
+        let has_room = has_room(run, &fleet, switched_after, sample.answered);
         for seen in fleet.values_mut().filter(|it| it.node.shards > 0) {
             let is_new = seen.held.is_none_or(|held| held.epoch != sample.epoch);
             if seen.node.is_holder.unwrap_or(settled || seen.node.unready_slices > 0) {
@@ -56,7 +57,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
                 if is_new && switched_after.is_finite() {
                     let name = &seen.node.name;
                     let sick = is_known_sick(run, name, notice, switched_after, sample.answered);
-                    verdict.expect(Promise::SickNodesGo, !sick, || {
+                    verdict.expect(Promise::SickNodesGo, !(sick && has_room), || {
                         format!("{name} had long been sick, and holds shards in {}", sample.epoch)
                     });
                 }
@@ -92,6 +93,16 @@ fn had_crash_loop(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     restarts.sum::<usize>() >= 4 && faults().any(|it| it.to >= from - stable)
 }
 
+/// Whether enough nodes are well to take f shards each. A disk goes on counting as full for 30 s.
+fn has_room(run: &Run, fleet: &BTreeMap<&str, Seen>, from: Moment, to: Moment) -> bool {
+    let lingers =
+        |it: &Fault| if it.kind == Kind::FullDisk { 30.0 } else { 3.0 * run.setup.dead_after };
+    let is_well =
+        |name| run.faults_of(name).iter().all(|it| it.from > to || it.to + lingers(it) < from);
+    let staying = fleet.iter().filter(|(name, it)| !it.node.leaving && is_well(name));
+    staying.take(run.setup.shards).count() * run.setup.tolerate >= run.setup.shards
+}
+
 fn was_ordered(run: &Run, after: Moment, before: Moment) -> bool {
     let is_order =
         |it: &Event| matches!(*it, Event::Advanced { from, to } if from <= before && after <= to);
@@ -101,10 +112,16 @@ fn was_ordered(run: &Run, after: Moment, before: Moment) -> bool {
 /// Whether a node was disabled throughout these moments, and for long enough before them to show.
 fn is_known_sick(run: &Run, name: &str, notice: f64, from: Moment, to: Moment) -> bool {
     let faults = run.faults_of(name);
-    // What is known of a process is forgotten when another takes its place, and the silent aren't probed.
+    // What is known of a process is forgotten when another takes its place, and the silent
+    // aren't probed.
     let restarted = faults.iter().any(|it| {
         (it.kind.restarts() || it.kind.is_silent()) && it.from <= to && it.to >= from - notice
     });
+    // A node is probed by the coordinator that it calls.
+    let restarted = restarted
+        || run
+            .while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock)
+            .overlap(from - notice, to);
     let mut disabling = faults.iter().filter(|it| it.kind.disables() && it.to >= to);
     let is_known = |it: &Fault| {
         it.from + notice <= from

@@ -153,6 +153,11 @@ fn a_sick_node_that_is_given_shards() {
         |kind| [sick("n0", kind, 10.0, 30.0), sick("n0", Kind::Restart, 17.0, 17.1)].concat();
     assert_eq!(seated(4, restarted(Kind::Uncallable)), []);
     assert_eq!(seated(4, restarted(Kind::Freeze)), [SickNodesGo]);
+    let beside_full = |count| {
+        let full = (1..=count).flat_map(|i| sick(&format!("n{i}"), Kind::FullDisk, 1.0, 2.0));
+        full.chain(sick("n0", Kind::Uncallable, 10.0, 30.0)).collect()
+    };
+    assert_eq!((seated(4, beside_full(4)), seated(4, beside_full(5))), (vec![SickNodesGo], vec![]));
     // It only keeps its old copies.
     assert_eq!(seated(0, sick("n0", Kind::Uncallable, 10.0, 30.0)), []);
 }
