@@ -114,12 +114,14 @@ fn check_successors(
 /// Drivers wipe each node as soon as it is called retired, so one that was still needed also shows
 /// as a loss. But the code hides small losses, so the claim is checked as well.
 fn check_retirements(run: &Run, verdict: &mut Verdict) {
-    // For each node: the shards that it last had, and the epoch in which it began to leave.
+    // For each node: the shards that it last had, whether as their holder, and the epoch
+    // in which it began to leave.
     let (mut shards, mut left_in) = (BTreeMap::new(), BTreeMap::new());
     let mut before = &Sample::default();
     for sample in history::samples(run.events) {
         for node in &sample.nodes {
-            let held = shards.insert(&node.name, node.shards).unwrap_or(0);
+            let (held, was_holder) =
+                shards.insert(&node.name, (node.shards, node.is_holder)).unwrap_or_default();
             if matches!(node.state, NodeState::Active | NodeState::Joining) {
                 left_in.remove(&node.name);
                 continue;
@@ -132,7 +134,11 @@ fn check_retirements(run: &Run, verdict: &mut Verdict) {
                 // and so in the last instant of one, unseen.
                 let needed = match before.changing {
                     true => before.epoch == sample.epoch,
-                    false => before.epoch + 1 == sample.epoch && left_in >= before.epoch,
+                    false => {
+                        before.epoch + 1 == sample.epoch
+                            && left_in >= before.epoch
+                            && was_holder != Some(false)
+                    }
                 };
                 let early = held > 0 && sample.changing && needed;
                 verdict.expect(Promise::RetiredCanBeWiped, node.shards == 0 && !early, || {

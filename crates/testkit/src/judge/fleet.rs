@@ -32,6 +32,8 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         for node in &sample.nodes {
             let seen = fleet.entry(&node.name).or_insert(Seen { node, held: None });
             seen.node = node;
+            // Its retirement may be undone, but that doesn't bring its shards back.
+            seen.held.take_if(|_| node.leaving && node.is_holder == Some(false));
             if let Some(held) = seen.held.take_if(|_| node.shards == 0).filter(|_| !node.leaving) {
                 let (from, to) = (held.asked - notice, sample.answered);
                 // A ledger that has gone back knows of no holder that had nothing yet, nor who was
@@ -71,10 +73,15 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
 /// Beyond f, or with no ledger, a node that is replaced must still have had a fault of its own.
 fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     let faults = run.faults_of(&node.name).iter().filter(|it| it.from <= to);
+    let coordinators = run.while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock);
     let lengths = faults.map(|it| match it.to {
         _ if it.kind.lingers() => f64::INFINITY,
         // A change moves shards off a disk that has no room for them, however new that is.
         end if end >= from && it.kind == Kind::FullDisk => f64::INFINITY,
+        // A node that starts waits for a silent coordinator before it tries another.
+        end if end >= from && it.kind.restarts() && coordinators.overlap(end, end) => {
+            end.min(to) - it.from + 1.25
+        }
         end if end >= from => end.min(to) - it.from,
         _ => 0.0,
     });
