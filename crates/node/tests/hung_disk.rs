@@ -253,6 +253,27 @@ async fn old_copies_stay_while_their_ready_successors_hang_on_reads() {
     await_retirement(client, 4).await;
 }
 
+/// The leaver missed an upload, and is away when its successor asks what it has.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_successor_counts_against_f_for_what_nobody_offers_though_its_keeper_has_not_answered() {
+    let mut cluster = Cluster::start(Duration::from_secs(300)).await;
+    let others = std::mem::take(&mut cluster.stop);
+    cluster.add("leaver", Io::Read).await;
+    let leaver = std::mem::replace(&mut cluster.stop, others);
+    for name in ["b", "c", "d"] {
+        cluster.add(name, Io::Read).await;
+    }
+    cluster.save_blob().await;
+    leaver.cancel();
+    save(&cluster.client, vec![8; 100_000]).await;
+
+    let _repair_is_slow = cluster.add("successor", Io::Sync).await.write_owned().await;
+    cluster.client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    cluster.client.call(&ADVANCE).await.unwrap();
+    let status = await_status(&cluster.client, |status| status.nodes[4].behind).await;
+    assert_eq!(status.margin_shards, 0);
+}
+
 /// It still serves downloads, so what it has must count when parts or a copy are judged.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_node_that_is_too_busy_for_repairs_still_says_what_it_has() {

@@ -2,10 +2,9 @@
 //! bug, so that its test doesn't depend on what one seed happens to do.
 
 use clap::ValueEnum;
-use testkit::fault::Kind;
 
 use crate::{
-    scenario::{Changes, FaultMix, Load, Scenario},
+    scenario::{FaultMix, Scenario},
     world::Latency,
 };
 
@@ -13,8 +12,6 @@ use crate::{
 pub enum Case {
     /// Calls take no time, so a gateway that renews its session without pausing stops the clock
     InstantCalls,
-    /// Repair is slow, while nodes miss uploads and previous holders are briefly away
-    SlowRepair,
 }
 
 impl Case {
@@ -24,20 +21,6 @@ impl Case {
                 (scenario.timing.network, scenario.timing.ledger) = (Latency(0), Latency(0));
                 (scenario.coordinators, scenario.gateways) = (3, 3);
                 (scenario.changes.count, scenario.faults) = (1, FaultMix::default());
-            }
-            Case::SlowRepair => {
-                (scenario.settings.repair_rate, scenario.settings.auto_epoch) = (20_000, None);
-                scenario.load =
-                    Load { requests_per_second: 5.0, largest_blob: 100_000, blobs_kept: 12 };
-                scenario.changes = Changes {
-                    count: 8,
-                    replaced: 2,
-                    superseding: 0.3,
-                    unattended: false,
-                    ..scenario.changes
-                };
-                let kinds = vec![Kind::Restart, Kind::Kill, Kind::Partition];
-                scenario.faults = FaultMix { kinds, per_second: 3.0, ..FaultMix::default() };
             }
         }
         scenario

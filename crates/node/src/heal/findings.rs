@@ -24,7 +24,7 @@ struct Found {
     epoch: Epoch,
     lost: Lost,
     excused: Excused,
-    /// Stripes that the keepers lacked too, when they were last asked.
+    /// Stripes that no keeper offered, when they were last asked.
     no_copy: StripeSet,
     lag: Lag,
 }

@@ -121,6 +121,8 @@ impl<'a> Pass<'a> {
 
         let copies =
             if self.stalled > COPY_PATIENCE { vec![] } else { atlas.take_copies(&mut wants) };
+        // Also if a keeper has not answered, since it may not be asked again for a long time.
+        findings.note_no_copy(self.repair.epoch, self.volume, wants.stripes());
         let rebuild = join_all(Axis::BOTH.map(|axis| self.rebuild(&atlas, &wants, axis)));
         tokio::join!(self.copy_all(copies), rebuild);
     }
