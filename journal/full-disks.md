@@ -56,3 +56,11 @@ The node still counts against the margin, and fetches the stripe once it has roo
 A disk that something else has filled is smaller than its node says. Measured sizes would be the true weights, but they waver, and every plan would move
 slices for nothing. So a plan goes by the declared capacities, unless that leaves some node over 80% of its measured size. Then it goes by the measured sizes,
 and also takes from full nodes the slices that they have yet to receive. If nothing fits those, the first plan stands.
+
+## The mark left too little
+
+At 80%, losing a tenth of the nodes leaves the rest at 89%, and plans stopped at 90%. A black-box check filled twelve small nodes, whose uploads stopped at 82%,
+and killed one. It couldn't be replaced, with 18% of every disk free: the mark acts late, and slices are whole. The last tenth is kept for uploads during a change,
+and those are refused by then. So a plan that replaces a failed node may now go to 97%.
+
+**Left alone:** a full node tries to heal every 2 s, and asks its peers each time. With thousands of disks full to the last byte, that would be a storm of calls.

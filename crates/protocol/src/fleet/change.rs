@@ -14,6 +14,10 @@ use crate::{
 /// A year of weekly changes.
 const CHANGES_REMEMBERED: usize = 52;
 
+/// Replacing failed nodes may fill the others to 97%, where other plans stop at 90%. That room is
+/// kept for uploads, and those are refused by then.
+const REPAIR_STRETCH: f64 = 97.0 / 90.0;
+
 /// The next committee, and what it takes to get there.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
@@ -95,18 +99,22 @@ impl Fleet {
     ) -> Result<Plan, Unplannable> {
         let bytes = |volume: Volume| placements.get(volume.index()).map_or(0, |it| it.slice_bytes);
         let shares = self.shares();
-        let without = |goes: &dyn Fn(&Member) -> bool| {
+        let without = |goes: &dyn Fn(&Member) -> bool, stretch: f64| {
             let candidates = self.nodes().filter_map(|(id, member)| {
-                let (capacity, domain) = (capacity(id), &member.profile.domain);
+                let (capacity, domain) =
+                    ((capacity(id) as f64 * stretch) as u64, &member.profile.domain);
                 let may_gain = member.is_writable() && !member.is_resting();
                 let stays = !goes(member) && (may_gain || shares[id.index()].held > 0);
                 stays.then_some(Candidate { id, capacity, domain, may_gain })
             });
             planner::plan(self.code, &candidates.collect::<Vec<_>>(), placements)
         };
+        let goes = |member: &Member| member.leaving || self.is_due_for_replacement(member, now);
+        let is_a_repair = self.most_shards_with(|_, it| it.has_failed() && goes(it)) > 0;
         // A fleet with no room to replace its failed nodes can still make its other changes.
-        let holders = without(&|it| it.leaving || self.is_due_for_replacement(it, now))
-            .or_else(|why| without(&|it| it.leaving).map_err(|_| why))?;
+        let holders = without(&goes, 1.0)
+            .or_else(|why| if is_a_repair { without(&goes, REPAIR_STRETCH) } else { Err(why) })
+            .or_else(|why| without(&|it| it.leaving, 1.0).map_err(|_| why))?;
         Ok(Plan { forecast: self.forecast(&holders, bytes), holders })
     }
 

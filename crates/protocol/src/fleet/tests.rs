@@ -204,6 +204,17 @@ fn nodes_in_maintenance_or_with_a_fault_are_given_nothing_when_the_fleet_shrinks
 }
 
 #[test]
+fn a_failed_node_is_replaced_in_a_fleet_that_is_too_full_to_let_a_sound_one_go() {
+    let mut fleet = formed();
+    // Each of the ten nodes is 84% full, with 16 slices. Nine can't do with under 18.
+    let slice_bytes = vec![(1 << 40) / 19; fleet.committee.len()];
+    fleet.set_leaving(&["n0".into()], true).unwrap();
+    assert!(fleet.plan(&slice_bytes, NOW).is_err());
+    kill(&mut fleet, [0]);
+    assert_eq!(fleet.plan(&slice_bytes, NOW).unwrap().forecast.leaving, ["n0"]);
+}
+
+#[test]
 fn an_early_change_supersedes_a_running_one_but_only_if_it_can_replace_the_failed() {
     for (spares, starts) in [(0, false), (1, true)] {
         let mut fleet = formed();
