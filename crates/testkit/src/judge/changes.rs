@@ -27,9 +27,10 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
     for (epoch, change) in &changes {
         let took = run.excused.seconds_outside(change.began.1, change.still);
         let bound = change.bound.unwrap_or(0.0);
-        // The bound takes disks and links that keep up. Otherwise it gives up at twice that.
-        let limit =
-            if slowed.overlap(change.began.0, change.still) { 2.0 * bound + 1.0 } else { bound };
+        // The bound takes disks and links that keep up. A change may lose the time for which one
+        // didn't, and as much again in timeouts. It gives up at twice the bound.
+        let lost: f64 = slowed.between(change.began.0, change.still).map(|(a, b)| b - a).sum();
+        let limit = bound + (2.0 * lost).min(bound + 1.0);
         verdict.expect(Promise::ChangeWithinBound, took <= limit, || {
             format!("the change to epoch {epoch} still ran after {took:.1} s of {bound:.1}")
         });

@@ -42,6 +42,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
                 let had_cause = forgotten
                     || had_failed(run, node, from, to)
                     || had_crash_loop(run, node, from, to)
+                    || may_have_been_cut_off(run, from, to)
                     || run.excused.overlap(from, to) && was_ordered(run, held.asked, to);
                 verdict.expect(Promise::HealthyNodesStay, had_cause, || {
                     format!("{} was replaced by epoch {}, at {to:.3}", node.name, sample.epoch)
@@ -108,6 +109,16 @@ fn has_room(run: &Run, fleet: &BTreeMap<&str, Seen>, from: Moment, to: Moment) -
         |name| run.faults_of(name).iter().all(|it| it.from > to || it.to + lingers(it) < from);
     let staying = fleet.iter().filter(|(name, it)| !it.node.leaving && is_well(name));
     staying.take(run.setup.shards).count() * run.setup.tolerate >= run.setup.shards
+}
+
+/// While every coordinator has a fault, one that is only partly cut off hears some nodes and not
+/// others. A few such nodes can't be told from crashed ones.
+fn may_have_been_cut_off(run: &Run, from: Moment, to: Moment) -> bool {
+    let partly = run.while_any(|it| {
+        it.role == Role::Coordinator && matches!(it.kind, Kind::Partition | Kind::OneWay)
+    });
+    let seconds = |(from, to): (Moment, Moment)| to - from - partly.seconds_outside(from, to);
+    run.excused.between(from, to).map(seconds).sum::<f64>() > run.setup.dead_after / 2.0
 }
 
 fn was_ordered(run: &Run, after: Moment, before: Moment) -> bool {

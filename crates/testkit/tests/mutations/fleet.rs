@@ -41,6 +41,8 @@ fn a_change_that_overruns() {
     assert_eq!(running_until(31.0, no_ledger(12.0, 15.0)), []);
     assert_eq!(running_until(31.0, sick("n0", Kind::Kill, 12.0, 15.0)), [ChangeWithinBound]);
     assert_eq!(running_until(50.0, sick("n0", Kind::SlowDisk, 12.0, 40.0)), []);
+    assert_eq!(running_until(35.0, sick("n0", Kind::SlowDisk, 12.0, 15.0)), []);
+    assert_eq!(running_until(37.0, sick("n0", Kind::SlowDisk, 12.0, 15.0)), [ChangeWithinBound]);
     assert_eq!(running_until(52.0, sick("n0", Kind::SlowDisk, 12.0, 40.0)), [ChangeWithinBound]);
     let planned = Event::Planned { epoch: 2, bound_seconds: 15.0 };
     assert_eq!(running_until(29.0, vec![planned]), [ChangeWithinBound]);
@@ -126,6 +128,10 @@ fn a_healthy_node_that_is_replaced() {
     assert_eq!(replaced(Joining, vec![Event::Rebuilt { backup: 18.0, at: 19.5 }]), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::FullDisk, 19.0, 19.5)), []);
     assert_eq!(replaced(Retired, vec![]), []);
+    let partly = || fault("c", Role::Coordinator, Kind::OneWay, 2.0, 30.0);
+    let and_no_other =
+        |to| [partly(), fault("d", Role::Coordinator, Kind::Kill, 16.0, to)].concat();
+    assert_eq!(replaced(Joining, and_no_other(19.0)), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::Freeze, 15.0, 18.0)), []);
     for faults in [
         vec![],
@@ -136,6 +142,8 @@ fn a_healthy_node_that_is_replaced() {
         no_ledger(2.0, 19.0),
         vec![ordered.clone()],
         restarts(3),
+        partly(),
+        and_no_other(16.5),
     ] {
         assert_eq!(replaced(Joining, faults), [HealthyNodesStay]);
     }

@@ -7,6 +7,7 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
+use drill::faults::network::Firewall;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -105,12 +106,8 @@ impl Server {
 
     /// Coordinators can still reach it, so it has commits that no other server will ever have.
     pub fn cut_off(&self) -> Fault {
-        let nft = |rules: &str| drop(Ran::of(Command::new("nft").arg(rules)).ok());
-        nft(&format!(
-            "table ip cut {{ chain out {{ type filter hook output priority 0; \
-             ip daddr {0} drop; ip saddr {0} drop; }}; }}",
-            self.peer_host
-        ));
-        Fault(Box::new(move || nft("delete table ip cut")))
+        let packets = ["daddr", "saddr"].map(|end| format!("ip {end} {}", self.peer_host));
+        let mut firewall = Some(Firewall::dropping("output", &packets).unwrap());
+        Fault(Box::new(move || drop(firewall.take())))
     }
 }

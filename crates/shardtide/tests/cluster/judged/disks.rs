@@ -176,7 +176,8 @@ fn ranges_are_exact_through_a_change_with_f_shards_harmed_and_then_with_2f() {
 #[test]
 fn a_clean_fsck_is_true_however_files_were_wrecked() {
     let cluster = indexed_cluster();
-    let mut blobs = cluster.run.clients.kept()[..13].to_vec();
+    // A small blob leaves most of its rows empty, and so outlasts the loss of over 2f shards.
+    let mut blobs = [&cluster.run.clients.kept()[..13], &[cluster.save(10_000_000)]].concat();
     for (stopped, how) in [false, true].into_iter().flat_map(|it| WRECKS.map(|how| (it, how))) {
         cluster.come_clean();
         let nodes = cluster.victims::<6>();
@@ -188,6 +189,7 @@ fn a_clean_fsck_is_true_however_files_were_wrecked() {
             .for_each(|(name, kind)| wreck(&cluster, name, kind, how));
         stopped.then(|| cluster.start(harmed));
         blobs.extend([(); 5].map(|()| cluster.save(rand::random_range(8..400_000))));
+        blobs.push(cluster.save(10_000_000));
         cluster.come_clean();
         depend_on(&cluster, harmed, others, &blobs);
     }

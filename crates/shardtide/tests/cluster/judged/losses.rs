@@ -56,7 +56,10 @@ fn new_name() -> String {
 }
 
 fn read_through_every_gateway(cluster: &Judged, blob: &Blob) {
-    (0..3).for_each(|gateway| _ = cluster.ask(Ask::new(Effort::Audit, read(blob)).via(gateway)));
+    for gateway in 0..3 {
+        let reply = cluster.ask(Ask::new(Effort::Audit, read(blob)).via(gateway));
+        assert!(reply.is_success(), "{reply:?}");
+    }
 }
 
 fn masters_come_back(loss: Loss) {
