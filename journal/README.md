@@ -57,6 +57,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [model-check](model-check.md): searching the interleavings of the epoch's state machine.
 - [drills](drills.md): every run of faults under load, and what it found.
 - [independent-check](independent-check.md): the promises, checked by a program that was written without reading the code.
+- [test-kit](test-kit.md): one driver and one judge in place of three and two, and where each old check went.
 - [new-operator](new-operator.md): the documents, followed from a fresh clone, and what got in the way.
 - [fuzzing](fuzzing.md): hostile input, late calls and hung disks.
 - [local-clusters](local-clusters.md): many clusters, and large ones, on one machine.

@@ -104,6 +104,7 @@ unanswered or still running, though that value had been seen and then replaced; 
 again; a completion's 503 without `Retry-After`, or an error in the body of its 200; and S3 taking no puts for a whole drill.
 With these closed, seeds 1..6 and 9001..9018 passed (development build, busy machine).
 It still excuses too much in places: a skewed clock when none was dealt, any slowness of S3's reads, any "absent" after an unanswered delete, and a panic that ends no process.
+All four have [since been closed](test-kit.md#what-is-stricter).
 
 **Towards the release.** Seeds 701..830 all passed at 1a81059, two at a time on VMs of 8 cores: 479 changes and 3,572 faults. The drills before them had passed too, with every
 fault in them that [readers then found](healing.md#found-by-reading). Those needed a hung sync, a restore just after a switch, or a loss beyond f, none of which a drill deals.

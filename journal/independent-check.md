@@ -1,5 +1,7 @@
 # An independent check of the promises
 
+**The program has since been [ported to the test kit](test-kit.md) and removed.** The commands below work at b2838ed.
+
 The tests and the drill were written beside the code, so they may share its blind spots. `scripts/check-promises` was written
 from the project's requirements, the README, `docs/` and the program's own help and OpenAPI description, without reading the source or the drill.
 
@@ -36,7 +38,7 @@ stay readable without the ledger; the 408; TLS, outsiders and secrets; most role
 
 Nineteen clients each pick one of three gateways for every request, and write down what they sent and got. Meanwhile ten acts are
 played twice, in an order that the seed picks. Then the clients rest, everything is read back, and five acts follow that are beyond f
-or harm the ledger. [`acts.py`](../scripts/promises/acts.py) reads as their list. The verdict is made from the record alone.
+or harm the ledger. `scripts/promises/acts.py` reads as their list. The verdict is made from the record alone.
 
 Names and holds are checked by searching for one order of the requests that explains every answer. A request that got a 503 or
 no answer may take effect at any later time, or never.

@@ -3,7 +3,7 @@
 The aim: at three times what a cluster can take, and with 3,000 slow connections open, memory stays bounded, the excess gets 503,
 and useful throughput stays above 80% of its peak. The first design, a pool of memory for each stage, kept only the first part.
 
-`scripts/measure-overload` keeps 20 nodes, a coordinator and a gateway (`--memory` 4 GB) to four cores, on tmpfs. Half the requests
+`scripts/measure-overload` (at b2838ed) keeps 20 nodes, a coordinator and a gateway (`--memory` 4 GB) to four cores, on tmpfs. Half the requests
 are uploads and half are whole reads. The slow connections are 1,000 idle, 1,000 uploading and 1,000 downloading at 16 KB/s, and what
 they move doesn't count as useful. Each figure is one run of 6 s, of the test build, with a load average of 80 to 1,300. Others took
 a changing part of those cores, so the figure in brackets, for each second of processor time that the cluster got, is the steadier.

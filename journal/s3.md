@@ -1,6 +1,6 @@
 # S3 as names for blobs
 
-All figures are from `scripts/measure-s3` or the tests, with 1,000 shards on 20 nodes on one machine. Its 32 cores were **busy**,
+All figures are from `scripts/measure-s3` (at b2838ed) or the tests, with 1,000 shards on 20 nodes on one machine. Its 32 cores were **busy**,
 at load averages of 80 to 550, and runs of the same thing differed by up to 6x. Trust only large ratios.
 
 ## A part is one more owner of stripes

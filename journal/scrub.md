@@ -21,7 +21,7 @@ The index is still read through the cache, an entry at a time.
 
 ## Measured
 
-`calm-400` again, once, at 903190f, with `scripts/watch-disk 5`. The machine was shared with other clusters, and its host withheld 31 to 49% of the
+`calm-400` again, once, at 903190f, with `scripts/watch-disk 5` (at b2838ed). The machine was shared with other clusters, and its host withheld 31 to 49% of the
 processors' time, so it was overloaded before any scrub began. The reads are a fair count; the times can't be set beside those above.
 
 | seconds after the start | the disk's reads a second | the disk was busy | median upload |

@@ -9,13 +9,13 @@ a few milliseconds however much precedes them, so the fast part is presumably it
 just as its change begins, and goes on at 300 MB/s. The store is unchanged.
 
 All figures are from four idle 32-core virtual machines, A to D, each with one disk (ext4, no journal), whose hosts had
-other tenants. `scripts/watch-disk` prints the disk's counters beside the uploads' latency. Latencies are p50/p99 in ms.
+other tenants. `scripts/watch-disk` (at b2838ed) prints the disk's counters beside the uploads' latency. Latencies are p50/p99 in ms.
 
 ## How we know
 
 - **`dd` does it** (B). Direct and synced, a GB at a time: 1,155 to 1,937 MB/s for 21 GB, then 532, 470, 438, 474, 411,
   380, 354, 351, 356.
-- **A bare writer does it** (D). `scripts/pace-disk` writes a storm's bytes at a storm's pace to one file. In one run its
+- **A bare writer does it** (D). `scripts/pace-disk` (at b2838ed) writes a storm's bytes at a storm's pace to one file. In one run its
   median delay was 115 ms for 20 s and then climbed to 1,301. In the other it was 24 ms until the last 5 s, and then 136.
   The first was on memory that the machine had never touched, which slows a writer too (below).
 - **In a collapse we ask no more of the disk, and it gives less.** Seed 2 on C, in bins of 4 s:

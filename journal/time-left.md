@@ -2,7 +2,7 @@
 
 The aim: at a third of a change, within 25% of the truth, also when a crash turns copying into rebuilding.
 
-`scripts/time-left` measures it on a cluster of its own, with 400 MB of blobs and uploads going on. Each figure is one run, on
+`scripts/time-left` (at b2838ed) measures it on a cluster of its own, with 400 MB of blobs and uploads going on. Each figure is one run, on
 tmpfs, on a machine that was very busy with other work. Errors are at a third of the change.
 
 ## What was tried

@@ -1,8 +1,8 @@
 //! Each kind of trouble, as `status`, the console and the coordinator's metrics show it.
 
-use std::process::Command;
+use drill::faults::network::Firewall;
 
-use crate::harness::{Blob, Browser, Cluster, Ran, Running, eventually, isolated, nodes};
+use crate::harness::{Blob, Browser, Cluster, Running, eventually, isolated, nodes};
 
 fn console(cluster: &Cluster) -> Browser {
     let listing = cluster.listing();
@@ -59,11 +59,8 @@ fn a_change_says_that_it_is_late_and_then_whom_it_gave_up_on() {
     let host = |name: &String| cluster.node(name).host().to_owned();
     let successor = host(&cluster.replace(&nodes(0..1))[0]);
     let peers = Vec::from_iter(nodes(0..20).iter().map(host)).join(", ");
-    let rules = format!(
-        "table ip cut {{ chain out {{ type filter hook output priority 0; \
-         ip saddr {successor} ip daddr {{ {peers} }} drop; }}; }}"
-    );
-    Ran::of(Command::new("nft").arg(rules)).ok();
+    let packets = format!("ip saddr {successor} ip daddr {{ {peers} }}");
+    let firewall = Firewall::dropping("output", &[packets]).unwrap();
 
     let advance = std::thread::scope(|scope| {
         let advance = scope.spawn(|| cluster.run("epoch advance --wait").ok());
@@ -78,7 +75,7 @@ fn a_change_says_that_it_is_late_and_then_whom_it_gave_up_on() {
     browser.sees("#epochs", "node-20");
     browser.screenshot("console-gave-up");
 
-    Ran::of(Command::new("nft").arg("delete table ip cut")).ok();
+    drop(firewall);
     eventually("it has healed", || cluster.gauge("coordinator", "nodes_given_up_on", "") == 0);
 }
 
