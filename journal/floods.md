@@ -8,7 +8,7 @@ Now one type, [`Admission`](../crates/wire/src/admission.rs), serves them all, a
 unauthenticated connections, for 20 s each, and closes the oldest for a newcomer. An HTTP one gets a single answer. What it can make the server
 buffer is small: a head of 32 KiB on a gateway and 8 KiB for metrics, or a handshake of 4 KiB.
 
-`scripts/measure-floods`, one run each, with a debug build on a busy machine. Memory is the process's peak; a calm gateway has 33 MB.
+`scripts/measure-floods` (at 9057212), one run each, with a debug build on a busy machine. Memory is the process's peak; a calm gateway has 33 MB.
 
 | flood | 0.1 | now |
 | --- | --- | --- |

@@ -1,10 +1,11 @@
 //! What the logs say of repairs and of operators' orders.
 
-use std::{process::Command, time::Instant};
+use std::time::Instant;
 
+use drill::faults::network::Firewall;
 use reqwest::Method;
 
-use crate::harness::{Blob, Cluster, Ran, SMALL, eventually, isolated, nodes};
+use crate::harness::{Blob, Cluster, SMALL, eventually, isolated, nodes};
 
 /// Adds up a field over the lines that have these words.
 fn total(log: &str, words: &str, field: &str) -> u64 {
@@ -68,13 +69,10 @@ fn a_node_that_misses_every_upload_logs_few_of_its_repairs_and_adds_up_the_rest(
         return;
     }
     let cluster = Cluster::up("");
-    let rules = format!(
-        "table ip cut {{ chain out {{ type filter hook output priority 0; \
-         ip saddr 127.0.0.1 ip daddr {} tcp dport {} drop; }}; }}",
-        cluster.node("node-0").host(),
-        cluster.node("node-0").address.rsplit_once(':').unwrap().1
-    );
-    Ran::of(Command::new("nft").arg(rules)).ok();
+    let address = cluster.node("node-0").address;
+    let (host, port) = address.rsplit_once(':').unwrap();
+    let packets = format!("ip saddr 127.0.0.1 ip daddr {host} tcp dport {port}");
+    let _firewall = Firewall::dropping("output", &[packets]).unwrap();
     let rebuilt = || cluster.count("node-0", "sliver_written_bytes", "rebuild");
     let began = Instant::now();
     for _ in 0..5 {
