@@ -111,7 +111,7 @@ Each bug of [the independent check](independent-check.md) was put back, one at a
 | an upload is answered before any node has witnessed it | all three `the_backup_lacks_one_blob_*` | `no-false-not-found`, `restored-ledger-refuses`; with only the coordinators stopped, the blob was erased, as it first was |
 | a rebuild forgets who was retired | `the_backup_lacks_one_blob_and_the_gateways_forget_it_too` | its assertion |
 | a new coordinator refuses calls | `coordinators_and_nodes_restart_in_turn` | `nothing-refused`, 13 of 108 |
-| a scrub reads files that have been deleted | `a_clean_fsck_is_true_however_files_were_wrecked` | CLEANFSCK |
+| a scrub reads files that have been deleted | `a_clean_fsck_is_true_however_files_were_wrecked` | `readable-at-end`, for 2 blobs of 10 MB. The port had had only small ones, which outlast such a loss |
 | a node writes to a deleted log | `what_nodes_acknowledge_after_their_files_were_deleted_*` | `readable-at-end`, 12 blobs |
 | a node that returns empty counts as sound at first | `wiped_nodes_count_against_f_*` | maintenance was granted |
 | so does a leaver | `leavers_that_return_empty_count_against_f` | the margin |
@@ -126,8 +126,9 @@ Not put back: the rebuilders that got ahead of their rate, and the node that for
 
 - **Before the health model,** `ten_changes_in_a_row_*` failed, since the first round's sick nodes were never all replaced, and so did
   `a_partition_of_the_coordinators_*`, with six healthy nodes replaced. `a_bad_link_of_one_gateway_*` passed even then, since 0.1 never listened to
-  gateways. So did drills 1 to 13, but for seed 7 below: a node that is replaced for any reason satisfies them, and few of their faults last.
+  gateways. Of drills 1 to 14, only seed 14 showed the lack: `margin-is-true` and `sick-nodes-go` were broken. Few of a drill's faults last.
+- **After it,** 39 of seeds 7 to 46 passed, with 144 changes and 1,453 faults in the 40 (development build, busy machine).
 - **A quick rolling restart of the coordinators refused 3 of 94 requests.** A call found one coordinator down, was held by the other until that stopped too, and gave up,
   though the first was back. It now goes round again.
-- **Seed 7 had a healthy node replaced, and the check was wrong.** One coordinator was cut off from the older nodes, and the other was killed for longer than
+- **Seed 7, the other, had a healthy node replaced, and the check was wrong.** One coordinator was cut off from the older nodes, and the other was killed for longer than
   dead-after. So few nodes that no coordinator can hear are replaced by design. That one case is now excused.
