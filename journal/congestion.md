@@ -24,7 +24,7 @@ the link for several times the 3 s of patience. `congestion.rs` keeps a small ca
 
 ## What changed
 
-- **A pace** ([`pace.rs`](../crates/wire/src/pace.rs)). A background link that has been quiet waits for a turn before it dials or
+- **A pace** ([`congestion.rs`](../crates/wire/src/congestion.rs)). A background link that has been quiet waits for a turn before it dials or
   calls. If over a quarter of the peers first answer more than 1 s after their turn, the rate falls to three quarters of the rate at
   which answers came. Otherwise it grows. Busy links take no turns, since TCP governs those, and editors' links have no pace at all.
 - **Patience** grows by three times the worst such lag, up to 30 s, and fades in 30 s. Apart from that, each silent dial gives the

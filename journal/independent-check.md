@@ -299,7 +299,7 @@ because the act uploaded before the gateways had heard of the switch. With that 
 
 ### Three changed tests
 
-**`nothing_is_denied_while_every_witness_may_be_among_the_dead` was wrong, and is as strict as before.** With a pause of 4 s after the second or fourth node
+**`nothing_is_denied_while_every_mark_replica_may_be_among_the_dead` was wrong, and is as strict as before.** With a pause of 4 s after the second or fourth node
 joins, the old test fails with `Ok(None)` on both databases: its five nodes then hold six or eight shards, which is enough to be believed. The new one
 passes, and fails if the rule is eased by one shard. Reading the census and the ledger's clock showed no other way to that answer.
 

@@ -6,7 +6,7 @@ seven, five times a second. So one far coordinator kept all the others waiting.
 
 ## What was built
 
-A decision is still plain sequential code, and sees what the one before it wrote. But [`dialogue.rs`](../crates/ledger/src/dialogue.rs)
+A decision is still plain sequential code, and sees what the one before it wrote. But [`statement_batch.rs`](../crates/ledger/src/statement_batch.rs)
 holds writes back until the next read or the commit, and a decision names what it will read. A group of up to 256 then takes two
 messages: `BEGIN`, the lock and the reads; and the writes with `COMMIT`. The lock is held for one round trip. What is named is only
 a hint: any other read takes a trip, with the held writes ahead of it. All open leases stay with the connection.

@@ -81,7 +81,7 @@ A forgery of a check that became an assertion has gone. Tests without a folder b
 | `the_unhealed_count_against_f` | `wiped_nodes_count_against_f_*` |
 | `a_lost_index_costs_no_space` | the test of that name |
 | `heavy_racks_are_warned_of` | `once_there_are_enough_racks_any_can_die` |
-| `a_restored_ledger_deletes_nothing` | `lost_ledger::a_successor_that_returns_before_any_witness_deletes_nothing` |
+| `a_restored_ledger_deletes_nothing` | `lost_ledger::a_successor_that_returns_before_any_mark_replica_deletes_nothing` |
 | `gateways_keep_their_ports`, `retirements_outlast_a_rebuild` | assertions in every restore; `operating::a_gateway_keeps_its_port_*` |
 | `repair_keeps_to_its_rate` | `between_any_two_readings_repair_keeps_to_its_rate`, with the same limits |
 | `silence_keeps_nobody_out` | `silent_uploads_keep_nobody_out_*` |
@@ -93,7 +93,7 @@ A forgery of a check that became an assertion has gone. Tests without a folder b
 | `twins_meet_a_change`, `objects_are_copied_onto_themselves`, `names_hold_nuls`, `calls_arrive_late`, `a_token_is_revoked`, `listings_come_in_pages`, `uploads_expire` | `races` |
 | the three `lost_*`, `parts_go_with_the_dead`, `parts_go_and_are_superseded`, `the_ledger_has_to_be_trusted` | `losses`. A frozen `put` and a silent upload no longer share the loss with the parts: `lost_bytes` has each, without a change that supersedes |
 | `the_ledger_loses_a_moment`, `_a_name`, `_a_hold`, `_a_switch`, `the_gateways_forget_it_too`, `everyone_forgets_it`, `few_nodes_hear_of_a_name`, `the_ledger_is_lost_under_load`, `nothing_stops_for_a_restore` | `restores` |
-| `everything_restarts_in_turn` | `coordinators_and_nodes_restart_in_turn`; gateways only in `upkeep::three_rolling_restarts_*`, without S3 |
+| `everything_restarts_in_turn` | `coordinators_and_nodes_restart_in_turn`; gateways only in `housekeeping::three_rolling_restarts_*`, without S3 |
 | `the_ledger_is_away` | `what_a_gateway_has_looked_up_*` on SQLite; `failover` on Patroni. A crash of a lone PostgreSQL has no cluster test |
 | `the_front_fails`, `a_gateway_oversleeps` | the drill, and its `stale` fault |
 | `others_crash_next`, `more_than_f_die`, `a_change_sticks` | were already `healing::f_shards_miss_a_write_*`, `failures::as_nodes_*`, `handoff::a_stuck_change_*`, with less load |

@@ -9,8 +9,8 @@ use std::{
 use futures::{StreamExt, stream};
 use protocol::{
     Axis, NodeId, Shard, StripeSet,
-    fleet::{Fleet, Seat},
-    to_node::{Audit, Holding, Survey},
+    fleet::{Assignment, Fleet},
+    to_node::{Audit, Holding, InventoryQuery},
 };
 use tokio::time::timeout;
 
@@ -38,9 +38,11 @@ impl Holdings {
         self.whole.len() >= fleet.code.rows()
     }
 
-    fn add(&mut self, seats: &[Seat], node: NodeId, answer: Vec<Holding>) {
+    fn add(&mut self, assignments: &[Assignment], node: NodeId, answer: Vec<Holding>) {
         let sits_at = |shard: &&Shard| {
-            seats.get(shard.index()).is_some_and(|seat| seat.nodes().any(|it| it == node))
+            assignments
+                .get(shard.index())
+                .is_some_and(|assignment| assignment.nodes().any(|it| it == node))
         };
         let whole = answer.iter().filter(|holding| holding.lacks_primary.is_empty());
         self.whole.extend(whole.flat_map(|holding| &holding.shards).filter(sits_at));
@@ -64,20 +66,20 @@ impl Client {
         &self,
         fleet: &Fleet,
         nodes: BTreeSet<NodeId>,
-        survey: Survey,
-        patience: Duration,
+        inventory_query: InventoryQuery,
+        time_limit: Duration,
         until: Until,
     ) -> Holdings {
-        let seats = fleet.seats(survey.volume);
-        let (stripes, audit) = (survey.stripes.clone(), &Audit(survey));
+        let assignments = fleet.assignments(inventory_query.volume);
+        let (stripes, audit) = (inventory_query.stripes.clone(), &Audit(inventory_query));
         let ask = |node| async move {
             let peer = self.reading.peer(&fleet.member(node).profile.address);
-            Some((node, timeout(patience, peer.call(audit)).await.ok()?.ok()?))
+            Some((node, timeout(time_limit, peer.call(audit)).await.ok()?.ok()?))
         };
         let mut answers = stream::iter(nodes).map(ask).buffer_unordered(256).filter_map(ready);
         let mut holdings = Holdings { stripes, answers: BTreeMap::new(), whole: BTreeSet::new() };
         while let Some((node, answer)) = answers.next().await {
-            holdings.add(seats, node, answer);
+            holdings.add(assignments, node, answer);
             if until == Until::Readable && holdings.are_plainly_readable(fleet) {
                 break;
             }

@@ -16,7 +16,7 @@ use crate::{
 const FRAME: usize = 256 << 10;
 
 /// With too few slivers to be had, a read is tried again for this long, in case the view is old.
-const READ_PATIENCE: Duration = Duration::from_millis(1500);
+const READ_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Client {
     /// Gives these bytes of a stripe's body, verified.
@@ -50,7 +50,7 @@ impl Client {
                     why
                 }
             };
-            if began.elapsed() > READ_PATIENCE {
+            if began.elapsed() > READ_TIMEOUT {
                 return Err(why);
             }
         }

@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::{StreamExt, future::join_all, stream};
 use protocol::{
     Axis, ContentId, Losses, NodeId, Shard, StripeSet, Volume,
-    fleet::{Fleet, Seat},
+    fleet::{Assignment, Fleet},
     report::Fsck,
     to_coordinator::{BlobsOf, GetLive, GetStatus},
-    to_node::{Scrub, Survey},
+    to_node::{InventoryQuery, Scrub},
 };
 
 use crate::{
@@ -31,11 +31,12 @@ impl Client {
             let live = self.call(&GetLive(volume)).await?;
             let fleet = self.view()?.fleet;
             // The audit goes by a node's index, which only its scrub makes true.
-            let nodes = fleet.seats(volume).iter().flat_map(Seat::nodes);
+            let nodes = fleet.assignments(volume).iter().flat_map(Assignment::nodes);
             let checked = nodes.filter(|node| !unchecked.contains(node)).collect();
-            let survey = Survey { volume, stripes: live.clone() };
-            let holdings =
-                self.audit(&fleet, checked, survey, AUDIT_WITHIN, Until::AllHaveAnswered).await;
+            let inventory_query = InventoryQuery { volume, stripes: live.clone() };
+            let holdings = self
+                .audit(&fleet, checked, inventory_query, AUDIT_WITHIN, Until::AllHaveAnswered)
+                .await;
             let (incomplete, lost) = judge(&fleet, volume, &live, &holdings);
             degraded.append(&mut self.blobs_of(volume, incomplete).await?);
             unreadable.append(&mut self.blobs_of(volume, lost).await?);
@@ -60,7 +61,9 @@ impl Client {
         let (mut blobs, mut pages) = (BTreeSet::new(), stream::iter(stripes).chunks(PAGE));
         while let Some(page) = pages.next().await {
             // It queues with the reads that healing makes, and may be turned away.
-            blobs.extend(self.call_patiently(&BlobsOf(volume, page.into_iter().collect())).await?);
+            blobs.extend(
+                self.call_with_retries(&BlobsOf(volume, page.into_iter().collect())).await?,
+            );
         }
         Ok(blobs)
     }
@@ -75,11 +78,11 @@ fn judge(
 ) -> (StripeSet, StripeSet) {
     let lacks = |node, shard, axis| holdings.lacks(node, shard, axis).unwrap_or(live);
     let (mut incomplete, mut losses) = (StripeSet::new(), Losses::default());
-    for (shard, seat) in (0..).map(Shard).zip(fleet.seats(volume)) {
+    for (shard, assignment) in (0..).map(Shard).zip(fleet.assignments(volume)) {
         for axis in Axis::BOTH {
-            incomplete |= lacks(seat.holder, shard, axis);
+            incomplete |= lacks(assignment.holder, shard, axis);
         }
-        let sources = seat.nodes().map(|node| lacks(node, shard, Axis::Primary));
+        let sources = assignment.nodes().map(|node| lacks(node, shard, Axis::Primary));
         losses.add(shard, sources.fold(live.clone(), |lost, lacks| lost & lacks));
     }
     let mut tiers = losses.tiers(incomplete.clone());

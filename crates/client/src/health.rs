@@ -9,10 +9,10 @@ use std::{
 use futures::future::join_all;
 use protocol::{
     Axis, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
-    catalog::Twin,
-    fleet::{Fleet, Seat},
+    catalog::Duplicate,
+    fleet::{Assignment, Fleet},
     report::{BlobHealth, StripeHealth},
-    to_node::Survey,
+    to_node::InventoryQuery,
 };
 
 use crate::{
@@ -50,16 +50,16 @@ impl Client {
 
     /// Judges the blob that an upload or a copy repeats. A guess either way could do harm: it
     /// would throw away the only good copy, or cut off those who are reading a sound one.
-    pub async fn examine(self: &Arc<Self>, id: ContentId) -> Result<Twin> {
+    pub async fn examine(self: &Arc<Self>, id: ContentId) -> Result<Duplicate> {
         self.found.forget(id);
         self.refresh_view().await?;
         let stripes = match self.stripes_of(id).await {
             // It has been deleted since, so any that takes its place is new.
-            Err(Error::Denied(_)) => return Ok(Twin::Readable),
+            Err(Error::Denied(_)) => return Ok(Duplicate::Readable),
             stripes => stripes?,
         };
         let lost = self.lost_among(&self.view()?.fleet, &stripes).await?;
-        Ok(if lost.is_empty() { Twin::Readable } else { Twin::Lost(stripes[0]) })
+        Ok(if lost.is_empty() { Duplicate::Readable } else { Duplicate::Lost(stripes[0]) })
     }
 
     /// The stripes that can't be read. No node is asked about a volume that is not in doubt.
@@ -74,7 +74,7 @@ impl Client {
         let mut lost = BTreeSet::from_iter(findings.stripes.iter().copied());
         lost.retain(|&id| !findings.is_readable(id, Silent::HasNothing));
         if let Some(id) = lost.iter().find(|&&id| findings.is_readable(id, Silent::HasAll)) {
-            let nodes = fleet.seats(id.volume).iter().flat_map(Seat::nodes);
+            let nodes = fleet.assignments(id.volume).iter().flat_map(Assignment::nodes);
             let silent = nodes.filter(|&node| !findings.holdings[&id.volume].has_answered(node));
             let outcome = "too few nodes say whether they still have the bytes";
             let silent = NodeFailures::from_iter(silent.map(|node| (node, "no answer")));
@@ -98,10 +98,10 @@ impl Client {
             volumes.entry(id.volume).or_default().insert(id.number);
         }
         let audits = volumes.into_iter().map(async |(volume, stripes)| {
-            let nodes = fleet.seats(volume).iter().flat_map(Seat::nodes);
+            let nodes = fleet.assignments(volume).iter().flat_map(Assignment::nodes);
             let living = nodes.filter(|&node| !fleet.member(node).is_dead()).collect();
-            let survey = Survey { volume, stripes };
-            (volume, self.audit(fleet, living, survey, AUDIT_WITHIN, until).await)
+            let inventory_query = InventoryQuery { volume, stripes };
+            (volume, self.audit(fleet, living, inventory_query, AUDIT_WITHIN, until).await)
         });
         let holdings = join_all(audits).await.into_iter().collect();
         Findings { fleet, stripes, holdings }
@@ -117,22 +117,22 @@ impl Findings<'_> {
 
     fn health(&self, id: StripeId) -> StripeHealth {
         let silent = Silent::HasNothing;
-        let complete = self.seats(id).filter(|&(shard, seat)| {
-            Axis::BOTH.iter().all(|&axis| self.has(seat.holder, id, shard, axis, silent))
+        let complete = self.assignments(id).filter(|&(shard, assignment)| {
+            Axis::BOTH.iter().all(|&axis| self.has(assignment.holder, id, shard, axis, silent))
         });
         StripeHealth { complete: complete.count(), readable: self.primaries(id, silent).count() }
     }
 
     /// The shards whose primary some node has.
     fn primaries(&self, id: StripeId, silent: Silent) -> impl Iterator<Item = Shard> {
-        self.seats(id).filter_map(move |(shard, seat)| {
+        self.assignments(id).filter_map(move |(shard, assignment)| {
             let has = |node| self.has(node, id, shard, Axis::Primary, silent);
-            seat.nodes().any(has).then_some(shard)
+            assignment.nodes().any(has).then_some(shard)
         })
     }
 
-    fn seats(&self, id: StripeId) -> impl Iterator<Item = (Shard, &Seat)> {
-        (0..).map(Shard).zip(self.fleet.seats(id.volume))
+    fn assignments(&self, id: StripeId) -> impl Iterator<Item = (Shard, &Assignment)> {
+        (0..).map(Shard).zip(self.fleet.assignments(id.volume))
     }
 
     fn has(&self, node: NodeId, id: StripeId, shard: Shard, axis: Axis, silent: Silent) -> bool {

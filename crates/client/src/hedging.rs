@@ -15,14 +15,14 @@ pub struct Hedging(Mutex<State>);
 
 struct State {
     /// How long fetches have been taking lately.
-    pace: Duration,
+    latency: Duration,
     /// Bytes that early hedges may cost.
     credit: usize,
 }
 
 impl State {
     fn after(&self) -> Duration {
-        Duration::from_millis(20) + 4 * self.pace
+        Duration::from_millis(20) + 4 * self.latency
     }
 }
 
@@ -30,7 +30,7 @@ impl State {
 /// by waiting most of a second, as TCP does, and has learnt better within a few hundred fetches.
 impl Default for Hedging {
     fn default() -> Hedging {
-        Hedging(Mutex::new(State { pace: Duration::from_millis(200), credit: MOST_CREDIT }))
+        Hedging(Mutex::new(State { latency: Duration::from_millis(200), credit: MOST_CREDIT }))
     }
 }
 
@@ -43,7 +43,7 @@ impl Hedging {
     pub fn note_fetch(&self, bytes: usize, took: Duration) {
         let mut state = self.0.lock();
         // One very late answer says more about its node than about the rest.
-        state.pace = (state.pace * 63 + took.min(state.after())) / 64;
+        state.latency = (state.latency * 63 + took.min(state.after())) / 64;
         state.credit = MOST_CREDIT.min(state.credit + bytes / SHARE);
     }
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use parking_lot::Mutex;
 use protocol::{
     Cause, NodeId,
-    fleet::{Fault, Fleet, Seat},
+    fleet::{Assignment, Fault, Fleet},
     to_node::Probe,
 };
 use tokio::time::{sleep, timeout};
@@ -68,7 +68,7 @@ impl Client {
 
     fn check_nodes(&self, fleet: &Fleet, step: usize) {
         let mut in_use = vec![false; fleet.members.len()];
-        for node in fleet.volumes().flat_map(|v| fleet.seats(v)).flat_map(Seat::nodes) {
+        for node in fleet.volumes().flat_map(|v| fleet.assignments(v)).flat_map(Assignment::nodes) {
             in_use[node.index()] = true;
         }
         let mut unreachable = BTreeSet::new();
@@ -95,18 +95,22 @@ fn judge(fleet: &Fleet, unreachable: &BTreeSet<NodeId>, service: Service) -> Res
         Service::Uploads => (code.tolerance(), "written"),
         Service::Reads => (code.shards() - code.rows(), "read"),
     };
-    let fault = |seat: &Seat| match service {
-        Service::Uploads if unreachable.contains(&seat.holder) => Some("unreachable"),
-        Service::Uploads => match fleet.member(seat.holder).fault()? {
+    let fault = |assignment: &Assignment| match service {
+        Service::Uploads if unreachable.contains(&assignment.holder) => Some("unreachable"),
+        Service::Uploads => match fleet.member(assignment.holder).fault()? {
             Fault::WriteErrors => Some("its disk takes no writes"),
             Fault::Full => Some("its disk is full"),
             _ => None,
         },
-        Service::Reads => seat.nodes().all(|n| unreachable.contains(&n)).then_some("unreachable"),
+        Service::Reads => {
+            assignment.nodes().all(|n| unreachable.contains(&n)).then_some("unreachable")
+        }
     };
     for volume in fleet.volumes() {
-        let faults =
-            fleet.seats(volume).iter().filter_map(|seat| Some((seat.holder, fault(seat)?)));
+        let faults = fleet
+            .assignments(volume)
+            .iter()
+            .filter_map(|assignment| Some((assignment.holder, fault(assignment)?)));
         let failed = faults.clone().count();
         if failed > may_fail {
             let outcome = format!(

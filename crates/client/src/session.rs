@@ -21,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Client, Error, LEDGER_PATIENCE, PAUSE, Result};
+use crate::{Client, Error, LEDGER_TIMEOUT, PAUSE, Result};
 
 /// The next lease is asked for when this few numbers are left, so that no upload waits for it.
 const RUNNING_OUT: u32 = 128;
@@ -45,7 +45,7 @@ struct State {
     uploads: BTreeSet<u64>,
     next_upload: u64,
     /// Why the last renewal failed, if it did.
-    refusal: Option<Error>,
+    rpc_error: Option<Error>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -107,7 +107,7 @@ impl Session {
 
     /// Fails if the last renewal did. It takes a transaction like one that certifies.
     pub fn check_renewed(&self) -> Result<()> {
-        self.state.lock().refusal.clone().map_or(Ok(()), Err)
+        self.state.lock().rpc_error.clone().map_or(Ok(()), Err)
     }
 
     /// Fails if the fleet is too full for new uploads. Those that have begun may finish.
@@ -149,9 +149,9 @@ impl Session {
                 }
             }
         };
-        timeout(LEDGER_PATIENCE, wait).await.map_err(|_| match &self.state.lock().refusal {
+        timeout(LEDGER_TIMEOUT, wait).await.map_err(|_| match &self.state.lock().rpc_error {
             Some(Error::Unavailable(cause, why)) => cannot_save(*cause, why),
-            Some(refusal) => cannot_save(Cause::Coordinator, refusal),
+            Some(rpc_error) => cannot_save(Cause::Coordinator, rpc_error),
             None => cannot_save(Cause::Coordinator, "the ledger doesn't answer"),
         })
     }
@@ -234,7 +234,7 @@ impl Client {
             };
             let renew = Renew { unreachable: self.unreachable_nodes(&view.fleet), ..renew };
             let answer = self.call(&renew).await;
-            session.state.lock().refusal = answer.as_ref().err().cloned();
+            session.state.lock().rpc_error = answer.as_ref().err().cloned();
             let Ok(renewed) = answer else {
                 sleep(PAUSE).await;
                 continue;

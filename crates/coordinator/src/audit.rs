@@ -3,8 +3,8 @@
 use std::{fmt::Display, sync::Arc};
 
 use protocol::{
-    Call, Epoch, Refusal,
-    catalog::{Answer, ChangeRetention, Once},
+    Call, Epoch, RpcError,
+    catalog::{Answer, ChangeRetention, Idempotent},
     to_coordinator::{
         Advance, GrantToken, Maintain, OnBehalf, Operator, Retire, RevokeToken, SetRepairRate,
     },
@@ -29,22 +29,22 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
 /// An order comes from a gateway, on behalf of a token, or from a command that has the join secret.
 fn route<C, F>(
     routes: Routes<Coordinator>,
-    obey: fn(Arc<Coordinator>, C) -> F,
+    apply_command: fn(Arc<Coordinator>, C) -> F,
 ) -> Routes<Coordinator>
 where
-    C: Order,
+    C: OperatorCommand,
     C::Reply: Outcome,
-    F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+    F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
 {
     let audited = move |this, by: Option<Operator>, call: C| async move {
-        let order = call.describe();
-        let reply = obey(this, call).await;
+        let command = call.describe();
+        let reply = apply_command(this, call).await;
         let (by, request) = by.map(|by| (by.token, by.request)).unzip();
         let (by, request) = (by.as_deref().unwrap_or("the join secret"), request.flatten());
         // Two statements, so that retries of a refused order can't use up the other's lines.
         match reply.as_ref().map_or_else(|why| Err(why.to_string()), Outcome::check) {
-            Ok(()) => tracing::info!(by, request, order, "carried out an order"),
-            Err(why) => tracing::warn!(by, request, order, why, "an order failed"),
+            Ok(()) => tracing::info!(by, request, command, "carried out an order"),
+            Err(why) => tracing::warn!(by, request, command, why, "an order failed"),
         }
         reply
     };
@@ -69,12 +69,12 @@ impl<T> Outcome for Answer<T> {
     }
 }
 
-trait Order: Call {
+trait OperatorCommand: Call {
     /// Much as it would be typed, and with no secret.
     fn describe(&self) -> String;
 }
 
-impl Order for Advance {
+impl OperatorCommand for Advance {
     fn describe(&self) -> String {
         let from = option("--from", self.from);
         let (supersede, trust) = (self.supersede, self.trust_ledger);
@@ -83,13 +83,13 @@ impl Order for Advance {
     }
 }
 
-impl Order for Once<Retire> {
+impl OperatorCommand for Idempotent<Retire> {
     fn describe(&self) -> String {
         format!("retire{} {}", flag("--undo", self.1.undo), list(&self.1.names))
     }
 }
 
-impl Order for Once<Maintain> {
+impl OperatorCommand for Idempotent<Maintain> {
     fn describe(&self) -> String {
         match self.1.seconds {
             0 => format!("maintenance --end {}", list(&self.1.names)),
@@ -98,26 +98,26 @@ impl Order for Once<Maintain> {
     }
 }
 
-impl Order for Once<SetRepairRate> {
+impl OperatorCommand for Idempotent<SetRepairRate> {
     fn describe(&self) -> String {
         format!("repair-rate {}", self.1.bytes_per_second)
     }
 }
 
-impl Order for Once<GrantToken> {
+impl OperatorCommand for Idempotent<GrantToken> {
     fn describe(&self) -> String {
         let GrantToken(_, grant) = &self.1;
         format!("token create {} --role {}", grant.name, format!("{:?}", grant.role).to_lowercase())
     }
 }
 
-impl Order for Once<RevokeToken> {
+impl OperatorCommand for Idempotent<RevokeToken> {
     fn describe(&self) -> String {
         format!("token revoke {}", self.1.0)
     }
 }
 
-impl Order for Once<ChangeRetention> {
+impl OperatorCommand for Idempotent<ChangeRetention> {
     fn describe(&self) -> String {
         let time = |name, seconds: Option<u64>| option(name, seconds.map(|s| format!("{s}s")));
         let ChangeRetention { grace_seconds, abandon_seconds } = self.1;

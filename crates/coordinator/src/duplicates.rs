@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use protocol::{Refusal, fleet::Fleet, to_coordinator::Join, to_node::HasJoined};
+use protocol::{RpcError, fleet::Fleet, to_coordinator::Join, to_node::HasJoined};
 use tokio::time::timeout;
 
-use crate::{Coordinator, census::Census};
+use crate::{Coordinator, liveness::Liveness};
 
 /// Every restart waits for this answer, and silence only lets the newcomer in.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -17,15 +17,15 @@ impl Coordinator {
         &self,
         call: &Join,
         fleet: &Fleet,
-        census: &Census,
-    ) -> Result<(), Refusal> {
+        liveness: &Liveness,
+    ) -> Result<(), RpcError> {
         let name = &call.profile.name;
         let Some(node) = fleet.find(name).filter(|&node| !fleet.member(node).is_dead()) else {
             return Ok(());
         };
         // An empty folder may have taken the name while this one was away. Whichever is turned
         // out has less, so it can't do the same.
-        let stored = census.vitals.get(node.index()).map(|vitals| vitals.stored_bytes);
+        let stored = liveness.vitals.get(node.index()).map(|vitals| vitals.stored_bytes);
         if stored.is_some_and(|stored| call.stored_bytes / 2 > stored) {
             return Ok(());
         }
@@ -38,7 +38,7 @@ impl Coordinator {
                 return Ok(());
             }
         }
-        Err(Refusal::Unavailable(format!(
+        Err(RpcError::Unavailable(format!(
             "another node called {name} is running at {address}; give this one another --name, \
              or stop the other, and this one will join once that counts as dead"
         )))

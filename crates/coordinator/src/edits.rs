@@ -4,53 +4,58 @@
 use std::collections::BTreeSet;
 
 use futures::FutureExt;
-use ledger::{Fact, Owner, Result, Text, Txn};
-use protocol::{Moment, MultipartId, Refusal, StripeId, UploadId, catalog::*};
+use ledger::{Owner, Prefetch, Result, Text, Txn};
+use protocol::{Moment, MultipartId, RpcError, StripeId, UploadId, catalog::*};
 
 use crate::{
-    once::once,
-    uploads::{Fate, certify, choose_stripes, enter_blob, expired, facts_of_blob, fate_of},
+    idempotency::apply_once,
+    uploads::{
+        DedupDecision, certify, choose_stripes, dedup_decision, enter_blob, expired,
+        prefetches_of_blob,
+    },
 };
 
 pub trait Decide: Edit {
     /// What it will read, if it is common enough for that to matter.
-    fn facts(&self) -> Vec<Fact> {
+    fn prefetches(&self) -> Vec<Prefetch> {
         vec![]
     }
 
     fn decide(self, txn: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send;
 }
 
-pub fn facts_of(Once(receipt, edit): &Once<impl Decide>) -> Vec<Fact> {
-    [edit.facts(), vec![Fact::answer_to(*receipt)]].concat()
+pub fn prefetches_of(Idempotent(idempotency_key, edit): &Idempotent<impl Decide>) -> Vec<Prefetch> {
+    [edit.prefetches(), vec![Prefetch::answer_to(*idempotency_key)]].concat()
 }
 
-pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Once<E>) -> Result<E::Outcome> {
-    once(txn, call.0, |txn| call.1.decide(txn).boxed()).await
+pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Idempotent<E>) -> Result<E::Outcome> {
+    apply_once(txn, call.0, |txn| call.1.decide(txn).boxed()).await
 }
 
-impl Decide for Keep {
-    fn facts(&self) -> Vec<Fact> {
-        let mut facts = vec![Fact::blob(self.id)];
+impl Decide for CommitBlob {
+    fn prefetches(&self) -> Vec<Prefetch> {
+        let mut prefetches = vec![Prefetch::blob(self.id)];
         if let Some(source) = &self.source {
-            facts = facts_of_blob(self.id);
-            facts.push(Fact::stripes_of(source.upload.into()));
+            prefetches = prefetches_of_blob(self.id);
+            prefetches.push(Prefetch::stripes_of(source.upload.into()));
             if let Some(id) = source.multipart {
-                facts.extend([Fact::multipart(id), Fact::stripes_of(Owner::Multipart(id))]);
+                prefetches
+                    .extend([Prefetch::multipart(id), Prefetch::stripes_of(Owner::Multipart(id))]);
             }
         }
-        if let Keeper::Name(naming) = &self.keeper {
-            facts.extend([Fact::bucket(&naming.name.bucket), Fact::object(&naming.name)]);
+        if let Reference::Name(naming) = &self.reference {
+            prefetches
+                .extend([Prefetch::bucket(&naming.name.bucket), Prefetch::object(&naming.name)]);
         }
-        facts
+        prefetches
     }
 
-    async fn decide(self, txn: &mut Txn) -> Result<Kept> {
-        let Keep { id, source, keeper } = self;
-        match &keeper {
+    async fn decide(self, txn: &mut Txn) -> Result<CommittedBlob> {
+        let CommitBlob { id, source, reference } = self;
+        match &reference {
             // The hold is added last, when it is too late to refuse its name.
-            Keeper::Hold(holder) => _ = Text::new(holder)?,
-            Keeper::Name(naming) => {
+            Reference::Hold(holder) => _ = Text::new(holder)?,
+            Reference::Name(naming) => {
                 txn.require_bucket(&naming.name.bucket).await?;
                 naming.expect.check(found(txn, &naming.name, &naming.expect).await?.as_ref())?;
             }
@@ -58,29 +63,29 @@ impl Decide for Keep {
         let created = match source {
             None => txn.size_of(id).await.map(|_| false)?,
             Some(source) => {
-                let fate = fate_of(txn, id, &source).await?;
+                let dedup = dedup_decision(txn, id, &source).await?;
                 let Source { stripes, upload, multipart, last, .. } = source;
                 // Should a check below fail, the stripe is the upload's, like the others.
-                certify(txn, last).await?.map_err(Denial::Setback)?;
+                certify(txn, last).await?.map_err(CatalogError::Retry)?;
                 if let Some(multipart) = multipart {
                     absorb(txn, multipart, upload, &stripes).await?;
                 }
-                enter_blob(txn, upload, id, &stripes, fate).await?;
-                fate == Fate::NewBlob
+                enter_blob(txn, upload, id, &stripes, dedup).await?;
+                dedup == DedupDecision::NewBlob
             }
         };
         if !created {
-            txn.keep_again(id);
+            txn.recommit_blob(id);
         }
-        match keeper {
-            Keeper::Hold(holder) => txn.add_hold(id, Text::new(&holder)?),
-            Keeper::Name(naming) => {
+        match reference {
+            Reference::Hold(holder) => txn.add_hold(id, Text::new(&holder)?),
+            Reference::Name(naming) => {
                 let object = Object { blob: id, ..naming.object };
                 txn.put_object(&naming.name, &object, &naming.attributes).await?
             }
         }
-        let moment = Moment { tick: txn.changes(), epoch: txn.fleet().epoch };
-        Ok(Kept { moment, created, certificate: None })
+        let moment = Moment { commit_number: txn.changes(), epoch: txn.fleet().epoch };
+        Ok(CommittedBlob { moment, created, certificate: None })
     }
 }
 
@@ -103,28 +108,28 @@ async fn absorb(
     let mut owned_by = async |owner| -> Result<BTreeSet<_>> {
         Ok(txn.stripes_of(owner).await?.iter().map(|certified| certified.stripe.id).collect())
     };
-    let (manifest, of_parts) = stripes.split_last().ok_or(Denial::NoSuchPart)?;
+    let (manifest, of_parts) = stripes.split_last().ok_or(CatalogError::NoSuchPart)?;
     if !owned_by(upload.into()).await?.contains(manifest) {
         return Err(expired().into());
     }
     let mut owned = owned_by(Owner::Multipart(multipart)).await?;
     if !of_parts.iter().all(|stripe| owned.remove(stripe)) {
-        return Err(Denial::NoSuchPart.into());
+        return Err(CatalogError::NoSuchPart.into());
     }
     txn.transfer_stripes(Owner::Multipart(multipart), upload.into());
     txn.end_multipart(multipart).await.map(drop)
 }
 
 impl Decide for DropHolds {
-    fn facts(&self) -> Vec<Fact> {
-        vec![Fact::blob(self.0), Fact::retention()]
+    fn prefetches(&self) -> Vec<Prefetch> {
+        vec![Prefetch::blob(self.0), Prefetch::retention()]
     }
 
-    async fn decide(self, txn: &mut Txn) -> Result<Standing> {
+    async fn decide(self, txn: &mut Txn) -> Result<BlobReferences> {
         let DropHolds(id, holder) = self;
         txn.size_of(id).await?;
         txn.drop_holds(id, holder).await?;
-        txn.standing(id).await
+        txn.references(id).await
     }
 }
 
@@ -153,15 +158,15 @@ impl Decide for DeleteBucket {
 }
 
 impl Decide for DeleteObjects {
-    fn facts(&self) -> Vec<Fact> {
+    fn prefetches(&self) -> Vec<Prefetch> {
         let keys = self.keys.iter().take(DeleteObjects::MOST_KEYS);
         let names = keys.map(|(key, _)| Name { bucket: self.bucket.clone(), key: key.clone() });
-        names.map(|name| Fact::object(&name)).chain([Fact::bucket(&self.bucket)]).collect()
+        names.map(|name| Prefetch::object(&name)).chain([Prefetch::bucket(&self.bucket)]).collect()
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<Vec<Answer<()>>> {
         if self.keys.len() > DeleteObjects::MOST_KEYS {
-            return Err(Refusal::invalid("those are too many keys for one transaction").into());
+            return Err(RpcError::invalid("those are too many keys for one transaction").into());
         }
         txn.require_bucket(&self.bucket).await?;
         let mut answers = vec![];
@@ -188,9 +193,9 @@ impl Decide for BeginMultipart {
 }
 
 impl Decide for AddPart {
-    fn facts(&self) -> Vec<Fact> {
-        let part = Fact::part(self.multipart, self.part.number);
-        vec![Fact::multipart(self.multipart), part, Fact::stripes_of(self.upload.into())]
+    fn prefetches(&self) -> Vec<Prefetch> {
+        let part = Prefetch::part(self.multipart, self.part.number);
+        vec![Prefetch::multipart(self.multipart), part, Prefetch::stripes_of(self.upload.into())]
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {

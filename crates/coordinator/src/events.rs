@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledger::Mirror;
+use ledger::LedgerCache;
 use protocol::{
     Epoch,
     fleet::{Change, Fleet, Member},
@@ -20,13 +20,13 @@ pub struct EventLog {
 }
 
 impl EventLog {
-    pub fn new(mirror: &Mirror) -> EventLog {
-        EventLog { fleet: mirror.view().fleet.clone(), late: Epoch(0), outage: false }
+    pub fn new(cache: &LedgerCache) -> EventLog {
+        EventLog { fleet: cache.view().fleet.clone(), late: Epoch(0), outage: false }
     }
 
     /// Logs what is new since the last call.
-    pub fn catch_up(&mut self, mirror: &Mirror, outage: bool) {
-        let (fleet, now) = (&mirror.view().fleet, mirror.now());
+    pub fn catch_up(&mut self, cache: &LedgerCache, outage: bool) {
+        let (fleet, now) = (&cache.view().fleet, cache.now());
         if !Arc::ptr_eq(&self.fleet, fleet) {
             let before = std::mem::replace(&mut self.fleet, fleet.clone());
             log_health(&before, fleet);

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use ledger::Mirror;
+use ledger::LedgerCache;
 use prometheus_client::registry::Registry;
 use protocol::{processes::ProcessState, report::NodeState};
 use telemetry::Sink;
 
-use crate::{Coordinator, STALE_AFTER, census::Census, space, status, warnings};
+use crate::{Coordinator, STALE_AFTER, liveness::Liveness, space, status, warnings};
 
 impl Coordinator {
     pub fn register(self: &Arc<Self>, registry: &mut Registry) {
@@ -16,32 +16,32 @@ impl Coordinator {
     }
 
     fn measure(&self, sink: &mut Sink) {
-        let census = self.census();
-        let mirror = self.ledger.mirror();
-        let fleet = &mirror.view().fleet;
-        let (blobs, bytes) = mirror.totals();
+        let liveness = self.liveness();
+        let cache = self.ledger.cache();
+        let fleet = &cache.view().fleet;
+        let (blobs, bytes) = cache.totals();
         sink.gauge("epoch", "The current epoch", fleet.epoch.0.into());
         sink.gauge("blobs", "Certified blobs", blobs as f64);
         sink.gauge("blob_bytes", "Their sizes together", bytes as f64);
-        let margin = fleet.margin_without(|node, volume| census.evidence.is_behind(node, volume));
+        let margin = fleet.margin_without(|node, volume| liveness.evidence.is_behind(node, volume));
         sink.gauge("margin_shards", "Shards that can still fail within f", margin as f64);
-        sink.gauge("ledger_age_seconds", "Time since the last commit", mirror.age().as_secs_f64());
+        sink.gauge("ledger_age_seconds", "Time since the last commit", cache.age().as_secs_f64());
         sink.gauge(
             "ledger_restored",
             "Whether it needs a rebuild",
-            u8::from(mirror.is_restored()).into(),
+            u8::from(cache.is_restored()).into(),
         );
         sink.gauge("tolerate_shards", "f", fleet.code.tolerance() as f64);
 
         let states = fleet.members.iter().zip(fleet.shares()).map(|(m, share)| m.state(share));
         let dead = states.filter(|&state| state == NodeState::Dead).count();
         sink.gauge("dead_nodes", "Nodes that are silent and not retired", dead as f64);
-        space::measure(&mirror, &census, sink);
+        space::measure(&cache, &liveness, sink);
         // A coordinator without the ledger would keep alerts firing that the others have ended.
-        if mirror.age() <= STALE_AFTER {
-            self.measure_trouble(&mirror, &census, sink);
+        if cache.age() <= STALE_AFTER {
+            self.measure_trouble(&cache, &liveness, sink);
         }
-        if let Some(change) = self.progress(&mirror, &census) {
+        if let Some(change) = self.progress(&cache, &liveness) {
             sink.gauge("change_elapsed_seconds", "Of the running change", change.elapsed_seconds);
             sink.gauge("change_left_seconds", "At the pace so far", change.left_seconds);
             sink.gauge(
@@ -53,8 +53,8 @@ impl Coordinator {
         }
     }
 
-    fn measure_trouble(&self, mirror: &Mirror, census: &Census, sink: &mut Sink) {
-        let (fleet, nodes) = (&mirror.view().fleet, status::nodes(mirror, census));
+    fn measure_trouble(&self, cache: &LedgerCache, liveness: &Liveness, sink: &mut Sink) {
+        let (fleet, nodes) = (&cache.view().fleet, status::nodes(cache, liveness));
         let sick = nodes.iter().filter(|node| node.is_sick() && node.maintenance_seconds.is_none());
         sink.gauge(
             "sick_nodes",
@@ -70,7 +70,7 @@ impl Coordinator {
         sink.gauge("nodes_behind", "That count against f until they have healed", behind as f64);
         let given_up = warnings::given_up_on(fleet, &nodes).len();
         sink.gauge("nodes_given_up_on", "By the last change, and still unready", given_up as f64);
-        let lost = status::lost_stripes(census, &nodes).len();
+        let lost = status::lost_stripes(liveness, &nodes).len();
         sink.gauge("lost_stripes", "That too few nodes have, at least", lost as f64);
 
         let processes = self.processes.report();

@@ -2,27 +2,27 @@
 
 use std::sync::Arc;
 
-use ledger::Mirror;
+use ledger::LedgerCache;
 use protocol::{
-    ClusterId, Incarnation, Refusal, Stripe, Tick, check_stripe_count,
-    fleet::{Duties, Seat},
-    to_coordinator::{Describe, GetRoster, Heartbeat, Join, Joined, Orders, Roster},
+    ClusterId, CommitNumber, Incarnation, RpcError, Stripe, check_stripe_count,
+    fleet::{Assignment, NodeAssignments},
+    to_coordinator::{Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster},
 };
 
-use crate::{Coordinator, trust::Trust};
+use crate::{Coordinator, rollback_check::RollbackCheck};
 
 /// Every node's duties, worked out once for each view and not once for each heartbeat.
 #[derive(Default)]
-pub struct DutiesCache {
-    view: Tick,
-    by_node: Vec<Duties>,
+pub struct AssignmentsCache {
+    view: CommitNumber,
+    by_node: Vec<NodeAssignments>,
 }
 
-fn same_cluster(nodes: ClusterId, ledgers: ClusterId) -> Result<(), Refusal> {
+fn same_cluster(nodes: ClusterId, ledgers: ClusterId) -> Result<(), RpcError> {
     if nodes == ledgers {
         return Ok(());
     }
-    Err(Refusal::Invalid(format!(
+    Err(RpcError::Invalid(format!(
         "this node's folder belongs to cluster {nodes}, but the ledger is that of cluster \
          {ledgers}; if the ledger was lost, run `shardtide ledger rebuild`"
     )))
@@ -32,34 +32,34 @@ impl Coordinator {
     pub(crate) async fn join(
         self: Arc<Self>,
         call: Join,
-    ) -> Result<Result<Joined, Incarnation>, Refusal> {
+    ) -> Result<Result<Joined, Incarnation>, RpcError> {
         // Nobody else would call a newcomer before it had been given shards.
-        let (fleet, census) = (self.ledger.mirror().view().fleet.clone(), self.census());
+        let (fleet, liveness) = (self.ledger.cache().view().fleet.clone(), self.liveness());
         let known = fleet.find(&call.profile.name).map(|node| &fleet.member(node).profile);
         let is_unreachable = known.is_none_or(|known| known.address != call.profile.address)
             && !self.prober.probe(&call.profile).await;
-        let name_is_free = self.check_name(&call, &fleet, &census).await;
+        let name_is_free = self.check_name(&call, &fleet, &liveness).await;
         let admit = self.ledger.decide(move |txn| {
-            if let Some(seen) = call.witness {
+            if let Some(seen) = call.high_water_mark {
                 let fleet = txn.fleet();
                 same_cluster(seen.cluster, fleet.cluster)?;
-                if fleet.history.missed(fleet.find(&call.profile.name), seen.tick) {
-                    return Err(Refusal::invalid(
+                if fleet.history.missed(fleet.find(&call.profile.name), seen.commit_number) {
+                    return Err(RpcError::invalid(
                         "the ledger was rebuilt without this node's folder, which may hold blobs \
                          that it lacks; rebuild it again with this node, or empty the folder",
                     ));
                 }
-                let forgotten = fleet.has_forgotten(&call.profile.name, seen.tick);
-                txn.witness(seen.tick);
+                let forgotten = fleet.has_forgotten(&call.profile.name, seen.commit_number);
+                txn.check_rollback(seen.commit_number);
                 if forgotten {
-                    return Err(Refusal::invalid(
+                    return Err(RpcError::invalid(
                         "this folder is that of a node that was retired long ago, and has been \
                          forgotten; empty it, to join as a new node",
                     ));
                 }
             }
-            let (now, tick) = (txn.now(), txn.changes());
-            txn.fleet_mut().make_room(&call.profile, now, tick);
+            let (now, commit_number) = (txn.now(), txn.changes());
+            txn.fleet_mut().make_room(&call.profile, now, commit_number);
             let next = txn.fleet().next_incarnation(&call.profile.name);
             if call.incarnation != next {
                 return Ok(Err(next));
@@ -67,7 +67,10 @@ impl Coordinator {
             // Only now, so that a folder which is turned away still gives a backup away.
             name_is_free?;
             let (node, incarnation) = txn.fleet_mut().join(call.profile);
-            if census.evidence.disk_went_back(node, call.witness.map(|seen| seen.tick)) {
+            if liveness
+                .evidence
+                .disk_went_back(node, call.high_water_mark.map(|seen| seen.commit_number))
+            {
                 txn.fleet_mut().note_lost_disk(node);
             }
             if is_unreachable {
@@ -76,14 +79,14 @@ impl Coordinator {
             Ok(Ok((node, incarnation)))
         });
         let admitted = admit.await?;
-        self.mirrored(|mirror| {
-            let fleet = &mirror.view().fleet;
+        self.with_cache(|cache| {
+            let fleet = &cache.view().fleet;
             admitted.map(|(node, incarnation)| Joined {
                 node,
                 incarnation,
                 cluster: fleet.cluster,
                 code: fleet.code,
-                tick: mirror.tick(),
+                commit_number: cache.commit_number(),
             })
         })
     }
@@ -91,43 +94,53 @@ impl Coordinator {
     pub(crate) async fn heartbeat(
         self: Arc<Self>,
         call: Heartbeat,
-    ) -> Result<Option<Orders>, Refusal> {
-        let fleet = self.mirrored(|mirror| mirror.view().fleet.clone())?;
+    ) -> Result<Option<HeartbeatResponse>, RpcError> {
+        let fleet = self.with_cache(|cache| cache.view().fleet.clone())?;
         same_cluster(call.cluster, fleet.cluster)?;
-        if fleet.history.was_rebuilt_after(call.tick) {
+        if fleet.history.was_recovered_after(call.commit_number) {
             return Ok(None); // Its number may be another node's now.
         }
-        self.require_tick(call.tick).await?;
-        self.require_tick(call.witnessed).await?;
-        let trust = self.rounds.lock().trust;
-        let (orders, fleet) = self
-            .mirrored(|mirror| (self.orders(mirror, &call, trust), mirror.view().fleet.clone()))?;
-        if orders.is_some() {
+        self.require_commit(call.commit_number).await?;
+        self.require_commit(call.high_water).await?;
+        let rollback_check = self.reconciler.lock().rollback_check;
+        let (response, fleet) = self.with_cache(|cache| {
+            (self.heartbeat_response(cache, &call, rollback_check), cache.view().fleet.clone())
+        })?;
+        if response.is_some() {
             self.probe_if_due(&fleet, call.node);
-            self.rounds.lock().hear(call);
+            self.reconciler.lock().hear(call);
         }
-        Ok(orders)
+        Ok(response)
     }
 
-    fn orders(&self, mirror: &Mirror, call: &Heartbeat, trust: Trust) -> Option<Orders> {
-        let view = mirror.view();
+    fn heartbeat_response(
+        &self,
+        cache: &LedgerCache,
+        call: &Heartbeat,
+        rollback_check: RollbackCheck,
+    ) -> Option<HeartbeatResponse> {
+        let view = cache.view();
         view.fleet.members.get(call.node.index()).filter(|m| m.incarnation == call.incarnation)?;
-        let duties = {
-            let mut cache = self.duties.lock();
-            if cache.view != view.tick {
-                *cache = DutiesCache { view: view.tick, by_node: view.fleet.duties() };
+        let assignments = {
+            let mut cached = self.assignments_cache.lock();
+            if cached.view != view.commit_number {
+                *cached = AssignmentsCache {
+                    view: view.commit_number,
+                    by_node: view.fleet.node_assignments(),
+                };
             }
-            cache.by_node[call.node.index()].clone()
+            cached.by_node[call.node.index()].clone()
         };
-        let stock = duties.volumes().into_iter().filter_map(|volume| {
-            let known = if call.following.contains(&volume) { call.tick } else { Tick(0) };
-            Some((volume, mirror.stock_after(volume, known)?))
+        let live_sets = assignments.volumes().into_iter().filter_map(|volume| {
+            let known =
+                if call.following.contains(&volume) { call.commit_number } else { CommitNumber(0) };
+            Some((volume, cache.live_set_after(volume, known)?))
         });
-        Some(Orders {
-            tick: mirror.tick(),
-            stock: stock.collect(),
-            duties,
-            trusted: trust.covers(mirror.instance()),
+        Some(HeartbeatResponse {
+            commit_number: cache.commit_number(),
+            live_sets: live_sets.collect(),
+            assignments,
+            rollback_checked: rollback_check.covers(cache.instance()),
             repair_rate: view.fleet.settings.repair_rate,
             heartbeat: view.fleet.settings.heartbeat(),
             delete_after: view.fleet.settings.delete_after,
@@ -135,21 +148,24 @@ impl Coordinator {
         })
     }
 
-    pub(crate) async fn roster(self: Arc<Self>, call: GetRoster) -> Result<Roster, Refusal> {
-        let fleet = self.mirrored(|mirror| mirror.view().fleet.clone())?;
-        let seats = fleet.seats(call.0).to_vec();
-        let nodes = || seats.iter().flat_map(Seat::nodes);
+    pub(crate) async fn roster(self: Arc<Self>, call: GetRoster) -> Result<Roster, RpcError> {
+        let fleet = self.with_cache(|cache| cache.view().fleet.clone())?;
+        let assignments = fleet.assignments(call.0).to_vec();
+        let nodes = || assignments.iter().flat_map(Assignment::nodes);
         let living = nodes().filter(|&node| !fleet.member(node).is_dead());
         Ok(Roster {
             epoch: fleet.epoch,
             addresses: living.map(|it| (it, fleet.member(it).profile.address.clone())).collect(),
             readable: nodes().filter(|&node| fleet.member(node).is_readable()).collect(),
-            healable: seats.iter().filter(|seat| fleet.member(seat.holder).is_writable()).count(),
-            seats,
+            healable: assignments
+                .iter()
+                .filter(|assignment| fleet.member(assignment.holder).is_writable())
+                .count(),
+            assignments,
         })
     }
 
-    pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, Refusal> {
+    pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, RpcError> {
         check_stripe_count(call.1.len())?;
         Ok(self.ledger.describe(call.0, call.1).await?)
     }

@@ -3,10 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::{Fact, Mirror, Owner, Txn};
+use ledger::{LedgerCache, Owner, Prefetch, Txn};
 use protocol::{
-    ContentId, Epoch, Refusal, StripeSet,
-    catalog::{Edit, Once},
+    ContentId, Epoch, RpcError, StripeSet,
+    catalog::{Edit, Idempotent},
     check_stripe_count,
     fleet::{Evidence, Plan, Usage},
     report::Forecast,
@@ -19,54 +19,55 @@ use protocol::{
 use crate::{
     Coordinator,
     catalog::Reply,
-    once::{answer, once},
+    idempotency::{answer, apply_once},
     space::usage,
 };
 
 /// Begins a change. `epoch plan` shows the same plan without the switch.
 pub fn switch(txn: &mut Txn, plan: &Plan) -> Epoch {
-    let (now, tick) = (txn.now(), txn.changes());
+    let (now, commit_number) = (txn.now(), txn.changes());
     let fleet = txn.fleet_mut();
-    fleet.retain_witnesses(tick, now);
+    fleet.retain_mark_replicas(commit_number, now);
     fleet.switch(plan, now);
     fleet.epoch
 }
 
 impl Coordinator {
-    pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, Refusal> {
-        let census = self.census();
-        let look =
-            |mirror: &Mirror| (mirror.view().fleet.clone(), usage(mirror, &census), mirror.now());
+    pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, RpcError> {
+        let liveness = self.liveness();
+        let look = |cache: &LedgerCache| {
+            (cache.view().fleet.clone(), usage(cache, &liveness), cache.now())
+        };
         let (fleet, usage, now) = self.current(look).await?;
-        Ok(fleet.plan_to_fit(&usage, now).map_err(Refusal::invalid)?.forecast)
+        Ok(fleet.plan_to_fit(&usage, now).map_err(RpcError::invalid)?.forecast)
     }
 
-    pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, Refusal> {
+    pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, RpcError> {
         // This finds a new instance, if there is one, so that its witnesses are the ones awaited.
-        let census = self.census();
-        let usage = self.current(|mirror| usage(mirror, &census)).await?;
+        let liveness = self.liveness();
+        let usage = self.current(|cache| usage(cache, &liveness)).await?;
         // A restored ledger could otherwise seat witnesses who know no better (rule 6).
-        let witnessed = if call.trust_ledger { None } else { self.await_witnesses().await.ok() };
+        let checked = if call.trust_ledger { None } else { self.await_rollback_check().await.ok() };
         let advance = self.ledger.decide(move |txn| {
-            let believed = call.trust_ledger || witnessed == Some(txn.instance());
+            let believed = call.trust_ledger || checked == Some(txn.instance());
             let epoch = txn.fleet().epoch;
             match call.from.unwrap_or(epoch) {
                 from if from < epoch => Ok(from.next()),
                 from if from > epoch => {
-                    Err(Refusal::Invalid(format!("the epoch is {epoch}, not yet {from}")))
+                    Err(RpcError::Invalid(format!("the epoch is {epoch}, not yet {from}")))
                 }
-                _ if !believed && epoch > Epoch(0) => Err(Refusal::unavailable(
+                _ if !believed && epoch > Epoch(0) => Err(RpcError::unavailable(
                     "too few nodes have been heard to tell whether the ledger was restored from a \
                      backup; start them, or if it never was, advance with --trust-ledger",
                 )),
                 _ if txn.fleet().change().is_some() && !call.supersede => {
-                    Err(Refusal::Unavailable(format!(
+                    Err(RpcError::Unavailable(format!(
                         "the change to epoch {epoch} is still running; wait for it, or supersede it"
                     )))
                 }
                 _ => {
                     let plan =
-                        txn.fleet().plan_to_fit(&usage, txn.now()).map_err(Refusal::invalid)?;
+                        txn.fleet().plan_to_fit(&usage, txn.now()).map_err(RpcError::invalid)?;
                     Ok(switch(txn, &plan))
                 }
             }
@@ -75,48 +76,54 @@ impl Coordinator {
     }
 
     /// Carries out an order once. It seats nobody, so it needn't wait for witnesses.
-    async fn obey<E: Edit>(
+    async fn apply_command<E: Edit>(
         &self,
-        Once(receipt, order): Once<E>,
-        decide: impl FnOnce(&mut Txn, E) -> Result<(), Refusal> + Send + 'static,
+        Idempotent(idempotency_key, command): Idempotent<E>,
+        decide: impl FnOnce(&mut Txn, E) -> Result<(), RpcError> + Send + 'static,
     ) -> Reply<()> {
-        let obeyed = self.ledger.transact(vec![Fact::answer_to(receipt)], move |txn| {
-            once(txn, receipt, |txn| async { Ok(decide(txn, order)?) }.boxed()).boxed()
+        let obeyed = self.ledger.transact(vec![Prefetch::answer_to(idempotency_key)], move |txn| {
+            apply_once(txn, idempotency_key, |txn| async { Ok(decide(txn, command)?) }.boxed())
+                .boxed()
         });
         Ok(answer(obeyed.await)?)
     }
 
-    pub(crate) async fn retire(self: Arc<Self>, call: Once<Retire>) -> Reply<()> {
-        let census = self.census();
-        let usage = self.mirrored(|mirror| usage(mirror, &census))?;
-        self.obey(call, move |txn, order| retire(txn, order, &usage)).await
+    pub(crate) async fn retire(self: Arc<Self>, call: Idempotent<Retire>) -> Reply<()> {
+        let liveness = self.liveness();
+        let usage = self.with_cache(|cache| usage(cache, &liveness))?;
+        self.apply_command(call, move |txn, command| retire(txn, command, &usage)).await
     }
 
-    pub(crate) async fn maintain(self: Arc<Self>, call: Once<Maintain>) -> Reply<()> {
-        let census = self.census();
-        self.obey(call, move |txn, order| maintain(txn, order, &census.evidence)).await
+    pub(crate) async fn maintain(self: Arc<Self>, call: Idempotent<Maintain>) -> Reply<()> {
+        let liveness = self.liveness();
+        self.apply_command(call, move |txn, command| maintain(txn, command, &liveness.evidence))
+            .await
     }
 
-    pub(crate) async fn set_repair_rate(self: Arc<Self>, call: Once<SetRepairRate>) -> Reply<()> {
-        self.obey(call, set_repair_rate).await
+    pub(crate) async fn set_repair_rate(
+        self: Arc<Self>,
+        call: Idempotent<SetRepairRate>,
+    ) -> Reply<()> {
+        self.apply_command(call, set_repair_rate).await
     }
 
-    pub(crate) async fn grant_token(self: Arc<Self>, call: Once<GrantToken>) -> Reply<()> {
-        self.obey(call, |txn, GrantToken(hash, grant)| txn.access_mut().grant(hash, grant)).await
+    pub(crate) async fn grant_token(self: Arc<Self>, call: Idempotent<GrantToken>) -> Reply<()> {
+        self.apply_command(call, |txn, GrantToken(hash, grant)| txn.access_mut().grant(hash, grant))
+            .await
     }
 
-    pub(crate) async fn revoke_token(self: Arc<Self>, call: Once<RevokeToken>) -> Reply<()> {
-        self.obey(call, |txn, RevokeToken(name)| txn.access_mut().revoke(&name)).await
+    pub(crate) async fn revoke_token(self: Arc<Self>, call: Idempotent<RevokeToken>) -> Reply<()> {
+        self.apply_command(call, |txn, RevokeToken(name)| txn.access_mut().revoke(&name)).await
     }
 
-    pub(crate) async fn live(self: Arc<Self>, call: GetLive) -> Result<StripeSet, Refusal> {
-        self.current(|mirror| mirror.live(call.0)).await
+    pub(crate) async fn live(self: Arc<Self>, call: GetLive) -> Result<StripeSet, RpcError> {
+        self.current(|cache| cache.live(call.0)).await
     }
 
     pub(crate) async fn blobs_of(
         self: Arc<Self>,
         call: BlobsOf,
-    ) -> Result<Vec<ContentId>, Refusal> {
+    ) -> Result<Vec<ContentId>, RpcError> {
         check_stripe_count(call.1.len())?;
         let found = self.ledger.reader().stripes(call.0, call.1).await?;
         let blobs = found.into_iter().filter_map(|(_, owner)| match owner {
@@ -127,28 +134,33 @@ impl Coordinator {
     }
 }
 
-fn retire(txn: &mut Txn, order: Retire, usage: &Usage) -> Result<(), Refusal> {
+fn retire(txn: &mut Txn, command: Retire, usage: &Usage) -> Result<(), RpcError> {
     let mut fleet = txn.fleet().clone();
-    fleet.set_leaving(&order.names, !order.undo)?;
-    if !order.undo {
+    fleet.set_leaving(&command.names, !command.undo)?;
+    if !command.undo {
         fleet.plan_to_fit(usage, txn.now()).map_err(|why| {
-            Refusal::Invalid(format!("the fleet can't do without those nodes: {why}"))
+            RpcError::Invalid(format!("the fleet can't do without those nodes: {why}"))
         })?;
     }
     *txn.fleet_mut() = fleet;
     Ok(())
 }
 
-fn maintain(txn: &mut Txn, order: Maintain, evidence: &Evidence) -> Result<(), Refusal> {
+fn maintain(txn: &mut Txn, command: Maintain, evidence: &Evidence) -> Result<(), RpcError> {
     let now = txn.now();
-    txn.fleet_mut().rest(&order.names, Duration::from_secs(order.seconds), evidence, now)
+    txn.fleet_mut().set_maintenance(
+        &command.names,
+        Duration::from_secs(command.seconds),
+        evidence,
+        now,
+    )
 }
 
-fn set_repair_rate(txn: &mut Txn, order: SetRepairRate) -> Result<(), Refusal> {
-    if order.bytes_per_second == 0 {
-        return Err(Refusal::invalid("with a repair rate of 0 nothing would ever heal"));
+fn set_repair_rate(txn: &mut Txn, command: SetRepairRate) -> Result<(), RpcError> {
+    if command.bytes_per_second == 0 {
+        return Err(RpcError::invalid("with a repair rate of 0 nothing would ever heal"));
     }
     let now = txn.now();
-    txn.fleet_mut().set_repair_rate(order.bytes_per_second, now);
+    txn.fleet_mut().set_repair_rate(command.bytes_per_second, now);
     Ok(())
 }

@@ -55,9 +55,9 @@ impl Prober {
 impl Coordinator {
     /// Probes a node in the background, unless this coordinator has done so lately.
     pub(crate) fn probe_if_due(self: &Arc<Self>, fleet: &Arc<Fleet>, node: NodeId) {
-        let (census, run) = (self.census(), fleet.member(node).incarnation);
-        let is_new = !census.evidence.was_probed(node, run, fleet.epoch);
-        let pause = match (census.evidence.is_failing_probes(node), is_new) {
+        let (liveness, run) = (self.liveness(), fleet.member(node).incarnation);
+        let is_new = !liveness.evidence.was_probed(node, run, fleet.epoch);
+        let pause = match (liveness.evidence.is_failing_probes(node), is_new) {
             (true, _) => fleet.settings.heartbeat() / 2,
             (false, true) => Duration::ZERO,
             (false, false) => fleet.settings.dead_after / 3,
@@ -72,15 +72,15 @@ impl Coordinator {
                 false => Observation::ProbeFailed,
             };
             this.prober.ended.lock().insert(node, Some(Instant::now()));
-            this.rounds.lock().note_probe(node, run, seen, is_new);
+            this.reconciler.lock().note_probe(node, run, seen, is_new);
         });
     }
 
     /// The fault may be in the link from the coordinator that tried first.
     pub(crate) fn probe_suspects(self: &Arc<Self>) {
-        let (fleet, census) = (self.ledger.mirror().view().fleet.clone(), self.census());
+        let (fleet, liveness) = (self.ledger.cache().view().fleet.clone(), self.liveness());
         for (node, member) in fleet.nodes() {
-            if census.evidence.is_failing_probes(node) && !member.is_dead() {
+            if liveness.evidence.is_failing_probes(node) && !member.is_dead() {
                 self.probe_if_due(&fleet, node);
             }
         }

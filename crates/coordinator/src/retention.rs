@@ -1,23 +1,23 @@
 //! Letting go of what nobody wants: blobs past their grace, and abandoned uploads.
 
-use ledger::{Fact, Txn};
+use ledger::{Prefetch, Txn};
 
 /// A round stops deleting once it has dropped this many stripes, since uploads wait for its lock.
-const STRIPES_A_ROUND: usize = 512;
+const STRIPES_A_PASS: usize = 512;
 
 /// A blob's or an upload's own statements cost about as much as this many stripes. So five rounds
 /// a second delete 150 small blobs, where the archive takes in 7.
 const OVERHEAD: usize = 16;
 
 /// What [`collect`] reads when nothing is due.
-pub fn facts() -> Vec<Fact> {
-    vec![Fact::retention(), Fact::longest_in_grace(), Fact::longest_silent_multipart()]
+pub fn prefetches() -> Vec<Prefetch> {
+    vec![Prefetch::retention(), Prefetch::longest_in_grace(), Prefetch::longest_silent_multipart()]
 }
 
 pub async fn collect(txn: &mut Txn) -> ledger::Result<()> {
     let retention = txn.retention().await?;
     let mut work = 0;
-    while work < STRIPES_A_ROUND {
+    while work < STRIPES_A_PASS {
         let blob = txn.delete_a_blob(retention.grace()).await?;
         let upload = txn.expire_a_multipart(retention.abandon_after()).await?;
         if blob.is_none() && upload.is_none() {

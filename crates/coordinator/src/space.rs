@@ -1,6 +1,6 @@
 //! What the nodes say of their disks.
 
-use ledger::Mirror;
+use ledger::LedgerCache;
 use protocol::{
     NodeId, Space,
     fleet::{Fleet, Usage},
@@ -8,26 +8,26 @@ use protocol::{
 };
 use telemetry::Sink;
 
-use crate::{census::Census, warnings::names};
+use crate::{liveness::Liveness, warnings::names};
 
 /// How far below the mark `status` begins to warn, as the alert does.
 const WARN_BEFORE: f64 = 0.1;
 
-pub fn usage(mirror: &Mirror, census: &Census) -> Usage {
-    let shards = mirror.view().fleet.code.shards() as u64;
+pub fn usage(cache: &LedgerCache, liveness: &Liveness) -> Usage {
+    let shards = cache.view().fleet.code.shards() as u64;
     Usage {
-        slice_bytes: mirror.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
-        disks: census.vitals.iter().map(|vitals| vitals.space).collect(),
+        slice_bytes: cache.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
+        disks: liveness.vitals.iter().map(|vitals| vitals.space).collect(),
     }
 }
 
-pub fn fill(mirror: &Mirror, census: &Census) -> f64 {
-    mirror.view().fleet.fill(&usage(mirror, census))
+pub fn fill(cache: &LedgerCache, liveness: &Liveness) -> f64 {
+    cache.view().fleet.fill(&usage(cache, liveness))
 }
 
 /// The living nodes whose last heartbeat was like this.
-fn nodes_with(fleet: &Fleet, census: &Census, like: impl Fn(&Vitals) -> bool) -> Vec<NodeId> {
-    let heard = fleet.nodes().zip(&census.vitals);
+fn nodes_with(fleet: &Fleet, liveness: &Liveness, like: impl Fn(&Vitals) -> bool) -> Vec<NodeId> {
+    let heard = fleet.nodes().zip(&liveness.vitals);
     let chosen = heard.filter(|((_, member), vitals)| !member.is_dead() && like(vitals));
     chosen.map(|((node, _), _)| node).collect()
 }
@@ -37,20 +37,20 @@ fn is_low(vitals: &Vitals) -> bool {
 }
 
 /// The most stripes that any node has seen the ledger forget.
-fn forgotten_stripes(census: &Census) -> u64 {
-    census.vitals.iter().map(|vitals| vitals.forgotten_stripes).max().unwrap_or(0)
+fn forgotten_stripes(liveness: &Liveness) -> u64 {
+    liveness.vitals.iter().map(|vitals| vitals.forgotten_stripes).max().unwrap_or(0)
 }
 
-pub fn warnings(fleet: &Fleet, census: &Census, fill: f64) -> Vec<String> {
+pub fn warnings(fleet: &Fleet, liveness: &Liveness, fill: f64) -> Vec<String> {
     let mut warnings = vec![];
-    let witnesses = nodes_with(fleet, census, |vitals| vitals.forgotten_stripes > 0);
-    if !witnesses.is_empty() {
+    let reporters = nodes_with(fleet, liveness, |vitals| vitals.forgotten_stripes > 0);
+    if !reporters.is_empty() {
         warnings.push(format!(
             "The ledger has gone back: it doesn't remember dropping {} or more stripes that were \
              certified, according to {}. Stop the coordinators and run `shardtide ledger rebuild`, \
              before other nodes delete those stripes.",
-            forgotten_stripes(census),
-            names(fleet, &witnesses)
+            forgotten_stripes(liveness),
+            names(fleet, &reporters)
         ));
     }
     if fill >= Fleet::REFUSE_UPLOADS_AT {
@@ -67,7 +67,7 @@ pub fn warnings(fleet: &Fleet, census: &Census, fill: f64) -> Vec<String> {
             100.0 * Fleet::REFUSE_UPLOADS_AT
         ));
     }
-    let low = nodes_with(fleet, census, is_low);
+    let low = nodes_with(fleet, liveness, is_low);
     if !low.is_empty() {
         warnings.push(format!(
             "Under {:.0}% is free on {}, so garbage there is deleted without the delay. Add nodes.",
@@ -78,18 +78,18 @@ pub fn warnings(fleet: &Fleet, census: &Census, fill: f64) -> Vec<String> {
     warnings
 }
 
-pub fn measure(mirror: &Mirror, census: &Census, sink: &mut Sink) {
-    sink.gauge("fill_ratio", "How full the fleet is", fill(mirror, census));
+pub fn measure(cache: &LedgerCache, liveness: &Liveness, sink: &mut Sink) {
+    sink.gauge("fill_ratio", "How full the fleet is", fill(cache, liveness));
     sink.gauge(
         "refuse_uploads_at_ratio",
         "The fill from which uploads are refused",
         Fleet::REFUSE_UPLOADS_AT,
     );
-    let low = nodes_with(&mirror.view().fleet, census, is_low).len();
+    let low = nodes_with(&cache.view().fleet, liveness, is_low).len();
     sink.gauge("nodes_low_on_space", "Nodes that delete without the delay", low as f64);
     sink.gauge(
         "forgotten_stripes",
         "Certified stripes that the ledger has lost, at least",
-        forgotten_stripes(census) as f64,
+        forgotten_stripes(liveness) as f64,
     );
 }

@@ -6,17 +6,17 @@ use std::{
     time::Duration,
 };
 
-use ledger::{Mirror, Owner};
+use ledger::{LedgerCache, Owner};
 use protocol::{
-    NodeId, Refusal, Space, StripeId,
-    fleet::{Change, Fleet, Hindrance, Member},
+    NodeId, RpcError, Space, StripeId,
+    fleet::{Blocker, Change, Fleet, Member},
     report::{Machine, NodeState, NodeStatus, PastChange, Progress, Status},
     to_coordinator::{GetStatus, Vitals},
 };
 
 use crate::{
     Coordinator,
-    census::Census,
+    liveness::Liveness,
     processes, space,
     warnings::{self, names},
 };
@@ -24,29 +24,29 @@ use crate::{
 /// Each takes a read of the ledger.
 const LOST_NAMED: usize = 16;
 
-fn vitals<'a>(census: &'a Census) -> impl Fn(NodeId) -> Option<&'a Vitals> {
-    |node| census.vitals.get(node.index())
+fn vitals<'a>(liveness: &'a Liveness) -> impl Fn(NodeId) -> Option<&'a Vitals> {
+    |node| liveness.vitals.get(node.index())
 }
 
 impl Coordinator {
-    pub(crate) async fn status(self: Arc<Self>, _: GetStatus) -> Result<Status, Refusal> {
-        let census = self.census();
-        let look = |mirror: &Mirror| {
-            let status = status(mirror, &census, self.progress(mirror, &census));
-            (status, mirror.view().clone(), space::usage(mirror, &census), mirror.now())
+    pub(crate) async fn status(self: Arc<Self>, _: GetStatus) -> Result<Status, RpcError> {
+        let liveness = self.liveness();
+        let look = |cache: &LedgerCache| {
+            let status = status(cache, &liveness, self.progress(cache, &liveness));
+            (status, cache.view().clone(), space::usage(cache, &liveness), cache.now())
         };
         let (mut status, view, usage, now) = self.current(look).await?;
-        status.warnings.splice(..0, space::warnings(&view.fleet, &census, status.fill));
+        status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
         status.warnings.extend(self.rehearsal.lock().await.warning(view, usage, now).await);
-        self.name_lost_stripes(&census, &mut status).await;
+        self.name_lost_stripes(&liveness, &mut status).await;
         status.processes = self.processes.report();
         status.warnings.extend(processes::warnings(&status.processes));
         Ok(status)
     }
 
     /// The stripes are named even when the ledger is too busy to say whose they are.
-    async fn name_lost_stripes(&self, census: &Census, status: &mut Status) {
-        let lost = lost_stripes(census, &status.nodes);
+    async fn name_lost_stripes(&self, liveness: &Liveness, status: &mut Status) {
+        let lost = lost_stripes(liveness, &status.nodes);
         let mut names = BTreeSet::new();
         for StripeId { volume, number } in lost.into_iter().take(LOST_NAMED) {
             let stripe = StripeId { volume, number };
@@ -65,18 +65,18 @@ impl Coordinator {
     }
 
     /// Also notes the change's pace, so the rounds call it whether or not anybody is looking.
-    pub(crate) fn progress(&self, mirror: &Mirror, census: &Census) -> Option<Progress> {
-        let (fleet, now) = (&mirror.view().fleet, mirror.now());
+    pub(crate) fn progress(&self, cache: &LedgerCache, liveness: &Liveness) -> Option<Progress> {
+        let (fleet, now) = (&cache.view().fleet, cache.now());
         let change = fleet.change()?;
-        let left = self.outlook.lock().look(mirror, vitals(census));
+        let left = self.eta.lock().look(cache, vitals(liveness));
 
-        let current = census.vitals.iter().filter(|vitals| vitals.epoch == fleet.epoch);
+        let current = liveness.vitals.iter().filter(|vitals| vitals.epoch == fleet.epoch);
         let sum = |of: fn(&Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
         let total_bytes = change.move_bytes + change.rebuild_bytes;
-        let hindrance = fleet.hindrance(now);
+        let blocker = fleet.blocker(now);
         // Slow holders that are within f are not waited for without end.
         let gives_up_at = fleet.gives_up_at()?;
-        let limit = match fleet.hindrance(gives_up_at) {
+        let limit = match fleet.blocker(gives_up_at) {
             None => gives_up_at.saturating_sub(now).as_secs_f64(),
             Some(_) => f64::INFINITY,
         };
@@ -90,29 +90,29 @@ impl Coordinator {
             left_to_rebuild_bytes: left.to_rebuild.min(total_bytes),
             copied_bytes: sum(|vitals| vitals.copied_bytes),
             rebuilt_bytes: sum(|vitals| vitals.rebuilt_bytes),
-            blocked: matches!(hindrance, Some(Hindrance::Failed { .. })),
+            blocked: matches!(blocker, Some(Blocker::Failed { .. })),
             late: now > change.due,
-            waiting_for: waiting_for(fleet, hindrance),
+            waiting_for: waiting_for(fleet, blocker),
         })
     }
 }
 
 /// Each node reports only a few.
-pub fn lost_stripes(census: &Census, nodes: &[NodeStatus]) -> BTreeSet<StripeId> {
-    let living = census.vitals.iter().zip(nodes).filter(|(_, node)| node.dead_seconds.is_none());
+pub fn lost_stripes(liveness: &Liveness, nodes: &[NodeStatus]) -> BTreeSet<StripeId> {
+    let living = liveness.vitals.iter().zip(nodes).filter(|(_, node)| node.dead_seconds.is_none());
     living.flat_map(|(vitals, _)| &vitals.lost).copied().collect()
 }
 
-pub fn nodes(mirror: &Mirror, census: &Census) -> Vec<NodeStatus> {
-    let (fleet, now) = (&mirror.view().fleet, mirror.now());
-    let is_behind = |node, volume| census.evidence.is_behind(node, volume);
+pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {
+    let (fleet, now) = (&cache.view().fleet, cache.now());
+    let is_behind = |node, volume| liveness.evidence.is_behind(node, volume);
     let lasted = |member: &Member| Some(now.saturating_sub(member.diagnosis?.since));
-    let disk = |node| vitals(census)(node)?.space;
+    let disk = |node| vitals(liveness)(node)?.space;
     let nodes = fleet.nodes().zip(fleet.shares()).map(|((node, member), share)| NodeStatus {
         name: member.profile.name.clone(),
         state: member.state(share),
         shards: share.most_shards,
-        stored_bytes: vitals(census)(node).map_or(0, |vitals| vitals.stored_bytes),
+        stored_bytes: vitals(liveness)(node).map_or(0, |vitals| vitals.stored_bytes),
         capacity: member.profile.capacity,
         condemned_bytes: disk(node).map_or(0, |disk| disk.condemned),
         free_bytes: disk(node).map(|disk| disk.free),
@@ -127,19 +127,21 @@ pub fn nodes(mirror: &Mirror, census: &Census) -> Vec<NodeStatus> {
         dead_seconds: lasted(member)
             .filter(|_| member.is_dead())
             .map(|silence| silence.saturating_sub(fleet.settings.dead_after).as_secs()),
-        maintenance_seconds: member.rests_until.map(|until| until.saturating_sub(now).as_secs()),
+        maintenance_seconds: member
+            .maintenance_until
+            .map(|until| until.saturating_sub(now).as_secs()),
     });
     nodes.collect()
 }
 
-fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status {
-    let (fleet, now) = (&mirror.view().fleet, mirror.now());
-    let ((blobs, bytes), nodes) = (mirror.totals(), nodes(mirror, census));
-    let is_behind = |node, volume| census.evidence.is_behind(node, volume);
+fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) -> Status {
+    let (fleet, now) = (&cache.view().fleet, cache.now());
+    let ((blobs, bytes), nodes) = (cache.totals(), nodes(cache, liveness));
+    let is_behind = |node, volume| liveness.evidence.is_behind(node, volume);
     let (margin_shards, nodes_can_fail) =
         (fleet.margin_without(is_behind), fleet.nodes_can_fail(is_behind));
     let mut warnings = Vec::from_iter(warnings::margin(fleet, margin_shards, nodes_can_fail));
-    warnings.extend(warnings::faults(fleet, &nodes, census.evidence.is_outage()));
+    warnings.extend(warnings::faults(fleet, &nodes, liveness.evidence.is_outage()));
     warnings.extend(warnings::late_change(fleet, now).or_else(|| warnings::gave_up(fleet, &nodes)));
     Status {
         epoch: fleet.epoch,
@@ -150,7 +152,7 @@ fn status(mirror: &Mirror, census: &Census, change: Option<Progress>) -> Status 
         margin_shards,
         blobs,
         bytes,
-        fill: space::fill(mirror, census),
+        fill: space::fill(cache, liveness),
         refuse_uploads_at: Fleet::REFUSE_UPLOADS_AT,
         cluster: fleet.cluster,
         public_keys: fleet.keys.clone(),
@@ -194,13 +196,13 @@ fn machines_with_retired(nodes: &[NodeStatus]) -> Vec<Machine> {
     machines.into_values().filter(|machine| !machine.retired.is_empty()).collect()
 }
 
-fn waiting_for(fleet: &Fleet, hindrance: Option<Hindrance>) -> String {
+fn waiting_for(fleet: &Fleet, blocker: Option<Blocker>) -> String {
     let uninformed = Vec::from_iter(fleet.uninformed());
-    match hindrance {
+    match blocker {
         None if uninformed.is_empty() => "the ledger to record that it has finished".into(),
         None => format!("enough of {} to hear of the change", names(fleet, &uninformed)),
-        Some(Hindrance::Healing(nodes)) => format!("{} to report ready", names(fleet, &nodes)),
-        Some(Hindrance::Failed { volume, shards, nodes }) => format!(
+        Some(Blocker::Healing(nodes)) => format!("{} to report ready", names(fleet, &nodes)),
+        Some(Blocker::Failed { volume, shards, nodes }) => format!(
             "{}, failed or full, with {shards} shards of volume {volume} where at most \
              {} may fail; bring them back, or run `shardtide epoch advance --supersede`",
             names(fleet, &nodes),

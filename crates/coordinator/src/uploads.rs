@@ -7,12 +7,12 @@ use std::{
 };
 
 use futures::FutureExt;
-use ledger::{Fact, Mirror, Owner, Txn};
+use ledger::{LedgerCache, Owner, Prefetch, Txn};
 use protocol::{
-    Blob, Certificate, CertifiedStripe, ContentId, Lease, Moment, Refusal, StripeId, UploadId,
-    catalog::{Denial, Source, Twin},
+    Blob, Certificate, CertifiedStripe, ContentId, Lease, Moment, RpcError, StripeId, UploadId,
+    catalog::{CatalogError, Duplicate, Source},
     fleet::NoQuorum,
-    to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, Setback, View, Watch},
+    to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, RetryReason, View, Watch},
 };
 
 use crate::{Coordinator, STALE_AFTER, space};
@@ -21,35 +21,37 @@ use crate::{Coordinator, STALE_AFTER, space};
 const WATCH_FOR: Duration = STALE_AFTER;
 
 impl Coordinator {
-    pub(crate) async fn watch(self: Arc<Self>, call: Watch) -> Result<Option<View>, Refusal> {
-        let newer = |mirror: &Mirror| Some(mirror.view().clone()).filter(|v| v.tick > call.known);
+    pub(crate) async fn watch(self: Arc<Self>, call: Watch) -> Result<Option<View>, RpcError> {
+        let newer = |cache: &LedgerCache| {
+            Some(cache.view().clone()).filter(|v| v.commit_number > call.known)
+        };
         if call.at_once {
             return self.current(newer).await;
         }
         let mut views = self.ledger.views();
-        let news = async { drop(views.wait_for(|view| view.tick > call.known).await) };
+        let news = async { drop(views.wait_for(|view| view.commit_number > call.known).await) };
         tokio::time::timeout(WATCH_FOR, news).await.ok();
-        self.mirrored(newer)
+        self.with_cache(newer)
     }
 
-    pub(crate) async fn renew(self: Arc<Self>, mut call: Renew) -> Result<Renewed, Refusal> {
-        self.rounds.lock().note_gateway(std::mem::take(&mut call.unreachable));
-        let wanted =
-            self.ledger.mirror().view().fleet.volumes().filter(|v| call.wanted.contains(v));
-        let facts = wanted.map(Fact::last_lease).chain([Fact::uploads_of(call.session)]).collect();
-        let leases = self.prove(facts, |txn| renew(txn, call).boxed()).await?;
-        let census = self.census();
-        self.mirrored(|mirror| Renewed {
+    pub(crate) async fn renew(self: Arc<Self>, mut call: Renew) -> Result<Renewed, RpcError> {
+        self.reconciler.lock().note_gateway(std::mem::take(&mut call.unreachable));
+        let wanted = self.ledger.cache().view().fleet.volumes().filter(|v| call.wanted.contains(v));
+        let prefetches =
+            wanted.map(Prefetch::last_lease).chain([Prefetch::uploads_of(call.session)]).collect();
+        let leases = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
+        let liveness = self.liveness();
+        self.with_cache(|cache| Renewed {
             leases,
-            volume_bytes: mirror.volume_bytes(),
-            fill: space::fill(mirror, &census),
+            volume_bytes: cache.volume_bytes(),
+            fill: space::fill(cache, &liveness),
         })
     }
 
     pub(crate) async fn certify(
         self: Arc<Self>,
         mut call: Certify,
-    ) -> Result<Result<(), Setback>, Refusal> {
+    ) -> Result<Result<(), RetryReason>, RpcError> {
         self.discard_forgeries(&mut call);
         Ok(self.ledger.transact(vec![], |txn| certify(txn, call).boxed()).await?)
     }
@@ -61,42 +63,43 @@ impl Coordinator {
     pub(crate) async fn lookup(
         self: Arc<Self>,
         Lookup(id): Lookup,
-    ) -> Result<Option<Blob>, Refusal> {
-        if self.ledger.mirror().is_restored() {
+    ) -> Result<Option<Blob>, RpcError> {
+        if self.ledger.cache().is_restored() {
             return Err(ledger::Error::Restored.into());
         }
         match self.ledger.reader().blob(id).await? {
             Some(blob) => Ok(Some(blob)),
-            None => Ok(self.prove(facts_of_blob(id), move |txn| txn.blob(id).boxed()).await?),
+            None => Ok(self.prove(prefetches_of_blob(id), move |txn| txn.blob(id).boxed()).await?),
         }
     }
 
     pub(crate) async fn certificate(
         self: Arc<Self>,
         GetCertificate(id): GetCertificate,
-    ) -> Result<Option<(Certificate, Moment)>, Refusal> {
-        let facts = [facts_of_blob(id), vec![Fact::last_kept(id)]].concat();
-        let found = self.prove(facts, move |txn| {
+    ) -> Result<Option<(Certificate, Moment)>, RpcError> {
+        let prefetches = [prefetches_of_blob(id), vec![Prefetch::last_kept(id)]].concat();
+        let found = self.prove(prefetches, move |txn| {
             Box::pin(async move {
                 let epoch = txn.fleet().epoch;
-                let moment = txn.last_kept(id).await?.map(|tick| Moment { tick, epoch });
+                let moment =
+                    txn.last_kept(id).await?.map(|commit_number| Moment { commit_number, epoch });
                 Ok(txn.blob(id).await?.zip(moment))
             })
         });
         found.await?.map(|(blob, moment)| Ok((self.sign(blob)?, moment))).transpose()
     }
 
-    pub(crate) fn sign(&self, blob: Blob) -> Result<Certificate, Refusal> {
-        let fleet = self.ledger.mirror().view().fleet.clone();
+    pub(crate) fn sign(&self, blob: Blob) -> Result<Certificate, RpcError> {
+        let fleet = self.ledger.cache().view().fleet.clone();
         if !fleet.keys.contains(&self.notary.public_key()) {
-            return Err(Refusal::unavailable("this coordinator's key is not in the ledger yet"));
+            return Err(RpcError::unavailable("this coordinator's key is not in the ledger yet"));
         }
         Ok(self.notary.sign(fleet.cluster, fleet.code, blob))
     }
 }
 
-pub fn facts_of_blob(id: ContentId) -> Vec<Fact> {
-    vec![Fact::blob(id), Fact::stripes_of(Owner::Blob(id))]
+pub fn prefetches_of_blob(id: ContentId) -> Vec<Prefetch> {
+    vec![Prefetch::blob(id), Prefetch::stripes_of(Owner::Blob(id))]
 }
 
 async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32>> {
@@ -122,19 +125,19 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32
 }
 
 /// The transaction's lock keeps out the switch and the lease's closing (rules 1 and 2).
-pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), Setback>> {
+pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), RetryReason>> {
     let Certify { upload, stripe, epoch, acks } = call;
     if txn.is_live(stripe.id).await? {
         return Ok(Ok(())); // The first answer was lost.
     }
     if txn.lessee(Lease::of(stripe.id)).await? != Some(upload.session) {
-        return Ok(Err(Setback::LeaseClosed));
+        return Ok(Err(RetryReason::LeaseClosed));
     }
     let shards = match txn.fleet().quorum(stripe.id.volume, epoch, &acks) {
         Ok(shards) => shards,
-        Err(NoQuorum::OtherEpoch) => return Ok(Err(Setback::Switched(txn.fleet().epoch))),
+        Err(NoQuorum::OtherEpoch) => return Ok(Err(RetryReason::Switched(txn.fleet().epoch))),
         Err(NoQuorum::TooFew(shards)) => {
-            return Err(Refusal::Invalid(format!("only {shards} shards acknowledged")).into());
+            return Err(RpcError::Invalid(format!("only {shards} shards acknowledged")).into());
         }
     };
     txn.add_stripe(upload.into(), &CertifiedStripe { stripe, epoch, shards }).await?;
@@ -143,7 +146,7 @@ pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), 
 
 /// What becomes of an upload's stripes.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Fate {
+pub enum DedupDecision {
     NewBlob,
     /// Those of its twin stay, since readers may be using them.
     Dropped,
@@ -152,22 +155,30 @@ pub enum Fate {
 }
 
 /// Changes nothing.
-pub async fn fate_of(txn: &mut Txn, id: ContentId, source: &Source) -> ledger::Result<Fate> {
+pub async fn dedup_decision(
+    txn: &mut Txn,
+    id: ContentId,
+    source: &Source,
+) -> ledger::Result<DedupDecision> {
     // A blob must fit in one answer, with room to spare. At n = 1,000 this allows a terabyte.
     let most = wire::MAX_HEAD / 2 / (txn.fleet().code.shards() / 8 + 64);
     if source.stripes.len() > most {
-        return Err(Refusal::Invalid(format!("a blob may have at most {most} stripes")).into());
+        return Err(RpcError::Invalid(format!("a blob may have at most {most} stripes")).into());
     }
-    let Some(old) = txn.blob(id).await? else { return Ok(Fate::NewBlob) };
+    let Some(old) = txn.blob(id).await? else { return Ok(DedupDecision::NewBlob) };
     let fleet = txn.fleet();
     let volumes = BTreeSet::from_iter(old.stripes.iter().map(|s| s.stripe.id.volume));
-    match source.twin {
-        _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code)) => Ok(Fate::Replacement),
-        Twin::Lost(first) if first == old.stripes[0].stripe.id => Ok(Fate::Replacement),
-        Twin::Unexamined if volumes.into_iter().any(|volume| fleet.is_in_doubt(volume)) => {
-            Err(Denial::Doubt.into())
+    match source.duplicate {
+        _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code)) => {
+            Ok(DedupDecision::Replacement)
         }
-        _ => Ok(Fate::Dropped),
+        Duplicate::Lost(first) if first == old.stripes[0].stripe.id => {
+            Ok(DedupDecision::Replacement)
+        }
+        Duplicate::Unexamined if volumes.into_iter().any(|volume| fleet.is_in_doubt(volume)) => {
+            Err(CatalogError::Doubt.into())
+        }
+        _ => Ok(DedupDecision::Dropped),
     }
 }
 
@@ -177,18 +188,18 @@ pub async fn enter_blob(
     upload: UploadId,
     id: ContentId,
     stripes: &[StripeId],
-    fate: Fate,
+    dedup: DedupDecision,
 ) -> ledger::Result<()> {
-    if fate == Fate::Dropped {
+    if dedup == DedupDecision::Dropped {
         return txn.drop_stripes_of(upload.into()).await.map(drop);
     }
     if stripes.is_empty() {
-        return Err(Refusal::invalid("a blob has at least the stripe with its manifest").into());
+        return Err(RpcError::invalid("a blob has at least the stripe with its manifest").into());
     }
     let stripes = choose_stripes(txn, upload, stripes).await?;
     let size = stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
     let blob = Blob { id, size, stripes };
-    if fate == Fate::Replacement {
+    if dedup == DedupDecision::Replacement {
         return txn.replace_stripes(&blob, upload.into()).await;
     }
     txn.add_blob(&blob, upload.into());
@@ -211,6 +222,6 @@ pub async fn choose_stripes(
     Ok(stripes)
 }
 
-pub fn expired() -> Refusal {
-    Refusal::unavailable("the gateway was silent for so long that the upload expired")
+pub fn expired() -> RpcError {
+    RpcError::unavailable("the gateway was silent for so long that the upload expired")
 }

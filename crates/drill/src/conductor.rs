@@ -22,7 +22,9 @@ use crate::{
     faults::{Injected, network::Firewall},
     operator::Status,
     programs,
-    schedule::{Blow, COORDINATORS, DEAD_AFTER, GATEWAYS, Round, Schedule, Shape, Stage, Target},
+    schedule::{
+        COORDINATORS, DEAD_AFTER, GATEWAYS, PlannedFault, Round, Schedule, Shape, Stage, Target,
+    },
 };
 
 pub const HISTORY: &str = "history.jsonl";
@@ -36,7 +38,7 @@ const CALM: Duration = Duration::from_secs(2);
 /// How long the cluster has to notice that a node is disabled.
 const NOTICE: Duration = Duration::from_secs(15);
 /// A clerk gives up on a write after this, so that some are abandoned while they run.
-const CLERKS_TIMEOUT: Duration = Duration::from_secs(3);
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(3);
 /// The one whose links go bad.
 const POORLY_LINKED: Target = (Role::Gateway, 0);
 
@@ -72,7 +74,7 @@ pub fn conduct(
         sizes: 100..=1_500_000,
         landmarks: LANDMARKS,
     };
-    run.start_load(workload, Some(CLERKS_TIMEOUT));
+    run.start_load(workload, Some(CATALOG_TIMEOUT));
 
     let faults = Faults::new(cluster, dir.join("attic"));
     let (turns, lasting) = Default::default();
@@ -113,8 +115,9 @@ impl Conductor<'_> {
             for (number, round) in self.schedule.rounds.iter().enumerate() {
                 self.run.cluster.add(round.joining.len())?;
                 self.back_up(number)?;
-                let stale = round.blows.iter().filter(|blow| blow.kind == Kind::Stale);
-                across_rounds.extend(stale.map(|blow| scope.spawn(|| self.hold_up(blow))));
+                let stale =
+                    round.planned_faults.iter().filter(|planned| planned.kind == Kind::Stale);
+                across_rounds.extend(stale.map(|planned| scope.spawn(|| self.hold_up(planned))));
                 self.round(number, &mut leaving).with_context(|| format!("round {number}"))?;
             }
             join(across_rounds)
@@ -128,10 +131,10 @@ impl Conductor<'_> {
     /// Copies the disks that this round or the next will roll back, so that some are an epoch old.
     fn back_up(&self, number: usize) -> Result<()> {
         let rounds = &self.schedule.rounds[number..];
-        let blows = rounds.iter().take(2).flat_map(|round| &round.blows);
-        let mut due =
-            blows.filter(|it| it.kind == Kind::Rollback && it.target.1 < rounds[0].joining.end);
-        due.try_for_each(|blow| self.faults.back_up(&name(blow.target)))
+        let planned_faults = rounds.iter().take(2).flat_map(|round| &round.planned_faults);
+        let mut due = planned_faults
+            .filter(|it| it.kind == Kind::Rollback && it.target.1 < rounds[0].joining.end);
+        due.try_for_each(|planned| self.faults.back_up(&name(planned.target)))
     }
 
     fn round(&self, number: usize, leaving: &mut BTreeSet<usize>) -> Result<()> {
@@ -167,7 +170,7 @@ impl Conductor<'_> {
         let names: Vec<_> = round.leaving.iter().map(|&node| name((Role::Node, node))).collect();
         let mut args = [&["retire"], flags].concat();
         args.extend(names.iter().map(String::as_str));
-        if names.is_empty() { Ok(()) } else { self.run.operator.order(&args).map(drop) }
+        if names.is_empty() { Ok(()) } else { self.run.operator.command(&args).map(drop) }
     }
 
     /// Nobody tells the cluster which nodes are disabled. It gets the time to find out.
@@ -180,10 +183,11 @@ impl Conductor<'_> {
 
     /// Ends this round's lasting faults that leave a node of some use, and so perhaps in place.
     fn heal_ailing(&self, round: &Round) -> Result<()> {
-        let ails =
-            |it: &&Blow| it.lasts.is_none() && it.target.0 == Role::Node && !it.kind.disables();
-        for blow in round.blows.iter().filter(ails) {
-            let fault = self.lasting.lock().remove(&blow.target);
+        let ails = |it: &&PlannedFault| {
+            it.lasts.is_none() && it.target.0 == Role::Node && !it.kind.disables()
+        };
+        for planned in round.planned_faults.iter().filter(ails) {
+            let fault = self.lasting.lock().remove(&planned.target);
             fault.map_or(Ok(()), |(fault, _)| self.faults.heal(fault))?;
         }
         Ok(())
@@ -195,14 +199,15 @@ impl Conductor<'_> {
         round: &'scope Round,
         stage: Stage,
     ) -> Dealing<'scope> {
-        let due = round.blows.iter().filter(|it| it.stage == stage && it.kind != Kind::Stale);
-        let deal = |blow: &'scope Blow| {
-            let (before, _turn) = self.queue(blow.target);
+        let due =
+            round.planned_faults.iter().filter(|it| it.stage == stage && it.kind != Kind::Stale);
+        let deal = |planned: &'scope PlannedFault| {
+            let (before, _turn) = self.queue(planned.target);
             scope.spawn(move || {
                 let _turn = _turn;
-                sleep(blow.delay);
+                sleep(planned.delay);
                 before();
-                self.strike(blow)
+                self.strike(planned)
             })
         };
         due.map(deal).collect()
@@ -215,22 +220,22 @@ impl Conductor<'_> {
         (move || before.into_iter().for_each(|before| _ = before.recv()), turn)
     }
 
-    fn strike(&self, blow: &Blow) -> Result<()> {
-        let (victim, dice) = (name(blow.target), &mut blow.dice.clone());
-        if self.lasting.lock().contains_key(&blow.target) {
+    fn strike(&self, planned: &PlannedFault) -> Result<()> {
+        let (victim, dice) = (name(planned.target), &mut planned.dice.clone());
+        if self.lasting.lock().contains_key(&planned.target) {
             return Ok(());
         }
-        let fault = match blow.kind {
-            Kind::BadLink => self.faults.cut_off(&name(POORLY_LINKED), blow.kind, &[victim])?,
+        let fault = match planned.kind {
+            Kind::BadLink => self.faults.cut_off(&name(POORLY_LINKED), planned.kind, &[victim])?,
             // A node or two stay in touch, so that the coordinators aren't wholly blind.
             Kind::Split => {
                 let nodes = self.run.cluster.listing()?.names(Role::Node);
-                self.faults.cut_off(&victim, blow.kind, &nodes[dice.random_range(0..3)..])?
+                self.faults.cut_off(&victim, planned.kind, &nodes[dice.random_range(0..3)..])?
             }
             kind => self.faults.inject(&victim, kind, dice)?,
         };
-        let Some(lasts) = blow.lasts else {
-            self.lasting.lock().insert(blow.target, (fault, Instant::now()));
+        let Some(lasts) = planned.lasts else {
+            self.lasting.lock().insert(planned.target, (fault, Instant::now()));
             return Ok(());
         };
         sleep(lasts);
@@ -238,14 +243,14 @@ impl Conductor<'_> {
     }
 
     /// Lets a gateway gather acknowledgements for an upload but not certify it, and freezes it so.
-    fn hold_up(&self, blow: &Blow) -> Result<()> {
-        let (cluster, gateway) = (&self.run.cluster, [name(blow.target)]);
-        let content = Content { key: blow.dice.clone().random(), size: 100_000 };
+    fn hold_up(&self, planned: &PlannedFault) -> Result<()> {
+        let (cluster, gateway) = (&self.run.cluster, [name(planned.target)]);
+        let content = Content { key: planned.dice.clone().random(), size: 100_000 };
         let upload = |content| {
             let blob = self.run.clients.catalog.add(content);
-            self.run.ask(Ask::retried(upload(&blob, Manner::Plain)).via(blow.target.1));
+            self.run.ask(Ask::retried(upload(&blob, Manner::Plain)).via(planned.target.1));
         };
-        sleep(blow.delay);
+        sleep(planned.delay);
         // A first upload makes sure that it has a lease, and its connections open.
         upload(content.first_half());
         let mut coordinators = cluster.listing()?.processes;
@@ -256,7 +261,7 @@ impl Conductor<'_> {
             scope.spawn(|| upload(content));
             sleep(Duration::from_millis(500));
             cluster.freeze(&gateway)?;
-            sleep(blow.lasts.unwrap_or_default());
+            sleep(planned.lasts.unwrap_or_default());
             self.faults.heal(fault).and_then(|()| cluster.thaw(&gateway))
         })
     }

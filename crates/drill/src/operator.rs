@@ -21,7 +21,7 @@ use crate::{
 
 const TRY_LATER: i32 = 75;
 /// Far longer than any outage that a drill causes.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a quick command gets before it is tried on another gateway, in case one is frozen.
 const QUICK: Duration = Duration::from_secs(2);
 
@@ -87,11 +87,11 @@ impl Operator {
     }
 
     pub fn fsck(&self) -> Result<Fsck> {
-        self.ask(&["fsck"], PATIENCE)
+        self.ask(&["fsck"], TIMEOUT)
     }
 
     /// Runs a command that is safe to repeat, until it has been done.
-    pub fn order(&self, args: &[&str]) -> Result<serde_json::Value> {
+    pub fn command(&self, args: &[&str]) -> Result<serde_json::Value> {
         self.ask(args, QUICK)
     }
 
@@ -130,14 +130,14 @@ impl Operator {
     }
 
     fn ask<T: DeserializeOwned>(&self, args: &[&str], limit: Duration) -> Result<T> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         while Instant::now() < deadline {
             match self.ask_once(args, limit)? {
                 Some(answer) => return Ok(answer),
                 None => sleep(Duration::from_millis(100)),
             }
         }
-        bail!("`shardtide {}` was put off for {PATIENCE:?}", args.join(" "))
+        bail!("`shardtide {}` was put off for {TIMEOUT:?}", args.join(" "))
     }
 
     /// `None` means try later.

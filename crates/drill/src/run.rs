@@ -15,7 +15,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     clients::{
         Ask, Clients, Reply, Workload,
-        clerks::{self, Clerks},
+        catalog_workload::{self, CatalogWorkload},
         editors::Editors,
         read,
     },
@@ -42,7 +42,7 @@ pub struct Run {
 struct Load {
     stop: CancellationToken,
     tasks: TaskTracker,
-    clerks: Arc<Clerks>,
+    catalog_workload: Arc<CatalogWorkload>,
 }
 
 impl Run {
@@ -54,7 +54,7 @@ impl Run {
         let clients = Arc::new(Clients::of(&cluster.listing()?, 6, recorder.clone())?);
         let Status { shards, tolerate, .. } = operator.status()?;
         recorder.record(Event::Began(Setup { shards, tolerate, ..setup }));
-        runtime.block_on(clerks::prepare(&clients, &operator))?;
+        runtime.block_on(catalog_workload::prepare(&clients, &operator))?;
 
         let watcher = Watcher::start(operator.clone(), recorder, LOOK_EVERY);
         let watched = cluster.clone();
@@ -68,19 +68,20 @@ impl Run {
     pub fn start_load(&self, workload: Workload, timeout: Option<Duration>) {
         let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
         let editors = Editors::new(self.clients.clone());
-        let clerks = Clerks::new(self.clients.clone(), editors.clone(), workload.seed, timeout);
+        let catalog_workload =
+            CatalogWorkload::new(self.clients.clone(), editors.clone(), workload.seed, timeout);
         tasks.spawn_on(editors.open_loop(workload, stop.clone()), self.runtime.handle());
-        tasks.spawn_on(clerks.clone().work(stop.clone()), self.runtime.handle());
+        tasks.spawn_on(catalog_workload.clone().work(stop.clone()), self.runtime.handle());
         tasks.close();
-        *self.load.lock() = Some(Load { stop, tasks, clerks });
+        *self.load.lock() = Some(Load { stop, tasks, catalog_workload });
     }
 
     /// Waits for what is under way, and has the clerks check and drop all that they have kept.
     pub fn stop_load(&self) {
-        let Some(Load { stop, tasks, clerks }) = self.load.lock().take() else { return };
+        let Some(Load { stop, tasks, catalog_workload }) = self.load.lock().take() else { return };
         stop.cancel();
         self.block_on(tasks.wait());
-        self.block_on(clerks.audit());
+        self.block_on(catalog_workload.audit());
     }
 
     pub fn ask(&self, ask: Ask) -> Reply {
@@ -112,7 +113,7 @@ impl Run {
         let from = self.operator.status()?.epoch;
         let (epoch, bound_seconds) = (from + 1, self.operator.plan()?.bound_seconds);
         self.operator
-            .order(&[&["epoch", "advance", "--from", &from.to_string()], flags].concat())?;
+            .command(&[&["epoch", "advance", "--from", &from.to_string()], flags].concat())?;
         self.cluster.recorder.record(Event::Planned { epoch, bound_seconds });
         Ok(epoch)
     }

@@ -60,7 +60,7 @@ impl Shape {
 pub type Target = (Role, usize);
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Blow {
+pub struct PlannedFault {
     pub stage: Stage,
     /// From the start of the stage.
     pub delay: Duration,
@@ -82,7 +82,7 @@ pub struct Round {
     pub disabled: Vec<usize>,
     /// Mid-change the leavers are recalled and the change superseded, so their slices come back.
     pub reversed: bool,
-    pub blows: Vec<Blow>,
+    pub planned_faults: Vec<PlannedFault>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -112,16 +112,16 @@ impl Schedule {
         let mut rounds: Vec<_> = (0..ROUNDS).map(|_| drafter.round()).collect();
         if kinds.contains(&Kind::Stale) && drafter.dice.random() {
             let target = (Role::Gateway, GATEWAYS - 1);
-            let stale = drafter.blow(Stage::Calm, target, Kind::Stale);
+            let stale = drafter.planned(Stage::Calm, target, Kind::Stale);
             // A gateway's session closes after six times dead-after.
             rounds[drafter.dice.random_range(0..2)]
-                .blows
-                .push(Blow { lasts: Some(7 * DEAD_AFTER), ..stale });
+                .planned_faults
+                .push(PlannedFault { lasts: Some(7 * DEAD_AFTER), ..stale });
         }
         let steady = rounds.iter_mut().filter(|round| !round.reversed).collect::<Vec<_>>();
         if kinds.contains(&Kind::Split) && !steady.is_empty() && drafter.dice.random() {
             let at = drafter.dice.random_range(0..steady.len());
-            steady.into_iter().nth(at).expect("in range").blows.extend(drafter.split());
+            steady.into_iter().nth(at).expect("in range").planned_faults.extend(drafter.split());
         }
         // One more change, with spares for the nodes whose faults last.
         let disabled = drafter.ruined_members();
@@ -164,7 +164,7 @@ impl Drafter<'_> {
         next.insert(first_joiner);
         let mut next_failed = &next & &(&self.rotten | &ailing);
 
-        let mut blows = vec![];
+        let mut planned_faults = vec![];
         for stage in [Stage::Calm, Stage::Switch, Stage::Heal, Stage::Release] {
             let mut hit = vec![];
             for _ in 0..FAULTS_IN_A_STAGE + usize::from(stage == Stage::Heal) {
@@ -186,25 +186,25 @@ impl Drafter<'_> {
                     .filter(|it| !ailing.contains(it) && !self.ailing.contains(it))
                     .collect();
                 let moving = |node| node == first_joiner || leaving.contains(&node);
-                let Some(mut blow) = self.aim(stage, &nodes, moving, &hit) else { continue };
+                let Some(mut planned) = self.aim(stage, &nodes, moving, &hit) else { continue };
                 if self.unforgiving
                     && !reversed
-                    && self.can_last(&blow)
+                    && self.can_last(&planned)
                     && self.dice.random_bool(0.25)
                 {
-                    blow.lasts = None;
-                    match blow.target {
-                        (Role::Node, node) if !blow.kind.disables() => self.ailing.insert(node),
+                    planned.lasts = None;
+                    match planned.target {
+                        (Role::Node, node) if !planned.kind.disables() => self.ailing.insert(node),
                         target => self.ruined.insert(target),
                     };
                 }
-                if let (Role::Node, node) = blow.target {
+                if let (Role::Node, node) = planned.target {
                     self.failed.extend(self.members.get(&node));
                     next_failed.extend(next.get(&node));
-                    self.rotten.extend((blow.kind == Kind::Rot).then_some(node));
+                    self.rotten.extend((planned.kind == Kind::Rot).then_some(node));
                 }
-                hit.push(blow.target);
-                blows.push(blow);
+                hit.push(planned.target);
+                planned_faults.push(planned);
             }
         }
 
@@ -217,7 +217,7 @@ impl Drafter<'_> {
         self.started += 1 + self.shape.nodes.saturating_sub(next.iter().filter(is_sound).count());
         next.extend(first_joiner..self.started);
         (self.members, self.failed) = (next, next_failed);
-        Round { joining: first_joiner..self.started, leaving, disabled, reversed, blows }
+        Round { joining: first_joiner..self.started, leaving, disabled, reversed, planned_faults }
     }
 
     /// A few nodes or, at times, so many that nothing could be read if they left with their data.
@@ -251,7 +251,7 @@ impl Drafter<'_> {
         nodes: &[usize],
         moving: impl Fn(usize) -> bool,
         hit: &[Target],
-    ) -> Option<Blow> {
+    ) -> Option<PlannedFault> {
         let nodes = nodes.iter().map(|&node| (Role::Node, node));
         let coordinators = (0..COORDINATORS).map(|at| (Role::Coordinator, at));
         let gateways = (0..GATEWAYS - 1).map(|at| (Role::Gateway, at));
@@ -273,20 +273,21 @@ impl Drafter<'_> {
         };
         let kinds: Vec<_> = self.kinds.iter().filter(suits).collect();
         let kind = **kinds.choose(&mut self.dice)?;
-        Some(self.blow(stage, target, kind))
+        Some(self.planned(stage, target, kind))
     }
 
     /// Cuts every coordinator off at once, after a switch, for long enough that nodes seem dead.
-    fn split(&mut self) -> Vec<Blow> {
+    fn split(&mut self) -> Vec<PlannedFault> {
         let stage = if self.dice.random() { Stage::Heal } else { Stage::Release };
         let lasts = Some(DEAD_AFTER.mul_f64(self.dice.random_range(1.5..4.0)));
-        let blow = Blow { lasts, ..self.blow(stage, (Role::Coordinator, 0), Kind::Split) };
+        let planned =
+            PlannedFault { lasts, ..self.planned(stage, (Role::Coordinator, 0), Kind::Split) };
         (0..COORDINATORS)
-            .map(|at| Blow { target: (Role::Coordinator, at), ..blow.clone() })
+            .map(|at| PlannedFault { target: (Role::Coordinator, at), ..planned.clone() })
             .collect()
     }
 
-    fn blow(&mut self, stage: Stage, target: Target, kind: Kind) -> Blow {
+    fn planned(&mut self, stage: Stage, target: Target, kind: Kind) -> PlannedFault {
         let (latest, longest) = match stage {
             Stage::Calm | Stage::Heal => (1000, 3500),
             Stage::Switch => (40, 3500),
@@ -299,13 +300,13 @@ impl Drafter<'_> {
             _ => self.dice.random_range(200..longest),
         });
         let dice = dice(self.dice.random(), "blow", 0);
-        Blow { stage, delay, target, kind, lasts: Some(lasts), dice }
+        PlannedFault { stage, delay, target, kind, lasts: Some(lasts), dice }
     }
 
     /// The first coordinator and gateway always come back. So do frozen gateways, since an editor
     /// who waits on one would learn nothing.
-    fn can_last(&self, blow: &Blow) -> bool {
-        match (blow.target, blow.kind) {
+    fn can_last(&self, planned: &PlannedFault) -> bool {
+        match (planned.target, planned.kind) {
             (_, Kind::Restart | Kind::Rot | Kind::Wipe | Kind::Rollback) => false,
             ((Role::Node, _), _) => true,
             ((_, 0), _) | ((Role::Gateway, _), Kind::Freeze) => false,
@@ -331,15 +332,21 @@ mod tests {
             let mut members: BTreeSet<_> = (0..shape.nodes).collect();
             // Committee `at` is exposed in the round that makes it and in the one that ends it.
             for at in 0..=rounds.len() {
-                let blows = rounds.iter().enumerate().take(at + 1).flat_map(|(number, round)| {
-                    let lingers = move |blow: &Blow| {
-                        let lasts = blow.kind.disables() || number + 2 >= at;
-                        blow.lasts.is_none() && lasts || blow.kind == Kind::Rot
-                    };
-                    round.blows.iter().filter(move |blow| number + 1 >= at || lingers(blow))
-                });
-                let failed: BTreeSet<_> =
-                    blows.filter(|it| it.target.0 == Role::Node).map(|it| it.target.1).collect();
+                let planned_faults =
+                    rounds.iter().enumerate().take(at + 1).flat_map(|(number, round)| {
+                        let lingers = move |planned: &PlannedFault| {
+                            let lasts = planned.kind.disables() || number + 2 >= at;
+                            planned.lasts.is_none() && lasts || planned.kind == Kind::Rot
+                        };
+                        round
+                            .planned_faults
+                            .iter()
+                            .filter(move |planned| number + 1 >= at || lingers(planned))
+                    });
+                let failed: BTreeSet<_> = planned_faults
+                    .filter(|it| it.target.0 == Role::Node)
+                    .map(|it| it.target.1)
+                    .collect();
                 let shards = (&failed & &members).len() * shape.share();
                 assert!(shards <= shape.tolerate, "seed {seed}, committee {at}");
                 assert!(members.len() >= shape.nodes, "seed {seed}, committee {at}");
@@ -354,9 +361,14 @@ mod tests {
 
     #[test]
     fn a_hundred_seeds_bring_every_fault_at_every_stage() {
-        let blows = |seed| schedule(seed).rounds.into_iter().flat_map(|round| round.blows);
-        assert!((0..100).all(|seed| blows(seed).count() >= 20 && schedule(seed) == schedule(seed)));
-        let met: BTreeSet<_> = (0..100).flat_map(blows).map(|it| (it.kind, it.stage)).collect();
+        let planned_faults =
+            |seed| schedule(seed).rounds.into_iter().flat_map(|round| round.planned_faults);
+        assert!(
+            (0..100)
+                .all(|seed| planned_faults(seed).count() >= 20 && schedule(seed) == schedule(seed))
+        );
+        let met: BTreeSet<_> =
+            (0..100).flat_map(planned_faults).map(|it| (it.kind, it.stage)).collect();
         // A split comes at two stages only, and a stale gateway at one.
         assert_eq!(met.len(), 4 * (Kind::value_variants().len() - 2) + 2 + 1);
     }
@@ -365,7 +377,8 @@ mod tests {
     #[test]
     fn the_first_six_seeds_bring_every_fault() {
         let rounds = || (1..=6).flat_map(|seed| schedule(seed).rounds);
-        let met: BTreeSet<_> = rounds().flat_map(|round| round.blows).map(|it| it.kind).collect();
+        let met: BTreeSet<_> =
+            rounds().flat_map(|round| round.planned_faults).map(|it| it.kind).collect();
         assert_eq!(Vec::from_iter(met), Kind::value_variants());
         assert!(rounds().any(|round| !round.disabled.is_empty()));
     }

@@ -14,18 +14,18 @@ pub use rig::Rig;
 macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{
-            Many, Witness, catalog::*, processes::Announce, to_coordinator::*, to_node::*,
+            Many, HighWaterMark, catalog::*, processes::Announce, to_coordinator::*, to_node::*,
         };
         $apply! {
-            node: Put, Fetch, Across, Handoff, Salvage, Many<Survey>, Many<Symbols>, Scrub, Audit,
-                Witness, Probe, HasJoined, TakeInventory, Identify;
+            node: Put, Fetch, DegradedRead, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Audit,
+                HighWaterMark, Probe, HasJoined, TakeInventory, Identify;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, BlobsOf, Announce;
-            coordinator: Once<Retire>, Once<Maintain>, Once<SetRepairRate>, Once<GrantToken>,
-                Once<RevokeToken>, OnBehalf<Advance>, OnBehalf<Once<Retire>>;
-            coordinator: Once<Keep>, Once<DropHolds>, Once<ChangeRetention>, Once<CreateBucket>,
-                Once<DeleteBucket>, Once<DeleteObjects>, Once<BeginMultipart>, Once<AddPart>,
-                Once<AbortMultipart>, GetStanding, ListBlobs, GetRetention, ListBuckets, GetBucket,
+            coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<SetRepairRate>, Idempotent<GrantToken>,
+                Idempotent<RevokeToken>, OnBehalf<Advance>, OnBehalf<Idempotent<Retire>>;
+            coordinator: Idempotent<CommitBlob>, Idempotent<DropHolds>, Idempotent<ChangeRetention>, Idempotent<CreateBucket>,
+                Idempotent<DeleteBucket>, Idempotent<DeleteObjects>, Idempotent<BeginMultipart>, Idempotent<AddPart>,
+                Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart;
         }
     }};

@@ -1,7 +1,7 @@
 //! Reading the same bytes as everything that comes off a socket or out of a file.
 
 use protocol::{
-    Access, Call, Certificate, CertifiedStripe, ContentId, Grant, Manifest, Refusal, Secrets,
+    Access, Call, Certificate, CertifiedStripe, ContentId, Grant, Manifest, RpcError, Secrets,
     StripeId, StripeSet, fleet::Fleet, to_coordinator,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -13,7 +13,7 @@ pub fn parse(bytes: &[u8]) {
     macro_rules! both_ways {
         ($($role:ident: $($call:ty),*;)*) => {$($(
             binary::<$call>(bytes);
-            binary::<Result<<$call as Call>::Reply, Refusal>>(bytes);
+            binary::<Result<<$call as Call>::Reply, RpcError>>(bytes);
         )*)*};
     }
     each_call!(both_ways);

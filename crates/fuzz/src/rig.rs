@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{
-    Call, Code, Refusal, Secrets, Witness,
+    Call, Code, HighWaterMark, RpcError, Secrets,
     catalog::{self, Edit},
     fleet::Settings,
     to_coordinator::{Advance, Attest, GetStatus, Heartbeat, Join, Renew},
@@ -61,7 +61,7 @@ impl Rig {
     }
 
     /// Sends a body of zeros that is enough for any of the seeds.
-    pub fn call<C: Call>(&self, to: &Peer, call: &C) -> Result<C::Reply, Refusal> {
+    pub fn call<C: Call>(&self, to: &Peer, call: &C) -> Result<C::Reply, RpcError> {
         Ok(self.runtime.block_on(to.exchange(call, body()))?.0)
     }
 
@@ -69,7 +69,7 @@ impl Rig {
     /// Panics if any server has, and gives the reply's head if one came in time.
     pub fn offer(&self, input: &[u8]) -> Option<Vec<u8>> {
         let [role, kind, head @ ..] = input else { return None };
-        let head = &with_its_own_receipt(*kind, head);
+        let head = &with_its_own_key(*kind, head);
         macro_rules! dispatch {
             ($($to:ident: $($call:ty),*;)*) => {$($(
                 if (*role, *kind) == (stringify!($to).as_bytes()[0], <$call>::KIND) {
@@ -77,7 +77,7 @@ impl Rig {
                 }
             )*)*};
         }
-        if !claims_a_later_tick(*kind, head) && !names_a_real_address(*kind, head) {
+        if !claims_a_later_commit(*kind, head) && !names_a_real_address(*kind, head) {
             each_call!(dispatch);
         }
         None
@@ -88,13 +88,13 @@ impl Rig {
         let exchange = async { timeout(ANSWER_WITHIN, to.exchange(&call, body())).await };
         let answer = self.runtime.block_on(exchange);
         assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
-        postcard::to_stdvec(&answer.ok()?.map(|(reply, _)| reply).map_err(Refusal::from)).ok()
+        postcard::to_stdvec(&answer.ok()?.map(|(reply, _)| reply).map_err(RpcError::from)).ok()
     }
 
     /// Panics unless the ledger still commits, the node still answers, and nothing has panicked.
     pub fn assert_sound(&self) {
         self.call(&self.coordinator, &GetStatus).unwrap();
-        self.call(&self.node, &protocol::Many(vec![seeds::survey()])).unwrap();
+        self.call(&self.node, &protocol::Many(vec![seeds::inventory_query()])).unwrap();
         assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
     }
 }
@@ -104,17 +104,21 @@ fn body() -> Vec<Bytes> {
 }
 
 /// Any member can stop the ledger by that, as rule 6 means it to, and no later call would get far.
-fn claims_a_later_tick(kind: u8, head: &[u8]) -> bool {
-    let tick = match kind {
-        Join::KIND => postcard::from_bytes(head).ok().and_then(|j: Join| Some(j.witness?.tick)),
-        Heartbeat::KIND => {
-            postcard::from_bytes(head).ok().map(|beat: Heartbeat| beat.tick.max(beat.witnessed))
+fn claims_a_later_commit(kind: u8, head: &[u8]) -> bool {
+    let commit_number = match kind {
+        Join::KIND => postcard::from_bytes(head)
+            .ok()
+            .and_then(|j: Join| Some(j.high_water_mark?.commit_number)),
+        Heartbeat::KIND => postcard::from_bytes(head)
+            .ok()
+            .map(|beat: Heartbeat| beat.commit_number.max(beat.high_water)),
+        HighWaterMark::KIND => {
+            postcard::from_bytes(head).ok().map(|seen: HighWaterMark| seen.commit_number)
         }
-        Witness::KIND => postcard::from_bytes(head).ok().map(|seen: Witness| seen.tick),
-        Attest::KIND => postcard::from_bytes(head).ok().map(|Attest(tick)| tick),
+        Attest::KIND => postcard::from_bytes(head).ok().map(|Attest(commit_number)| commit_number),
         _ => None,
     };
-    tick.is_some_and(|tick| tick.0 > 0)
+    commit_number.is_some_and(|commit_number| commit_number.0 > 0)
 }
 
 /// A node that joins is probed, and no test may call out to wherever a mutation points.
@@ -124,14 +128,14 @@ fn names_a_real_address(kind: u8, head: &[u8]) -> bool {
 }
 
 /// A mutated edit that kept its seed's receipt would be taken for a repeat, and never carried out.
-fn with_its_own_receipt(kind: u8, head: &[u8]) -> Vec<u8> {
+fn with_its_own_key(kind: u8, head: &[u8]) -> Vec<u8> {
     let mut hasher = DefaultHasher::new();
     (kind, head).hash(&mut hasher);
     let mut head = head.to_vec();
-    if (catalog::Keep::KIND..catalog::GetStanding::KIND).contains(&kind)
-        && let Some(receipt) = head.first_chunk_mut()
+    if (catalog::CommitBlob::KIND..catalog::GetReferences::KIND).contains(&kind)
+        && let Some(idempotency_key) = head.first_chunk_mut()
     {
-        *receipt = hasher.finish().to_le_bytes();
+        *idempotency_key = hasher.finish().to_le_bytes();
     }
     head
 }

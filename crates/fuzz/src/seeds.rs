@@ -3,10 +3,10 @@
 use std::time::SystemTime;
 
 use protocol::{
-    AckKey, Axis, Blob, Call, Certificate, CertifiedStripe, ClusterId, Code, ContentId, Epoch,
-    Grant, Incarnation, Lease, Manifest, Many, MultipartId, NodeId, Notary, Receipt, Role, Sealed,
-    Secret, Session, Shard, Stripe, StripeId, StripeSet, SubtreeHasher, Tick, TokenHash, UploadId,
-    Volume, Witness,
+    AckKey, Axis, Blob, Call, Certificate, CertifiedStripe, ClusterId, Code, CommitNumber,
+    ContentId, Epoch, Grant, HighWaterMark, IdempotencyKey, Incarnation, Lease, Manifest, Many,
+    MultipartId, NodeId, Notary, Role, Sealed, Secret, Session, Shard, Stripe, StripeId, StripeSet,
+    SubtreeHasher, TokenHash, UploadId, Volume,
     catalog::*,
     fleet::{Condition, Loss, Profile, Readiness},
     to_coordinator::*,
@@ -35,8 +35,8 @@ fn numbers() -> StripeSet {
     numbers
 }
 
-pub fn survey() -> Survey {
-    Survey { volume: VOLUME, stripes: numbers() }
+pub fn inventory_query() -> InventoryQuery {
+    InventoryQuery { volume: VOLUME, stripes: numbers() }
 }
 
 pub fn renew() -> Renew {
@@ -75,13 +75,13 @@ fn to_node() -> Vec<Vec<u8>> {
     vec![
         spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before }),
         spell(b'n', fetch()),
-        spell(b'n', Across { stripe: stripe(), shards: shards(), rows: vec![0, 1] }),
+        spell(b'n', DegradedRead { stripe: stripe(), shards: shards(), rows: vec![0, 1] }),
         spell(b'n', Handoff(fetch())),
-        spell(b'n', Salvage(fetch())),
-        spell(b'n', Many(vec![survey()])),
+        spell(b'n', FetchForDecode(fetch())),
+        spell(b'n', Many(vec![inventory_query()])),
         spell(b'n', Many(vec![symbols])),
         spell(b'n', Scrub),
-        spell(b'n', Audit(survey())),
+        spell(b'n', Audit(inventory_query())),
         spell(b'n', Probe("node-0".into())),
         spell(b'n', HasJoined("node-0".into())),
         spell(b'n', TakeInventory),
@@ -95,8 +95,9 @@ fn certify() -> Certify {
 }
 
 fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
-    let (epoch, incarnation, tick) = (Epoch(1), Incarnation(0), Tick(0));
-    let witness = Witness { cluster, code: Code::new(4, 1).unwrap(), epoch, tick };
+    let (epoch, incarnation, commit_number) = (Epoch(1), Incarnation(0), CommitNumber(0));
+    let high_water_mark =
+        HighWaterMark { cluster, code: Code::new(4, 1).unwrap(), epoch, commit_number };
     let name = || "x".to_owned();
     let operator = || Operator { token: name(), request: Some(name()) };
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
@@ -105,8 +106,8 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         cluster,
         node: NodeId(4),
         incarnation,
-        witnessed: tick,
-        tick,
+        high_water: commit_number,
+        commit_number,
         following: vec![VOLUME],
         readiness: Readiness {
             epoch,
@@ -121,21 +122,24 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         upload: UPLOAD,
         multipart: None,
         last: certify(),
-        twin: Twin::Unexamined,
+        duplicate: Duplicate::Unexamined,
     };
     vec![
-        spell(b'c', Join { profile, incarnation, witness: Some(witness), stored_bytes: 0 }),
-        spell(b'n', witness),
+        spell(
+            b'c',
+            Join { profile, incarnation, high_water_mark: Some(high_water_mark), stored_bytes: 0 },
+        ),
+        spell(b'n', high_water_mark),
         spell(b'c', heartbeat),
         spell(b'c', GetRoster(VOLUME)),
-        spell(b'c', Watch { known: tick, at_once: true }),
+        spell(b'c', Watch { known: commit_number, at_once: true }),
         spell(b'c', renew()),
         spell(b'c', certify()),
-        edit(Keep { id: BLOB, source: Some(source), keeper: Keeper::Hold(name()) }),
+        edit(CommitBlob { id: BLOB, source: Some(source), reference: Reference::Hold(name()) }),
         spell(b'c', Describe(VOLUME, numbers())),
         spell(b'c', Lookup(BLOB)),
         spell(b'c', GetCertificate(BLOB)),
-        spell(b'c', Attest(tick)),
+        spell(b'c', Attest(commit_number)),
         spell(
             b'c',
             protocol::processes::Announce { name: name(), run: 1, stopping: true, unready: None },
@@ -147,7 +151,10 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', OnBehalf(operator(), Advance::default())),
         spell(
             b'c',
-            OnBehalf(operator(), Once(Receipt([9; 16]), Retire { names: vec![], undo: true })),
+            OnBehalf(
+                operator(),
+                Idempotent(IdempotencyKey([9; 16]), Retire { names: vec![], undo: true }),
+            ),
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
         edit(SetRepairRate { bytes_per_second: 1 << 40 }),
@@ -159,7 +166,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
 }
 
 fn edit<E: Edit>(edit: E) -> Vec<u8> {
-    spell(b'c', Once(Receipt([0; 16]), edit))
+    spell(b'c', Idempotent(IdempotencyKey([0; 16]), edit))
 }
 
 /// What takes away comes first, so that a bucket, an object and an upload are left to be hit.
@@ -203,7 +210,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         upload: UPLOAD,
         multipart: Some(id),
         last: certify(),
-        twin: Twin::Lost(stripe().id),
+        duplicate: Duplicate::Lost(stripe().id),
     };
     let walk = || Walk {
         bucket: bucket(),
@@ -220,11 +227,11 @@ fn to_catalog() -> Vec<Vec<u8>> {
         edit(DeleteBucket(bucket())),
         edit(ChangeRetention { grace_seconds: day, abandon_seconds: day }),
         edit(CreateBucket(Bucket { name: bucket(), created: modified })),
-        edit(Keep { id: BLOB, source: None, keeper: Keeper::Name(naming.into()) }),
-        edit(Keep { id: BLOB, source: Some(source), keeper: Keeper::Hold("x".into()) }),
+        edit(CommitBlob { id: BLOB, source: None, reference: Reference::Name(naming.into()) }),
+        edit(CommitBlob { id: BLOB, source: Some(source), reference: Reference::Hold("x".into()) }),
         edit(BeginMultipart(multipart)),
         edit(AddPart { multipart: id, part, upload: UPLOAD, stripes: vec![] }),
-        spell(b'c', GetStanding(BLOB)),
+        spell(b'c', GetReferences(BLOB)),
         spell(b'c', ListBlobs { holder: Some("x".into()), after: Some(BLOB) }),
         spell(b'c', GetRetention),
         spell(b'c', ListBuckets),
@@ -247,7 +254,7 @@ impl Rig {
     pub fn seeds(&self) -> Vec<Vec<u8>> {
         let exchange = |call: Vec<u8>| self.offer(&call).into_iter().chain([call[2..].into()]);
         let manifest = Manifest { id: BLOB, size: 1000, earlier: vec![stripe().root] };
-        let view = self.call(&self.coordinator, &Watch { known: Tick(0), at_once: true });
+        let view = self.call(&self.coordinator, &Watch { known: CommitNumber(0), at_once: true });
         let files = [
             postcard::to_stdvec(&manifest).unwrap(),
             postcard::to_stdvec(&numbers()).unwrap(),

@@ -6,10 +6,10 @@ use cap::Cap;
 use fuzz::Rig;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
 use protocol::{
-    Axis, Epoch, Incarnation, Many, Refusal, Runs, Sealed, Session, Shard, Stripe, StripeId,
-    StripeSet, Tick, Volume,
+    Axis, CommitNumber, Epoch, Incarnation, Many, RpcError, Runs, Sealed, Session, Shard, Stripe,
+    StripeId, StripeSet, Volume,
     to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
-    to_node::{Across, Fetch, Handoff, Put, Symbols},
+    to_node::{DegradedRead, Fetch, Handoff, Put, Symbols},
 };
 
 /// For all the clusters here together. To go beyond it is to abort.
@@ -64,8 +64,8 @@ fn no_call_panics_a_server() {
 }
 
 #[track_caller]
-fn assert_invalid<T>(answer: Result<T, Refusal>) {
-    assert!(matches!(answer.err(), Some(Refusal::Invalid(_))));
+fn assert_invalid<T>(answer: Result<T, RpcError>) {
+    assert!(matches!(answer.err(), Some(RpcError::Invalid(_))));
 }
 
 #[test]
@@ -107,9 +107,12 @@ fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
     let put = Put { epoch: Epoch(1), stripe, sent: shards.clone(), sent_before: vec![] };
     rig.call(&rig.node, &put).unwrap();
 
-    let across = |stripe| Across { stripe, shards: shards.clone(), rows: vec![0, 1] };
-    assert_eq!(rig.call(&rig.node, &across(stripe)).unwrap(), shards);
-    assert_eq!(rig.call(&rig.node, &across(Stripe { data_len: u32::MAX, ..stripe })).unwrap(), []);
+    let degraded_read = |stripe| DegradedRead { stripe, shards: shards.clone(), rows: vec![0, 1] };
+    assert_eq!(rig.call(&rig.node, &degraded_read(stripe)).unwrap(), shards);
+    assert_eq!(
+        rig.call(&rig.node, &degraded_read(Stripe { data_len: u32::MAX, ..stripe })).unwrap(),
+        []
+    );
 }
 
 #[test]
@@ -131,15 +134,16 @@ fn a_small_call_cannot_make_a_coordinator_do_unbounded_work() {
 }
 
 #[test]
-fn a_late_copy_of_its_join_does_not_unseat_a_node() {
+fn a_late_copy_of_its_join_does_not_displace_a_node() {
     let rig = Rig::start();
     let member = || {
-        let view = rig.call(&rig.coordinator, &Watch { known: Tick(0), at_once: true });
+        let view = rig.call(&rig.coordinator, &Watch { known: CommitNumber(0), at_once: true });
         view.unwrap().unwrap().fleet.members[0].clone()
     };
     let before = member();
     let profile = before.profile.clone();
-    let again = Join { profile, incarnation: Incarnation(0), witness: None, stored_bytes: 0 };
+    let again =
+        Join { profile, incarnation: Incarnation(0), high_water_mark: None, stored_bytes: 0 };
     assert_eq!(rig.call(&rig.coordinator, &again).unwrap().err(), Some(Incarnation(1)));
     assert_eq!(member(), before);
 }

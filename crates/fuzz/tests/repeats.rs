@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use fuzz::Rig;
-use protocol::{ContentId, Receipt, catalog::*};
+use protocol::{ContentId, IdempotencyKey, catalog::*};
 
 #[test]
 fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
@@ -12,28 +12,35 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
         while rig.offer(&call).is_none() {} // These save the blob.
     }
     let name = Name { bucket: "reels".into(), key: "a".into() };
-    let create = |receipt, etag: &str| {
+    let create = |idempotency_key, etag: &str| {
         let (etag, modified) = (etag.into(), SystemTime::now());
         let object = Object { blob, size: 1000, etag, checksum: None, modified, multipart: None };
         let (name, attributes, expect) = (name.clone(), Attributes::default(), Expect::Nothing);
-        let keeper = Keeper::Name(Naming { name, object, attributes, expect }.into());
-        let edit = Once(Receipt([receipt; 16]), Keep { id: blob, source: None, keeper });
+        let reference = Reference::Name(Naming { name, object, attributes, expect }.into());
+        let edit = Idempotent(
+            IdempotencyKey([idempotency_key; 16]),
+            CommitBlob { id: blob, source: None, reference },
+        );
         rig.call(&rig.coordinator, &edit).unwrap().map(drop)
     };
-    let delete = |receipt| {
+    let delete = |idempotency_key| {
         let keys = vec![(name.key.clone(), Expect::Anything)];
-        let edit =
-            Once(Receipt([receipt; 16]), DeleteObjects { bucket: name.bucket.clone(), keys });
+        let edit = Idempotent(
+            IdempotencyKey([idempotency_key; 16]),
+            DeleteObjects { bucket: name.bucket.clone(), keys },
+        );
         rig.call(&rig.coordinator, &edit).unwrap().unwrap();
     };
     let etag = || Some(rig.call(&rig.coordinator, &GetObject(name.clone())).unwrap().ok()?.0.etag);
     let bucket = Bucket { name: name.bucket.clone(), created: SystemTime::now() };
-    rig.call(&rig.coordinator, &Once(Receipt([0; 16]), CreateBucket(bucket))).unwrap().unwrap();
+    rig.call(&rig.coordinator, &Idempotent(IdempotencyKey([0; 16]), CreateBucket(bucket)))
+        .unwrap()
+        .unwrap();
 
     assert_eq!([create(1, "first"), create(1, "first")], [Ok(()), Ok(())]);
-    assert_eq!(create(2, "denied"), Err(Denial::Unexpected));
+    assert_eq!(create(2, "denied"), Err(CatalogError::Unexpected));
     delete(3);
-    assert_eq!([create(1, "first"), create(2, "denied")], [Ok(()), Err(Denial::Unexpected)]);
+    assert_eq!([create(1, "first"), create(2, "denied")], [Ok(()), Err(CatalogError::Unexpected)]);
     assert_eq!(etag(), None);
     create(4, "last").unwrap();
     delete(3);

@@ -14,11 +14,11 @@ const reporting = (action) => async (event) => {
   }
 };
 
-const onChosen = (path, body, fate) => reporting(async () => {
+const onChosen = (path, body, outcome) => reporting(async () => {
   const names = [...chosen];
   await call("POST", path, { names, ...body });
   choose([]);
-  return `${few(names, 8)} ${fate}.`;
+  return `${few(names, 8)} ${outcome}.`;
 });
 
 async function setRate() {
@@ -52,7 +52,7 @@ async function preview() {
 export function wireActions() {
   $("retire").onclick = onChosen("nodes/retire", {}, "will leave at the next epoch");
   $("keep").onclick = onChosen("nodes/retire", { undo: true }, "will stay");
-  $("rest").onclick = onChosen("nodes/maintenance", { seconds: 3600 }, "may be away for an hour");
+  $("maintenance").onclick = onChosen("nodes/maintenance", { seconds: 3600 }, "may be away for an hour");
   $("wake").onclick = onChosen("nodes/maintenance", { seconds: 0 }, "left maintenance");
   $("rate").onsubmit = reporting(setRate);
   $("preview").onclick = reporting(preview);

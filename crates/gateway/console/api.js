@@ -7,14 +7,14 @@ export const token = {
 };
 
 // Without a limit, a frozen gateway would leave old figures looking current.
-const PATIENCE_MS = 10_000;
+const TIMEOUT_MS = 10_000;
 
 export async function call(method, path, body) {
   const response = await fetch(`/v1/${path}`, {
     method,
     headers: { Authorization: `Bearer ${token.get()}`, "Content-Type": "application/json" },
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(PATIENCE_MS),
+    signal: AbortSignal.timeout(TIMEOUT_MS),
   });
   const answer = await response.json().catch(() => ({ detail: response.statusText }));
   if (!response.ok) throw Object.assign(new Error(answer.detail), { status: response.status });

@@ -7,29 +7,29 @@ export async function lookUp() {
   const blob = `blobs/${$("blob-id").value.trim()}`;
   show("blob", make("p.quiet", "Asking the nodes…"));
   try {
-    const parts = ["certificate", "health", "standing"].map((part) => get(`${blob}/${part}`));
+    const parts = ["certificate", "health", "references"].map((part) => get(`${blob}/${part}`));
     show("blob", describe(...(await Promise.all(parts))));
   } catch (error) {
     show("blob", make("p.bad", error.message));
   }
 }
 
-function describe(certificate, { shards, needed, stripes }, standing) {
+function describe(certificate, { shards, needed, stripes }, references) {
   const least = (field) => stripes.reduce((least, s) => Math.min(least, s[field]), shards);
   const [complete, readable] = [least("complete"), least("readable")];
   const [tone, verdict] =
     readable < needed ? ["bad", "Unreadable"]
     : complete < shards ? ["warn", "Degraded, and readable"]
     : ["good", "Healthy"];
-  const keepers = [...standing.holds, ...standing.names];
+  const referrers = [...references.holds, ...references.names];
   return [
     make("p", make(`strong.${tone}`, `${verdict}. `),
       `${size(certificate.size)} in ${count(stripes.length, "stripe")}. `,
       `The worst is complete on ${number(complete)} of ${number(shards)} shards `,
       `and can be read from ${number(readable)}; it takes ${number(needed)}.`),
-    make("p.quiet", keepers.length
-      ? `Kept by ${few(keepers, 5)}.`
-      : `Nothing keeps it: it will be deleted in ${time(standing.grace_left_seconds)}.`),
+    make("p.quiet", referrers.length
+      ? `Kept by ${few(referrers, 5)}.`
+      : `Nothing keeps it: it will be deleted in ${time(references.grace_left_seconds)}.`),
     make("details", make("summary", "Certificate"), make("pre", JSON.stringify(certificate, null, 2))),
   ];
 }

@@ -45,9 +45,9 @@ export function showMap(status) {
     const [tile, className] = [tiles.get(node.name), `node ${look(node)}`];
     if (tile.className !== className) tile.className = className;
   }
-  const census = Map.groupBy(present, look);
-  const seen = LOOKS.filter((look) => census.has(look));
-  show("legend", seen.map((look) => key(look, `${number(census.get(look).length)} ${look}`)));
+  const byLook = Map.groupBy(present, look);
+  const seen = LOOKS.filter((look) => byLook.has(look));
+  show("legend", seen.map((look) => key(look, `${number(byLook.get(look).length)} ${look}`)));
 }
 
 function layOut(present) {
@@ -85,5 +85,5 @@ export function choose(names) {
   names.forEach((name) => chosen.add(name));
   tiles.forEach((tile, name) => (tile.ariaPressed = chosen.has(name)));
   show("chosen", chosen.size ? `${count(chosen.size, "node")} chosen` : "Click nodes, or a domain's name.");
-  for (const id of ["retire", "keep", "rest", "wake"]) $(id).disabled = chosen.size === 0;
+  for (const id of ["retire", "keep", "maintenance", "wake"]) $(id).disabled = chosen.size === 0;
 }

@@ -54,7 +54,7 @@ pub async fn advance(
 /// Mark nodes to leave at the next epoch
 #[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retire)))]
 pub async fn retire(State(gateway): Via, admin: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
-    gateway.client.ask(&admin.order(call.clone())).await?;
+    gateway.client.ask(&admin.command(call.clone())).await?;
     Ok(Json(call))
 }
 
@@ -65,7 +65,7 @@ pub async fn maintain(
     admin: Admin,
     Json(call): Json<Maintain>,
 ) -> Answer<Maintain> {
-    gateway.client.ask(&admin.order(call.clone())).await?;
+    gateway.client.ask(&admin.command(call.clone())).await?;
     Ok(Json(call))
 }
 
@@ -95,7 +95,7 @@ pub async fn set_repair_rate(
     admin: Admin,
     Json(call): Json<SetRepairRate>,
 ) -> Answer<SetRepairRate> {
-    gateway.client.ask(&admin.order(call)).await?;
+    gateway.client.ask(&admin.command(call)).await?;
     Ok(Json(call))
 }
 
@@ -123,7 +123,7 @@ pub async fn create_token(
     Json(grant): Json<Grant>,
 ) -> Answer<Created> {
     let token = new_token();
-    gateway.client.ask(&admin.order(GrantToken(TokenHash::of(&token), grant))).await?;
+    gateway.client.ask(&admin.command(GrantToken(TokenHash::of(&token), grant))).await?;
     Ok(Json(Created { token }))
 }
 
@@ -134,7 +134,7 @@ pub async fn revoke_token(
     admin: Admin,
     Path(name): Path<String>,
 ) -> Answer<Revoked> {
-    gateway.client.ask(&admin.order(RevokeToken(name.clone()))).await?;
+    gateway.client.ask(&admin.command(RevokeToken(name.clone()))).await?;
     gateway.client.refresh_view().await?;
     Ok(Json(Revoked { revoked: name }))
 }

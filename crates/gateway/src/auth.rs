@@ -8,7 +8,7 @@ use axum::{
 };
 use protocol::{
     Call, Grant, Role,
-    catalog::{Edit, Once},
+    catalog::{Edit, Idempotent},
     to_coordinator::{OnBehalf, Operator},
 };
 use telemetry::RequestContext;
@@ -31,8 +31,8 @@ impl Admin {
     }
 
     /// The same, for an order that is to be carried out once.
-    pub fn order<E: Edit>(self, order: E) -> OnBehalf<Once<E>> {
-        self.sign(Once::new(order))
+    pub fn command<E: Edit>(self, command: E) -> OnBehalf<Idempotent<E>> {
+        self.sign(Idempotent::new(command))
     }
 }
 

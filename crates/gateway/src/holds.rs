@@ -8,8 +8,8 @@ use axum::{
 use protocol::{
     ContentId, Grant, Role,
     catalog::{
-        ChangeRetention, DropHolds, GetRetention, GetStanding, Keep, Keeper, ListBlobs, Listed,
-        Retention, Standing,
+        BlobReferences, ChangeRetention, CommitBlob, DropHolds, GetReferences, GetRetention,
+        ListBlobs, Listed, Reference, Retention,
     },
 };
 use serde::Deserialize;
@@ -45,14 +45,14 @@ impl Whose {
 /// Only an admin may drop another token's hold.
 #[utoipa::path(
     delete, path = "/v1/blobs/{id}", params(("id" = ContentId, Path), Whose),
-    responses((status = 200, body = Standing, description = "What still keeps the blob")),
+    responses((status = 200, body = BlobReferences, description = "What still keeps the blob")),
 )]
 pub async fn drop_hold(
     State(gateway): Via,
     writer: Writer,
     Path(id): Path<ContentId>,
     Query(whose): Query<Whose>,
-) -> Answer<Standing> {
+) -> Answer<BlobReferences> {
     let holder = whose.or(&writer.0);
     if holder.as_ref() != Some(&writer.0.name) && writer.0.role < Role::Admin {
         return Err(Problem::new(StatusCode::FORBIDDEN, "only an admin may drop others' holds"));
@@ -66,28 +66,31 @@ pub async fn drop_hold(
 /// doesn't show that the blob can be read: its health does.
 #[utoipa::path(
     put, path = "/v1/blobs/{id}/hold", params(("id" = ContentId, Path)),
-    responses((status = 200, body = Standing)),
+    responses((status = 200, body = BlobReferences)),
 )]
 pub async fn hold(
     State(gateway): Via,
     writer: Writer,
     Path(id): Path<ContentId>,
-) -> Answer<Standing> {
-    gateway.client.keep(Keep { id, source: None, keeper: Keeper::Hold(writer.0.name) }).await?;
-    Ok(Json(gateway.client.ask(&GetStanding(id)).await?))
+) -> Answer<BlobReferences> {
+    gateway
+        .client
+        .commit_blob(CommitBlob { id, source: None, reference: Reference::Hold(writer.0.name) })
+        .await?;
+    Ok(Json(gateway.client.ask(&GetReferences(id)).await?))
 }
 
 /// See what keeps a blob
 #[utoipa::path(
-    get, path = "/v1/blobs/{id}/standing", params(("id" = ContentId, Path)),
-    responses((status = 200, body = Standing)),
+    get, path = "/v1/blobs/{id}/references", params(("id" = ContentId, Path)),
+    responses((status = 200, body = BlobReferences)),
 )]
-pub async fn standing(
+pub async fn references(
     State(gateway): Via,
     _: Reader,
     Path(id): Path<ContentId>,
-) -> Answer<Standing> {
-    Ok(Json(gateway.client.ask(&GetStanding(id)).await?))
+) -> Answer<BlobReferences> {
+    Ok(Json(gateway.client.ask(&GetReferences(id)).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -131,6 +134,10 @@ pub async fn change_retention(
     Json(change): Json<ChangeRetention>,
 ) -> Answer<Retention> {
     Ok(Json(
-        gateway.client.call_patiently(&admin.order(change)).await?.map_err(client::Error::from)?,
+        gateway
+            .client
+            .call_with_retries(&admin.command(change))
+            .await?
+            .map_err(client::Error::from)?,
     ))
 }

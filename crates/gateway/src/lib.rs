@@ -98,7 +98,7 @@ impl Gateway {
             .routes(routes!(blobs::put, holds::list))
             .routes(routes!(blobs::put_as, blobs::get, holds::drop_hold))
             .routes(routes!(blobs::certificate))
-            .routes(routes!(holds::standing))
+            .routes(routes!(holds::references))
             .routes(routes!(holds::hold))
             .routes(routes!(holds::retention, holds::change_retention))
             .routes(routes!(resumable::save_part))

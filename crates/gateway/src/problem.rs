@@ -5,7 +5,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use protocol::{Cause, catalog::Denial};
+use protocol::{Cause, catalog::CatalogError};
 use telemetry::RequestContext;
 
 pub const PROBLEM_JSON: &str = "application/problem+json";
@@ -45,8 +45,8 @@ impl From<client::Error> for Problem {
                 return Problem { status, detail, cause: Some(cause) };
             }
             client::Error::Invalid(_) | client::Error::WrongId { .. } => StatusCode::BAD_REQUEST,
-            client::Error::Denied(Denial::Deleted) => StatusCode::GONE,
-            client::Error::Denied(Denial::NoSuchBlob | Denial::NoSuchUpload) => {
+            client::Error::Denied(CatalogError::Deleted) => StatusCode::GONE,
+            client::Error::Denied(CatalogError::NoSuchBlob | CatalogError::NoSuchUpload) => {
                 StatusCode::NOT_FOUND
             }
             client::Error::Denied(_) => StatusCode::CONFLICT,

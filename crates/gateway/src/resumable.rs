@@ -12,7 +12,7 @@ use axum::{
 };
 use protocol::{
     ContentId, MultipartId,
-    catalog::{AbortMultipart, BeginMultipart, Denial, Multipart, SavedPart},
+    catalog::{AbortMultipart, BeginMultipart, CatalogError, Multipart, SavedPart},
     report::Saved,
 };
 use serde::Deserialize;
@@ -77,7 +77,7 @@ pub async fn parts(
     Path(id): Path<ContentId>,
 ) -> Answer<Vec<SavedPart>> {
     let parts = match gateway.client.parts(upload_of(&writer, id)).await {
-        Err(client::Error::Denied(Denial::NoSuchUpload)) => vec![],
+        Err(client::Error::Denied(CatalogError::NoSuchUpload)) => vec![],
         found => found?.1,
     };
     Ok(Json(parts.iter().map(|part| SavedPart { number: part.number, size: part.size }).collect()))
@@ -107,7 +107,7 @@ pub async fn finish(
     let (_, mut parts) = client.parts(upload).await?;
     parts.retain(|part| part.number <= finish.parts);
     if parts.len() != finish.parts as usize {
-        return Err(client::Error::from(Denial::NoSuchPart).into());
+        return Err(client::Error::from(CatalogError::NoSuchPart).into());
     }
     let staged = client.assemble(upload, &parts, Some(id)).await;
     if let Err(client::Error::WrongId { .. }) = staged {

@@ -1,12 +1,12 @@
 -- One row. Every transaction begins by updating it, which puts them all in one order.
 CREATE TABLE head (
-    tick      BIGINT NOT NULL, -- rises with each transaction that changes something
-    view_tick BIGINT NOT NULL, -- when the fleet or the tokens last changed
-    clock_ms  BIGINT NOT NULL, -- the ledger's own time, which stands still while it is down
-    wall_ms   BIGINT NOT NULL, -- the database's time at the last transaction
-    blobs     BIGINT NOT NULL,
-    bytes     BIGINT NOT NULL,
-    restored  BIGINT NOT NULL  -- 1 once somebody has shown a later tick than this ledger has
+    commit_number BIGINT NOT NULL, -- rises with each transaction that changes something
+    view_commit   BIGINT NOT NULL, -- when the fleet or the tokens last changed
+    clock_ms      BIGINT NOT NULL, -- the ledger's own time, which stands still while it is down
+    wall_ms       BIGINT NOT NULL, -- the database's time at the last transaction
+    blobs         BIGINT NOT NULL,
+    bytes         BIGINT NOT NULL,
+    restored      BIGINT NOT NULL  -- 1 once somebody has shown a later tick than this ledger has
 );
 INSERT INTO head VALUES (0, 0, 0, 0, 0, 0, 0);
 
@@ -23,14 +23,14 @@ CREATE TABLE sessions (
 
 -- Blocks of stripe numbers.
 CREATE TABLE leases (
-    id      BIGINT PRIMARY KEY, -- volume << 32 | block
-    session BIGINT,             -- NULL once closed
-    live    BYTEA  NOT NULL,    -- a roaring bitmap of stripe numbers
-    bytes   BIGINT NOT NULL,    -- what those stripes take on the nodes
-    tick    BIGINT NOT NULL,    -- when this row last changed
-    dropped BIGINT NOT NULL     -- how many stripes have been live and are no more
+    id            BIGINT PRIMARY KEY, -- volume << 32 | block
+    session       BIGINT,             -- NULL once closed
+    live          BYTEA  NOT NULL,    -- a roaring bitmap of stripe numbers
+    bytes         BIGINT NOT NULL,    -- what those stripes take on the nodes
+    commit_number BIGINT NOT NULL,    -- when this row last changed
+    dropped       BIGINT NOT NULL     -- how many stripes have been live and are no more
 );
-CREATE INDEX leases_by_tick ON leases (tick);
+CREATE INDEX leases_by_commit ON leases (commit_number);
 CREATE INDEX open_leases ON leases (session) WHERE session IS NOT NULL;
 
 -- Live stripes. Each has exactly one owner: first its upload, then its blob.

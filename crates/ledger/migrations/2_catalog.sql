@@ -39,9 +39,9 @@ CREATE TABLE parts (
 );
 
 -- The answers to recent edits, for those that are repeated.
-CREATE TABLE receipts (
+CREATE TABLE idempotency_keys (
     id     BYTEA PRIMARY KEY,
     at_ms  BIGINT NOT NULL,
     answer BYTEA  NOT NULL
 );
-CREATE INDEX receipts_by_age ON receipts (at_ms);
+CREATE INDEX idempotency_keys_by_age ON idempotency_keys (at_ms);

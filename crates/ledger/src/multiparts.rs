@@ -4,29 +4,29 @@ use std::time::Duration;
 
 use protocol::{
     MultipartId,
-    catalog::{Denial, Multipart, Part},
+    catalog::{CatalogError, Multipart, Part},
 };
 
 use crate::{
-    Fact, Owner, Result, Txn, decode, encode,
+    Owner, Prefetch, Result, Txn, decode, encode,
     sql::sql,
     walk::{beyond, multipart_path, path},
 };
 
-impl Fact {
-    pub fn multipart(id: MultipartId) -> Fact {
+impl Prefetch {
+    pub fn multipart(id: MultipartId) -> Prefetch {
         let select = "SELECT body, 0 FROM multiparts WHERE id = $1 AND touched_ms >= 0";
-        Fact::keyed("multiparts", sql!(select, id.0))
+        Prefetch::keyed("multiparts", sql!(select, id.0))
     }
 
-    pub fn part(id: MultipartId, number: u32) -> Fact {
+    pub fn part(id: MultipartId, number: u32) -> Prefetch {
         let select = "SELECT body, number FROM parts WHERE multipart = $1 AND number = $2";
-        Fact::keyed("parts", sql!(select, id.0, i64::from(number)))
+        Prefetch::keyed("parts", sql!(select, id.0, i64::from(number)))
     }
 
-    pub fn longest_silent_multipart() -> Fact {
+    pub fn longest_silent_multipart() -> Prefetch {
         let select = "SELECT id, touched_ms FROM multiparts ORDER BY touched_ms LIMIT 1";
-        Fact::broad("multiparts", sql!(select))
+        Prefetch::broad("multiparts", sql!(select))
     }
 }
 
@@ -44,7 +44,7 @@ impl Txn {
     }
 
     pub async fn multipart(&mut self, id: MultipartId) -> Result<Multipart> {
-        Ok(self.value(Fact::multipart(id)).await?.ok_or(Denial::NoSuchUpload)?)
+        Ok(self.value(Prefetch::multipart(id)).await?.ok_or(CatalogError::NoSuchUpload)?)
     }
 
     pub async fn parts(&mut self, id: MultipartId, after: u32, limit: usize) -> Result<Vec<Part>> {
@@ -59,8 +59,8 @@ impl Txn {
 
     /// Adds or replaces a part, whose stripes must be exactly those that `from` owns.
     pub async fn add_part(&mut self, id: MultipartId, part: &Part, from: Owner) -> Result<()> {
-        let fact = Fact::part(id, part.number);
-        if let Some(replaced) = self.value::<Part>(fact.clone()).await? {
+        let prefetch = Prefetch::part(id, part.number);
+        if let Some(replaced) = self.value::<Part>(prefetch.clone()).await? {
             for certified in replaced.stripes {
                 self.drop_stripe(&certified.stripe).await?;
             }
@@ -72,7 +72,7 @@ impl Txn {
             i64::from(part.number),
             encode(part),
         );
-        self.db.write_keys(upsert).forget(&fact);
+        self.db.write_keys(upsert).forget(&prefetch);
         let now = self.ms_ago(Duration::ZERO);
         let touch = sql!("UPDATE multiparts SET touched_ms = $2 WHERE id = $1", id.0, now);
         // The upload exists, and still does.
@@ -91,7 +91,7 @@ impl Txn {
 
     /// Ends the upload that has been silent longest, if that is too long.
     pub async fn expire_a_multipart(&mut self, silence: Duration) -> Result<Option<usize>> {
-        let Some(id) = self.due(Fact::longest_silent_multipart(), silence).await? else {
+        let Some(id) = self.due(Prefetch::longest_silent_multipart(), silence).await? else {
             return Ok(None);
         };
         Ok(Some(self.end_multipart(id).await?))

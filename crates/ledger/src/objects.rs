@@ -1,9 +1,9 @@
 //! Buckets, and the names in them.
 
-use protocol::catalog::{Attributes, Bucket, Denial, Name, Object};
+use protocol::catalog::{Attributes, Bucket, CatalogError, Name, Object};
 
 use crate::{
-    Fact, Result, Txn, decode, encode,
+    Prefetch, Result, Txn, decode, encode,
     sql::sql,
     walk::{beyond, path},
 };
@@ -11,15 +11,18 @@ use crate::{
 /// S3's own limit. They are listed in one answer.
 const MOST_BUCKETS: i64 = 10_000;
 
-impl Fact {
-    pub fn bucket(name: &str) -> Fact {
-        Fact::keyed("buckets", sql!("SELECT body, 0 FROM buckets WHERE name = $1", name.as_bytes()))
+impl Prefetch {
+    pub fn bucket(name: &str) -> Prefetch {
+        Prefetch::keyed(
+            "buckets",
+            sql!("SELECT body, 0 FROM buckets WHERE name = $1", name.as_bytes()),
+        )
     }
 
     /// Two encodings, one after the other, are that of the pair.
-    pub fn object(name: &Name) -> Fact {
+    pub fn object(name: &Name) -> Prefetch {
         let select = "SELECT CAST(body || attributes AS BYTEA), 0 FROM objects WHERE path = $1";
-        Fact::keyed("objects", sql!(select, path(&name.bucket, &name.key)))
+        Prefetch::keyed("objects", sql!(select, path(&name.bucket, &name.key)))
     }
 }
 
@@ -30,19 +33,19 @@ impl Txn {
     }
 
     async fn has_bucket(&mut self, name: &str) -> Result<bool> {
-        Ok(!self.db.fact(Fact::bucket(name)).await?.is_empty())
+        Ok(!self.db.read(Prefetch::bucket(name)).await?.is_empty())
     }
 
     pub async fn require_bucket(&mut self, name: &str) -> Result<()> {
-        self.has_bucket(name).await?.then_some(()).ok_or(Denial::NoSuchBucket.into())
+        self.has_bucket(name).await?.then_some(()).ok_or(CatalogError::NoSuchBucket.into())
     }
 
     pub async fn create_bucket(&mut self, bucket: &Bucket) -> Result<()> {
         if self.db.first(sql!("SELECT count(*) FROM buckets")).await? >= Some((MOST_BUCKETS,)) {
-            return Err(Denial::TooManyBuckets.into());
+            return Err(CatalogError::TooManyBuckets.into());
         }
         if self.has_bucket(&bucket.name).await? {
-            return Err(Denial::BucketExists.into());
+            return Err(CatalogError::BucketExists.into());
         }
         self.changes();
         let name = bucket.name.as_bytes();
@@ -56,7 +59,7 @@ impl Txn {
         let any =
             sql!("SELECT 1 FROM objects WHERE path >= $1 AND path < $2 LIMIT 1", first, beyond);
         if self.db.first::<()>(any).await?.is_some() {
-            return Err(Denial::BucketNotEmpty.into());
+            return Err(CatalogError::BucketNotEmpty.into());
         }
         self.changes();
         self.db.write(sql!("DELETE FROM buckets WHERE name = $1", name.as_bytes()));
@@ -65,7 +68,7 @@ impl Txn {
     }
 
     pub async fn object(&mut self, name: &Name) -> Result<Option<(Object, Attributes)>> {
-        self.value(Fact::object(name)).await
+        self.value(Prefetch::object(name)).await
     }
 
     /// Gives a name to a blob that exists, and takes it from any other.
@@ -84,7 +87,7 @@ impl Txn {
             encode(attributes),
         );
         let row = (encode(&(object, attributes)), 0);
-        self.db.write_keys(insert).amend(&Fact::object(name), |rows| rows.push(row));
+        self.db.write_keys(insert).amend(&Prefetch::object(name), |rows| rows.push(row));
         self.reprieve(object.blob);
         Ok(())
     }
@@ -96,7 +99,7 @@ impl Txn {
                     "DELETE FROM objects WHERE path = $1",
                     path(&name.bucket, &name.key)
                 ))
-                .amend(&Fact::object(name), Vec::clear);
+                .amend(&Prefetch::object(name), Vec::clear);
             self.reconsider(object.blob);
         }
         Ok(())

@@ -3,7 +3,7 @@
 //!
 //! A value is written only as a number or in hexadecimal, so none can be taken for SQL.
 
-use protocol::Refusal;
+use protocol::RpcError;
 
 use crate::{Result, dialect::Dialect};
 
@@ -36,7 +36,7 @@ impl Text {
     /// PostgreSQL would fail on a NUL, and with it everybody's decisions in the same transaction.
     pub fn new(text: &str) -> Result<Text> {
         if text.contains('\0') {
-            return Err(Refusal::invalid("a name can't have a NUL").into());
+            return Err(RpcError::invalid("a name can't have a NUL").into());
         }
         Ok(Text(text.into()))
     }

@@ -5,7 +5,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Fact, Result, Txn, decode, encode, key, sql::sql};
+use crate::{Prefetch, Result, Txn, decode, encode, key, sql::sql};
 
 /// What keeps a stripe live. The encoding sorts a session's uploads together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,17 +23,17 @@ impl From<UploadId> for Owner {
     }
 }
 
-impl Fact {
-    pub fn stripes_of(owner: Owner) -> Fact {
+impl Prefetch {
+    pub fn stripes_of(owner: Owner) -> Prefetch {
         let select = "SELECT certified, id FROM stripes WHERE owner = $1";
-        Fact::keyed("stripes", sql!(select, encode(&owner)))
+        Prefetch::keyed("stripes", sql!(select, encode(&owner)))
     }
 
-    pub fn uploads_of(session: Session) -> Fact {
+    pub fn uploads_of(session: Session) -> Prefetch {
         let first = encode(&Owner::Upload(UploadId { session, serial: 0 }));
         let beyond = [&first[..first.len() - 1], &[0xff; 10]].concat();
         let select = "SELECT DISTINCT owner, 0 FROM stripes WHERE owner >= $1 AND owner < $2";
-        Fact::broad("stripes", sql!(select, first, beyond))
+        Prefetch::broad("stripes", sql!(select, first, beyond))
     }
 }
 
@@ -52,7 +52,7 @@ impl Txn {
                 encode(&owner),
                 &row[..]
             ))
-            .amend(&Fact::stripes_of(owner), |rows| rows.push((row, key)));
+            .amend(&Prefetch::stripes_of(owner), |rows| rows.push((row, key)));
         self.change_lease(Lease::of(id), |row| {
             row.live.insert(id.number);
             row.bytes += bytes;
@@ -77,7 +77,12 @@ impl Txn {
     }
 
     pub async fn stripes_of(&mut self, owner: Owner) -> Result<Vec<CertifiedStripe>> {
-        self.db.fact(Fact::stripes_of(owner)).await?.iter().map(|(row, _)| decode(row)).collect()
+        self.db
+            .read(Prefetch::stripes_of(owner))
+            .await?
+            .iter()
+            .map(|(row, _)| decode(row))
+            .collect()
     }
 
     /// Says how many they were.
@@ -86,7 +91,7 @@ impl Txn {
         self.fetch_leases(owned.iter().map(|s| Lease::of(s.stripe.id)).collect()).await?;
         self.db
             .write_keys(sql!("DELETE FROM stripes WHERE owner = $1", encode(&owner)))
-            .amend(&Fact::stripes_of(owner), Vec::clear);
+            .amend(&Prefetch::stripes_of(owner), Vec::clear);
         for certified in &owned {
             self.strike_from_lease(&certified.stripe).await?;
         }
@@ -97,9 +102,9 @@ impl Txn {
         self.changes();
         let update =
             sql!("UPDATE stripes SET owner = $2 WHERE owner = $1", encode(&from), encode(&to));
-        let (mut known, to) = (self.db.write_keys(update), Fact::stripes_of(to));
+        let (mut known, to) = (self.db.write_keys(update), Prefetch::stripes_of(to));
         let mut moved = None;
-        known.amend(&Fact::stripes_of(from), |rows| moved = Some(std::mem::take(rows)));
+        known.amend(&Prefetch::stripes_of(from), |rows| moved = Some(std::mem::take(rows)));
         match moved {
             Some(moved) => known.amend(&to, |rows| rows.extend(moved)),
             None => known.forget(&to),
@@ -109,7 +114,7 @@ impl Txn {
     /// The session's uploads that own any stripe.
     pub async fn uploads_of(&mut self, session: Session) -> Result<Vec<UploadId>> {
         let mut uploads = vec![];
-        for (owner, _) in self.db.fact(Fact::uploads_of(session)).await? {
+        for (owner, _) in self.db.read(Prefetch::uploads_of(session)).await? {
             if let Owner::Upload(upload) = decode(owner)? {
                 uploads.push(upload);
             }

@@ -3,9 +3,11 @@
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
-use ledger::{Error, Fact, Ledger, Owner, Result, Text, Txn, on_both_databases, testing::Scratch};
+use ledger::{
+    Error, Ledger, Owner, Prefetch, Result, Text, Txn, on_both_databases, testing::Scratch,
+};
 use protocol::{
-    Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, MultipartId, Receipt, Sealed,
+    Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, IdempotencyKey, MultipartId, Sealed,
     Session, StripeId, SubtreeHasher, UploadId, Volume,
     catalog::{Attributes, Bucket, Multipart, Name, Object, Part},
     fleet::{Fleet, Settings},
@@ -36,21 +38,22 @@ fn name(n: u8) -> Name {
     Name { bucket: "b".into(), key: n.to_string() }
 }
 
-fn every_fact() -> Vec<Fact> {
+fn every_prefetch() -> Vec<Prefetch> {
     let about = |n| {
         let (id, multipart) = (ContentId([n; 32]), MultipartId([n; 16]));
         let owners = [upload(n), Owner::Blob(id), Owner::Multipart(multipart)];
         let others = [
-            Fact::blob(id),
-            Fact::object(&name(n)),
-            Fact::answer_to(Receipt([n; 16])),
-            Fact::multipart(multipart),
-            Fact::part(multipart, 1),
-            Fact::last_lease(Volume(n.into())),
+            Prefetch::blob(id),
+            Prefetch::object(&name(n)),
+            Prefetch::answer_to(IdempotencyKey([n; 16])),
+            Prefetch::multipart(multipart),
+            Prefetch::part(multipart, 1),
+            Prefetch::last_lease(Volume(n.into())),
         ];
-        owners.map(Fact::stripes_of).into_iter().chain(others)
+        owners.map(Prefetch::stripes_of).into_iter().chain(others)
     };
-    let others = [Fact::bucket("b"), Fact::uploads_of(SESSION), Fact::longest_in_grace()];
+    let others =
+        [Prefetch::bucket("b"), Prefetch::uploads_of(SESSION), Prefetch::longest_in_grace()];
     (0..FEW).flat_map(about).chain(others).collect()
 }
 
@@ -61,7 +64,8 @@ async fn stripes_of(txn: &mut Txn, owner: Owner) -> Result<Vec<CertifiedStripe>>
 }
 
 async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String> {
-    let (id, multipart, receipt) = (ContentId([a; 32]), MultipartId([a; 16]), Receipt([a; 16]));
+    let (id, multipart, idempotency_key) =
+        (ContentId([a; 32]), MultipartId([a; 16]), IdempotencyKey([a; 16]));
     match kind {
         0..=2 => {
             let lease = txn.grant_lease(SESSION, Volume(b.into())).await?;
@@ -90,7 +94,9 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             txn.put_object(&name(b), &object, &Attributes::default()).await?
         }
         9 => txn.delete_object(&name(b)).await?,
-        10 if txn.answer_to::<u32>(receipt).await?.is_none() => txn.note_answer(receipt, &serial),
+        10 if txn.answer_to::<u32>(idempotency_key).await?.is_none() => {
+            txn.note_answer(idempotency_key, &serial)
+        }
         11 => txn.begin_multipart(&Multipart {
             id: multipart,
             name: Some(name(a)),
@@ -120,7 +126,11 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
     let mut uploads: Vec<_> = txn.uploads_of(SESSION).await?.iter().map(|u| u.serial).collect();
     uploads.sort_unstable();
     let seen = (
-        (txn.blob(id).await?, txn.object(&name(b)).await?, txn.answer_to::<u32>(receipt).await?),
+        (
+            txn.blob(id).await?,
+            txn.object(&name(b)).await?,
+            txn.answer_to::<u32>(idempotency_key).await?,
+        ),
         (stripes_of(txn, upload(b)).await?, stripes_of(txn, Owner::Multipart(multipart)).await?),
         (txn.multipart(multipart).await.is_ok(), txn.require_bucket("b").await.is_ok(), uploads),
     );
@@ -128,7 +138,12 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
 }
 
 /// Takes the steps in transactions of so many, on an empty ledger.
-async fn answers(db: &Scratch, steps: &[Step], at_once: usize, facts: Vec<Fact>) -> Vec<String> {
+async fn answers(
+    db: &Scratch,
+    steps: &[Step],
+    at_once: usize,
+    prefetches: Vec<Prefetch>,
+) -> Vec<String> {
     let settings = Settings {
         repair_rate: 1,
         dead_after: Duration::MAX,
@@ -139,12 +154,12 @@ async fn answers(db: &Scratch, steps: &[Step], at_once: usize, facts: Vec<Fact>)
     let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
     let mut all = vec![];
     for group in steps.chunks(at_once).map(<[_]>::to_vec) {
-        let answers = ledger.transact(facts.clone(), |txn| {
+        let answers = ledger.transact(prefetches.clone(), |txn| {
             async move {
                 let mut answers = vec![];
                 for step in group {
                     answers.push(match take(txn, step).await {
-                        Err(Error::Denied(denial)) => denial.to_string(),
+                        Err(Error::Denied(catalog_error)) => catalog_error.to_string(),
                         other => other?,
                     });
                 }
@@ -164,7 +179,7 @@ async fn steps_give_the_same_answers_together_as_apart(db: &Scratch) {
     let steps: Vec<_> = (0..600).map(step).collect();
     let other = if let Scratch::Sqlite(_) = db { Scratch::postgres() } else { Scratch::sqlite() };
 
-    let together = answers(db, &steps, 30, every_fact()).await;
+    let together = answers(db, &steps, 30, every_prefetch()).await;
     let apart = answers(&other, &steps, 1, vec![]).await;
     for ((step, together), apart) in steps.iter().zip(together).zip(apart) {
         assert_eq!(together, apart, "{step:?}");

@@ -8,9 +8,9 @@ use ledger::{
     testing::{Postgres, Scratch},
 };
 use protocol::{
-    Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, History, Receipt, Refusal, Sealed,
-    StripeId, StripeSet, Tick, Volume,
-    catalog::Denial,
+    Blob, CertifiedStripe, ClusterId, Code, CommitNumber, ContentId, Epoch, History,
+    IdempotencyKey, RpcError, Sealed, StripeId, StripeSet, Volume,
+    catalog::CatalogError,
     fleet::{Fleet, Settings},
 };
 use sqlx::{Connection, PgConnection, query_scalar};
@@ -25,7 +25,7 @@ on_both_databases!(
     no_text_is_taken_for_sql,
     a_lookup_passes_bulk_reads_that_are_stuck,
     the_clock_stands_still_while_the_ledger_is_down,
-    a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either,
+    a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either,
 );
 
 async fn try_open(url: &str) -> Result<Ledger, Error> {
@@ -62,22 +62,22 @@ async fn count(ledger: &Ledger, then: Result<(), Error>) -> Result<u32, Error> {
 
 async fn coordinators_that_start_together_found_one_cluster(db: &Scratch) {
     let ledgers = join_all((0..4).map(|_| open(db))).await;
-    let cluster = open(db).await.mirror().view().fleet.cluster;
-    assert!(ledgers.iter().all(|ledger| ledger.mirror().view().fleet.cluster == cluster));
+    let cluster = open(db).await.cache().view().fleet.cluster;
+    assert!(ledgers.iter().all(|ledger| ledger.cache().view().fleet.cluster == cluster));
 }
 
 async fn the_format_of_0_1_is_refused(db: &Scratch) {
     drop(open(db).await);
     db.execute("DELETE FROM migrations WHERE version > 3");
-    let refusal = try_open(&db.url()).await.err().unwrap();
-    assert!(matches!(&refusal, Error::Unusable(why) if why.contains("0.1")), "{refusal}");
+    let error = try_open(&db.url()).await.err().unwrap();
+    assert!(matches!(&error, Error::Unusable(why) if why.contains("0.1")), "{error}");
 }
 
 async fn a_newer_format_is_refused(db: &Scratch) {
     drop(open(db).await);
     db.execute("INSERT INTO migrations SELECT max(version) + 1 FROM migrations");
-    let refusal = try_open(&db.url()).await.err().unwrap();
-    assert!(matches!(&refusal, Error::Unusable(why) if why.contains("upgrade")), "{refusal}");
+    let error = try_open(&db.url()).await.err().unwrap();
+    assert!(matches!(&error, Error::Unusable(why) if why.contains("upgrade")), "{error}");
 }
 
 async fn transactions_run_one_at_a_time(db: &Scratch) {
@@ -86,9 +86,9 @@ async fn transactions_run_one_at_a_time(db: &Scratch) {
         let mut counts = vec![];
         for _ in 0..10 {
             // A refusal doesn't disturb the decisions that share its transaction.
-            let refused = ledger.decide(|_| Err::<(), _>(Refusal::invalid("no")));
+            let refused = ledger.decide(|_| Err::<(), _>(RpcError::invalid("no")));
             let (a, no, b) = tokio::join!(count(ledger, Ok(())), refused, count(ledger, Ok(())));
-            assert!(matches!(no, Err(Error::Refused(Refusal::Invalid(_)))));
+            assert!(matches!(no, Err(Error::Refused(RpcError::Invalid(_)))));
             counts.extend([a.unwrap(), b.unwrap()]);
         }
         counts
@@ -108,9 +108,11 @@ async fn a_failed_transaction_leaves_nothing(db: &Scratch) {
 
 async fn a_write_that_fails_at_the_commit_leaves_nothing(db: &Scratch) {
     let ledger = open(db).await;
-    let [first, twice] = [Receipt([1; 16]), Receipt([2; 16])];
+    let [first, twice] = [IdempotencyKey([1; 16]), IdempotencyKey([2; 16])];
     let note = ledger.transact(vec![], move |txn| {
-        [first, twice, twice].into_iter().for_each(|receipt| txn.note_answer(receipt, &7u8));
+        [first, twice, twice]
+            .into_iter()
+            .for_each(|idempotency_key| txn.note_answer(idempotency_key, &7u8));
         async { Ok(()) }.boxed()
     });
     assert!(note.await.is_err());
@@ -121,12 +123,12 @@ async fn a_write_that_fails_at_the_commit_leaves_nothing(db: &Scratch) {
 async fn no_text_is_taken_for_sql(db: &Scratch) {
     const HOLDER: &str = r"'); DELETE FROM head; -- $1 \' BYTEA instr( é";
     let (ledger, id) = (open(db).await, ContentId([1; 32]));
-    let standing = ledger.transact(vec![], move |txn| {
+    let references = ledger.transact(vec![], move |txn| {
         txn.add_blob(&Blob { id, size: 0, stripes: vec![] }, Owner::Nobody);
         txn.add_hold(id, Text::new(HOLDER).unwrap());
-        txn.standing(id).boxed()
+        txn.references(id).boxed()
     });
-    assert_eq!(standing.await.unwrap().holds, [HOLDER]);
+    assert_eq!(references.await.unwrap().holds, [HOLDER]);
 }
 
 async fn a_lookup_passes_bulk_reads_that_are_stuck(db: &Scratch) {
@@ -154,7 +156,7 @@ async fn a_lookup_passes_bulk_reads_that_are_stuck(db: &Scratch) {
 
 async fn the_clock_stands_still_while_the_ledger_is_down(db: &Scratch) {
     let ledger = open(db).await;
-    let before = ledger.mirror().now();
+    let before = ledger.cache().now();
     db.execute("UPDATE head SET wall_ms = wall_ms - 3600000");
     let after = ledger.decide(|txn| Ok(txn.now())).await.unwrap();
     assert_eq!(after - before, Duration::from_secs(1));
@@ -175,17 +177,18 @@ async fn on_a_new_instance_that_is_behind_the_clock_neither_stands_nor_jumps() {
     assert!(Duration::ZERO < gained && gained <= passed, "{gained:?} in {passed:?}");
 }
 
-async fn a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &Scratch) {
+async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &Scratch) {
     let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 5 });
     let shared = CertifiedStripe { stripe, epoch: Epoch(1), shards: Default::default() };
     let blob = |id| Blob { id: ContentId([id; 32]), size: 1, stripes: vec![shared.clone()] };
-    let rebuild = async |ids: &[u8]| {
+    let recover = async |ids: &[u8]| {
         let remains = Remains::open(&db.url()).await.unwrap();
-        let (mut fleet, tick) = (remains.fleet.clone().unwrap(), Tick(remains.tick.0 + 9));
-        fleet.history = History::rebuilt(tick, 0);
+        let (mut fleet, commit_number) =
+            (remains.fleet.clone().unwrap(), CommitNumber(remains.commit_number.0 + 9));
+        fleet.history = History::recovered(commit_number, 0);
         let (blobs, ownerless) = (ids.iter().copied().map(blob).collect(), vec![shared.clone()]);
         let archive =
-            Archive { fleet, tick, blobs, ownerless, abandoned: [].into(), last_block: 9 };
+            Archive { fleet, commit_number, blobs, ownerless, abandoned: [].into(), last_block: 9 };
         remains.replace(archive).await.unwrap();
         open(db).await
     };
@@ -202,15 +205,15 @@ async fn a_rebuild_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &S
             .is_some()
     };
     drop(open(db).await);
-    let old = rebuild(&[1, 2, 3]).await;
+    let old = recover(&[1, 2, 3]).await;
     drop_holds(&old, 1).await;
     drop_holds(&old, 3).await;
 
-    let new = rebuild(&[1, 2]).await;
+    let new = recover(&[1, 2]).await;
     assert!(matches!(count(&old, Ok(())).await, Err(Error::Unusable(_))), "its mirror is stale");
     assert!(!delete(&new).await, "somebody may have wanted the first since the backup");
     let third = new.transact(vec![], |txn| txn.size_of(ContentId([3; 32])).boxed()).await;
-    assert_eq!(third.unwrap_err().to_string(), Error::from(Denial::Deleted).to_string());
+    assert_eq!(third.unwrap_err().to_string(), Error::from(CatalogError::Deleted).to_string());
 
     drop_holds(&new, 2).await;
     assert!(delete(&new).await);
@@ -223,11 +226,11 @@ async fn a_promoted_standby_is_followed_and_a_deposed_primary_is_not() {
     drop(try_open(&old.url()).await.unwrap());
     let new = old.standby();
     let ledger = try_open(&Postgres::url_of(&[old.folder(), new.folder()])).await.unwrap();
-    let tick_of = async |server: &Postgres| -> Option<i64> {
+    let commit_number_of = async |server: &Postgres| -> Option<i64> {
         let mut db = PgConnection::connect(&server.url()).await.unwrap();
-        query_scalar("SELECT tick FROM head").fetch_one(&mut db).await.ok()
+        query_scalar("SELECT commit_number FROM head").fetch_one(&mut db).await.ok()
     };
-    while tick_of(&new).await != tick_of(&old).await {}
+    while commit_number_of(&new).await != commit_number_of(&old).await {}
     new.promote();
 
     let stalled = ledger.transact(vec![], |_| std::future::pending::<Result<(), _>>().boxed());
@@ -237,6 +240,9 @@ async fn a_promoted_standby_is_followed_and_a_deposed_primary_is_not() {
     let slow = ledger.transact(vec![], |txn| {
         tokio::time::sleep(Duration::from_secs(1)).map(|()| Ok(txn.changes())).boxed()
     });
-    let tick = Some(slow.await.unwrap().0 as i64);
-    assert!(tick_of(&new).await == tick && tick_of(&old).await < tick);
+    let commit_number = Some(slow.await.unwrap().0 as i64);
+    assert!(
+        commit_number_of(&new).await == commit_number
+            && commit_number_of(&old).await < commit_number
+    );
 }

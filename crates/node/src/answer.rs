@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use postcard::experimental::serialized_size;
-use protocol::{Call, Many, Refusal, Shard, ShardSet};
+use protocol::{Call, Many, RpcError, Shard, ShardSet};
 
 /// In one [`Many`]. A rebuilder has only a few under way for each of its volumes.
 const MOST_CALLS: usize = 2048;
 
-pub type Answer<T> = Result<(T, Vec<Bytes>), Refusal>;
+pub type Answer<T> = Result<(T, Vec<Bytes>), RpcError>;
 pub type AnswerMany<C> = Answer<<Many<C> as Call>::Reply>;
 
 pub async fn each<C: Call, F: Future<Output = Answer<C::Reply>>>(
@@ -15,7 +15,7 @@ pub async fn each<C: Call, F: Future<Output = Answer<C::Reply>>>(
     answer: impl Fn(C) -> F,
 ) -> AnswerMany<C> {
     if calls.len() > MOST_CALLS {
-        return Err(Refusal::invalid("that is too many calls in one"));
+        return Err(RpcError::invalid("that is too many calls in one"));
     }
     let (mut answers, mut bodies) = (vec![], vec![]);
     let (mut head_bytes, mut body_bytes) = (0, 0);
@@ -36,17 +36,17 @@ pub async fn each<C: Call, F: Future<Output = Answer<C::Reply>>>(
 }
 
 /// Each mention of a shard costs memory, so a list that repeats one could cost any amount.
-pub fn distinct(shards: &[Shard]) -> Result<(), Refusal> {
+pub fn distinct(shards: &[Shard]) -> Result<(), RpcError> {
     match shards.iter().copied().collect::<ShardSet>().len() == shards.len() {
         true => Ok(()),
-        false => Err(Refusal::invalid("a shard is named twice")),
+        false => Err(RpcError::invalid("a shard is named twice")),
     }
 }
 
-pub fn fits_a_reply(bytes: usize) -> Result<(), Refusal> {
+pub fn fits_a_reply(bytes: usize) -> Result<(), RpcError> {
     if bytes <= wire::MAX_BODY { Ok(()) } else { Err(too_much()) }
 }
 
-fn too_much() -> Refusal {
-    Refusal::invalid("that is too much to ask for in one call")
+fn too_much() -> RpcError {
+    RpcError::invalid("that is too much to ask for in one call")
 }

@@ -3,27 +3,32 @@
 use std::sync::Arc;
 
 use protocol::{
-    Axis, Refusal, Stripe, check_stripe_count,
+    Axis, RpcError, Stripe, check_stripe_count,
     to_node::{Identify, Inventory, TakeInventory},
 };
 
 use crate::{Node, background};
 
 impl Node {
-    pub(crate) async fn inventory(self: Arc<Self>, _: TakeInventory) -> Result<Inventory, Refusal> {
+    pub(crate) async fn inventory(
+        self: Arc<Self>,
+        _: TakeInventory,
+    ) -> Result<Inventory, RpcError> {
         // Only until it joins does a node neither store nor delete anything.
         if self.joined().is_ok() {
-            return Err(Refusal::invalid("it follows a ledger; restart it with no coordinator up"));
+            return Err(RpcError::invalid(
+                "it follows a ledger; restart it with no coordinator up",
+            ));
         }
         let held = |slice| (slice, Axis::BOTH.map(|axis| self.store.held(slice, axis)));
         Ok(Inventory {
             profile: self.profile.clone(),
-            witness: self.store.witness(),
+            high_water_mark: self.store.high_water_mark(),
             slices: self.store.slices().into_iter().map(held).collect(),
         })
     }
 
-    pub(crate) async fn identify(self: Arc<Self>, call: Identify) -> Result<Vec<Stripe>, Refusal> {
+    pub(crate) async fn identify(self: Arc<Self>, call: Identify) -> Result<Vec<Stripe>, RpcError> {
         let Identify(slice, numbers) = call;
         check_stripe_count(numbers.len())?;
         let describe = move |number| self.store.describe(slice, number);

@@ -50,11 +50,11 @@ impl Node {
         telemetry::register(registry, &self.network, move |sink| this.measure(sink));
     }
 
-    /// `owed` is the slivers that each unready slice lacks.
+    /// `missing` is the slivers that each unready slice lacks.
     pub(crate) fn vitals(
         &self,
         readiness: &Readiness,
-        owed: Vec<u64>,
+        missing: Vec<u64>,
         forgotten_stripes: u64,
     ) -> Vitals {
         let epoch = readiness.epoch;
@@ -68,7 +68,7 @@ impl Node {
             stored_bytes: stats.stored_bytes,
             space: self.gc.space(),
             forgotten_stripes,
-            owed: readiness.unready.iter().copied().zip(owed).collect(),
+            missing: readiness.unready.iter().copied().zip(missing).collect(),
             lost: self.healing.findings.some_lost(),
             epoch,
             copied_bytes: healed[0] - before.1[0],
@@ -78,8 +78,9 @@ impl Node {
 
     fn measure(&self, sink: &mut Sink) {
         let stats = self.store.stats();
-        let (_, owed) = self.readiness(&self.standing.lock());
-        let (owed, unscrubbed) = (owed.iter().sum::<u64>(), self.counts.scrubbed.lock().elapsed());
+        let (_, missing) = self.readiness(&self.state.lock());
+        let (missing, unscrubbed) =
+            (missing.iter().sum::<u64>(), self.counts.scrubbed.lock().elapsed());
         sink.by_purpose("disk_read_bytes", "Read from files, cached or not", |p| {
             stats.read_bytes(p)
         });
@@ -95,7 +96,7 @@ impl Node {
                 u8::from(space.is_low()).into(),
             );
         }
-        sink.gauge("owed_slivers", "Slivers to fetch before it is ready", owed as f64);
+        sink.gauge("missing_slivers", "Slivers to fetch before it is ready", missing as f64);
         let disk = self.disk.condition();
         let failing = disk.reads_fail || disk.writes_fail;
         sink.gauge(

@@ -4,7 +4,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream};
-use protocol::{Refusal, to_node::Scrub};
+use protocol::{RpcError, to_node::Scrub};
 use tokio::time::{sleep, timeout};
 
 use crate::{Node, background, watchdog::hung};
@@ -15,8 +15,8 @@ const SHARE: u32 = 20;
 
 /// Before a pass, so that a nearly empty node doesn't read itself without end. The rest is short
 /// while the disk is in doubt, after a start or any rot, and doubles with each clean pass.
-const LEAST_REST: Duration = Duration::from_secs(60);
-const MOST_REST: Duration = Duration::from_secs(24 * 3600);
+const MIN_PAUSE: Duration = Duration::from_secs(60);
+const MAX_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
 /// Long enough that a disk spends more of its time reading than seeking.
 const LONGEST_READ: usize = 2 << 20;
@@ -27,10 +27,10 @@ const HUNG_AFTER: Duration = Duration::from_secs(30);
 
 impl Node {
     pub(crate) async fn scrub(&self) {
-        let mut rest = LEAST_REST;
+        let mut pause = MIN_PAUSE;
         loop {
             let rotten = self.store.stats().rotten;
-            sleep(rest).await;
+            sleep(pause).await;
             // At most a second's share, since a repair may have to wait behind it.
             let a_second = (self.reading.rate() / u64::from(SHARE)) as usize;
             let mut pass = pin!(self.pass(a_second.min(LONGEST_READ)));
@@ -41,12 +41,12 @@ impl Node {
             }
             self.counts.scrubbed();
             let clean = self.store.stats().rotten == rotten;
-            rest = if clean { MOST_REST.min(2 * rest) } else { LEAST_REST };
+            pause = if clean { MAX_PAUSE.min(2 * pause) } else { MIN_PAUSE };
         }
     }
 
     /// A whole pass at full speed, for `fsck`.
-    pub(crate) async fn scrub_now(self: Arc<Self>, _: Scrub) -> Result<(), Refusal> {
+    pub(crate) async fn scrub_now(self: Arc<Self>, _: Scrub) -> Result<(), RpcError> {
         self.joined()?;
         let _alone = self.scrubbing.lock().await;
         let mut pass = pin!(self.pass(LONGEST_READ));

@@ -62,11 +62,11 @@ impl Throttle {
     pub async fn take_saved(&self, bytes: usize, saved: Duration) {
         let mut spent_until = self.spent_until.lock().await;
         *spent_until = (*spent_until).max(Instant::now() - saved.max(BURST));
-        let mut owed = bytes as f64;
-        while owed >= 1.0 {
+        let mut remaining = bytes as f64;
+        while remaining >= 1.0 {
             let rate = self.rate() as f64;
-            let step = owed.min(rate * STEP.as_secs_f64());
-            owed -= step;
+            let step = remaining.min(rate * STEP.as_secs_f64());
+            remaining -= step;
             *spent_until += Duration::from_secs_f64(step / rate);
             if let Some(wait) = spent_until.checked_duration_since(Instant::now()) {
                 sleep(wait).await;

@@ -13,7 +13,7 @@ use protocol::{
     fleet::Fault,
     report::{Fsck, NodeState, Status},
     to_coordinator::{GetStatus, PlanEpoch, Retire},
-    to_node::{Fetch, Salvage},
+    to_node::{Fetch, FetchForDecode},
 };
 use rig::{ADVANCE, SECRET, await_retirement, await_status, place_node, start_coordinator};
 use store::{Cache, Disk, File, OsDisk};
@@ -231,7 +231,7 @@ async fn old_copies_stay_while_their_ready_successors_hang_on_reads() {
         gates.push(cluster.add(name, Io::Read).await);
     }
     let last_is_late = cluster.add("h", Io::Sync).await.write_owned().await;
-    client.order(Retire { names: leavers.map(String::from).into(), undo: false }).await.unwrap();
+    client.command(Retire { names: leavers.map(String::from).into(), undo: false }).await.unwrap();
     client.call(&ADVANCE).await.unwrap();
     await_status(client, |status| status.nodes[4..7].iter().all(|n| n.unready_slices == 0)).await;
 
@@ -268,7 +268,7 @@ async fn a_successor_counts_against_f_for_what_nobody_offers_though_its_keeper_h
     save(&cluster.client, vec![8; 100_000]).await;
 
     let _repair_is_slow = cluster.add("successor", Io::Sync).await.write_owned().await;
-    cluster.client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    cluster.client.command(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     cluster.client.call(&ADVANCE).await.unwrap();
     let status = await_status(&cluster.client, |status| status.nodes[4].behind).await;
     assert_eq!(status.margin_shards, 0);
@@ -279,7 +279,7 @@ async fn a_successor_counts_against_f_for_what_nobody_offers_though_its_keeper_h
 async fn a_node_that_is_too_busy_for_repairs_still_says_what_it_has() {
     with_a_sick_leaver(Io::Read, slow_down, async |client| {
         let (leaver, fetch) = reads_of(client, LEAVER, 9).await;
-        assert!(leaver.call(&Salvage(fetch)).await.is_err(), "the call was to be overdue");
+        assert!(leaver.call(&FetchForDecode(fetch)).await.is_err(), "the call was to be overdue");
         assert_eq!(readable_shards(client).await, 4);
     })
     .await;
@@ -341,7 +341,7 @@ async fn a_change_that_has_moved_nothing_by_its_bound_says_that_it_is_late_and_t
     }
     cluster.save_blob().await;
     let hung = cluster.add("successor", Io::Sync).await.write_owned().await;
-    client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    client.command(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     client.call(&ADVANCE).await.unwrap();
     let says = |status: &Status, words| status.warnings.iter().any(|it| it.contains(words));
 
@@ -483,7 +483,7 @@ async fn await_margin(client: &Client, nodes_can_fail: usize) {
 }
 
 async fn hand_over(client: &Arc<Client>) {
-    client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    client.command(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     client.call(&ADVANCE).await.unwrap();
     await_retirement(client, 1).await;
 }

@@ -13,7 +13,7 @@ use client::Client;
 use node::Node;
 use protocol::{
     ContentId,
-    catalog::{Keep, Keeper},
+    catalog::{CommitBlob, Reference},
     to_coordinator::Retire,
 };
 use rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
@@ -27,14 +27,14 @@ use wire::Network;
 
 /// A backup from just before the hold would wait for the new committee, not for those who left.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_gateway_that_has_missed_a_switch_does_not_make_do_with_the_old_witnesses() {
+async fn a_gateway_that_has_missed_a_switch_does_not_make_do_with_the_old_mark_replicas() {
     let cluster = Cluster::about_to_be_replaced().await;
     cluster.gateway.call(&ADVANCE).await.unwrap();
     await_retirement(&cluster.gateway, cluster.leavers.len()).await;
 
     let frozen = freeze(&cluster.successors).await;
-    let refusal = cluster.hold_again().await.expect_err("only retired nodes answer");
-    assert!(refusal.to_string().contains("can witness"), "{refusal}");
+    let rpc_error = cluster.hold_again().await.expect_err("only retired nodes answer");
+    assert!(rpc_error.to_string().contains("can witness"), "{rpc_error}");
 
     drop(frozen);
     cluster.gateway.refresh_view().await.unwrap();
@@ -47,7 +47,7 @@ async fn retired_nodes_can_be_unplugged_before_a_gateway_has_heard_that_they_are
     let cluster = Cluster::about_to_be_replaced().await;
     let unaware = freeze(&cluster.leavers).await;
     cluster.gateway.call(&ADVANCE).await.unwrap();
-    assert_eq!(cluster.gateway.refresh_view().await.unwrap().fleet.witnesses().len(), 2);
+    assert_eq!(cluster.gateway.refresh_view().await.unwrap().fleet.mark_replicas().len(), 2);
     drop(unaware);
     await_retirement(&cluster.gateway, cluster.leavers.len()).await;
 
@@ -95,14 +95,18 @@ impl Cluster {
             () = uploader.run() => unreachable!(),
         };
         let successors = start("successor").await;
-        gateway.order(Retire { names: names("leaver"), undo: false }).await.unwrap();
+        gateway.command(Retire { names: names("leaver"), undo: false }).await.unwrap();
         gateway.refresh_view().await.unwrap();
         Cluster { gateway, blob, leavers, successors, _running: stop.drop_guard(), _dir: dir }
     }
 
     async fn hold_again(&self) -> client::Result<()> {
-        let keep = Keep { id: self.blob, source: None, keeper: Keeper::Hold("another".into()) };
-        self.gateway.keep(keep).await.map(drop)
+        let commit_blob = CommitBlob {
+            id: self.blob,
+            source: None,
+            reference: Reference::Hold("another".into()),
+        };
+        self.gateway.commit_blob(commit_blob).await.map(drop)
     }
 }
 

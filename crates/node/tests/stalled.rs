@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use client::Client;
 use node::Node;
 use protocol::{
-    Call, Refusal,
+    Call, RpcError,
     fleet::Fault,
     to_coordinator::{GetStatus, Heartbeat, Join, PlanEpoch, Retire},
 };
@@ -21,7 +21,7 @@ fn network() -> Network {
     Network::new(&SECRET.into())
 }
 
-async fn pass_on<C: Call>(coordinator: Arc<Peer>, call: C) -> Result<C::Reply, Refusal> {
+async fn pass_on<C: Call>(coordinator: Arc<Peer>, call: C) -> Result<C::Reply, RpcError> {
     Ok(coordinator.call(&call).await?)
 }
 
@@ -58,7 +58,7 @@ async fn a_successor_whose_repairs_get_nowhere_for_two_minutes_is_replaced() {
     upload.stage(None).await.unwrap().hold("editor".into()).await.unwrap();
 
     add("successor", vec![heartbeats_only(&direct[0]).await]).await;
-    client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    client.command(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     client.call(&ADVANCE).await.unwrap();
     add("spare", direct.clone()).await;
     sleep(Duration::from_secs(100)).await;

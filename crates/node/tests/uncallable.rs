@@ -101,7 +101,7 @@ async fn a_newcomer_that_cannot_be_called_is_given_nothing_until_it_can() {
 async fn the_predecessor_of_a_node_that_has_just_become_uncallable_is_not_released() {
     let cluster = Cluster::start().await;
     let (client, open) = (&cluster.client, cluster.add("successor", true).await);
-    client.order(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    client.command(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     open.send_replace(false);
     client.call(&ADVANCE).await.unwrap();
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Refusal;
+use crate::RpcError;
 
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -53,26 +53,26 @@ impl Access {
         self.tokens.values()
     }
 
-    pub fn grant(&mut self, token: TokenHash, grant: Grant) -> Result<(), Refusal> {
+    pub fn grant(&mut self, token: TokenHash, grant: Grant) -> Result<(), RpcError> {
         // Revoking puts the name in a URL's path, and every upload puts it in a row of the ledger.
         let name = &grant.name;
         if name.len() > 200 || name.chars().all(|c| c == '.') || name.contains(char::is_control) {
-            return Err(Refusal::invalid("a token's name must be a short line of text"));
+            return Err(RpcError::invalid("a token's name must be a short line of text"));
         }
         if self.revoked.contains(&token) {
-            return Err(Refusal::invalid("that token has been revoked"));
+            return Err(RpcError::invalid("that token has been revoked"));
         }
         if self.tokens.iter().any(|(hash, other)| other.name == grant.name && *hash != token) {
             let why = format!("a token is already called {}; revoke it first", grant.name);
-            return Err(Refusal::Invalid(why));
+            return Err(RpcError::Invalid(why));
         }
         self.tokens.insert(token, grant);
         Ok(())
     }
 
-    pub fn revoke(&mut self, name: &str) -> Result<(), Refusal> {
+    pub fn revoke(&mut self, name: &str) -> Result<(), RpcError> {
         let revoked = self.tokens.extract_if(.., |_, grant| grant.name == name).next();
-        let unknown = || Refusal::Invalid(format!("no token is called {name}"));
+        let unknown = || RpcError::Invalid(format!("no token is called {name}"));
         self.revoked.insert(revoked.ok_or_else(unknown)?.0);
         Ok(())
     }
@@ -82,7 +82,7 @@ impl Access {
 mod tests {
     use super::*;
 
-    fn grant(access: &mut Access, name: &str) -> Result<(), Refusal> {
+    fn grant(access: &mut Access, name: &str) -> Result<(), RpcError> {
         access.grant(TokenHash::of("token"), Grant { name: name.into(), role: Role::Admin })
     }
 

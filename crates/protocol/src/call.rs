@@ -18,7 +18,7 @@ pub struct Many<C>(pub Vec<C>);
 impl<C: Call> Call for Many<C> {
     const KIND: u8 = C::KIND + 128;
     const PURPOSE: Purpose = C::PURPOSE;
-    type Reply = Vec<Result<(C::Reply, u32), Refusal>>;
+    type Reply = Vec<Result<(C::Reply, u32), RpcError>>;
 }
 
 /// Declares calls, one a line: `kind: Request => Reply, Purpose;`.
@@ -35,11 +35,11 @@ pub(crate) use calls;
 
 /// Bounds the stripes that one call has looked up or read. A set of all four billion takes
 /// only a few bytes to send.
-pub fn check_stripe_count(stripes: u64) -> Result<(), Refusal> {
+pub fn check_stripe_count(stripes: u64) -> Result<(), RpcError> {
     const MOST: u64 = 1 << 16;
     match stripes {
         ..=MOST => Ok(()),
-        _ => Err(Refusal::Invalid(format!("a call may name at most {MOST} stripes"))),
+        _ => Err(RpcError::Invalid(format!("a call may name at most {MOST} stripes"))),
     }
 }
 
@@ -72,7 +72,7 @@ impl Purpose {
 
 /// A call that arrived and was not carried out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
+pub enum RpcError {
     /// The same call may work later, or elsewhere.
     #[error("{0}")]
     Unavailable(String),
@@ -81,12 +81,12 @@ pub enum Refusal {
     Invalid(String),
 }
 
-impl Refusal {
-    pub fn unavailable(why: impl ToString) -> Refusal {
-        Refusal::Unavailable(why.to_string())
+impl RpcError {
+    pub fn unavailable(why: impl ToString) -> RpcError {
+        RpcError::Unavailable(why.to_string())
     }
 
-    pub fn invalid(why: impl ToString) -> Refusal {
-        Refusal::Invalid(why.to_string())
+    pub fn invalid(why: impl ToString) -> RpcError {
+        RpcError::Invalid(why.to_string())
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Code, Epoch, NodeId, Tick};
+use crate::{ClusterId, Code, CommitNumber, Epoch, NodeId};
 
 /// Nodes forget an old tick as soon as they see a newer one, so only recent gaps matter.
 const GAPS_REMEMBERED: usize = 1024;
@@ -12,17 +12,17 @@ const GAPS_REMEMBERED: usize = 1024;
 /// What a node's folder remembers of the ledger: enough to notice an older one (rule 6), and to
 /// begin a new one. As a call, it asks a node to remember that, and is answered after the sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witness {
+pub struct HighWaterMark {
     pub cluster: ClusterId,
     pub code: Code,
     pub epoch: Epoch,
-    pub tick: Tick,
+    pub commit_number: CommitNumber,
 }
 
 /// When the ledger recorded something. The epoch says who can witness the tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {
-    pub tick: Tick,
+    pub commit_number: CommitNumber,
     pub epoch: Epoch,
 }
 
@@ -33,37 +33,37 @@ pub struct Moment {
 /// has seen one of those has seen another history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
-    gaps: Vec<Range<Tick>>,
+    gaps: Vec<Range<CommitNumber>>,
     /// The tick with which it began again, if it has been rebuilt.
-    rebuilt: Tick,
+    recovered: CommitNumber,
     /// The nodes below this one are those that it was rebuilt from.
     first_uncounted: NodeId,
 }
 
 impl History {
-    pub fn rebuilt(tick: Tick, nodes: usize) -> History {
-        History { gaps: vec![], rebuilt: tick, first_uncounted: NodeId(nodes as u32) }
+    pub fn recovered(commit_number: CommitNumber, nodes: usize) -> History {
+        History { gaps: vec![], recovered: commit_number, first_uncounted: NodeId(nodes as u32) }
     }
 
-    pub fn skip(&mut self, ticks: Range<Tick>) {
+    pub fn skip(&mut self, commit_numbers: Range<CommitNumber>) {
         if self.gaps.len() == GAPS_REMEMBERED {
             self.gaps.remove(0);
         }
-        self.gaps.push(ticks);
+        self.gaps.push(commit_numbers);
     }
 
     /// Whether somebody has seen a tick that this ledger, now at `newest`, never had.
-    pub fn lacks(&self, seen: Tick, newest: Tick) -> bool {
+    pub fn lacks(&self, seen: CommitNumber, newest: CommitNumber) -> bool {
         let gap = self.gaps.get(self.gaps.partition_point(|gap| gap.end <= seen));
         seen > newest || gap.is_some_and(|gap| gap.contains(&seen))
     }
 
-    pub fn was_rebuilt_after(&self, tick: Tick) -> bool {
-        tick < self.rebuilt
+    pub fn was_recovered_after(&self, commit_number: CommitNumber) -> bool {
+        commit_number < self.recovered
     }
 
     /// Whether a folder that last saw this tick may hold blobs that the ledger was rebuilt without.
-    pub fn missed(&self, node: Option<NodeId>, seen: Tick) -> bool {
-        self.was_rebuilt_after(seen) && node.is_none_or(|node| node >= self.first_uncounted)
+    pub fn missed(&self, node: Option<NodeId>, seen: CommitNumber) -> bool {
+        self.was_recovered_after(seen) && node.is_none_or(|node| node >= self.first_uncounted)
     }
 }

@@ -34,7 +34,7 @@ numbers! {
     /// The reign of one committee. It rises at each switch; 0 is before the first.
     Epoch(u32);
     /// A point in the ledger's history. It rises with each transaction that changes something.
-    Tick(u64);
+    CommitNumber(u64);
     /// A node, as the ledger numbered it when it first joined.
     NodeId(u32);
     /// A group of stripes whose shards have the same holders.
@@ -147,5 +147,5 @@ digests! {
     /// An upload that comes in parts.
     MultipartId(16);
     /// Tells an edit of the catalog from all others but its own repeats.
-    Receipt(16);
+    IdempotencyKey(16);
 }

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use redstuff::{Axis, Code, Crew, JOB_BYTES, Job, Layout, SliverIndex};
+use redstuff::{Axis, Code, JOB_BYTES, Job, Layout, SliverIndex, WorkerPool};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -104,7 +104,7 @@ fn tree_len(body_len: usize) -> usize {
 fn tree_of(body: &[u8]) -> Vec<u8> {
     let mut tree = vec![0; tree_len(body.len())];
     let runs = body.chunks(JOB_BYTES).zip(tree.chunks_mut(tree_len(JOB_BYTES)));
-    Crew::hurrying(body.len()).run(runs.map(|(blocks, hashes)| -> Job {
+    WorkerPool::hurrying(body.len()).run(runs.map(|(blocks, hashes)| -> Job {
         Box::new(|| {
             for (block, hash) in blocks.chunks(BLOCK).zip(hashes.as_chunks_mut().0) {
                 *hash = blake3::hash(block).into();

@@ -1,6 +1,6 @@
 //! The calls that a coordinator serves. Any coordinator serves any of them, and all may be
 //! repeated when their answer is lost. Those that a late copy could do harm by travel in a
-//! [`Once`](crate::catalog::Once).
+//! [`Idempotent`](crate::catalog::Idempotent).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,24 +12,24 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Access, Ack, Blob, Call, Certificate, ClusterId, Code, ContentId, Epoch, Grant, Incarnation,
-    Lease, Moment, NodeId, Purpose, Session, Slice, Space, StockDelta, Stripe, StripeId, StripeSet,
-    Tick, TokenHash, UploadId, Volume, Witness,
+    Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Epoch, Grant,
+    HighWaterMark, Incarnation, Lease, LiveSetDelta, Moment, NodeId, Purpose, Session, Slice,
+    Space, Stripe, StripeId, StripeSet, TokenHash, UploadId, Volume,
     call::calls,
-    fleet::{Condition, Duties, Fleet, Profile, Readiness, Seat},
+    fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness},
     report::{Forecast, Status},
 };
 
 calls! {
     // From nodes.
     1: Join => Result<Joined, Incarnation>, Control;
-    2: Heartbeat => Option<Orders>, Control;
+    2: Heartbeat => Option<HeartbeatResponse>, Control;
     3: GetRoster => Roster, Control;
     4: Describe => Vec<Stripe>, Control;
     // From gateways, for editors.
     20: Watch => Option<View>, Control;
     21: Renew => Renewed, Control;
-    22: Certify => Result<(), Setback>, Control;
+    22: Certify => Result<(), RetryReason>, Control;
     24: Lookup => Option<Blob>, Control;
     25: GetCertificate => Option<(Certificate, Moment)>, Control;
     26: Attest => (), Control;
@@ -49,7 +49,7 @@ pub struct Join {
     pub profile: Profile,
     pub incarnation: Incarnation,
     /// The ledger that the node's folder last saw.
-    pub witness: Option<Witness>,
+    pub high_water_mark: Option<HighWaterMark>,
     pub stored_bytes: u64,
 }
 
@@ -59,7 +59,7 @@ pub struct Joined {
     pub incarnation: Incarnation,
     pub cluster: ClusterId,
     pub code: Code,
-    pub tick: Tick,
+    pub commit_number: CommitNumber,
 }
 
 /// A node's whole state, over and over, so that a lost call loses nothing. The answer is `None`
@@ -70,9 +70,9 @@ pub struct Heartbeat {
     pub node: NodeId,
     pub incarnation: Incarnation,
     /// The newest tick on its disk, which a gateway may have brought.
-    pub witnessed: Tick,
+    pub high_water: CommitNumber,
     /// The tick of its last orders.
-    pub tick: Tick,
+    pub commit_number: CommitNumber,
     /// The volumes whose stock it has, as of that tick.
     pub following: Vec<Volume>,
     pub readiness: Readiness,
@@ -88,7 +88,7 @@ pub struct Vitals {
     /// Stripes that it saw live, and that the ledger has neither kept nor remembers dropping.
     pub forgotten_stripes: u64,
     /// The slivers that each unready slice lacks. In order.
-    pub owed: Vec<(Slice, u64)>,
+    pub missing: Vec<(Slice, u64)>,
     /// A few of the stripes that it lacks, and that too few nodes have for any repair.
     pub lost: Vec<StripeId>,
     /// The epoch whose slices those are.
@@ -100,13 +100,13 @@ pub struct Vitals {
 
 /// One snapshot of the ledger, as far as it concerns one node.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Orders {
-    pub tick: Tick,
-    pub duties: Duties,
+pub struct HeartbeatResponse {
+    pub commit_number: CommitNumber,
+    pub assignments: NodeAssignments,
     /// Enough nodes have been heard to show that the ledger is no restored backup (rule 6).
-    pub trusted: bool,
+    pub rollback_checked: bool,
     /// Changes to the volumes that it follows, and the whole of those that it must begin to.
-    pub stock: Vec<(Volume, StockDelta)>,
+    pub live_sets: Vec<(Volume, LiveSetDelta)>,
     pub repair_rate: u64,
     pub heartbeat: Duration,
     pub delete_after: Duration,
@@ -120,7 +120,7 @@ pub struct GetRoster(pub Volume);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Roster {
     pub epoch: Epoch,
-    pub seats: Vec<Seat>,
+    pub assignments: Vec<Assignment>,
     /// How many of them have a holder that is alive and can write, and so will be healed.
     pub healable: usize,
     pub addresses: BTreeMap<NodeId, String>,
@@ -135,20 +135,20 @@ pub struct Describe(pub Volume, pub StripeSet);
 /// Asks for a view that is newer than the one known.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Watch {
-    pub known: Tick,
+    pub known: CommitNumber,
     /// Asks the ledger now, instead of waiting a while for news.
     pub at_once: bool,
 }
 
 /// Is refused if the ledger no longer has this tick (rule 6).
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Attest(pub Tick);
+pub struct Attest(pub CommitNumber);
 
 /// What a gateway needs to know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct View {
     /// When either part last changed.
-    pub tick: Tick,
+    pub commit_number: CommitNumber,
     pub fleet: Arc<Fleet>,
     pub access: Arc<Access>,
 }
@@ -188,7 +188,7 @@ pub struct Certify {
 
 /// Why a stripe was not certified, though it still can be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Setback {
+pub enum RetryReason {
     /// The committee has changed, and this epoch's has to acknowledge.
     Switched(Epoch),
     /// The stripe's slivers may be garbage by now. It needs a new number.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, Code, Epoch, Refusal, Runs, Shard, Slice, Stripe, StripeSet, Volume, Witness,
+    Ack, Axis, Code, Epoch, HighWaterMark, RpcError, Runs, Shard, Slice, Stripe, StripeSet, Volume,
     call::calls, fleet::Profile,
 };
 
@@ -14,13 +14,13 @@ calls! {
     1: Put => Ack, Upload;
     2: Fetch => Fetched, Download;
     3: Handoff => Fetched, Copy;
-    4: Salvage => Fetched, Rebuild;
-    5: Survey => Vec<Holding>, Rebuild;
+    4: FetchForDecode => Fetched, Rebuild;
+    5: InventoryQuery => Vec<Holding>, Rebuild;
     6: Symbols => Gave, Rebuild;
     7: Scrub => (), Scrub;
     8: Audit => Vec<Holding>, Scrub;
-    9: Witness => (), Control;
-    10: Across => Vec<Shard>, Download;
+    9: HighWaterMark => (), Control;
+    10: DegradedRead => Vec<Shard>, Download;
     11: Probe => (), Control;
     12: HasJoined => bool, Control;
     20: TakeInventory => Inventory, Control;
@@ -52,7 +52,7 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    /// How long a node that is alive may take over this, or an [`Across`]. Then both ends give up.
+    /// How long a node that is alive may take over this, or a [`DegradedRead`]. Then both ends give up.
     pub const WITHIN: Duration = Duration::from_secs(15);
 
     pub fn bytes(&self, code: Code) -> usize {
@@ -65,14 +65,14 @@ impl Fetch {
         code: Code,
         Fetched(lens): &Fetched,
         mut body: Bytes,
-    ) -> Result<Vec<(Stripe, Shard, Bytes)>, Refusal> {
+    ) -> Result<Vec<(Stripe, Shard, Bytes)>, RpcError> {
         let wanted =
             self.wanted.iter().flat_map(|(stripe, shards)| shards.iter().map(|&s| (*stripe, s)));
         let mut slivers = vec![];
         for ((stripe, shard), len) in wanted.zip(lens) {
             let Some(len) = len.map(|len| len as usize) else { continue };
             if len != stripe.bytes_on(code, self.axis, &[shard]) || len > body.len() {
-                return Err(Refusal::invalid("a node sent a sliver of the wrong length"));
+                return Err(RpcError::invalid("a node sent a sliver of the wrong length"));
             }
             slivers.push((stripe, shard, body.split_to(len)));
         }
@@ -84,7 +84,7 @@ impl Fetch {
 ///
 /// The reply names the shards that the node has, and the body has their symbols in that order.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Across {
+pub struct DegradedRead {
     pub stripe: Stripe,
     pub shards: Vec<Shard>,
     /// In rising order.
@@ -97,7 +97,7 @@ pub struct Handoff(pub Fetch);
 
 /// Reads slivers for a node that has to decode a whole stripe, at the repair rate.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Salvage(pub Fetch);
+pub struct FetchForDecode(pub Fetch);
 
 /// The length of each sliver asked for, in order, or `None` for "ask elsewhere". The body is
 /// those that there are.
@@ -106,14 +106,14 @@ pub struct Fetched(pub Vec<Option<u32>>);
 
 /// Asks which of these stripes a node has, for each slice of the volume that it has at all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Survey {
+pub struct InventoryQuery {
     pub volume: Volume,
     pub stripes: StripeSet,
 }
 
 /// A survey for `fsck` or a gateway. A node answers it even when it is too busy for repairs.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Audit(pub Survey);
+pub struct Audit(pub InventoryQuery);
 
 /// Shards of one node that lack the same stripes. Most lack none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -198,7 +198,7 @@ pub struct TakeInventory;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub profile: Profile,
-    pub witness: Option<Witness>,
+    pub high_water_mark: Option<HighWaterMark>,
     /// The stripes of which it has a primary, and those of which it has a secondary.
     pub slices: Vec<(Slice, [StripeSet; 2])>,
 }

@@ -66,7 +66,7 @@ fn measure<T>(
 fn encode(c: &mut Criterion) {
     for Stripe { name, code, layout, payload } in stripes() {
         let lists = Vec::from_iter(indices(code).map(|i| Axis::BOTH.map(|axis| (axis, i)).into()));
-        let encode = || layout.encode(&payload, &lists, redstuff::Crew::ALONE);
+        let encode = || layout.encode(&payload, &lists, redstuff::WorkerPool::ALONE);
         measure(c, "encode", &name, payload.len(), encode);
         measure(c, "encode+blake3+crc", &name, payload.len(), || {
             for pair in encode() {
@@ -81,7 +81,7 @@ fn encode(c: &mut Criterion) {
 fn decode(c: &mut Criterion) {
     for Stripe { name, code, layout, payload } in stripes() {
         let lists = Vec::from_iter(indices(code).map(|index| vec![(Axis::Primary, index)]));
-        let encoded = layout.encode(&payload, &lists, redstuff::Crew::ALONE);
+        let encoded = layout.encode(&payload, &lists, redstuff::WorkerPool::ALONE);
         let step = code.rows() / code.tolerance();
         let primaries: Vec<_> = indices(code)
             .filter(|i| usize::from(i.0) >= code.rows() || usize::from(i.0) % step != 0)

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use crate::bundle::{Bundle, Strand};
-use crate::crew::{Crew, JOB_BYTES, Job};
 use crate::line::Line;
 use crate::tile::{BLOCK, Tile};
+use crate::worker_pool::{JOB_BYTES, Job, WorkerPool};
 use crate::{Axis, Layout, SliverIndex};
 
 /// Where each sliver of one axis goes, by position. One that isn't wanted has no room.
@@ -20,19 +20,21 @@ impl Layout {
         self,
         payload: &[u8],
         lists: &[Vec<(Axis, SliverIndex)>],
-        crew: Crew,
+        pool: WorkerPool,
     ) -> Vec<Vec<u8>> {
         assert_eq!(payload.len(), self.len, "the layout is for a payload of another length");
         let len = |list: &Vec<_>| list.iter().map(|&(axis, i)| self.sliver_len(axis, i)).sum();
-        let mut parcels = Vec::from_iter(lists.iter().map(len).map(Vec::with_capacity));
-        crew.run(parcels.iter_mut().zip(lists).map(|(parcel, list)| -> Job {
-            Box::new(move || self.begin_parcel(payload, list, parcel))
-        }));
+        let mut bodies = Vec::from_iter(lists.iter().map(len).map(Vec::with_capacity));
+        pool.run(
+            bodies.iter_mut().zip(lists).map(|(body, list)| -> Job {
+                Box::new(move || self.begin_body(payload, list, body))
+            }),
+        );
 
         let nowhere = || (0..self.code.shards()).map(|_| Default::default()).collect::<Places>();
         let (mut primaries, mut secondaries) = (nowhere(), nowhere());
-        for (parcel, list) in parcels.iter_mut().zip(lists) {
-            let mut rest = &mut parcel[..];
+        for (body, list) in bodies.iter_mut().zip(lists) {
+            let mut rest = &mut body[..];
             for &(axis, index) in list {
                 let place = match axis {
                     Axis::Primary => &mut primaries[index.position()],
@@ -43,19 +45,19 @@ impl Layout {
             }
         }
         let parity = primaries.split_off(self.code.rows());
-        crew.run(
+        pool.run(
             self.extend_rows(payload, secondaries).chain(self.extend_columns(payload, parity)),
         );
-        parcels
+        bodies
     }
 
     /// The systematic primaries are the payload's own rows. The other slivers are left as zeros.
-    fn begin_parcel(self, payload: &[u8], list: &[(Axis, SliverIndex)], parcel: &mut Vec<u8>) {
+    fn begin_body(self, payload: &[u8], list: &[(Axis, SliverIndex)], body: &mut Vec<u8>) {
         for &(axis, index) in list {
             if axis == Axis::Primary && index.position() < self.code.rows() {
-                parcel.extend_from_slice(&payload[self.row(index.position())]);
+                body.extend_from_slice(&payload[self.row(index.position())]);
             } else {
-                parcel.resize(parcel.len() + self.sliver_len(axis, index), 0);
+                body.resize(body.len() + self.sliver_len(axis, index), 0);
             }
         }
     }

@@ -21,7 +21,6 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod bundle;
-mod crew;
 mod decode;
 mod encode;
 mod kernel;
@@ -29,12 +28,13 @@ mod layout;
 mod line;
 mod repair;
 mod tile;
+mod worker_pool;
 
 use serde::{Deserialize, Serialize};
 
-pub use crew::{Crew, JOB_BYTES, Job};
 pub use layout::Layout;
 pub use repair::{Rebuild, Source, rebuild, symbols};
+pub use worker_pool::{JOB_BYTES, Job, WorkerPool};
 
 /// Why slivers or symbols could not be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -107,7 +107,7 @@ impl Rebuild {
     }
 
     /// False if this helper's symbols were added already, or are known to be zeros.
-    pub fn wants(&self, helper: SliverIndex) -> bool {
+    pub fn needs(&self, helper: SliverIndex) -> bool {
         self.known.get(helper.position()) == Some(&false)
     }
 

@@ -95,7 +95,7 @@ fn check_encode(stripe: &Stripe) {
         Axis::BOTH.map(|axis| indices(stripe.code.shards()).into_iter().map(move |i| (axis, i)));
     let all: Vec<_> = all.into_iter().flatten().collect();
     let alone: Vec<_> = all.iter().map(|&sliver| vec![sliver]).collect();
-    let slivers = stripe.layout.encode(&stripe.payload, &alone, redstuff::Crew::ALONE);
+    let slivers = stripe.layout.encode(&stripe.payload, &alone, redstuff::WorkerPool::ALONE);
     for (&(axis, index), sliver) in all.iter().zip(&slivers) {
         assert!(*sliver == stripe.sliver(axis, index), "{axis:?} {index:?}");
     }
@@ -103,9 +103,9 @@ fn check_encode(stripe: &Stripe) {
 
     // Only some, in one parcel, by several threads.
     let some = all.into_iter().rev().step_by(3).collect();
-    let crew = redstuff::Crew::hurrying(usize::MAX);
+    let pool = redstuff::WorkerPool::hurrying(usize::MAX);
     let expected: Vec<_> = slivers.into_iter().rev().step_by(3).flatten().collect();
-    assert!(stripe.layout.encode(&stripe.payload, &[some], crew) == [expected]);
+    assert!(stripe.layout.encode(&stripe.payload, &[some], pool) == [expected]);
 }
 
 /// The first of `order` that are enough give the payload, as do all, and one fewer doesn't.
@@ -156,7 +156,7 @@ fn check_rebuild(stripes: &[Stripe], rng: &mut TestRng) {
         let targets = shuffled(n, rng)[..below(n.min(30) + 1, rng)].to_vec();
         let mut one = Rebuild::new(stripe.layout, axis, targets.len());
         let extra = below(2, rng);
-        let helpers = orders[below(2, rng)].iter().copied().filter(|&helper| one.wants(helper));
+        let helpers = orders[below(2, rng)].iter().copied().filter(|&helper| one.needs(helper));
         for helper in helpers.take(one.missing() + extra).collect::<Vec<_>>() {
             let missing = one.missing();
             if missing == 1 {
@@ -165,7 +165,7 @@ fn check_rebuild(stripes: &[Stripe], rng: &mut TestRng) {
             let answer = stripe.crossings(axis.other(), helper, &targets);
             one.add(helper, &answer).unwrap();
             one.add(helper, &vec![0xff; answer.len()]).unwrap();
-            assert!(!one.wants(helper));
+            assert!(!one.needs(helper));
             assert_eq!(one.missing(), missing.saturating_sub(1));
         }
         batch.push(one);

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::Bytes;
-use client::{Client, Room};
+use client::{Client, MemoryPermit};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use s3s::s3_error;
@@ -40,7 +40,7 @@ struct State {
     held: Option<Body>,
     released: Option<Body>,
     xml: Bytes,
-    _room: Option<Room>,
+    _permit: Option<MemoryPermit>,
 }
 
 impl HeldBody {
@@ -71,13 +71,13 @@ impl HeldBody {
         if most > MOST_XML {
             fail!(MaxMessageLengthExceeded, "a request has at most 4 MiB of XML");
         }
-        let room = match most > SMALL {
+        let permit = match most > SMALL {
             true => Some(client.reserve_for_request(XML_COST * most).await?),
             false => None,
         };
         let xml = gather(body.into_data_stream(), most).await?;
         let released = Some(xml.clone().into());
-        *self.0.lock() = State { held: None, released, xml, _room: room };
+        *self.0.lock() = State { held: None, released, xml, _permit: permit };
         Ok(())
     }
 

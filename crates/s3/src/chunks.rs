@@ -26,40 +26,41 @@ pub const NO_MEMORY: &str = "the gateway has no memory for such large chunks";
 type Error = Box<dyn std::error::Error + Send + Sync>;
 
 /// `reserve` waits for memory, which is held until the body ends or a larger chunk comes.
-pub fn bounded<E: Into<Error>, Room, Reserving: Future<Output = Option<Room>>>(
+pub fn bounded<E: Into<Error>, Permit, Reserving: Future<Output = Option<Permit>>>(
     body: impl Stream<Item = Result<Bytes, E>> + Unpin,
     reserve: impl Fn(usize) -> Reserving,
 ) -> impl Stream<Item = Result<Bytes, Error>> {
-    let reader = Reader { body, state: State::Line(vec![]), reserve, room: None, reserved: SMALL };
+    let reader =
+        Reader { body, state: State::Line(vec![]), reserve, permit: None, reserved: SMALL };
     let pieces = stream::try_unfold(reader, async |mut reader| {
         Ok::<_, Error>(reader.next().await?.map(|pieces| (pieces, reader)))
     });
     pieces.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten()
 }
 
-struct Reader<Body, Reserve, Room> {
+struct Reader<Body, Reserve, Permit> {
     body: Body,
     state: State,
     reserve: Reserve,
-    room: Option<Room>,
+    permit: Option<Permit>,
     /// The largest chunk that there is memory for.
     reserved: usize,
 }
 
-impl<E, Body, Reserve, Reserving, Room> Reader<Body, Reserve, Room>
+impl<E, Body, Reserve, Reserving, Permit> Reader<Body, Reserve, Permit>
 where
     E: Into<Error>,
     Body: Stream<Item = Result<Bytes, E>> + Unpin,
     Reserve: Fn(usize) -> Reserving,
-    Reserving: Future<Output = Option<Room>>,
+    Reserving: Future<Output = Option<Permit>>,
 {
     async fn next(&mut self) -> Result<Option<Vec<Bytes>>, Error> {
         if let State::Signed { size, .. } = self.state
             && size > self.reserved
         {
             // Readers that waited for more while they held some could wait for each other.
-            self.room = None;
-            self.room = Some((self.reserve)(size).await.ok_or(NO_MEMORY)?);
+            self.permit = None;
+            self.permit = Some((self.reserve)(size).await.ok_or(NO_MEMORY)?);
             self.reserved = size;
         }
         match self.body.next().await {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
 use md5::{Digest, Md5};
-use protocol::catalog::{Checksum, Denial, GetObject, Keeper, Multipart, Naming, Object, Part};
+use protocol::catalog::{
+    CatalogError, Checksum, GetObject, Multipart, Naming, Object, Part, Reference,
+};
 use s3s::{
     S3Error, S3Request, S3Response,
     dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart},
@@ -118,7 +120,7 @@ impl Archive {
             multipart: Some(target.id),
         };
         let naming = Naming { name, object: object.clone(), attributes: upload.attributes, expect };
-        staged.keep(Keeper::Name(naming.into())).await?;
+        staged.commit_blob(Reference::Name(naming.into())).await?;
         Ok(object)
     }
 }
@@ -142,7 +144,8 @@ fn choose(saved: &[Part], listed: &[CompletedPart]) -> Result<Vec<Part>> {
             && fields!(listed &).into_iter().zip(ALGORITHMS).all(agrees);
         same.then(|| part.clone())
     };
-    let parts: Vec<_> = listed.iter().map(find).collect::<Option<_>>().ok_or(Denial::NoSuchPart)?;
+    let parts: Vec<_> =
+        listed.iter().map(find).collect::<Option<_>>().ok_or(CatalogError::NoSuchPart)?;
     if parts.iter().rev().skip(1).any(|part| part.size < LEAST_PART) {
         fail!(EntityTooSmall, "every part but the last must have at least 5 MiB");
     }

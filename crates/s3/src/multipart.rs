@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use protocol::{
     MultipartId,
-    catalog::{AbortMultipart, Algorithm, BeginMultipart, Denial, GetMultipart, Multipart},
+    catalog::{AbortMultipart, Algorithm, BeginMultipart, CatalogError, GetMultipart, Multipart},
 };
 use s3s::{S3Request, S3Response, dto::*};
 
@@ -24,14 +24,14 @@ pub struct Target {
 
 impl Target {
     pub fn new(bucket: &str, key: &str, id: &str) -> Result<Target> {
-        let id = id.parse().map_err(|_| Denial::NoSuchUpload)?;
+        let id = id.parse().map_err(|_| CatalogError::NoSuchUpload)?;
         Ok(Target { id, name: terms::name(bucket, key)? })
     }
 
     /// A URL that was signed for one key must not reach another key's upload.
     pub fn check(&self, found: &Multipart) -> Result<()> {
         if found.name.as_ref() != Some(&self.name) {
-            return Err(Denial::NoSuchUpload.into());
+            return Err(CatalogError::NoSuchUpload.into());
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri, header::AsHeaderName};
 use protocol::{
     Cause, ContentId,
-    catalog::{Attributes, Denial, Expect, Name},
+    catalog::{Attributes, CatalogError, Expect, Name},
 };
 use s3s::{
     S3Error, S3ErrorCode, S3Response,
@@ -57,7 +57,7 @@ impl From<client::Error> for Error {
             client::Error::Invalid(_) | client::Error::WrongId { .. } => {
                 S3ErrorCode::InvalidArgument
             }
-            client::Error::Denied(denial) => code_of(denial),
+            client::Error::Denied(catalog_error) => code_of(catalog_error),
         };
         let mut answer = S3Error::with_message(code, error.to_string());
         answer.set_source(error.into());
@@ -65,25 +65,25 @@ impl From<client::Error> for Error {
     }
 }
 
-impl From<Denial> for Error {
-    fn from(denial: Denial) -> Error {
-        client::Error::from(denial).into()
+impl From<CatalogError> for Error {
+    fn from(catalog_error: CatalogError) -> Error {
+        client::Error::from(catalog_error).into()
     }
 }
 
-pub fn code_of(denial: Denial) -> S3ErrorCode {
-    match denial {
+pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
+    match catalog_error {
         // The name has changed since it was looked up, and the next try will see how.
-        Denial::NoSuchBlob | Denial::Deleted => S3ErrorCode::ServiceUnavailable,
-        Denial::Setback(_) | Denial::Doubt => S3ErrorCode::ServiceUnavailable,
-        Denial::NoSuchBucket => S3ErrorCode::NoSuchBucket,
-        Denial::NoSuchKey => S3ErrorCode::NoSuchKey,
-        Denial::NoSuchUpload => S3ErrorCode::NoSuchUpload,
-        Denial::NoSuchPart => S3ErrorCode::InvalidPart,
-        Denial::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
-        Denial::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
-        Denial::TooManyBuckets => S3ErrorCode::TooManyBuckets,
-        Denial::Unexpected => S3ErrorCode::PreconditionFailed,
+        CatalogError::NoSuchBlob | CatalogError::Deleted => S3ErrorCode::ServiceUnavailable,
+        CatalogError::Retry(_) | CatalogError::Doubt => S3ErrorCode::ServiceUnavailable,
+        CatalogError::NoSuchBucket => S3ErrorCode::NoSuchBucket,
+        CatalogError::NoSuchKey => S3ErrorCode::NoSuchKey,
+        CatalogError::NoSuchUpload => S3ErrorCode::NoSuchUpload,
+        CatalogError::NoSuchPart => S3ErrorCode::InvalidPart,
+        CatalogError::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
+        CatalogError::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
+        CatalogError::TooManyBuckets => S3ErrorCode::TooManyBuckets,
+        CatalogError::Unexpected => S3ErrorCode::PreconditionFailed,
     }
 }
 

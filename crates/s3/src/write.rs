@@ -2,8 +2,8 @@
 
 use futures::{StreamExt, stream};
 use protocol::catalog::{
-    self, DeleteObjects, Denial, Expect, GetBucket, GetObject, Keep, Keeper, Name, Naming, PAGE,
-    Twin,
+    self, CatalogError, CommitBlob, DeleteObjects, Duplicate, Expect, GetBucket, GetObject, Name,
+    Naming, PAGE, Reference,
 };
 use s3s::{S3Request, S3Response, dto::*};
 
@@ -40,7 +40,9 @@ impl Archive {
         let output = PutObjectOutput { e_tag: etag(&object.etag), ..Default::default() };
         let mut response = about(object.blob, output);
         checksum::show(&mut response.headers, object.checksum.as_ref());
-        staged.keep(Keeper::Name(Naming { name, object, attributes, expect }.into())).await?;
+        staged
+            .commit_blob(Reference::Name(Naming { name, object, attributes, expect }.into()))
+            .await?;
         Ok(response)
     }
 
@@ -50,7 +52,7 @@ impl Archive {
             return Ok(self.client.ask(&GetBucket(name.bucket.clone())).await?);
         }
         let found = match self.client.ask(&GetObject(name.clone())).await {
-            Err(client::Error::Denied(Denial::NoSuchKey)) => None,
+            Err(client::Error::Denied(CatalogError::NoSuchKey)) => None,
             found => Some(found?.0),
         };
         Ok(expect.check(found.as_ref())?)
@@ -80,7 +82,7 @@ impl Archive {
             fail!(NotImplemented, "a copy keeps the checksum of its source");
         }
 
-        if let Twin::Lost(_) = self.client.examine(source.blob).await? {
+        if let Duplicate::Lost(_) = self.client.examine(source.blob).await? {
             let why = "too few nodes have the source's bytes";
             return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
         }
@@ -100,9 +102,9 @@ impl Archive {
         };
         checksum::fill(fields!(result &mut), object.checksum.as_ref());
         let id = object.blob;
-        let keeper = Keeper::Name(Naming { name, object, attributes, expect }.into());
-        match self.client.keep(Keep { id, source: None, keeper }).await {
-            Err(client::Error::Denied(Denial::Unexpected)) if onto_itself => {
+        let reference = Reference::Name(Naming { name, object, attributes, expect }.into());
+        match self.client.commit_blob(CommitBlob { id, source: None, reference }).await {
+            Err(client::Error::Denied(CatalogError::Unexpected)) if onto_itself => {
                 fail!(ServiceUnavailable, "the object was replaced meanwhile")
             }
             kept => _ = kept?,
@@ -148,9 +150,14 @@ impl Archive {
             match answer {
                 Ok(()) if quiet == Some(true) => {}
                 Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
-                Err(denial) => {
-                    let code = Some(code_of(denial).as_str().into());
-                    errors.push(Error { code, key, message: Some(denial.to_string()), version_id });
+                Err(catalog_error) => {
+                    let code = Some(code_of(catalog_error).as_str().into());
+                    errors.push(Error {
+                        code,
+                        key,
+                        message: Some(catalog_error.to_string()),
+                        version_id,
+                    });
                 }
             }
         }

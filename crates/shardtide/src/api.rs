@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::{
     failure::{Failure, later, may_pass, usage},
-    patience::Patience,
+    retry::RetryDeadline,
 };
 
 /// An upload or an `fsck` may rightly take hours, so requests have no time limit. Instead the
@@ -55,7 +55,7 @@ impl Connection {
 #[derive(Clone)]
 pub struct Api {
     gateways: Vec<Gateway>,
-    patience: Duration,
+    time_limit: Duration,
 }
 
 impl Api {
@@ -71,22 +71,22 @@ impl Api {
             base: url.as_str().trim_end_matches('/').into(),
             token: token.into(),
         };
-        Ok(Api { gateways: urls.iter().map(gateway).collect(), patience: Duration::ZERO })
+        Ok(Api { gateways: urls.iter().map(gateway).collect(), time_limit: Duration::ZERO })
     }
 
     /// Goes round the gateways for this long. Otherwise each is tried once.
-    pub fn patient(&self, patience: Duration) -> Api {
-        Api { patience, ..self.clone() }
+    pub fn retrying_for(&self, time_limit: Duration) -> Api {
+        Api { time_limit, ..self.clone() }
     }
 
     /// Does the work on one gateway after another, for as long as it fails in a way that may pass.
     pub async fn attempt<T>(&self, mut work: impl AsyncFnMut(&Gateway) -> Result<T>) -> Result<T> {
-        let mut patience = Patience::new(self.patience);
+        let mut retry_deadline = RetryDeadline::new(self.time_limit);
         let mut pause = Duration::from_millis(100);
         loop {
             match self.round(&mut work).await {
                 Ok(done) => return Ok(done),
-                Err(error) => patience.bear(error)?,
+                Err(error) => retry_deadline.retry_or_fail(error)?,
             }
             // At random, so that editors who were refused together don't come back together.
             sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;

@@ -67,7 +67,7 @@ pub struct Transfer {
 
 impl Transfer {
     fn open(self) -> Result<(Api, Output)> {
-        Ok((self.cluster.open()?.patient(*self.retry_for), self.output))
+        Ok((self.cluster.open()?.retrying_for(*self.retry_for), self.output))
     }
 }
 

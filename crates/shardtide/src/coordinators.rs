@@ -7,10 +7,10 @@ use protocol::Call;
 use tokio::time::sleep;
 use wire::{AnyOf, Network};
 
-use crate::{patience::Patience, roles::secret};
+use crate::{retry::RetryDeadline, roles::secret};
 
 /// For a coordinator to reach its ledger.
-pub const LEDGER_PATIENCE: Duration = Duration::from_secs(20);
+pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Coordinators(AnyOf);
 
@@ -20,12 +20,12 @@ impl Coordinators {
         Ok(Coordinators(AnyOf::new(&network, addresses)))
     }
 
-    pub async fn ask<C: Call>(&self, call: &C, patience: Duration) -> Result<C::Reply> {
-        let mut patience = Patience::new(patience);
+    pub async fn ask<C: Call>(&self, call: &C, timeout: Duration) -> Result<C::Reply> {
+        let mut retry_deadline = RetryDeadline::new(timeout);
         loop {
             match self.0.call(call).await {
                 Ok(reply) => return Ok(reply),
-                Err(refusal) => patience.bear(refusal.into())?,
+                Err(rpc_error) => retry_deadline.retry_or_fail(rpc_error.into())?,
             }
             sleep(Duration::from_millis(100)).await;
         }

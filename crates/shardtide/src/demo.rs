@@ -19,11 +19,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     api::Api,
-    charter::Upkeep,
     epoch, fleet,
     local::{self, Shape},
     nodes,
     output::{size, table},
+    parameters::SettingsArgs,
     process::interruptible,
     transfer,
 };
@@ -38,13 +38,16 @@ const LEAVING: [&str; 2] = ["node-0", "node-1"];
 pub async fn run() -> Result<()> {
     let dir = tempfile::Builder::new().prefix("shardtide-demo-").tempdir()?;
     let mut shape = Shape::default();
-    shape.charter.upkeep =
-        Upkeep { repair_rate: REPAIR_RATE, dead_after: Duration::from_secs(3), delete_after: None };
+    shape.parameters.settings = SettingsArgs {
+        repair_rate: REPAIR_RATE,
+        dead_after: Duration::from_secs(3),
+        delete_after: None,
+    };
 
     println!("1. Starting 20 storage nodes, a coordinator and a gateway, each its own process.");
-    let (folder, status) = local::up(dir.path(), &shape).await?;
-    let api = folder.api(&folder.gateways());
-    drop(folder);
+    let (cluster_dir, status) = local::up(dir.path(), &shape).await?;
+    let api = cluster_dir.api(&cluster_dir.gateways());
+    drop(cluster_dir);
     println!(
         "   Each blob is coded over {} shards. Any {} of them may fail, or {} nodes.",
         status.shards, status.tolerate, status.nodes_can_fail

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Long enough to sit out a restart of the gateways, or a failover of the ledger.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 const POLL_EVERY: Duration = Duration::from_millis(250);
 
@@ -66,8 +66,8 @@ impl Command {
             }
             Command::Advance { wait, from, supersede, trust_ledger, output, cluster } => {
                 let api = cluster.open()?;
-                let order = Advance { from: from.map(Epoch), supersede, trust_ledger };
-                let mut epoch = advance(&api, order).await?;
+                let command = Advance { from: from.map(Epoch), supersede, trust_ledger };
+                let mut epoch = advance(&api, command).await?;
                 let mut done = format!("The change to epoch {epoch} has begun.");
                 if wait {
                     let status = finish(&api, epoch).await?;
@@ -80,23 +80,23 @@ impl Command {
     }
 }
 
-pub async fn advance(api: &Api, order: Advance) -> Result<Epoch> {
+pub async fn advance(api: &Api, command: Advance) -> Result<Epoch> {
     let status = api.status().await?;
-    let from = order.from.unwrap_or(status.epoch);
-    if status.changing && from == status.epoch && !order.supersede {
+    let from = command.from.unwrap_or(status.epoch);
+    if status.changing && from == status.epoch && !command.supersede {
         return Err(later(format!(
             "the change to epoch {from} is still running; wait for it, or use --supersede"
         )));
     }
     // Giving up on a lost answer would leave the caller unsure whether the change has begun.
-    let order = Advance { from: Some(from), ..order };
-    let advanced: Advanced = api.patient(PATIENCE).post("/v1/epoch/advance", &order).await?;
+    let command = Advance { from: Some(from), ..command };
+    let advanced: Advanced = api.retrying_for(TIMEOUT).post("/v1/epoch/advance", &command).await?;
     Ok(advanced.epoch)
 }
 
 /// Shows progress until the change to this epoch has finished, or one that superseded it.
 pub async fn finish(api: &Api, epoch: Epoch) -> Result<Status> {
-    let api = api.patient(PATIENCE);
+    let api = api.retrying_for(TIMEOUT);
     let bar = output::bar(format!("epoch {epoch}"), "{wide_msg}");
     let mut logged = Instant::now();
     loop {
@@ -107,7 +107,7 @@ pub async fn finish(api: &Api, epoch: Epoch) -> Result<Status> {
         if let Some(change) = &status.change {
             bar.set_length(change.total_bytes);
             bar.set_position(change.total_bytes.saturating_sub(change.left_bytes));
-            bar.set_message(outlook(change));
+            bar.set_message(eta(change));
             if !stderr().is_terminal() && logged.elapsed() >= LOG_EVERY {
                 eprintln!("Epoch {}, {}", status.epoch, describe_progress(change));
                 logged = Instant::now();
@@ -140,7 +140,7 @@ pub fn time_left(change: &Progress) -> String {
     }
 }
 
-fn outlook(change: &Progress) -> String {
+fn eta(change: &Progress) -> String {
     format!("{}; waiting for {}", time_left(change), change.waiting_for)
 }
 
@@ -150,7 +150,7 @@ fn describe_progress(change: &Progress) -> String {
         time_taken(change),
         size(change.left_bytes),
         size(change.total_bytes),
-        outlook(change)
+        eta(change)
     )
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use protocol::Refusal;
+use protocol::RpcError;
 
 pub const EXIT_CODES: &str =
     "Exit codes: 0 done, 1 failed, 2 bad usage, 3 not found, 75 try again later.";
@@ -30,7 +30,7 @@ pub fn later(why: impl ToString) -> anyhow::Error {
 
 pub fn may_pass(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Failure::Later(_)))
-        || matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)))
+        || matches!(error.downcast_ref(), Some(RpcError::Unavailable(_)))
 }
 
 pub fn is_not_found(error: &anyhow::Error) -> bool {

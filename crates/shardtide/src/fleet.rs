@@ -102,11 +102,11 @@ impl Command {
                 let api = cluster.open()?;
                 let retire = Retire { names: choice.names(&api).await?, undo };
                 api.tell(Method::POST, "/v1/nodes/retire", &retire).await?;
-                let fate = match undo {
+                let outcome = match undo {
                     true => "will stay",
                     false => "will leave at the next epoch; `shardtide epoch plan` shows how",
                 };
-                output.show(&retire, format!("{} {fate}.", few(&retire.names, 8)))
+                output.show(&retire, format!("{} {outcome}.", few(&retire.names, 8)))
             }
             Command::Maintenance { choice, time: lasts, end, output, cluster } => {
                 let (api, seconds) = (cluster.open()?, if end { 0 } else { lasts.as_secs() });

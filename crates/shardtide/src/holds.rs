@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use protocol::{
     ContentId,
-    catalog::{ChangeRetention, Listed, PAGE, Retention, Standing},
+    catalog::{BlobReferences, ChangeRetention, Listed, PAGE, Retention},
 };
 use reqwest::Method;
 
@@ -73,7 +73,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Ls { whose, output, cluster } => list(&cluster.open()?, &whose, output).await,
-            Command::Stat(blobs) => blobs.each(Method::GET, "/standing", None).await,
+            Command::Stat(blobs) => blobs.each(Method::GET, "/references", None).await,
             Command::Rm { whose, blobs } => blobs.each(Method::DELETE, "", Some(whose)).await,
             Command::Restore(blobs) => blobs.each(Method::PUT, "/hold", None).await,
             Command::Retention { grace, abandon_after, output, cluster } => {
@@ -102,8 +102,8 @@ impl Blobs {
         for id in self.ids {
             let path = format!("/v1/blobs/{id}{path}");
             let answer = api.ask(|to| to.request(method.clone(), &path).query(&whose)).await;
-            let standing: Standing = answer.with_context(|| id.to_string())?;
-            self.output.show(&standing, describe(&standing))?;
+            let references: BlobReferences = answer.with_context(|| id.to_string())?;
+            self.output.show(&references, describe(&references))?;
         }
         Ok(())
     }
@@ -125,13 +125,19 @@ async fn list(api: &Api, whose: &Whose, output: Output) -> Result<()> {
     }
 }
 
-fn describe(Standing { id, size, holds, names, grace_left_seconds }: &Standing) -> String {
+fn describe(
+    BlobReferences { id, size, holds, names, grace_left_seconds }: &BlobReferences,
+) -> String {
     let holds = holds.iter().map(|holder| format!("\n  held by {holder}"));
     let names = names.iter().map(|name| format!("\n  named s3://{name}"));
-    let fate = grace_left_seconds.map(|left| {
+    let outcome = grace_left_seconds.map(|left| {
         format!("\n  nothing keeps it: it is deleted in {}, unless it is restored", time(left))
     });
-    format!("{id}  {}{}", output::size(*size), holds.chain(names).chain(fate).collect::<String>())
+    format!(
+        "{id}  {}{}",
+        output::size(*size),
+        holds.chain(names).chain(outcome).collect::<String>()
+    )
 }
 
 fn time(seconds: u64) -> String {

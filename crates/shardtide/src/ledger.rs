@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use rebuild::{Config, Report, rebuild};
+use recovery::{Config, Report, recover};
 
 use crate::{
-    charter::{Schedule, Upkeep},
     failure::usage,
     local,
     output::{Output, size},
+    parameters::{Schedule, SettingsArgs},
     roles::secret,
 };
 
@@ -40,7 +40,7 @@ pub struct Rebuild {
     #[command(flatten)]
     output: Output,
     #[command(flatten, next_help_heading = "If there is no backup")]
-    upkeep: Upkeep,
+    settings: SettingsArgs,
     /// How often the epoch changes by itself, or `never`
     #[arg(long, default_value = "7d", value_name = "EVERY")]
     auto_epoch: Schedule,
@@ -51,11 +51,11 @@ impl Command {
         let Command::Rebuild(flags) = self;
         let Rebuild { nodes, abandon_fragments, .. } = flags;
         let report = match (flags.dir, flags.ledger, flags.secret_file) {
-            (Some(dir), ..) => local::rebuild_ledger(&dir, abandon_fragments).await?,
+            (Some(dir), ..) => local::recover_ledger(&dir, abandon_fragments).await?,
             (None, Some(ledger), Some(secret_file)) if !nodes.is_empty() => {
-                let settings = flags.upkeep.check(flags.auto_epoch)?;
+                let settings = flags.settings.check(flags.auto_epoch)?;
                 let config = Config { ledger, nodes, settings, abandon_fragments };
-                rebuild(config, &secret::read(&secret_file)?).await?
+                recover(config, &secret::read(&secret_file)?).await?
             }
             _ => return Err(usage("give --ledger, --secret-file and --nodes, or --dir")),
         };

@@ -2,7 +2,6 @@
 
 mod api;
 mod blobs;
-mod charter;
 mod config;
 mod coordinators;
 mod demo;
@@ -15,8 +14,9 @@ mod local;
 mod memory;
 mod nodes;
 mod output;
-mod patience;
+mod parameters;
 mod process;
+mod retry;
 mod roles;
 mod status;
 mod tokens;

@@ -59,7 +59,7 @@ pub fn changing_facts(status: &Status) -> Vec<(&'static str, String)> {
     facts.extend(change(status));
     facts.extend(unplug(&status.unplug));
     facts.extend([
-        ("Nodes", census(&nodes)),
+        ("Nodes", count_by_state(&nodes)),
         ("Running", running(&status.processes)),
         ("Space", space(status, &nodes)),
         ("Blobs", format!("{}, {}; {} on disk", status.blobs, size(status.bytes), size(stored))),
@@ -96,7 +96,7 @@ fn unplug(machines: &[Machine]) -> Vec<(&'static str, String)> {
     facts
 }
 
-fn census(nodes: &[&NodeStatus]) -> String {
+fn count_by_state(nodes: &[&NodeStatus]) -> String {
     let mut counts = BTreeMap::<_, usize>::new();
     nodes.iter().for_each(|node| *counts.entry(node.state).or_default() += 1);
     let counts = counts.into_iter().map(|(state, count)| format!("{count} {}", state_name(state)));
@@ -108,8 +108,8 @@ fn census(nodes: &[&NodeStatus]) -> String {
     // The dead have been counted.
     let sick = count(|node| node.is_sick() && node.state != NodeState::Dead, "sick");
     let behind = count(|node| node.behind, "behind");
-    let resting = count(|node| node.maintenance_seconds.is_some(), "in maintenance");
-    format!("{counts}{sick}{behind}{resting}")
+    let in_maintenance = count(|node| node.maintenance_seconds.is_some(), "in maintenance");
+    format!("{counts}{sick}{behind}{in_maintenance}")
 }
 
 fn space(status: &Status, nodes: &[&NodeStatus]) -> String {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use protocol::{
-    AccessKey, Grant, Role, TokenHash, catalog::Once, new_token, report::Created,
+    AccessKey, Grant, Role, TokenHash, catalog::Idempotent, new_token, report::Created,
     to_coordinator::GrantToken,
 };
 use reqwest::{Method, Url};
@@ -13,7 +13,7 @@ use serde_json::json;
 
 use crate::{
     api::Connection,
-    coordinators::{Coordinators, LEDGER_PATIENCE},
+    coordinators::{Coordinators, LEDGER_TIMEOUT},
     output::{Output, table},
 };
 
@@ -74,10 +74,10 @@ impl Command {
                     None => cluster.open()?.post("/v1/tokens", &grant).await?,
                     Some(path) => {
                         let token = new_token();
-                        let call = Once::new(GrantToken(TokenHash::of(&token), grant));
+                        let call = Idempotent::new(GrantToken(TokenHash::of(&token), grant));
                         // A cluster's first token is often asked for while it is starting.
                         Coordinators::new(&path, &coordinators)?
-                            .ask(&call, LEDGER_PATIENCE)
+                            .ask(&call, LEDGER_TIMEOUT)
                             .await??;
                         Created { token }
                     }

@@ -47,9 +47,10 @@ pub async fn check(cluster: &Rc<Cluster>, operator: &Operator, blobs: Vec<Rc<Blo
     .await;
     cluster.record(Event::Fsck { blobs: count, degraded, unreadable });
     let (kept, dropped): (Vec<_>, Vec<_>) = blobs.iter().partition(|blob| blob.is_kept());
-    let is_certain = |blob: &&&Rc<Blob>| !(blob.predates_rebuild() && blob.was_released());
+    let is_certain = |blob: &&&Rc<Blob>| !(blob.predates_recovery() && blob.was_released());
     join_all(kept.iter().filter(is_certain).map(|blob| blob.read(Effort::Audit))).await;
-    join_all(dropped.iter().filter(|it| !it.predates_rebuild()).map(|it| it.audit_release())).await;
+    join_all(dropped.iter().filter(|it| !it.predates_recovery()).map(|it| it.audit_release()))
+        .await;
 
     // A running gateway may leave a little garbage under its open leases.
     for gateway in cluster.all(Role::Gateway) {
@@ -63,10 +64,10 @@ pub async fn check(cluster: &Rc<Cluster>, operator: &Operator, blobs: Vec<Rc<Blo
 /// Editors abort their unfinished uploads, and release the blobs that they don't mean to keep.
 async fn tidy(cluster: &Cluster, blobs: &[Rc<Blob>]) {
     join_all(blobs.iter().map(|blob| blob.abort())).await;
-    let unwanted = blobs.iter().filter(|blob| !blob.is_kept() && !blob.predates_rebuild());
+    let unwanted = blobs.iter().filter(|blob| !blob.is_kept() && !blob.predates_recovery());
     join_all(unwanted.map(|blob| blob.release_all())).await;
     // A rebuild puts a hold of its own on all that it finds, which only an admin can drop.
-    for id in blobs.iter().filter(|it| !it.is_kept() && it.predates_rebuild()).map(|it| it.id()) {
+    for id in blobs.iter().filter(|it| !it.is_kept() && it.predates_recovery()).map(|it| it.id()) {
         cluster.ask(async move |client| client.edit(DropHolds(id, None)).await).await.ok();
     }
     sleep(seconds(cluster.scenario.grace_seconds as f64 + 2.0)).await;
@@ -135,8 +136,8 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
 fn slivers_due(fleet: &Fleet, live: &BTreeSet<StripeId>, name: &str) -> BTreeSet<Key> {
     let (node, mut due) = (fleet.find(name), BTreeSet::new());
     for &stripe in live {
-        let seats = (0..).map(Shard).zip(fleet.seats(stripe.volume));
-        for (shard, _) in seats.filter(|(_, seat)| Some(seat.holder) == node) {
+        let assignments = (0..).map(Shard).zip(fleet.assignments(stripe.volume));
+        for (shard, _) in assignments.filter(|(_, assignment)| Some(assignment.holder) == node) {
             due.extend(Axis::BOTH.map(|axis| Key::new(stripe, shard, axis)));
         }
     }

@@ -80,8 +80,8 @@ impl Operator {
         if self.cluster.server(node.name()).is_none() {
             return;
         }
-        let order = Retire { names: vec![node.name().into()], undo: true };
-        let undone = self.cluster.ask(async move |client| client.order(order).await).await;
+        let command = Retire { names: vec![node.name().into()], undo: true };
+        let undone = self.cluster.ask(async move |client| client.command(command).await).await;
         faults.offer(node, Kind::Partition);
         self.advance().await;
         // After a refusal the order may yet take effect, so the node stays plugged in for good.
@@ -113,8 +113,8 @@ impl Operator {
         let names: Vec<_> = leavers.iter().map(|node| node.name().into()).collect();
         if !names.is_empty() {
             // A refusal is made up for in the next round.
-            let order = Retire { names, undo: false };
-            let outcome = cluster.ask(async move |client| client.order(order).await).await;
+            let command = Retire { names, undo: false };
+            let outcome = cluster.ask(async move |client| client.command(command).await).await;
             outcome.inspect_err(|why| tracing::info!("can't retire nodes: {why}")).ok();
         }
         leavers
@@ -125,8 +125,8 @@ impl Operator {
         let began = now();
         eventually("a change can be started", STUCK_AFTER, async || {
             let from = Some(self.status(0.0).await.epoch);
-            let order = Advance { from, supersede: true, trust_ledger: false };
-            self.cluster.ask(async move |client| client.call(&order).await).await
+            let command = Advance { from, supersede: true, trust_ledger: false };
+            self.cluster.ask(async move |client| client.call(&command).await).await
         })
         .await;
         self.cluster.record(Event::Advanced { from: began, to: now() });

@@ -35,8 +35,8 @@ fn peak_memory() -> String {
     status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap().trim().into()
 }
 
-fn fill(folder: &str, millions: usize) {
-    let store = Store::open(OsDisk::new(folder), "bench").unwrap();
+fn fill(data_dir: &str, millions: usize) {
+    let store = Store::open(OsDisk::new(data_dir), "bench").unwrap();
     let start = Instant::now();
     let mut numbers = live(millions).into_iter().filter(|&number| !is_missed(number)).peekable();
     while numbers.peek().is_some() {
@@ -52,19 +52,19 @@ fn fill(folder: &str, millions: usize) {
 }
 
 /// Drops the folder from the page cache, as a reboot would.
-fn evict(folder: &str) {
-    for file in fs::read_dir(folder).unwrap() {
+fn evict(data_dir: &str) {
+    for file in fs::read_dir(data_dir).unwrap() {
         let file = fs::File::open(file.unwrap().path()).unwrap();
         file.sync_all().unwrap();
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
     }
 }
 
-fn restart(folder: &str, millions: usize) {
-    evict(folder);
+fn restart(data_dir: &str, millions: usize) {
+    evict(data_dir);
     let live = live(millions);
     let start = Instant::now();
-    let store = Store::open(OsDisk::new(folder), "bench").unwrap();
+    let store = Store::open(OsDisk::new(data_dir), "bench").unwrap();
     assert!(store.read(&stripe(5), Axis::Primary, &[Shard(3)], Purpose::Download)[0].is_some());
     println!("serving {:.1?} after a restart", start.elapsed());
 
@@ -80,16 +80,16 @@ fn restart(folder: &str, millions: usize) {
 fn main() {
     let args: Vec<_> = env::args().skip(1).filter(|arg| arg != "--bench").collect();
     match &args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["fill", folder, millions] => fill(folder, millions.parse().unwrap()),
-        ["restart", folder, millions] => restart(folder, millions.parse().unwrap()),
+        ["fill", data_dir, millions] => fill(data_dir, millions.parse().unwrap()),
+        ["restart", data_dir, millions] => restart(data_dir, millions.parse().unwrap()),
         args => {
             let parent = args.get(1).unwrap_or(&env!("CARGO_TARGET_TMPDIR"));
             for millions in args.first().map_or(vec!["2", "20"], |millions| vec![millions]) {
                 println!("{millions} million slivers");
-                let folder = TempDir::new_in(parent).unwrap();
+                let data_dir = TempDir::new_in(parent).unwrap();
                 for phase in ["fill", "restart"] {
                     let mut phase_alone = Command::new(env::current_exe().unwrap());
-                    phase_alone.arg(phase).arg(folder.path()).arg(millions);
+                    phase_alone.arg(phase).arg(data_dir.path()).arg(millions);
                     assert!(phase_alone.status().unwrap().success());
                 }
             }

@@ -31,17 +31,18 @@ const READERS: u32 = 8;
 struct Fleet {
     stores: Vec<Store>,
     noise: Bytes,
-    _folder: TempDir,
+    _data_dir: TempDir,
 }
 
 impl Fleet {
     fn new(stores: usize, parent: &str) -> Arc<Fleet> {
-        let folder = TempDir::new_in(parent).unwrap();
-        let open = |i: usize| Store::open(OsDisk::new(folder.path().join(i.to_string())), "bench");
+        let data_dir = TempDir::new_in(parent).unwrap();
+        let open =
+            |i: usize| Store::open(OsDisk::new(data_dir.path().join(i.to_string())), "bench");
         let stores = (0..stores).map(|i| open(i).unwrap()).collect();
         let mut noise = vec![0; SHARDS * SLIVER_BYTES[0]];
         rand::rng().fill_bytes(&mut noise);
-        Arc::new(Fleet { stores, noise: noise.into(), _folder: folder })
+        Arc::new(Fleet { stores, noise: noise.into(), _data_dir: data_dir })
     }
 
     /// The stores that hold a stripe, with their shards. More stores than shards take two volumes.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Limits, Shared,
-    folder::{Folder, Name},
+    data_dir::{DataDir, Name},
     index::{Holdings, Index},
     reclaim::Reclaimer,
     record::{Change, Position, Record},
@@ -48,23 +48,23 @@ pub struct Checkpoints {
     removals: Vec<Position>,
     underway: Option<Underway>,
     /// After a failure, wait for a commit to show that the disk works.
-    resting: bool,
+    paused: bool,
 }
 
 impl Checkpoints {
     /// With the newest checkpoint. Without one, the whole log is the tail.
-    pub fn open(folder: Arc<Folder>, limits: Limits) -> io::Result<(Checkpoints, Checkpoint)> {
-        let (register, saved) = Register::open(folder, Name::Checkpoint)?;
+    pub fn open(data_dir: Arc<DataDir>, limits: Limits) -> io::Result<(Checkpoints, Checkpoint)> {
+        let (register, saved) = Register::open(data_dir, Name::Checkpoint)?;
         let newest = saved.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default();
         let (tail, removals) = Default::default();
         Ok((
-            Checkpoints { register, limits, tail, removals, underway: None, resting: false },
+            Checkpoints { register, limits, tail, removals, underway: None, paused: false },
             newest,
         ))
     }
 
     pub fn note(&mut self, record: &Record) {
-        self.resting = false;
+        self.paused = false;
         self.tail.records += 1;
         self.tail.slivers += record.entries().count();
         if let Change::Forget { .. } = record.header.change {
@@ -74,7 +74,7 @@ impl Checkpoints {
     }
 
     pub fn has_work(&self, index: &Index) -> bool {
-        !self.resting && (self.underway.is_some() || self.lateness(index) >= 1)
+        !self.paused && (self.underway.is_some() || self.lateness(index) >= 1)
     }
 
     /// Takes one step, or all that are left if commits have been outrunning them.
@@ -82,7 +82,7 @@ impl Checkpoints {
         while self.has_work(&shared.index) {
             if let Err(error) = self.try_step(shared, end, reclaimer) {
                 tracing::warn!(%error, "couldn't write a checkpoint");
-                self.resting = true;
+                self.paused = true;
             }
             if self.lateness(&shared.index) < 3 {
                 return;
@@ -121,7 +121,7 @@ impl Checkpoints {
             underway.unsaved.pop();
             return Ok(());
         }
-        shared.folder.disk.sync_names()?;
+        shared.data_dir.disk.sync_names()?;
         self.register.save(&underway.snapshot)?;
         let covered = underway.covers;
         self.underway = None;

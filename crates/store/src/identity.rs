@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::Witness;
+use protocol::HighWaterMark;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Error,
-    folder::{Folder, Name},
+    data_dir::{DataDir, Name},
     register::Register,
 };
 
@@ -19,7 +19,7 @@ const VERSION: u32 = 1;
 struct Saved {
     node: String,
     salt: u64,
-    witness: Option<Witness>,
+    high_water_mark: Option<HighWaterMark>,
 }
 
 pub struct Identity {
@@ -28,16 +28,17 @@ pub struct Identity {
     pub salt: u64,
     register: Mutex<Register>,
     /// Apart from the register, so that looking at it never waits for a sync.
-    witness: Mutex<Option<Witness>>,
+    high_water_mark: Mutex<Option<HighWaterMark>>,
 }
 
 impl Identity {
-    pub fn open(folder: &Arc<Folder>, node: &str) -> Result<Identity, Error> {
-        let (mut register, found) = Register::open(folder.clone(), Name::Identity)?;
+    pub fn open(data_dir: &Arc<DataDir>, node: &str) -> Result<Identity, Error> {
+        let (mut register, found) = Register::open(data_dir.clone(), Name::Identity)?;
         let saved = match found {
             Some(bytes) => Saved::decode(&bytes)?,
-            None if folder.list()?.iter().all(|name| matches!(name, Name::Identity(_))) => {
-                let saved = Saved { node: node.into(), salt: rand::random(), witness: None };
+            None if data_dir.list()?.iter().all(|name| matches!(name, Name::Identity(_))) => {
+                let saved =
+                    Saved { node: node.into(), salt: rand::random(), high_water_mark: None };
                 // Into both files, so that a witness can be recorded on a full disk.
                 register.save(&saved.encode())?;
                 register.save(&saved.encode())?;
@@ -48,28 +49,35 @@ impl Identity {
         if saved.node != node {
             return Err(Error::OtherNode(saved.node));
         }
-        let Saved { node, salt, witness } = saved;
-        Ok(Identity { node, salt, register: Mutex::new(register), witness: Mutex::new(witness) })
+        let Saved { node, salt, high_water_mark } = saved;
+        Ok(Identity {
+            node,
+            salt,
+            register: Mutex::new(register),
+            high_water_mark: Mutex::new(high_water_mark),
+        })
     }
 
-    pub fn witness(&self) -> Option<Witness> {
-        *self.witness.lock()
+    pub fn high_water_mark(&self) -> Option<HighWaterMark> {
+        *self.high_water_mark.lock()
     }
 
-    pub fn record_witness(&self, mut seen: Witness) -> Result<(), Error> {
+    pub fn record_high_water_mark(&self, mut seen: HighWaterMark) -> Result<(), Error> {
         let mut register = self.register.lock();
-        if let Some(ours) = self.witness() {
+        if let Some(ours) = self.high_water_mark() {
             if ours.cluster != seen.cluster {
                 return Err(Error::OtherCluster(ours.cluster));
             }
-            (seen.epoch, seen.tick) = (seen.epoch.max(ours.epoch), seen.tick.max(ours.tick));
+            (seen.epoch, seen.commit_number) =
+                (seen.epoch.max(ours.epoch), seen.commit_number.max(ours.commit_number));
             if seen == ours {
                 return Ok(());
             }
         }
-        let witness = Some(seen);
-        register.save(&Saved { node: self.node.clone(), salt: self.salt, witness }.encode())?;
-        *self.witness.lock() = witness;
+        let high_water_mark = Some(seen);
+        register
+            .save(&Saved { node: self.node.clone(), salt: self.salt, high_water_mark }.encode())?;
+        *self.high_water_mark.lock() = high_water_mark;
         Ok(())
     }
 }

@@ -12,8 +12,8 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    data_dir::{DataDir, Name},
     disk::{BLOCK, Cache},
-    folder::{Folder, Name},
     frame::{self, Seed},
     record::{Position, Removal},
     stats::Counter,
@@ -125,15 +125,15 @@ struct Shelf {
 
 /// Any thread may look. Only the writer changes it, and only with what is durable in the log.
 pub struct Index {
-    folder: Arc<Folder>,
+    data_dir: Arc<DataDir>,
     /// Never locked across I/O.
     shelves: RwLock<BTreeMap<Slice, Shelf>>,
 }
 
 impl Index {
-    pub fn new(folder: Arc<Folder>, slices: Vec<(Slice, Holdings)>) -> Index {
+    pub fn new(data_dir: Arc<DataDir>, slices: Vec<(Slice, Holdings)>) -> Index {
         let shelf = |(slice, holdings)| (slice, Shelf { holdings, unsaved: BTreeMap::new() });
-        Index { folder, shelves: RwLock::new(slices.into_iter().map(shelf).collect()) }
+        Index { data_dir, shelves: RwLock::new(slices.into_iter().map(shelf).collect()) }
     }
 
     pub fn with<T>(&self, slice: Slice, look: impl FnOnce(&Holdings) -> T) -> T {
@@ -174,7 +174,7 @@ impl Index {
             _ => return Ok(Lookup::Absent),
         }
         let offset = key.slot() * ENTRY_BYTES as u64;
-        let bytes = self.folder.read(Name::Index(key.slice), offset, ENTRY_BYTES, cache)?;
+        let bytes = self.data_dir.read(Name::Index(key.slice), offset, ENTRY_BYTES, cache)?;
         read_bytes.add(bytes.len() as u64);
         Ok(Entry::decode(key, &bytes).map_or(Lookup::Rotten, Lookup::Found))
     }
@@ -209,9 +209,9 @@ impl Index {
     pub fn shrink(&self, removal: &Removal) -> io::Result<()> {
         let name = Name::Index(removal.slice);
         if !self.shelves.read().contains_key(&removal.slice) {
-            return self.folder.delete(name);
+            return self.data_dir.delete(name);
         }
-        let Some(file) = self.folder.open(name)? else { return Ok(()) };
+        let Some(file) = self.data_dir.open(name)? else { return Ok(()) };
         let touched: StripeSet =
             removal.numbers.iter().flatten().map(|number| number / STRIPES_PER_BLOCK).collect();
         let unused: Vec<u32> = self.with(removal.slice, |Holdings { held, .. }| {
@@ -237,7 +237,7 @@ impl Index {
             }
             _ => return Ok(()),
         };
-        let file = self.folder.create(Name::Index(slice))?;
+        let file = self.data_dir.create(Name::Index(slice))?;
         for run in entries.chunk_by(|a, b| a.0 + 1 == b.0) {
             let parts: Vec<&[u8]> = run.iter().map(|(_, bytes)| &bytes[..]).collect();
             file.write(run[0].0 * ENTRY_BYTES as u64, &parts)?;

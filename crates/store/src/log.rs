@@ -7,8 +7,8 @@ use std::{io, sync::Arc};
 
 use crate::{
     Sliver,
+    data_dir::{DataDir, Name},
     disk::{BLOCK, Cache, File},
-    folder::{Folder, Name},
     frame,
     record::{Change, Header, Position, Record},
 };
@@ -16,7 +16,7 @@ use crate::{
 static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
 
 pub struct Log {
-    folder: Arc<Folder>,
+    data_dir: Arc<DataDir>,
     salt: u64,
     segment_bytes: u64,
     /// Everything before this is durable.
@@ -29,9 +29,9 @@ pub struct Log {
 
 impl Log {
     /// A log that will append to `segment`, which doesn't exist yet.
-    pub fn new(folder: Arc<Folder>, salt: u64, segment: u32, segment_bytes: u64) -> Log {
+    pub fn new(data_dir: Arc<DataDir>, salt: u64, segment: u32, segment_bytes: u64) -> Log {
         let end = Position { segment, block: 0 };
-        Log { folder, salt, segment_bytes, end, file: None, ragged: false }
+        Log { data_dir, salt, segment_bytes, end, file: None, ragged: false }
     }
 
     pub fn end(&self) -> Position {
@@ -68,7 +68,7 @@ impl Log {
     /// The record at `position`, if a sound header is there.
     pub fn read(&self, position: Position, cache: Cache) -> io::Result<Option<Record>> {
         let name = Name::Segment(position.segment);
-        let read = |len| self.folder.read(name, position.offset(), len, cache);
+        let read = |len| self.data_dir.read(name, position.offset(), len, cache);
         Record::parse(self.salt, position, read)
     }
 
@@ -89,8 +89,8 @@ impl Log {
             // Somebody has deleted it, so whatever we added would be lost too.
             self.close_segment();
         }
-        let file = self.folder.create(Name::Segment(self.end.segment))?;
-        self.folder.disk.sync_names()?;
+        let file = self.data_dir.create(Name::Segment(self.end.segment))?;
+        self.data_dir.disk.sync_names()?;
         Ok(self.file.insert(file).clone())
     }
 

@@ -44,9 +44,9 @@ impl Disk for OsDisk {
         if is_new {
             fs::File::open(self.path.join(".."))?.sync_all()?;
         }
-        let folder = fs::File::open(&self.path)?;
-        folder.try_lock()?;
-        self.lock = Some(folder);
+        let data_dir = fs::File::open(&self.path)?;
+        data_dir.try_lock()?;
+        self.lock = Some(data_dir);
         Ok(())
     }
 

@@ -7,8 +7,8 @@ use protocol::{Axis, Purpose, Shard, Slice, Stripe};
 
 use crate::{
     Shared,
+    data_dir::Name,
     disk::Cache,
-    folder::Name,
     index::{Entry, Key, Lookup},
 };
 
@@ -116,7 +116,8 @@ impl Reader<'_> {
     fn fetch(&mut self, run: &[Wanted], slivers: &mut [Option<Bytes>]) {
         let name = Name::Segment(run[0].entry.record.segment);
         let (start, end) = (run[0].entry.extent().start, run[run.len() - 1].entry.extent().end);
-        let bytes = match self.shared.folder.read(name, start, (end - start) as usize, self.cache) {
+        let bytes = match self.shared.data_dir.read(name, start, (end - start) as usize, self.cache)
+        {
             Ok(bytes) => bytes,
             Err(error) => return self.error = Some(error),
         };

@@ -9,8 +9,8 @@ use protocol::Purpose;
 
 use crate::{
     Shared,
+    data_dir::Name,
     disk::{BLOCK, Cache, File},
-    folder::Name,
     index::Lookup,
     log::Log,
     record::{Position, Record},
@@ -56,7 +56,7 @@ impl Reclaimer {
 
     fn reclaim(&mut self, shared: &Shared, log: &Log, position: Position) -> io::Result<()> {
         let name = Name::Segment(position.segment);
-        let file = shared.folder.open(name)?;
+        let file = shared.data_dir.open(name)?;
         if let (Some(file), Some(record)) = (&file, log.read(position, Cache::Use)?) {
             for hole in unused_blocks(shared, &record)? {
                 punch(&**file, hole)?;
@@ -67,7 +67,7 @@ impl Reclaimer {
         }
         if let Some(file) = file {
             if position.segment < log.end().segment && file.next_data(0)?.is_none() {
-                shared.folder.delete(name)?;
+                shared.data_dir.delete(name)?;
             } else {
                 file.sync()?;
             }

@@ -8,8 +8,8 @@ use std::{collections::HashSet, io, mem, sync::Arc};
 use crate::{
     Limits, Shared,
     checkpoint::{Checkpoint, Checkpoints},
+    data_dir::{DataDir, Name},
     disk::{BLOCK, Cache},
-    folder::{Folder, Name},
     index::Index,
     log::Log,
     reclaim::Reclaimer,
@@ -18,18 +18,18 @@ use crate::{
     writer::Writer,
 };
 
-pub fn recover(folder: Arc<Folder>, salt: u64, limits: Limits) -> io::Result<Writer> {
-    let (checkpoints, newest) = Checkpoints::open(folder.clone(), limits)?;
+pub fn recover(data_dir: Arc<DataDir>, salt: u64, limits: Limits) -> io::Result<Writer> {
+    let (checkpoints, newest) = Checkpoints::open(data_dir.clone(), limits)?;
     let Checkpoint { position: start, slices, to_reclaim } = newest;
-    let mut tail: Vec<u32> = folder.list()?.into_iter().filter_map(Name::segment).collect();
+    let mut tail: Vec<u32> = data_dir.list()?.into_iter().filter_map(Name::segment).collect();
     tail.retain(|&segment| segment >= start.segment);
     tail.sort_unstable();
     let next = tail.last().unwrap_or(&start.segment).checked_add(1);
     let next = next.ok_or_else(|| io::Error::other("the log has run out of segment numbers"))?;
 
     let mut writer = Writer {
-        log: Log::new(folder.clone(), salt, next, limits.segment_bytes),
-        shared: Arc::new(Shared::new(folder.clone(), Index::new(folder, slices))),
+        log: Log::new(data_dir.clone(), salt, next, limits.segment_bytes),
+        shared: Arc::new(Shared::new(data_dir.clone(), Index::new(data_dir, slices))),
         checkpoints,
         reclaimer: Reclaimer::default(),
         reserve: Reserve::default(),
@@ -45,7 +45,7 @@ pub fn recover(folder: Arc<Folder>, salt: u64, limits: Limits) -> io::Result<Wri
 /// Replays one segment from `start`, and punches out whatever lies between its records.
 fn replay(writer: &mut Writer, start: Position) -> io::Result<()> {
     let name = Name::Segment(start.segment);
-    let Some(file) = writer.shared.folder.open(name)? else { return Ok(()) };
+    let Some(file) = writer.shared.data_dir.open(name)? else { return Ok(()) };
     // A killed process leaves writes in the cache, and we vouch only for what is durable.
     file.sync()?;
     let size = file.size()?;
@@ -83,7 +83,7 @@ fn replay(writer: &mut Writer, start: Position) -> io::Result<()> {
         file.sync()?;
     }
     if file.next_data(0)?.is_none() {
-        writer.shared.folder.delete(name)?;
+        writer.shared.data_dir.delete(name)?;
     }
     Ok(())
 }
@@ -92,7 +92,7 @@ fn replay(writer: &mut Writer, start: Position) -> io::Result<()> {
 fn apply_checked(writer: &mut Writer, record: &Record, segment_size: u64) -> io::Result<()> {
     let (name, start) = (Name::Segment(record.position.segment), record.position.offset());
     let len = segment_size.saturating_sub(start).min(record.size.into());
-    let bytes = writer.shared.folder.read(name, start, len as usize, Cache::Bypass)?;
+    let bytes = writer.shared.data_dir.read(name, start, len as usize, Cache::Bypass)?;
     let torn: HashSet<_> = record
         .entries()
         .filter(|(_, entry)| {

@@ -6,13 +6,13 @@
 use std::{io, sync::Arc};
 
 use crate::{
+    data_dir::{DataDir, Name},
     disk::Cache,
-    folder::{Folder, Name},
     frame,
 };
 
 pub struct Register {
-    folder: Arc<Folder>,
+    data_dir: Arc<DataDir>,
     name: fn(u8) -> Name,
     /// Of the next value. Its lowest bit picks the file.
     generation: u64,
@@ -20,12 +20,12 @@ pub struct Register {
 
 impl Register {
     pub fn open(
-        folder: Arc<Folder>,
+        data_dir: Arc<DataDir>,
         name: fn(u8) -> Name,
     ) -> io::Result<(Register, Option<Vec<u8>>)> {
-        let newest = load(&folder, name(0))?.max(load(&folder, name(1))?);
+        let newest = load(&data_dir, name(0))?.max(load(&data_dir, name(1))?);
         let generation = newest.as_ref().map_or(0, |found| found.generation.wrapping_add(1));
-        let mut register = Register { folder, name, generation };
+        let mut register = Register { data_dir, name, generation };
         if let Some(Found { value, whole: false, .. }) = &newest
             && let Err(error) = register.save(value)
         {
@@ -37,14 +37,14 @@ impl Register {
     /// After a failure the next call writes the same file afresh, and the other is still good.
     pub fn save(&mut self, value: &[u8]) -> io::Result<()> {
         let frame = frame::encode(0, &[&self.generation.to_le_bytes(), value].concat());
-        let file = self.folder.create((self.name)((self.generation % 2) as u8))?;
+        let file = self.data_dir.create((self.name)((self.generation % 2) as u8))?;
         file.write(0, &[&frame])?;
         if file.size()? > frame.len() as u64 {
             file.truncate(frame.len() as u64)?;
         }
         file.sync()?;
         if self.generation < 2 {
-            self.folder.disk.sync_names()?;
+            self.data_dir.disk.sync_names()?;
         }
         self.generation = self.generation.wrapping_add(1);
         Ok(())
@@ -59,11 +59,11 @@ struct Found {
     whole: bool,
 }
 
-fn load(folder: &Folder, name: Name) -> io::Result<Option<Found>> {
-    let Some(file) = folder.open(name)? else { return Ok(None) };
+fn load(data_dir: &DataDir, name: Name) -> io::Result<Option<Found>> {
+    let Some(file) = data_dir.open(name)? else { return Ok(None) };
     // A killed process leaves writes in the cache. Believe only what has reached the disk.
     file.sync()?;
-    let bytes = folder.read(name, 0, file.size()? as usize, Cache::Bypass)?;
+    let bytes = data_dir.read(name, 0, file.size()? as usize, Cache::Bypass)?;
     Ok(frame::decode(0, &bytes).and_then(|body| {
         let (generation, value) = body.split_first_chunk()?;
         let whole = bytes.starts_with(&frame::encode(0, body));

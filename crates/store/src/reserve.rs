@@ -6,9 +6,9 @@
 use std::io;
 
 use crate::{
+    data_dir::{DataDir, Name},
     disk::BLOCK,
     error,
-    folder::{Folder, Name},
 };
 
 /// Sixteen removals, or one of the largest. The upper bound is 16,000 removals.
@@ -26,12 +26,12 @@ pub struct Reserve {
 impl Reserve {
     /// Comes before every put. If the disk is full, it takes all that there is and then fails.
     /// The reserve grows with the store, and stays within 0.2% of any but the smallest.
-    pub fn fill(&mut self, folder: &Folder, stored_bytes: u64) -> io::Result<()> {
+    pub fn fill(&mut self, data_dir: &DataDir, stored_bytes: u64) -> io::Result<()> {
         let wanted = (stored_bytes / 1024).next_power_of_two().clamp(LEAST_BYTES, MOST_BYTES);
         let mut step = wanted;
         while self.bytes < wanted {
             let size = wanted.min(self.bytes + step);
-            match folder.create(Name::Reserve)?.allocate(size) {
+            match data_dir.create(Name::Reserve)?.allocate(size) {
                 Ok(()) => self.bytes = size,
                 Err(error) if error::is_full(&error) && step > BLOCK => step /= 2,
                 Err(error) => return Err(error),
@@ -42,16 +42,16 @@ impl Reserve {
     }
 
     /// Takes back what was spent, as far as there is room.
-    pub fn refill(&mut self, folder: &Folder, stored_bytes: u64) {
+    pub fn refill(&mut self, data_dir: &DataDir, stored_bytes: u64) {
         if self.is_short {
-            self.fill(folder, stored_bytes).ok();
+            self.fill(data_dir, stored_bytes).ok();
         }
     }
 
     /// Gives up this much, or what is left. False if that is nothing.
-    pub fn spend(&mut self, folder: &Folder, bytes: u64) -> io::Result<bool> {
+    pub fn spend(&mut self, data_dir: &DataDir, bytes: u64) -> io::Result<bool> {
         self.is_short = true;
-        let Some(file) = folder.open(Name::Reserve)? else { return Ok(false) };
+        let Some(file) = data_dir.open(Name::Reserve)? else { return Ok(false) };
         let size = file.size()?;
         let left = size.saturating_sub(bytes);
         self.bytes = self.bytes.min(left);

@@ -14,8 +14,8 @@ use rand::seq::SliceRandom;
 
 use crate::{
     Store,
+    data_dir::{DataDir, Name},
     disk::{BLOCK, Cache, File, empty_if_lost},
-    folder::{Folder, Name},
     index::{Key, Lookup},
     read::Reader,
     reclaim,
@@ -39,10 +39,10 @@ pub struct Scrub {
 
 impl Scrub {
     pub(crate) fn new(store: Store, read_len: usize) -> Scrub {
-        let folder = &store.0.shared.folder;
+        let data_dir = &store.0.shared.data_dir;
         // A file that has lost its name can be read while it is open, but not after a restart.
-        folder.close_all();
-        let names = folder.list().unwrap_or_default();
+        data_dir.close_all();
+        let names = data_dir.list().unwrap_or_default();
         let mut segments = Vec::from_iter(names.into_iter().filter_map(Name::segment));
         // So that a node that restarts often doesn't check the same ones each time.
         segments.shuffle(&mut rand::rng());
@@ -52,10 +52,11 @@ impl Scrub {
     }
 
     fn begin(&self, segment: u32) -> Option<Walk> {
-        let folder = self.store.0.shared.folder.clone();
-        let file = folder.open(Name::Segment(segment)).ok()??;
+        let data_dir = self.store.0.shared.data_dir.clone();
+        let file = data_dir.open(Name::Segment(segment)).ok()??;
         let size = file.size().ok()?;
-        let window = Window { folder, file, len: self.read_len, asked: 0..0, bytes: Bytes::new() };
+        let window =
+            Window { data_dir, file, len: self.read_len, asked: 0..0, bytes: Bytes::new() };
         Some(Walk { segment, left: 0..size, window })
     }
 
@@ -128,7 +129,7 @@ impl Scrub {
                 None => return Ok(read),
             }
             // A file that somebody has deleted since the pass opened it reads as well as any.
-            if !shared.folder.has(Name::Segment(new.record.segment))? {
+            if !shared.data_dir.has(Name::Segment(new.record.segment))? {
                 return Ok(read);
             }
         }
@@ -188,7 +189,7 @@ impl Walk {
 
 /// The stretch of a file that was read last.
 struct Window {
-    folder: Arc<Folder>,
+    data_dir: Arc<DataDir>,
     file: Arc<dyn File>,
     len: usize,
     asked: Range<u64>,
@@ -201,7 +202,7 @@ impl Window {
         if wanted.start < self.asked.start || wanted.end > self.asked.end {
             let len = self.len.max((wanted.end - wanted.start) as usize);
             let read = || self.file.read(wanted.start, len, Cache::Bypass);
-            self.bytes = empty_if_lost(self.folder.reads.time(read))?;
+            self.bytes = empty_if_lost(self.data_dir.reads.time(read))?;
             self.asked = wanted.start..wanted.start + len as u64;
         }
         let at = |offset| self.bytes.len().min((offset - self.asked.start) as usize);

@@ -83,7 +83,7 @@ impl Writer {
 
     fn do_chores(&mut self) {
         self.reclaimer.step(&self.shared, &self.log);
-        self.reserve.refill(&self.shared.folder, self.shared.index.stored_bytes());
+        self.reserve.refill(&self.shared.data_dir, self.shared.index.stored_bytes());
         if self.reclaimer.is_done() {
             answer(mem::take(&mut self.removed), &Ok(()));
         }
@@ -143,7 +143,7 @@ impl Writer {
 
     fn write(&mut self, puts: &[(Vec<Sliver>, Purpose)]) -> io::Result<()> {
         if !puts.is_empty() {
-            self.reserve.fill(&self.shared.folder, self.shared.index.stored_bytes())?;
+            self.reserve.fill(&self.shared.data_dir, self.shared.index.stored_bytes())?;
         }
         let changes = puts.iter().map(|(slivers, _)| (Change::put(slivers), &slivers[..]));
         for (record, (_, purpose)) in self.log.commit(changes.collect())?.iter().zip(puts) {
@@ -186,7 +186,7 @@ impl Writer {
         }
         // Even if the log can't say so, stop vouching for them.
         if self.forget(&rotten).is_err()
-            && let Ok((removals, _)) = self.survey(&rotten)
+            && let Ok((removals, _)) = self.locate(&rotten)
         {
             removals.iter().for_each(|removal| self.shared.index.remove(removal));
         }
@@ -196,14 +196,16 @@ impl Writer {
     /// Records the removal before any space is given back. In the other order, a crash between
     /// the two would leave us vouching for slivers that are gone.
     fn forget(&mut self, unwanted: &Unwanted) -> Result<(), Error> {
-        let (removals, records) = self.survey(unwanted)?;
+        let (removals, records) = self.locate(unwanted)?;
         // With nothing to forget we commit all the same, so that no failed put can come back.
         let change = (!removals.is_empty()).then_some(Change::Forget { removals, records });
         let mut needed = BLOCK;
         let committed = loop {
             let changes = change.iter().map(|change| (change.clone(), &[][..]));
             match self.log.commit(changes.collect()).map_err(Error::from) {
-                Err(Error::Full) if self.reserve.spend(&self.shared.folder, needed)? => needed *= 2,
+                Err(Error::Full) if self.reserve.spend(&self.shared.data_dir, needed)? => {
+                    needed *= 2
+                }
                 outcome => break outcome?,
             }
         };
@@ -212,7 +214,7 @@ impl Writer {
     }
 
     /// Which of the unwanted slivers are held, and the records that they lie in.
-    fn survey(&self, unwanted: &Unwanted) -> io::Result<(Vec<Removal>, Vec<Position>)> {
+    fn locate(&self, unwanted: &Unwanted) -> io::Result<(Vec<Removal>, Vec<Position>)> {
         let (mut removals, mut records) = (Vec::new(), BTreeSet::new());
         for (&slice, numbers) in unwanted {
             let mut removal = self.shared.index.with(slice, |holdings| Removal {

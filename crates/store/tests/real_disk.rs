@@ -4,8 +4,8 @@ use std::{fs, ops::Range, os::unix::fs::MetadataExt, path::Path, process::Comman
 
 use futures::{executor::block_on, future::try_join_all};
 use protocol::{
-    Axis, ClusterId, Code, Epoch, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeSet, Tick,
-    Volume, Witness,
+    Axis, ClusterId, Code, CommitNumber, Epoch, HighWaterMark, Purpose, Root, Shard, Slice, Stripe,
+    StripeId, StripeSet, Volume,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use store::{Error, OsDisk, Sliver, Store};
@@ -54,8 +54,8 @@ fn assert_reads(store: &Store, slivers: &[Sliver]) {
     }
 }
 
-fn allocated(folder: &TempDir) -> u64 {
-    let files = fs::read_dir(folder).unwrap();
+fn allocated(data_dir: &TempDir) -> u64 {
+    let files = fs::read_dir(data_dir).unwrap();
     // A file may be deleted while we look.
     files.filter_map(|file| Some(file.unwrap().metadata().ok()?.blocks() * 512)).sum()
 }
@@ -64,8 +64,8 @@ fn allocated(folder: &TempDir) -> u64 {
 fn slivers_of_every_size_come_back_after_a_restart_and_from_a_copy() {
     let lens = [0, 1, 1600, 4095, 4096, 4097, 29_000, 5_000_000];
     let all: Vec<_> = (0..).zip(lens).map(|(n, len)| slivers(n << 29, 0..3, len)).collect();
-    for folder in folders() {
-        let (original, copy) = (folder.path().join("a/b"), folder.path().join("copy"));
+    for data_dir in folders() {
+        let (original, copy) = (data_dir.path().join("a/b"), data_dir.path().join("copy"));
         let store = open(&original);
         all.iter().for_each(|slivers| put(&store, slivers.clone()));
         assert!(Command::new("cp").arg("-a").args([&original, &copy]).status().unwrap().success());
@@ -84,11 +84,11 @@ fn slivers_of_every_size_come_back_after_a_restart_and_from_a_copy() {
 fn little_space_is_wasted_and_removal_gives_it_back() {
     // Enough slivers for a checkpoint, of a size that makes neighbours share blocks.
     let (stripes, len) = (200, 5000);
-    for folder in folders() {
-        let store = open(&folder);
+    for data_dir in folders() {
+        let store = open(&data_dir);
         (0..stripes).for_each(|number| put(&store, slivers(number, 0..50, len)));
         let full = store.stats().stored_bytes;
-        assert!(allocated(&folder) < full * 103 / 100, "{} for {full}", allocated(&folder));
+        assert!(allocated(&data_dir) < full * 103 / 100, "{} for {full}", allocated(&data_dir));
 
         let remove = |shards: Vec<u16>| {
             let calls = shards.into_iter().map(|s| store.remove(slice(s), (0..stripes).collect()));
@@ -96,23 +96,23 @@ fn little_space_is_wasted_and_removal_gives_it_back() {
         };
         remove((0..25).collect());
         assert_eq!(store.stats().stored_bytes, full / 2);
-        assert!(allocated(&folder) < full * 55 / 100, "{} for {full}", allocated(&folder));
+        assert!(allocated(&data_dir) < full * 55 / 100, "{} for {full}", allocated(&data_dir));
         remove((26..50).step_by(2).collect());
         for shard in (25..50).step_by(2) {
             (0..stripes).for_each(|n| assert_reads(&store, &slivers(n, shard..shard + 1, len)));
         }
         remove((25..50).step_by(2).collect());
         assert_eq!((store.slices(), store.stats().stored_bytes), (vec![], 0));
-        assert!(allocated(&folder) < 300_000, "{} left", allocated(&folder));
-        let mut names = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().file_name());
+        assert!(allocated(&data_dir) < 300_000, "{} left", allocated(&data_dir));
+        let mut names = fs::read_dir(&data_dir).unwrap().map(|file| file.unwrap().file_name());
         assert!(!names.any(|name| name.to_string_lossy().starts_with("index")));
     }
 }
 
 #[test]
 fn a_put_is_idempotent_and_never_replaces_a_root() {
-    let [folder, _] = folders();
-    let store = open(&folder);
+    let [data_dir, _] = folders();
+    let store = open(&data_dir);
     let pair = slivers(9, 0..1, 100);
     put(&store, vec![pair[0].clone(), pair[0].clone()]);
     put(&store, vec![pair[0].clone()]);
@@ -136,18 +136,28 @@ fn a_put_is_idempotent_and_never_replaces_a_root() {
 }
 
 #[test]
-fn a_folder_has_one_user_one_node_and_one_cluster() {
-    let [folder, _] = folders();
+fn a_data_directory_has_one_user_one_node_and_one_cluster() {
+    let [data_dir, _] = folders();
     let (cluster, code) = (ClusterId([1; 16]), Code::new(10, 2).unwrap());
-    let ours = Witness { cluster, code, epoch: Epoch(2), tick: Tick(8) };
-    let theirs = Witness { cluster: ClusterId([2; 16]), tick: Tick(9), ..ours };
-    let store = open(&folder);
-    assert!(matches!(Store::open(OsDisk::new(folder.path()), "node-1"), Err(Error::InUse)));
-    assert_eq!(store.witness(), None);
-    store.record_witness(ours).unwrap();
-    store.record_witness(Witness { epoch: Epoch(0), tick: Tick(5), ..ours }).unwrap();
-    assert!(matches!(store.record_witness(theirs), Err(Error::OtherCluster(_))));
+    let ours = HighWaterMark { cluster, code, epoch: Epoch(2), commit_number: CommitNumber(8) };
+    let theirs =
+        HighWaterMark { cluster: ClusterId([2; 16]), commit_number: CommitNumber(9), ..ours };
+    let store = open(&data_dir);
+    assert!(matches!(Store::open(OsDisk::new(data_dir.path()), "node-1"), Err(Error::InUse)));
+    assert_eq!(store.high_water_mark(), None);
+    store.record_high_water_mark(ours).unwrap();
+    store
+        .record_high_water_mark(HighWaterMark {
+            epoch: Epoch(0),
+            commit_number: CommitNumber(5),
+            ..ours
+        })
+        .unwrap();
+    assert!(matches!(store.record_high_water_mark(theirs), Err(Error::OtherCluster(_))));
     drop(store);
-    assert!(matches!(Store::open(OsDisk::new(folder.path()), "node-2"), Err(Error::OtherNode(_))));
-    assert_eq!(open(&folder).witness(), Some(ours));
+    assert!(matches!(
+        Store::open(OsDisk::new(data_dir.path()), "node-2"),
+        Err(Error::OtherNode(_))
+    ));
+    assert_eq!(open(&data_dir).high_water_mark(), Some(ours));
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes};
-use protocol::{Purpose, Refusal};
+use protocol::{Purpose, RpcError};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -134,11 +134,11 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn new(head: &impl Serialize, body: Vec<Bytes>) -> Result<Outgoing, Refusal> {
+    pub fn new(head: &impl Serialize, body: Vec<Bytes>) -> Result<Outgoing, RpcError> {
         let head = postcard::to_stdvec(head)
-            .map_err(|error| Refusal::Invalid(format!("a head can't be encoded: {error}")))?;
+            .map_err(|error| RpcError::Invalid(format!("a head can't be encoded: {error}")))?;
         let body_len = body.iter().map(Bytes::len).sum();
-        check_lengths(head.len(), body_len).map_err(Refusal::Invalid)?;
+        check_lengths(head.len(), body_len).map_err(RpcError::Invalid)?;
         Ok(Outgoing { head, body, body_len })
     }
 

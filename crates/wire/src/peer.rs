@@ -3,24 +3,24 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use protocol::{Call, Refusal};
+use protocol::{Call, RpcError};
 
 use crate::{frame::Outgoing, link::Link};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] RpcError),
     /// No answer came. The call may have been carried out all the same.
     #[error("{0}")]
     Unreachable(String),
 }
 
-impl From<Error> for Refusal {
-    fn from(error: Error) -> Refusal {
+impl From<Error> for RpcError {
+    fn from(error: Error) -> RpcError {
         match error {
-            Error::Refused(refusal) => refusal,
-            Error::Unreachable(why) => Refusal::Unavailable(why),
+            Error::Refused(rpc_error) => rpc_error,
+            Error::Unreachable(why) => RpcError::Unavailable(why),
         }
     }
 }
@@ -44,8 +44,8 @@ impl Peer {
     ) -> Result<(C::Reply, Bytes), Error> {
         let frame = Outgoing::new(call, body)?;
         let answer = self.0.send(C::KIND, C::PURPOSE, frame).await.map_err(Error::Unreachable)?;
-        let reply: Result<C::Reply, Refusal> = postcard::from_bytes(&answer.head)
-            .map_err(|error| Refusal::Invalid(format!("the reply can't be read: {error}")))?;
+        let reply: Result<C::Reply, RpcError> = postcard::from_bytes(&answer.head)
+            .map_err(|error| RpcError::Invalid(format!("the reply can't be read: {error}")))?;
         Ok((reply?, answer.body))
     }
 

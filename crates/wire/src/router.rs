@@ -4,11 +4,12 @@ use std::{any::type_name, collections::HashMap, panic::AssertUnwindSafe, sync::A
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use protocol::{Call, Refusal};
+use protocol::{Call, RpcError};
 
 use crate::frame::{Incoming, Outgoing};
 
-type Handler = Box<dyn Fn(Incoming) -> BoxFuture<'static, Result<Outgoing, Refusal>> + Send + Sync>;
+type Handler =
+    Box<dyn Fn(Incoming) -> BoxFuture<'static, Result<Outgoing, RpcError>> + Send + Sync>;
 
 /// The calls that a process answers.
 #[derive(Clone)]
@@ -39,14 +40,14 @@ impl Router {
     pub(crate) async fn answer(&self, kind: u8, call: Incoming) -> Outgoing {
         let handle = async {
             let unknown =
-                || Refusal::Invalid(format!("this process serves no call of kind {kind}"));
+                || RpcError::Invalid(format!("this process serves no call of kind {kind}"));
             self.handlers.get(&kind).ok_or_else(unknown)?(call).await
         };
-        let panicked = |_| Err(Refusal::Unavailable("the call's handler panicked".into()));
+        let panicked = |_| Err(RpcError::Unavailable("the call's handler panicked".into()));
         let outcome = AssertUnwindSafe(handle).catch_unwind().await.unwrap_or_else(panicked);
         // A refusal is encoded alike whatever the reply would have been. One too long to send is
         // replaced by the complaint about that.
-        let refuse = |refusal| Outgoing::new(&Err::<(), Refusal>(refusal), Vec::new());
+        let refuse = |rpc_error| Outgoing::new(&Err::<(), RpcError>(rpc_error), Vec::new());
         outcome.or_else(refuse).or_else(refuse).expect("a short refusal fits in a frame")
     }
 }
@@ -55,7 +56,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
     pub fn call<C, F>(self, handler: impl Fn(Arc<S>, C) -> F + Send + Sync + 'static) -> Self
     where
         C: Call,
-        F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+        F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
     {
         self.exchange(move |state, call, _| handler(state, call).map_ok(|reply| (reply, vec![])))
     }
@@ -69,16 +70,16 @@ impl<S: Send + Sync + 'static> Routes<S> {
     ) -> Self
     where
         C: Call,
-        F: Future<Output = Result<(C::Reply, Vec<Bytes>), Refusal>> + Send + 'static,
+        F: Future<Output = Result<(C::Reply, Vec<Bytes>), RpcError>> + Send + 'static,
     {
         let state = self.state.clone();
         let erased: Handler = Box::new(move |Incoming { head, body }| {
             let handling = postcard::from_bytes(&head)
                 .map(|call| handler(state.clone(), call, body))
-                .map_err(|error| Refusal::Invalid(format!("not a {}: {error}", type_name::<C>())));
+                .map_err(|error| RpcError::Invalid(format!("not a {}: {error}", type_name::<C>())));
             Box::pin(async {
                 let (reply, body) = handling?.await?;
-                Outgoing::new(&Ok::<_, Refusal>(reply), body)
+                Outgoing::new(&Ok::<_, RpcError>(reply), body)
             })
         });
         let taken = self.handlers.insert(C::KIND, erased).is_some();

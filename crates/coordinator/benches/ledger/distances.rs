@@ -10,7 +10,7 @@ use protocol::to_coordinator::Certify;
 
 use crate::{
     line::Line,
-    rig::{Bench, NODES, keep, load_average, spread},
+    rig::{Bench, NODES, commit_blob, load_average, spread},
 };
 
 /// At each coordinator. Each saves a blob of one stripe, pauses, and saves the next.
@@ -29,7 +29,7 @@ pub async fn compare(trips: &[String]) -> Result<()> {
         Bench::found(&near).await?;
         let (near, far) = (Bench::start(&near).await?, Bench::start(&far).await?);
         near.join(0..NODES).await?;
-        tokio::join!(near.until_witnessed(), far.until_witnessed());
+        tokio::join!(near.until_rollback_checked(), far.until_rollback_checked());
 
         let each = EDITORS * UPLOADS_EACH;
         let uploads = near.uploads((2 * each + FLOOD) as u64, 1).await?;
@@ -50,7 +50,7 @@ async fn edit(bench: &Bench, uploads: &[Vec<Certify>]) -> Result<String> {
         let mut times = vec![];
         for upload in uploads {
             tokio::time::sleep(MEAN_PAUSE.mul_f64(rand::random_range(0.0..2.0))).await;
-            let (time, kept) = bench.time(&keep(upload)).await?;
+            let (time, kept) = bench.time(&commit_blob(upload)).await?;
             times.push(kept.map(|_| time)?);
         }
         anyhow::Ok(times)

@@ -9,7 +9,7 @@ use tokio::{task::block_in_place, time::sleep};
 
 use crate::{
     line::Line,
-    rig::{Bench, NODES, keep, load_average},
+    rig::{Bench, NODES, commit_blob, load_average},
 };
 
 pub async fn compare(delays: &[String]) -> Result<()> {
@@ -21,9 +21,9 @@ pub async fn compare(delays: &[String]) -> Result<()> {
         Bench::found(&url).await?;
         let bench = Bench::start(&url).await?;
         bench.join(0..NODES).await?;
-        bench.until_witnessed().await;
+        bench.until_rollback_checked().await;
         let uploads = bench.uploads(2, 1).await?;
-        let (before, after) = (keep(&uploads[0]), keep(&uploads[1]));
+        let (before, after) = (commit_blob(&uploads[0]), commit_blob(&uploads[1]));
         bench.peer.call(&before).await??;
 
         line.cut();

@@ -10,9 +10,9 @@ use anyhow::{Context, Result, ensure};
 use coordinator::{Config, Coordinator};
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{
-    AckKey, Call, Code, ContentId, Incarnation, Lease, NodeId, Root, Secret, Secrets, Session,
-    Shard, Stripe, StripeId, Tick, UploadId,
-    catalog::{Keep, Keeper, Once, Source},
+    AckKey, Call, Code, CommitNumber, ContentId, Incarnation, Lease, NodeId, Root, Secret, Secrets,
+    Session, Shard, Stripe, StripeId, UploadId,
+    catalog::{CommitBlob, Idempotent, Reference, Source},
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
     to_node::Probe,
@@ -30,7 +30,7 @@ const GATEWAYS: u64 = 16;
 const IN_FLIGHT: usize = 256;
 
 /// Ends an upload, all of whose stripes but the last have been certified.
-pub fn keep(upload: &[Certify]) -> Once<Keep> {
+pub fn commit_blob(upload: &[Certify]) -> Idempotent<CommitBlob> {
     let stripes = upload.iter().map(|call| call.stripe.id).collect();
     let last = upload.last().expect("a blob has a stripe").clone();
     let source = Some(Source {
@@ -38,9 +38,13 @@ pub fn keep(upload: &[Certify]) -> Once<Keep> {
         upload: upload[0].upload,
         multipart: None,
         last,
-        twin: protocol::catalog::Twin::Unexamined,
+        duplicate: protocol::catalog::Duplicate::Unexamined,
     });
-    Once::new(Keep { id: ContentId(rand::random()), source, keeper: Keeper::Hold("editor".into()) })
+    Idempotent::new(CommitBlob {
+        id: ContentId(rand::random()),
+        source,
+        reference: Reference::Hold("editor".into()),
+    })
 }
 
 /// The median and the 99th percentile.
@@ -78,7 +82,7 @@ impl Bench {
     }
 
     pub async fn fleet(&self) -> Result<Fleet> {
-        let view = self.peer.call(&Watch { known: Tick(0), at_once: true }).await?;
+        let view = self.peer.call(&Watch { known: CommitNumber(0), at_once: true }).await?;
         Ok(Fleet::clone(&view.context("no view")?.fleet))
     }
 
@@ -91,8 +95,12 @@ impl Bench {
         let joins = stream::iter(nodes).map(async |n| {
             let (name, domain) = (format!("node-{n}"), format!("machine-{}", n / 2));
             let profile = Profile { name, address: address.clone(), domain, capacity: 60 << 40 };
-            let mut join =
-                Join { profile, incarnation: Incarnation(0), witness: None, stored_bytes: 0 };
+            let mut join = Join {
+                profile,
+                incarnation: Incarnation(0),
+                high_water_mark: None,
+                stored_bytes: 0,
+            };
             while let Err(next) = self.peer.call(&join).await? {
                 join.incarnation = next;
             }
@@ -127,8 +135,10 @@ impl Bench {
             let data_len = Stripe::capacity(fleet.code) as u32;
             let stripe = Stripe { id, root: Root(rand::random()), data_len, manifest_len: 0 };
             let mut holders = BTreeMap::<NodeId, Vec<Shard>>::new();
-            for (shard, seat) in (0..fleet.code.columns() as u16).zip(fleet.seats(id.volume)) {
-                holders.entry(seat.holder).or_default().push(Shard(shard));
+            for (shard, assignment) in
+                (0..fleet.code.columns() as u16).zip(fleet.assignments(id.volume))
+            {
+                holders.entry(assignment.holder).or_default().push(Shard(shard));
             }
             let acks = holders.into_iter().map(|(n, s)| key.vouch(n, fleet.epoch, &stripe, s));
             let upload = UploadId { session: *session, serial };
@@ -147,7 +157,7 @@ impl Bench {
     }
 
     /// Waits until it has had its witnesses, which are the nodes that have joined again.
-    pub async fn until_witnessed(&self) {
+    pub async fn until_rollback_checked(&self) {
         while self.peer.call(&Lookup(ContentId([0; 32]))).await.is_err() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }

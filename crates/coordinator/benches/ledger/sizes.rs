@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::testing::Postgres;
-use protocol::{Call, ContentId, Volume, catalog::Once, to_coordinator::*};
+use protocol::{Call, ContentId, Volume, catalog::Idempotent, to_coordinator::*};
 use sqlx::{Connection, PgConnection, query_scalar};
 
 use crate::{
     fill::{self, Filling},
-    rig::{Bench, NODES, STRIPES_OF_A_MASTER, keep, load_average, spread},
+    rig::{Bench, NODES, STRIPES_OF_A_MASTER, commit_blob, load_average, spread},
 };
 
 const REPLACED: usize = 160;
@@ -51,7 +51,7 @@ impl Size {
         let bench = Bench::start(&url).await?;
         let started_in = began.elapsed();
         bench.join(0..NODES + REPLACED).await?;
-        bench.until_witnessed().await;
+        bench.until_rollback_checked().await;
         let (volumes, numbers) = (volumes as u16, (stripes / volumes) as u32);
         Ok(Size { bench, alike, volumes, numbers, megabytes, started_in, _postgres: postgres })
     }
@@ -102,7 +102,7 @@ pub async fn compare(args: &[String]) -> Result<()> {
 
     for size in &sizes {
         let names = (0..REPLACED).map(|n| format!("node-{n}")).collect();
-        size.bench.peer.call(&Once::new(Retire { names, undo: false })).await??;
+        size.bench.peer.call(&Idempotent::new(Retire { names, undo: false })).await??;
     }
     in_turns(&sizes, "plan", 21, |_, _| PlanEpoch).await?;
     // Only the first moves anything, but each plans, and writes the whole committee.
@@ -133,7 +133,7 @@ async fn save(sizes: &[Size]) -> Result<()> {
         "certified a second",
         spent.iter().map(|time| format!("{:.0}", count / time.as_secs_f64())),
     );
-    let kept = in_turns(sizes, "keep", FLOODED, |at, nth| keep(&uploads[at][nth])).await?;
+    let kept = in_turns(sizes, "keep", FLOODED, |at, nth| commit_blob(&uploads[at][nth])).await?;
     ensure!(kept.iter().all(Result::is_ok));
     Ok(())
 }

@@ -8,10 +8,10 @@ mod table;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::Fact;
+use ledger::Prefetch;
 use parking_lot::Mutex;
 use protocol::{
-    Refusal,
+    RpcError,
     processes::{Announce, ProcessRole, ProcessState, ProcessStatus},
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -65,9 +65,9 @@ fn just_heard(role: ProcessRole, mut word: Announce) -> Heard {
 }
 
 impl Coordinator {
-    pub(crate) async fn announce(self: Arc<Self>, word: Announce) -> Result<(), Refusal> {
+    pub(crate) async fn announce(self: Arc<Self>, word: Announce) -> Result<(), RpcError> {
         // Without the ledger it can't pass the word on, and the gateway should try another.
-        self.mirrored(|_| ())?;
+        self.with_cache(|_| ())?;
         if word.stopping {
             // It won't be said again, so it isn't left in memory.
             return Ok(self.pool(just_heard(ProcessRole::Gateway, word), None).await?);
@@ -92,7 +92,7 @@ impl Coordinator {
             loop {
                 let standbys = self.ledger.reader().standbys().await.ok();
                 self.pool(news(false), standbys).await.ok();
-                let heartbeat = self.ledger.mirror().view().fleet.settings.heartbeat();
+                let heartbeat = self.ledger.cache().view().fleet.settings.heartbeat();
                 sleep(2 * heartbeat).await;
             }
         };
@@ -102,7 +102,7 @@ impl Coordinator {
 
     async fn pool(&self, heard: Heard, standbys: Option<Vec<String>>) -> ledger::Result<()> {
         let _turn = self.processes.writing.lock().await;
-        let report = self.ledger.transact(vec![Fact::document(DOCUMENT)], |txn| {
+        let report = self.ledger.transact(vec![Prefetch::document(DOCUMENT)], |txn| {
             async move {
                 let now = txn.now();
                 let mut table: ProcessTable = txn.document(DOCUMENT).await?.unwrap_or_default();

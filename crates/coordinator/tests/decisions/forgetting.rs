@@ -1,14 +1,14 @@
 //! A node that was retired long ago gives up its place, and can't come back by waking.
 
 use ledger::{on_both_databases, testing::Scratch};
-use protocol::{Epoch, Refusal, Witness, catalog::Once, to_coordinator::*};
+use protocol::{Epoch, HighWaterMark, RpcError, catalog::Idempotent, to_coordinator::*};
 
 use crate::rig::{NEVER, NODES, cluster, eventually};
 
 on_both_databases!(a_retired_node_is_forgotten_and_stays_out);
 
-fn folder(Joined { cluster, code, tick, .. }: Joined) -> Option<Witness> {
-    Some(Witness { cluster, code, epoch: Epoch(1), tick })
+fn mark_on_disk(Joined { cluster, code, commit_number, .. }: Joined) -> Option<HighWaterMark> {
+    Some(HighWaterMark { cluster, code, epoch: Epoch(1), commit_number })
 }
 
 async fn a_retired_node_is_forgotten_and_stays_out(db: &Scratch) {
@@ -19,7 +19,7 @@ async fn a_retired_node_is_forgotten_and_stays_out(db: &Scratch) {
     let (holder, idle) = (desk.join(0, None).await.unwrap(), desk.join(NODES, None).await.unwrap());
     let retired = desk.join(NODES + 1, None).await.unwrap();
     let names = [0, NODES + 1].map(|node| format!("node-{node}")).into();
-    desk.ask(&Once::new(Retire { names, undo: false })).await.unwrap();
+    desk.ask(&Idempotent::new(Retire { names, undo: false })).await.unwrap();
     eventually(async || {
         pass_days(1);
         desk.fleet().await.members.iter().all(|member| member.is_dead())
@@ -34,14 +34,14 @@ async fn a_retired_node_is_forgotten_and_stays_out(db: &Scratch) {
     assert_eq!((heir.node, next.node.index()), (retired.node, NODES + 3));
     assert!(!desk.fleet().await.member(heir.node).leaving);
     for (name, joined) in [(0, holder), (NODES, idle), (21, heir), (22, next)] {
-        assert_eq!(desk.join(name, folder(joined)).await.unwrap().node, joined.node);
+        assert_eq!(desk.join(name, mark_on_disk(joined)).await.unwrap().node, joined.node);
     }
 
     assert!(desk.heartbeat(retired).await.unwrap().is_none());
-    let wakes = async || desk.join(NODES + 1, folder(retired)).await;
-    assert!(matches!(wakes().await, Err(Refusal::Invalid(_))));
+    let wakes = async || desk.join(NODES + 1, mark_on_disk(retired)).await;
+    assert!(matches!(wakes().await, Err(RpcError::Invalid(_))));
     // Nor does it displace a new node that has been given its name.
     let namesake = desk.join(NODES + 1, None).await.unwrap();
-    assert!(matches!(wakes().await, Err(Refusal::Invalid(_))));
+    assert!(matches!(wakes().await, Err(RpcError::Invalid(_))));
     assert!(desk.heartbeat(namesake).await.unwrap().is_some());
 }

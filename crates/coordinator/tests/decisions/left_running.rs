@@ -6,7 +6,7 @@ use ledger::{
     on_both_databases,
     testing::{Postgres, Scratch},
 };
-use protocol::{Refusal, catalog::ListBlobs, to_coordinator::*};
+use protocol::{RpcError, catalog::ListBlobs, to_coordinator::*};
 
 use crate::{
     restored::{BLOB, says_restored},
@@ -15,9 +15,9 @@ use crate::{
 
 on_both_databases!(
     it_denies_nothing,
-    it_has_nothing_deleted_and_seats_nobody,
-    a_witness_shows_it_however_busy_it_has_been_since,
-    a_pause_and_a_backup_take_no_witnesses,
+    it_has_nothing_deleted_and_assigns_no_shards,
+    a_high_water_mark_shows_it_however_busy_it_has_been_since,
+    a_pause_and_a_backup_need_no_rollback_check,
 );
 
 /// Records a blob, and gives what a node has seen by then.
@@ -48,7 +48,7 @@ async fn it_denies_nothing(db: &Scratch) {
     assert!(says_restored(desk.heartbeat(seen).await));
 }
 
-async fn it_has_nothing_deleted_and_seats_nobody(db: &Scratch) {
+async fn it_has_nothing_deleted_and_assigns_no_shards(db: &Scratch) {
     let (desk, gateway, _) = miss_a_blob(db).await;
     // That would make garbage of the blob's stripe.
     let close = Renew { leases: vec![], ..gateway.renew() };
@@ -57,10 +57,10 @@ async fn it_has_nothing_deleted_and_seats_nobody(db: &Scratch) {
     assert!(matches!(answers, (Err(_), Err(_))), "{answers:?}");
 
     let restarted = desk.join(1, None).await.unwrap();
-    assert!(!desk.heartbeat(restarted).await.unwrap().unwrap().trusted);
+    assert!(!desk.heartbeat(restarted).await.unwrap().unwrap().rollback_checked);
 }
 
-async fn a_witness_shows_it_however_busy_it_has_been_since(db: &Scratch) {
+async fn a_high_water_mark_shows_it_however_busy_it_has_been_since(db: &Scratch) {
     let (desk, _, seen) = miss_a_blob(db).await;
     for _ in 0..20 {
         desk.join(NODES, None).await.unwrap();
@@ -69,7 +69,7 @@ async fn a_witness_shows_it_however_busy_it_has_been_since(db: &Scratch) {
 }
 
 /// No node is heard here, so a coordinator that waited for them would refuse.
-async fn a_pause_and_a_backup_take_no_witnesses(db: &Scratch) {
+async fn a_pause_and_a_backup_need_no_rollback_check(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let gateway = b.gateway().await;
     let a = a.pause().await;
@@ -81,7 +81,7 @@ async fn a_pause_and_a_backup_take_no_witnesses(db: &Scratch) {
 
 /// A ledger that is slow ends transactions, and their connections with them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_new_connection_takes_no_witnesses() {
+async fn a_new_connection_needs_no_rollback_check() {
     let db = Scratch::postgres();
     let [desk, _] = cluster(&db, NEVER).await;
     let gateway = desk.gateway().await;
@@ -111,7 +111,7 @@ async fn a_clone_that_is_swapped_in_is_noticed() {
     eventually(async || a.call(&GetStatus).await.is_ok()).await;
 
     let answer = a.call(&Lookup(BLOB)).await;
-    assert!(matches!(answer, Err(Refusal::Unavailable(_))), "{answer:?}");
+    assert!(matches!(answer, Err(RpcError::Unavailable(_))), "{answer:?}");
     assert!(says_restored(a.heartbeat(seen).await));
 }
 
@@ -160,7 +160,7 @@ async fn fail_over<T>(meanwhile: impl AsyncFnOnce(Desk, &Gateway) -> T) -> (Post
 async fn a_standby_that_lacks_the_last_blob_is_noticed() {
     let (_server, desk, seen) = fail_over(save).await;
     let answer = desk.call(&Lookup(BLOB)).await;
-    assert!(matches!(answer, Err(Refusal::Unavailable(_))), "{answer:?}");
+    assert!(matches!(answer, Err(RpcError::Unavailable(_))), "{answer:?}");
     assert!(says_restored(desk.heartbeat(seen).await));
 }
 

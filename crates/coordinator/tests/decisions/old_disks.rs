@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledger::{on_both_databases, testing::Scratch};
-use protocol::{Epoch, Tick, Witness, fleet::Fleet};
+use protocol::{CommitNumber, Epoch, HighWaterMark, fleet::Fleet};
 use tokio::time::sleep;
 
 use crate::rig::{NEVER, cluster, eventually};
@@ -13,16 +13,17 @@ on_both_databases!(a_restart_counts_against_f_only_if_the_disk_has_gone_back);
 async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch) {
     let [desk, _] = cluster(db, NEVER).await;
     let Fleet { cluster, code, .. } = desk.fleet().await;
-    let folder = |tick| Some(Witness { cluster, code, epoch: Epoch(1), tick });
-    let mut joined = desk.join(0, folder(Tick(0))).await.unwrap();
+    let folder =
+        |commit_number| Some(HighWaterMark { cluster, code, epoch: Epoch(1), commit_number });
+    let mut joined = desk.join(0, folder(CommitNumber(0))).await.unwrap();
 
     // A heartbeat's tick counts from the next census, and nothing shows when that has been.
     eventually(async || {
         desk.heartbeat(joined).await.unwrap();
         sleep(Duration::from_secs(2)).await;
-        desk.join(0, folder(joined.tick)).await.unwrap();
+        desk.join(0, folder(joined.commit_number)).await.unwrap();
         assert_eq!(desk.fleet().await.margin(), 2);
-        joined = desk.join(0, folder(Tick(0))).await.unwrap();
+        joined = desk.join(0, folder(CommitNumber(0))).await.unwrap();
         desk.fleet().await.margin() == 1
     })
     .await;

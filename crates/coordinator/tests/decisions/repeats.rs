@@ -1,7 +1,9 @@
 //! A copy of a call that arrives late, as from a coordinator that was frozen, undoes nothing.
 
 use ledger::{on_both_databases, testing::Scratch};
-use protocol::{ContentId, Grant, Refusal, Role, Tick, TokenHash, catalog::*, to_coordinator::*};
+use protocol::{
+    CommitNumber, ContentId, Grant, Role, RpcError, TokenHash, catalog::*, to_coordinator::*,
+};
 
 use crate::rig::{Desk, NEVER, NODES, cluster};
 
@@ -9,9 +11,9 @@ const BLOB: ContentId = ContentId([7; 32]);
 
 on_both_databases!(
     a_late_copy_of_an_upload_restores_no_hold,
-    a_late_copy_of_an_order_undoes_no_later_one,
+    a_late_copy_of_a_command_undoes_no_later_one,
     a_late_copy_of_a_revocation_spares_the_next_token_of_that_name,
-    an_order_that_was_refused_stays_refused,
+    a_command_that_was_refused_stays_refused,
 );
 
 async fn a_late_copy_of_an_upload_restores_no_hold(db: &Scratch) {
@@ -19,33 +21,34 @@ async fn a_late_copy_of_an_upload_restores_no_hold(db: &Scratch) {
     let gateway = a.gateway().await;
     let upload = gateway.record(0, BLOB, &[0]);
     let first = a.ask(&upload).await.unwrap();
-    a.ask(&Once::new(DropHolds(BLOB, None))).await.unwrap();
+    a.ask(&Idempotent::new(DropHolds(BLOB, None))).await.unwrap();
 
     let again = b.ask(&upload).await.unwrap();
     assert_eq!((again.created, again.certificate.unwrap()), (true, first.certificate.unwrap()));
-    let Standing { holds, grace_left_seconds, .. } = a.ask(&GetStanding(BLOB)).await.unwrap();
+    let BlobReferences { holds, grace_left_seconds, .. } =
+        a.ask(&GetReferences(BLOB)).await.unwrap();
     assert!(holds.is_empty() && grace_left_seconds.is_some());
 }
 
 /// Gives one order and then another, and checks that a copy of the first changes nothing.
 async fn overrule<E: Edit>([a, b]: &[Desk; 2], first: E, second: E) {
-    let first = Once::new(first);
+    let first = Idempotent::new(first);
     a.ask(&first).await.unwrap();
-    a.ask(&Once::new(second)).await.unwrap();
+    a.ask(&Idempotent::new(second)).await.unwrap();
     let before = a.fleet().await;
     b.ask(&first).await.unwrap();
     let after = a.fleet().await;
     assert!(after.members == before.members && after.settings == before.settings);
 }
 
-async fn a_late_copy_of_an_order_undoes_no_later_one(db: &Scratch) {
+async fn a_late_copy_of_a_command_undoes_no_later_one(db: &Scratch) {
     let desks = cluster(db, NEVER).await;
     desks[0].join(NODES, None).await.unwrap();
     let names = || vec!["node-0".to_owned()];
     let retire = |undo| Retire { names: names(), undo };
     overrule(&desks, retire(false), retire(true)).await;
-    let rest = |seconds| Maintain { names: names(), seconds };
-    overrule(&desks, rest(600), rest(0)).await;
+    let maintain = |seconds| Maintain { names: names(), seconds };
+    overrule(&desks, maintain(600), maintain(0)).await;
     let rate = |bytes_per_second| SetRepairRate { bytes_per_second };
     overrule(&desks, rate(1), rate(2)).await;
 }
@@ -53,21 +56,21 @@ async fn a_late_copy_of_an_order_undoes_no_later_one(db: &Scratch) {
 async fn a_late_copy_of_a_revocation_spares_the_next_token_of_that_name(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let ada = || Grant { name: "ada".into(), role: Role::Read };
-    let revoke = Once::new(RevokeToken(ada().name));
-    a.ask(&Once::new(GrantToken(TokenHash::of("old"), ada()))).await.unwrap();
+    let revoke = Idempotent::new(RevokeToken(ada().name));
+    a.ask(&Idempotent::new(GrantToken(TokenHash::of("old"), ada()))).await.unwrap();
     a.ask(&revoke).await.unwrap();
-    a.ask(&Once::new(GrantToken(TokenHash::of("new"), ada()))).await.unwrap();
+    a.ask(&Idempotent::new(GrantToken(TokenHash::of("new"), ada()))).await.unwrap();
     b.ask(&revoke).await.unwrap();
-    let access = a.ask(&Watch { known: Tick(0), at_once: true }).await.unwrap().access;
+    let access = a.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap().access;
     assert_eq!((access.check("old"), access.check("new")), (None, Some(&ada())));
 }
 
-async fn an_order_that_was_refused_stays_refused(db: &Scratch) {
+async fn a_command_that_was_refused_stays_refused(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
-    let retire = || Once::new(Retire { names: vec![format!("node-{NODES}")], undo: false });
+    let retire = || Idempotent::new(Retire { names: vec![format!("node-{NODES}")], undo: false });
     let early = retire();
-    assert!(matches!(a.call(&early).await, Err(Refusal::Invalid(_))));
+    assert!(matches!(a.call(&early).await, Err(RpcError::Invalid(_))));
     a.join(NODES, None).await.unwrap();
-    assert!(matches!(b.call(&early).await, Err(Refusal::Invalid(_))));
+    assert!(matches!(b.call(&early).await, Err(RpcError::Invalid(_))));
     b.ask(&retire()).await.unwrap();
 }

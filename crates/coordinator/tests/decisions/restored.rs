@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    ContentId, Epoch, Refusal, Witness, catalog::Once, fleet::Member, to_coordinator::*,
+    ContentId, Epoch, HighWaterMark, RpcError, catalog::Idempotent, fleet::Member,
+    to_coordinator::*,
 };
 
 use crate::rig::{Desk, NEVER, NODES, VOLUME, cluster, eventually};
@@ -17,8 +18,8 @@ on_both_databases!(
     a_running_coordinator_notices,
     a_node_that_joins_shows_it_however_busy_it_has_been_since,
     a_running_node_shows_it_however_busy_it_has_been_since,
-    nothing_is_denied_while_every_witness_may_be_among_the_dead,
-    an_advance_seats_no_other_witnesses_unless_the_ledger_is_trusted,
+    nothing_is_denied_while_every_mark_replica_may_be_among_the_dead,
+    an_advance_assigns_no_other_mark_replicas_unless_the_ledger_is_trusted,
 );
 
 /// Takes a backup, records a blob, and gives what a node has seen by then.
@@ -46,8 +47,8 @@ async fn restore_and_restart(db: &Scratch) -> (Desk, Joined) {
     (desk, seen)
 }
 
-pub fn says_restored<T>(answer: Result<T, Refusal>) -> bool {
-    matches!(answer, Err(Refusal::Unavailable(why)) if why.contains("ledger rebuild"))
+pub fn says_restored<T>(answer: Result<T, RpcError>) -> bool {
+    matches!(answer, Err(RpcError::Unavailable(why)) if why.contains("ledger rebuild"))
 }
 
 /// Or restarting one coordinator after another would fail requests.
@@ -84,9 +85,9 @@ async fn a_running_coordinator_notices(db: &Scratch) {
 }
 
 async fn a_node_that_joins_shows_it_however_busy_it_has_been_since(db: &Scratch) {
-    let (desk, Joined { cluster, code, tick, .. }) = restore_and_restart(db).await;
-    let witness = Witness { cluster, code, epoch: Epoch(1), tick };
-    assert!(says_restored(desk.join(0, Some(witness)).await));
+    let (desk, Joined { cluster, code, commit_number, .. }) = restore_and_restart(db).await;
+    let high_water_mark = HighWaterMark { cluster, code, epoch: Epoch(1), commit_number };
+    assert!(says_restored(desk.join(0, Some(high_water_mark)).await));
     assert!(says_restored(desk.call(&Lookup(BLOB)).await));
 }
 
@@ -97,7 +98,7 @@ async fn a_running_node_shows_it_however_busy_it_has_been_since(db: &Scratch) {
 }
 
 /// The nodes are started one by one, and so slowly that the rest count as dead meanwhile.
-async fn nothing_is_denied_while_every_witness_may_be_among_the_dead(db: &Scratch) {
+async fn nothing_is_denied_while_every_mark_replica_may_be_among_the_dead(db: &Scratch) {
     let [desk, _] = cluster(db, Duration::from_secs(2)).await;
     let seen = move_on(db, &desk).await;
     drop(desk);
@@ -108,9 +109,13 @@ async fn nothing_is_denied_while_every_witness_may_be_among_the_dead(db: &Scratc
 
     // Counted in shards: nodes that were dead at the first switch have left others with two.
     let fleet = desk.fleet().await;
-    let mut unaware = fleet.code.shards() - fleet.witnesses_needed();
+    let mut unaware = fleet.code.shards() - fleet.mark_quorum();
     for node in (0..NODES).rev() {
-        let held = fleet.seats(VOLUME).iter().filter(|seat| seat.holder.index() == node).count();
+        let held = fleet
+            .assignments(VOLUME)
+            .iter()
+            .filter(|assignment| assignment.holder.index() == node)
+            .count();
         if held <= unaware {
             unaware -= held;
             desk.join(node, None).await.unwrap();
@@ -118,26 +123,26 @@ async fn nothing_is_denied_while_every_witness_may_be_among_the_dead(db: &Scratc
     }
     for _ in 0..20 {
         let answer = desk.call(&Lookup(BLOB)).await;
-        assert!(answer.is_err(), "{answer:?}, with {:?}", fleet.witnesses());
+        assert!(answer.is_err(), "{answer:?}, with {:?}", fleet.mark_replicas());
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    let Joined { cluster, code, tick, .. } = seen;
-    let witness = Witness { cluster, code, epoch: Epoch(1), tick };
-    assert!(says_restored(desk.join(0, Some(witness)).await));
+    let Joined { cluster, code, commit_number, .. } = seen;
+    let high_water_mark = HighWaterMark { cluster, code, epoch: Epoch(1), commit_number };
+    assert!(says_restored(desk.join(0, Some(high_water_mark)).await));
 }
 
 /// The whole committee is away, and nodes that know nothing stand ready to take its place.
-async fn an_advance_seats_no_other_witnesses_unless_the_ledger_is_trusted(db: &Scratch) {
+async fn an_advance_assigns_no_other_mark_replicas_unless_the_ledger_is_trusted(db: &Scratch) {
     let (desk, _) = restore_and_restart(db).await;
     for node in NODES..2 * NODES {
         desk.join(node, None).await.unwrap();
     }
     let names = (0..NODES).map(|node| format!("node-{node}")).collect();
-    desk.ask(&Once::new(Retire { names, undo: false })).await.unwrap();
+    desk.ask(&Idempotent::new(Retire { names, undo: false })).await.unwrap();
 
     let advance = Advance { supersede: true, ..Advance::default() };
     let answer = desk.call(&advance).await;
-    assert!(matches!(&answer, Err(Refusal::Unavailable(why)) if why.contains("--trust-ledger")));
+    assert!(matches!(&answer, Err(RpcError::Unavailable(why)) if why.contains("--trust-ledger")));
     assert_eq!(desk.fleet().await.epoch, Epoch(1));
 
     assert_eq!(desk.ask(&Advance { trust_ledger: true, ..advance }).await, Epoch(2));

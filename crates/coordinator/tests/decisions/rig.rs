@@ -9,9 +9,9 @@ use std::{
 use coordinator::{Config, Coordinator};
 use ledger::testing::Scratch;
 use protocol::{
-    AckKey, Call, Code, ContentId, Incarnation, Lease, Refusal, Root, Secret, Secrets, Session,
-    Shard, Stripe, StripeId, StripeSet, Tick, UploadId, Volume, Witness,
-    catalog::{Keep, Keeper, Once, Source},
+    AckKey, Call, Code, CommitNumber, ContentId, HighWaterMark, Incarnation, Lease, Root, RpcError,
+    Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
+    catalog::{CommitBlob, Idempotent, Reference, Source},
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
     to_node::Probe,
@@ -105,7 +105,7 @@ impl Desk {
         self.coordinator
     }
 
-    pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply, Refusal> {
+    pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply, RpcError> {
         Ok(self.peer.call(call).await?)
     }
 
@@ -114,26 +114,33 @@ impl Desk {
     }
 
     pub async fn fleet(&self) -> Fleet {
-        Fleet::clone(&self.ask(&Watch { known: Tick(0), at_once: true }).await.unwrap().fleet)
+        Fleet::clone(
+            &self.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap().fleet,
+        )
     }
 
     pub async fn live(&self) -> StripeSet {
         self.ask(&GetLive(VOLUME)).await
     }
 
-    pub async fn join(&self, node: usize, witness: Option<Witness>) -> Result<Joined, Refusal> {
-        self.join_at(NODES_ADDRESS.clone(), node, witness).await
+    pub async fn join(
+        &self,
+        node: usize,
+        high_water_mark: Option<HighWaterMark>,
+    ) -> Result<Joined, RpcError> {
+        self.join_at(NODES_ADDRESS.clone(), node, high_water_mark).await
     }
 
     pub async fn join_at(
         &self,
         address: String,
         node: usize,
-        witness: Option<Witness>,
-    ) -> Result<Joined, Refusal> {
+        high_water_mark: Option<HighWaterMark>,
+    ) -> Result<Joined, RpcError> {
         let name = format!("node-{node}");
         let profile = Profile { domain: name.clone(), name, address, capacity: 1 << 40 };
-        let mut join = Join { profile, incarnation: Incarnation(0), witness, stored_bytes: 0 };
+        let mut join =
+            Join { profile, incarnation: Incarnation(0), high_water_mark, stored_bytes: 0 };
         loop {
             match self.call(&join).await? {
                 Ok(joined) => return Ok(joined),
@@ -142,15 +149,15 @@ impl Desk {
         }
     }
 
-    pub async fn heartbeat(&self, joined: Joined) -> Result<Option<Orders>, Refusal> {
-        let Joined { cluster, node, incarnation, tick, .. } = joined;
+    pub async fn heartbeat(&self, joined: Joined) -> Result<Option<HeartbeatResponse>, RpcError> {
+        let Joined { cluster, node, incarnation, commit_number, .. } = joined;
         let (following, readiness, condition, vitals) = Default::default();
         self.call(&Heartbeat {
             cluster,
             node,
             incarnation,
-            witnessed: tick,
-            tick,
+            high_water: commit_number,
+            commit_number,
             following,
             readiness,
             condition,
@@ -198,28 +205,35 @@ impl Gateway {
         let Gateway { session, fleet, .. } = self;
         let stripe =
             Stripe { id: self.stripe(nth), root: Root([3; 32]), data_len: 9, manifest_len: 0 };
-        let seats = (0..).map(Shard).zip(fleet.seats(VOLUME)).take(fleet.code.columns());
+        let assignments =
+            (0..).map(Shard).zip(fleet.assignments(VOLUME)).take(fleet.code.columns());
         let key = AckKey::new(&SECRET);
-        let acks =
-            seats.map(|(shard, seat)| key.vouch(seat.holder, fleet.epoch, &stripe, vec![shard]));
+        let acks = assignments.map(|(shard, assignment)| {
+            key.vouch(assignment.holder, fleet.epoch, &stripe, vec![shard])
+        });
         let upload = UploadId { session: *session, serial };
         Certify { upload, stripe, epoch: fleet.epoch, acks: acks.collect() }
     }
 
-    pub fn record(&self, serial: u64, id: ContentId, stripes: &[u32]) -> Once<Keep> {
+    pub fn record(&self, serial: u64, id: ContentId, stripes: &[u32]) -> Idempotent<CommitBlob> {
         self.record_with(self.certify(serial, *stripes.last().unwrap()), id, stripes)
     }
 
-    pub fn record_with(&self, last: Certify, id: ContentId, stripes: &[u32]) -> Once<Keep> {
+    pub fn record_with(
+        &self,
+        last: Certify,
+        id: ContentId,
+        stripes: &[u32],
+    ) -> Idempotent<CommitBlob> {
         let stripes = stripes.iter().map(|&nth| self.stripe(nth)).collect();
         let source = Some(Source {
             stripes,
             upload: last.upload,
             multipart: None,
             last,
-            twin: protocol::catalog::Twin::Unexamined,
+            duplicate: protocol::catalog::Duplicate::Unexamined,
         });
-        Once::new(Keep { id, source, keeper: Keeper::Hold("editor".into()) })
+        Idempotent::new(CommitBlob { id, source, reference: Reference::Hold("editor".into()) })
     }
 
     /// A renewal that keeps the lease, and says nothing of uploads.

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use futures::future::join_all;
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    ContentId, Epoch, Moment, Refusal, Stock, StripeSet,
-    catalog::{Denial, DropHolds, GetStanding, Keeper, ListBlobs, Once},
+    ContentId, Epoch, LiveSet, Moment, RpcError, StripeSet,
+    catalog::{CatalogError, DropHolds, GetReferences, Idempotent, ListBlobs, Reference},
     to_coordinator::*,
 };
 
@@ -21,9 +21,9 @@ on_both_databases!(
     nothing_is_certified_under_a_lease_that_has_closed,
     a_call_whose_answer_was_lost_can_be_repeated,
     a_last_stripe_is_held_to_the_same_rules_as_any,
-    twin_uploads_make_one_blob,
+    duplicate_uploads_make_one_blob,
     a_holder_with_a_nul_is_refused_and_changes_nothing,
-    a_certificate_asks_for_witnesses_only_of_its_own_blob,
+    a_certificate_waits_only_for_its_own_blobs_high_water_mark,
     an_abandoned_upload_becomes_garbage_once_its_lease_closes,
     a_silent_gateway_loses_its_uploads_and_not_its_blobs,
     coordinators_share_one_order,
@@ -39,15 +39,15 @@ async fn only_a_quorum_of_this_epoch_certifies(db: &Scratch) {
     let mut relabelled = gateway.certify(0, 0);
     relabelled.epoch = Epoch(2);
     for call in [repeated, borrowed] {
-        assert!(matches!(a.call(&call).await, Err(Refusal::Invalid(_))));
+        assert!(matches!(a.call(&call).await, Err(RpcError::Invalid(_))));
     }
     let mut stranger = gateway.certify(0, 0);
     stranger.upload.session = a.gateway().await.session;
-    assert_eq!(a.ask(&stranger).await, Err(Setback::LeaseClosed));
+    assert_eq!(a.ask(&stranger).await, Err(RetryReason::LeaseClosed));
 
     b.ask(&SUPERSEDE).await;
-    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Err(Setback::Switched(Epoch(2))));
-    assert!(matches!(a.call(&relabelled).await, Err(Refusal::Invalid(_))));
+    assert_eq!(a.ask(&gateway.certify(0, 0)).await, Err(RetryReason::Switched(Epoch(2))));
+    assert!(matches!(a.call(&relabelled).await, Err(RpcError::Invalid(_))));
     assert!(a.live().await.is_empty());
     gateway.fleet = a.fleet().await;
     assert_eq!(a.ask(&gateway.certify(0, 0)).await, Ok(()));
@@ -55,14 +55,14 @@ async fn only_a_quorum_of_this_epoch_certifies(db: &Scratch) {
 
 /// Certifies at one coordinator, eight at a time, until `end` at another stops that. What is live
 /// just after it must be all that ever is, since nodes act on that.
-async fn race([a, b]: &[Desk; 2], gateway: &Gateway, end: impl Future, setback: Setback) {
+async fn race([a, b]: &[Desk; 2], gateway: &Gateway, end: impl Future, retry_reason: RetryReason) {
     let lanes = (0..8).map(async |lane| {
         let mut certified = StripeSet::new();
         for nth in (lane..1024).step_by(8) {
             match a.ask(&gateway.certify(0, nth)).await {
                 Ok(()) => certified.insert(gateway.stripe(nth).number),
                 Err(other) => {
-                    assert_eq!(other, setback);
+                    assert_eq!(other, retry_reason);
                     break;
                 }
             };
@@ -83,14 +83,14 @@ async fn nothing_is_certified_for_an_epoch_that_has_ended(db: &Scratch) {
     let desks = cluster(db, NEVER).await;
     let gateway = desks[0].gateway().await;
     let switch = desks[1].ask(&SUPERSEDE);
-    race(&desks, &gateway, switch, Setback::Switched(Epoch(2))).await;
+    race(&desks, &gateway, switch, RetryReason::Switched(Epoch(2))).await;
 }
 
 async fn nothing_is_certified_under_a_lease_that_has_closed(db: &Scratch) {
     let desks = cluster(db, NEVER).await;
     let gateway = desks[0].gateway().await;
     let close = Renew { leases: vec![], ..gateway.renew() };
-    race(&desks, &gateway, desks[1].ask(&close), Setback::LeaseClosed).await;
+    race(&desks, &gateway, desks[1].ask(&close), RetryReason::LeaseClosed).await;
 
     // It stays closed, even for a renewal that was delayed.
     assert!(desks[0].ask(&gateway.renew()).await.leases.is_empty());
@@ -122,8 +122,11 @@ async fn a_last_stripe_is_held_to_the_same_rules_as_any(db: &Scratch) {
     let relabelled = Certify { epoch: Epoch(2), ..gateway.certify(0, 0) };
     let relabelled = gateway.record_with(relabelled, BLOB, &[0]);
     b.ask(&SUPERSEDE).await;
-    assert_eq!(a.ask(&stale).await.err(), Some(Denial::Setback(Setback::Switched(Epoch(2)))));
-    assert!(matches!(a.call(&relabelled).await, Err(Refusal::Invalid(_))));
+    assert_eq!(
+        a.ask(&stale).await.err(),
+        Some(CatalogError::Retry(RetryReason::Switched(Epoch(2))))
+    );
+    assert!(matches!(a.call(&relabelled).await, Err(RpcError::Invalid(_))));
     assert_eq!((a.ask(&GetStatus).await.blobs, a.live().await.len()), (0, 0));
 
     gateway.fleet = a.fleet().await;
@@ -132,7 +135,7 @@ async fn a_last_stripe_is_held_to_the_same_rules_as_any(db: &Scratch) {
     assert_eq!((first.created, first.certificate.unwrap()), (true, again.certificate.unwrap()));
 }
 
-async fn twin_uploads_make_one_blob(db: &Scratch) {
+async fn duplicate_uploads_make_one_blob(db: &Scratch) {
     let desks = cluster(db, NEVER).await;
     let uploads = desks.iter().map(async |desk| {
         let gateway = desk.gateway().await;
@@ -157,20 +160,20 @@ async fn twin_uploads_make_one_blob(db: &Scratch) {
 async fn a_holder_with_a_nul_is_refused_and_changes_nothing(db: &Scratch) {
     let [a, _] = cluster(db, NEVER).await;
     let (gateway, holder) = (a.gateway().await, || String::from("editor\0"));
-    let mut keep = gateway.record(0, BLOB, &[0]);
-    keep.1.keeper = Keeper::Hold(holder());
-    assert!(matches!(a.call(&keep).await, Err(Refusal::Invalid(_))));
-    assert_eq!(a.ask(&GetStanding(BLOB)).await.unwrap_err(), Denial::NoSuchBlob);
+    let mut commit_blob = gateway.record(0, BLOB, &[0]);
+    commit_blob.1.reference = Reference::Hold(holder());
+    assert!(matches!(a.call(&commit_blob).await, Err(RpcError::Invalid(_))));
+    assert_eq!(a.ask(&GetReferences(BLOB)).await.unwrap_err(), CatalogError::NoSuchBlob);
 
     a.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
-    let dropped = a.call(&Once::new(DropHolds(BLOB, Some(holder())))).await;
-    assert!(matches!(dropped, Err(Refusal::Invalid(_))), "{dropped:?}");
+    let dropped = a.call(&Idempotent::new(DropHolds(BLOB, Some(holder())))).await;
+    assert!(matches!(dropped, Err(RpcError::Invalid(_))), "{dropped:?}");
     let listed = a.call(&ListBlobs { holder: Some(holder()), after: None }).await;
-    assert!(matches!(listed, Err(Refusal::Invalid(_))), "{listed:?}");
-    assert_eq!(a.ask(&GetStanding(BLOB)).await.unwrap().holds, ["editor"]);
+    assert!(matches!(listed, Err(RpcError::Invalid(_))), "{listed:?}");
+    assert_eq!(a.ask(&GetReferences(BLOB)).await.unwrap().holds, ["editor"]);
 }
 
-async fn a_certificate_asks_for_witnesses_only_of_its_own_blob(db: &Scratch) {
+async fn a_certificate_waits_only_for_its_own_blobs_high_water_mark(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let gateway = a.gateway().await;
     let save = async |nth: u32, id| {
@@ -184,17 +187,17 @@ async fn a_certificate_asks_for_witnesses_only_of_its_own_blob(db: &Scratch) {
 
     // A repeated completion relies on it for a name, which may be newer than the blob.
     let again = save(2, BLOB).await;
-    assert!(again.tick > first.tick);
+    assert!(again.commit_number > first.commit_number);
     b.ask(&SUPERSEDE).await;
     assert_eq!(asked_for().await, Moment { epoch: Epoch(2), ..again });
 }
 
 /// Which of the gateway's first stripes a node that starts now would delete.
 async fn garbage(desk: &Desk, gateway: &Gateway) -> StripeSet {
-    let orders = desk.heartbeat(desk.join(0, None).await.unwrap()).await.unwrap().unwrap();
-    let mut stock = Stock::default();
-    orders.stock.iter().for_each(|(_, delta)| assert_eq!(stock.apply(delta), 0));
-    stock.garbage(&gateway.numbers(&[0, 1, 2, 3]))
+    let response = desk.heartbeat(desk.join(0, None).await.unwrap()).await.unwrap().unwrap();
+    let mut live_set = LiveSet::default();
+    response.live_sets.iter().for_each(|(_, delta)| assert_eq!(live_set.apply(delta), 0));
+    live_set.garbage(&gateway.numbers(&[0, 1, 2, 3]))
 }
 
 async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch) {
@@ -211,7 +214,7 @@ async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch)
 
     b.ask(&Renew { leases: vec![], ..renew }).await;
     assert_eq!(garbage(&a, &gateway).await, gateway.numbers(&[0, 1]));
-    let closed = Denial::Setback(Setback::LeaseClosed);
+    let closed = CatalogError::Retry(RetryReason::LeaseClosed);
     assert_eq!(a.ask(&gateway.record(5, BLOB, &[0])).await.err(), Some(closed));
     // Its last stripe is live, so that only the one that was dropped stands in the way.
     assert!(a.call(&gateway.record_with(gateway.certify(5, 2), BLOB, &[0])).await.is_err());
@@ -233,7 +236,7 @@ async fn a_silent_gateway_loses_its_uploads_and_not_its_blobs(db: &Scratch) {
 
     assert_eq!(a.live().await, silent.numbers(&[0]) | heard.numbers(&[0]));
     assert_eq!(garbage(&a, &silent).await, silent.numbers(&[1, 2, 3]));
-    assert_eq!(a.ask(&silent.certify(1, 1)).await, Err(Setback::LeaseClosed));
+    assert_eq!(a.ask(&silent.certify(1, 1)).await, Err(RetryReason::LeaseClosed));
     let late = silent.record_with(silent.certify(1, 0), ContentId([8; 32]), &[1]);
     assert!(a.call(&late).await.is_err());
     assert!(a.ask(&Lookup(BLOB)).await.is_some());

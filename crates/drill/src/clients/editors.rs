@@ -82,10 +82,10 @@ impl Editors {
                     self.saved.lock().push(blob);
                 }
             }
-            Wish::Twins(content) => {
+            Wish::Duplicates(content) => {
                 let blob = self.name(content).await;
-                let twin = |manner| ask(upload(&blob, manner), due);
-                if tokio::join!(twin(Manner::Plain), twin(Manner::Again)).0.is_success() {
+                let duplicate = |manner| ask(upload(&blob, manner), due);
+                if tokio::join!(duplicate(Manner::Plain), duplicate(Manner::Again)).0.is_success() {
                     self.saved.lock().push(blob);
                 }
             }

@@ -93,7 +93,7 @@ impl Catalog {
             Request::Certificate { .. } => of_blob(Method::GET, "/certificate"),
             Request::Hold { holder, .. } => of_blob(Method::PUT, "/hold").by(holder),
             Request::Release { holder, .. } => of_blob(Method::DELETE, "").by(holder),
-            Request::Keepers { .. } => of_blob(Method::GET, "/standing"),
+            Request::References { .. } => of_blob(Method::GET, "/references"),
             Request::PutName { name, blob, condition } => {
                 let content = self.content(blob);
                 self.add_etag(hex::encode(Md5::digest(content.range(0..blob.size))), blob);
@@ -224,10 +224,12 @@ impl Catalog {
                 let part = |it: &Value| Some((it["number"].as_u64()? as u32, it["size"].as_u64()?));
                 Body::Parts(json()?.as_array()?.iter().map(part).collect::<Option<_>>()?)
             }
-            Request::Keepers { .. } => {
+            Request::References { .. } => {
                 let lists = ["holds", "names"].map(|list| json()?[list].as_array().cloned());
-                let keepers = lists.into_iter().flatten().flatten();
-                Body::Keepers(keepers.filter_map(|it| it.as_str().map(String::from)).collect())
+                let references = lists.into_iter().flatten().flatten();
+                Body::References(
+                    references.filter_map(|it| it.as_str().map(String::from)).collect(),
+                )
             }
             Request::ListName { name } => Body::Listed(self.listed(reply, name)),
             _ => Body::Nothing,

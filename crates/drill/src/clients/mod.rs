@@ -1,8 +1,8 @@
 //! The users of a cluster. They send requests, try again if they care to, and record it all.
 //!
-//! [`editors`] upload and read at a set rate, and [`clerks`] race each other over names and holds.
+//! [`editors`] upload and read at a set rate, and [`catalog_workload`] race each other over names and holds.
 
-pub mod clerks;
+pub mod catalog_workload;
 mod content;
 pub mod editors;
 mod exchange;

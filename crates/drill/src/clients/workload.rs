@@ -26,7 +26,7 @@ pub struct Workload {
 pub enum Wish {
     Upload(Content, Manner),
     /// Two editors upload the same new bytes at once.
-    Twins(Content),
+    Duplicates(Content),
     /// The rest are about a saved blob, which lies this far from the newest (0) to the oldest (1).
     Duplicate(f64),
     Read(f64, Dice),
@@ -59,7 +59,7 @@ impl Workload {
         let content = Content { key, size: spread(&mut dice, self.sizes.clone()) };
         let unique = Content { key, size: content.size.max(UNIQUE_BYTES) };
         match dice.random_range(0..100) {
-            0..3 => Wish::Twins(content),
+            0..3 => Wish::Duplicates(content),
             3..6 => Wish::Duplicate(age(&mut dice)),
             6..9 => Wish::Upload(content, Manner::Slow),
             9..12 => Wish::Upload(unique, Manner::Cut { chunked: dice.random() }),

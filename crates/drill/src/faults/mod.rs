@@ -222,11 +222,11 @@ impl Faults {
 
     /// If other faults leave no margin for maintenance, the node just stops.
     fn overstay(&self, name: &str) -> Result<()> {
-        match self.cluster.operator()?.order(&["maintenance", name, "--for", MAINTENANCE]) {
+        match self.cluster.operator()?.command(&["maintenance", name, "--for", MAINTENANCE]) {
             Err(refusal) if refusal.to_string().contains("would be away") => {
                 self.cluster.recorder.remark(format!("{name} was refused its maintenance"));
             }
-            ordered => _ = ordered?,
+            outcome => _ = outcome?,
         }
         self.cluster.begin_fault(&self.cluster.process(name)?, Kind::Overstay);
         self.cluster.kill(&[name.into()])

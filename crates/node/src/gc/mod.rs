@@ -14,7 +14,7 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use protocol::{Axis, Slice, Space, Witness, to_coordinator::Joined};
+use protocol::{Axis, HighWaterMark, Slice, Space, to_coordinator::Joined};
 use store::Store;
 use tokio::{
     task::yield_now,
@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use self::queue::{Queue, Slivers};
-use crate::{background, follow::witness, serve::unblock, standing::Standing};
+use crate::{background, follow::high_water_mark, local_state::LocalState, serve::unblock};
 
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
@@ -74,23 +74,22 @@ impl GarbageCollector {
         })
     }
 
-    pub async fn run(&self, standing: &Mutex<Standing>, joined: Joined) {
+    pub async fn run(&self, state: &Mutex<LocalState>, joined: Joined) {
         let (mut queue, mut scan_due) = (Queue::default(), Instant::now());
         let mut log = Log::default();
         loop {
             if Instant::now() >= scan_due {
-                let stripes = self.scan(standing, &mut queue, &mut log).await;
+                let stripes = self.scan(state, &mut queue, &mut log).await;
                 scan_due =
                     Instant::now() + IDLE_PAUSE * (1 + stripes / STRIPES_SCANNED_A_SECOND) as u32;
             }
-            let Some((slivers, seen)) =
-                self.next_step(standing, joined, &mut queue, &mut log.deleted)
+            let Some((slivers, seen)) = self.next_step(state, joined, &mut queue, &mut log.deleted)
             else {
                 sleep(IDLE_PAUSE).await;
                 continue;
             };
             let outcome = self.remove(slivers, seen).await;
-            standing.lock().dropping.clear();
+            state.lock().dropping.clear();
             if let Err(error) = &outcome {
                 tracing::warn!("can't remove garbage: {error}");
                 log.deleted = Deleted::default();
@@ -100,7 +99,7 @@ impl GarbageCollector {
     }
 
     /// Brings the queue up to date with the current view. Returns how many stripes it looked at.
-    async fn scan(&self, standing: &Mutex<Standing>, queue: &mut Queue, log: &mut Log) -> u64 {
+    async fn scan(&self, state: &Mutex<LocalState>, queue: &mut Queue, log: &mut Log) -> u64 {
         let (mut stripes, mut bytes) = (0, 0);
         let (mut condemned, mut released) = (Slivers::new(), BTreeSet::new());
         for slice in self.store.slices() {
@@ -108,12 +107,12 @@ impl GarbageCollector {
             let held = primaries | secondaries;
             stripes += held.len();
             let numbers = {
-                let standing = standing.lock();
-                if !standing.may_delete() {
+                let state = state.lock();
+                if !state.may_delete() {
                     return stripes;
                 }
-                released.extend(standing.releases(slice).then_some(slice));
-                standing.condemned(slice, &held)
+                released.extend(state.releases(slice).then_some(slice));
+                state.condemned(slice, &held)
             };
             if !numbers.is_empty() {
                 let share = numbers.len() as f64 / held.len() as f64;
@@ -126,7 +125,7 @@ impl GarbageCollector {
         }
         self.condemned_bytes.store(bytes, Relaxed);
 
-        let (now, delay) = (Instant::now(), standing.lock().delete_after);
+        let (now, delay) = (Instant::now(), state.lock().delete_after);
         log.scanned(released, delay);
         let mut updated = std::mem::take(queue);
         if !condemned.is_empty() {
@@ -143,38 +142,38 @@ impl GarbageCollector {
     /// gives the ledger's position as of the view that condemns them.
     fn next_step(
         &self,
-        standing: &Mutex<Standing>,
+        state: &Mutex<LocalState>,
         joined: Joined,
         queue: &mut Queue,
         deleted: &mut Deleted,
-    ) -> Option<(Slivers, Witness)> {
+    ) -> Option<(Slivers, HighWaterMark)> {
         let since = queue.oldest()?;
         let is_low = self.space().is_some_and(Space::is_low);
-        let mut standing = standing.lock();
-        let is_due = queue::is_due(since, standing.asked?, standing.delete_after);
-        if !standing.may_delete() || !(is_due || is_low) {
+        let mut state = state.lock();
+        let is_due = queue::is_due(since, state.asked?, state.delete_after);
+        if !state.may_delete() || !(is_due || is_low) {
             return None;
         }
         deleted.early |= !is_due;
         let mut slivers = queue.take(STEP);
         for (&slice, numbers) in &mut slivers {
             // The view may have changed since the scan.
-            *numbers = standing.condemned(slice, numbers);
-            if standing.releases(slice) {
-                standing.dropping.insert(slice);
+            *numbers = state.condemned(slice, numbers);
+            if state.releases(slice) {
+                state.dropping.insert(slice);
                 deleted.released += numbers.len();
             } else {
                 deleted.garbage += numbers.len();
             }
         }
-        Some((slivers, witness(joined, standing.duties.epoch, standing.tick)))
+        Some((slivers, high_water_mark(joined, state.assignments.epoch, state.commit_number)))
     }
 
-    async fn remove(&self, slivers: Slivers, seen: Witness) -> Result<(), store::Error> {
+    async fn remove(&self, slivers: Slivers, seen: HighWaterMark) -> Result<(), store::Error> {
         // So that no older ledger can later be believed about what is gone. A disk too full for
         // that is one that needs the space.
         let store = self.store.clone();
-        unblock(move || store.record_witness(seen)).await.ok();
+        unblock(move || store.record_high_water_mark(seen)).await.ok();
         let removals =
             slivers.into_iter().map(|(slice, numbers)| self.store.remove(slice, numbers));
         join_all(removals).await.into_iter().collect()

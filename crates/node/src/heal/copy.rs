@@ -2,16 +2,16 @@
 
 use futures::{StreamExt, stream};
 use protocol::{
-    Axis, Code, Purpose, Refusal, Stripe,
+    Axis, Code, Purpose, RpcError, Stripe,
     to_node::{Fetch, Handoff},
 };
 use store::Sliver;
 use wire::Peer;
 
 use super::{
-    intake::Turn,
+    missing::MissingSet,
     pass::{Pass, batches},
-    wants::Wants,
+    scheduler::Turn,
 };
 
 /// One batch can be paid for, one read, one sent and one synced, all at once.
@@ -22,12 +22,12 @@ const PIPELINE: usize = 4;
 const LEAST_BYTES: usize = 128 << 10;
 
 impl Pass<'_> {
-    pub(super) async fn copy(&self, peer: Peer, wants: &Wants) {
+    pub(super) async fn copy(&self, peer: Peer, missing: &MissingSet) {
         let code = self.code;
         let least = self.node.receiving.batch_bytes().max(LEAST_BYTES);
-        let fetches = self.pages(vec![wants.stripes()]).flat_map(|page| {
+        let fetches = self.pages(vec![missing.stripes()]).flat_map(|page| {
             let [primaries, secondaries] =
-                Axis::BOTH.map(|axis| fetches(code, axis, &page, wants, least));
+                Axis::BOTH.map(|axis| fetches(code, axis, &page, missing, least));
             // Stripe by stripe, so that what a crash leaves to rebuild is the same on both axes.
             let mut fetches: Vec<_> = primaries.chain(secondaries).collect();
             fetches.sort_by_key(|fetch| fetch.wanted[0].0.id);
@@ -39,16 +39,16 @@ impl Pass<'_> {
         fetches.for_each_concurrent(PIPELINE, copy).await;
     }
 
-    async fn copy_batch(&self, peer: &Peer, fetch: Fetch, turn: Turn<'_>) -> Result<(), Refusal> {
+    async fn copy_batch(&self, peer: &Peer, fetch: Fetch, turn: Turn<'_>) -> Result<(), RpcError> {
         // Or each volume would pay for a batch to learn what another has found out.
         if peer.is_down() {
-            return Err(Refusal::unavailable("the node that it was copying from has gone"));
+            return Err(RpcError::unavailable("the node that it was copying from has gone"));
         }
-        let order = self.order(fetch.bytes(self.code)).await;
+        let reservation = self.reserve(fetch.bytes(self.code)).await;
         drop(turn);
         let call = Handoff(fetch);
         let (fetched, body) = peer.exchange(&call, vec![]).await?;
-        drop(order);
+        drop(reservation);
         let axis = call.0.axis;
         let found = call.0.unpack(self.code, &fetched, body)?.into_iter();
         let slivers = found.map(|(stripe, shard, bytes)| Sliver { stripe, shard, axis, bytes });
@@ -61,11 +61,11 @@ fn fetches(
     code: Code,
     axis: Axis,
     stripes: &[Stripe],
-    wants: &Wants,
+    missing: &MissingSet,
     least: usize,
 ) -> impl Iterator<Item = Fetch> + use<> {
     let slivers = stripes.iter().flat_map(|&stripe| {
-        wants.shards_of(axis, stripe.id.number).into_iter().map(move |shard| (stripe, shard))
+        missing.shards_of(axis, stripe.id.number).into_iter().map(move |shard| (stripe, shard))
     });
     let batches = batches(slivers, least, |(stripe, shard)| stripe.bytes_on(code, axis, &[*shard]));
     batches.into_iter().map(move |batch| {

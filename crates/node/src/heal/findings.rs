@@ -50,13 +50,13 @@ pub struct Excused {
 
 impl Findings {
     /// Takes in what the node lacks of each of its volumes, by a view of the ledger that it has
-    /// just been given, and what it `owed` at the switch. Says whether it has thereby fallen
+    /// just been given, and what it `required` at the switch. Says whether it has thereby fallen
     /// behind or caught up in any.
     pub fn update(
         &self,
         epoch: Epoch,
         lacking: BTreeMap<Volume, StripeSet>,
-        owed: &BTreeMap<Volume, StripeSet>,
+        required: &BTreeMap<Volume, StripeSet>,
     ) -> bool {
         let (mut volumes, mut news) = (self.0.lock(), false);
         volumes.retain(|volume, _| lacking.contains_key(volume));
@@ -68,7 +68,7 @@ impl Findings {
             }
             found.lost.stripes &= &lacking;
             found.no_copy &= &lacking;
-            let exposed = (&lacking - &owed[&volume])
+            let exposed = (&lacking - &required[&volume])
                 | (&lacking & (&found.no_copy | &found.excused.stripes));
             let was_behind = found.lag.is_behind;
             found.lag.update(exposed);

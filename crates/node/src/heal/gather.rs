@@ -3,16 +3,16 @@
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
-    Axis, Code, Refusal, Runs, Shard, ShardSet, Stripe,
+    Axis, Code, RpcError, Runs, Shard, ShardSet, Stripe,
     to_node::{Gave, Symbols},
 };
 use redstuff::Rebuild;
 use store::Sliver;
 
 use super::{
-    atlas::{Atlas, Repute},
-    intake::Order,
+    availability::{AvailabilityMap, PeerHealth},
     pass::Pass,
+    scheduler::Reservation,
 };
 
 /// The lost slivers of one axis of one stripe.
@@ -30,7 +30,7 @@ pub struct Job {
 /// The same shards' slivers of several stripes.
 pub struct Batch<'a> {
     pub pass: &'a Pass<'a>,
-    pub atlas: &'a Atlas,
+    pub availability: &'a AvailabilityMap,
     pub axis: Axis,
     pub shards: Vec<Shard>,
     pub lost: &'a Runs,
@@ -61,7 +61,7 @@ impl Job {
 impl Batch<'_> {
     /// Just enough to finish each job that can be finished, if there is one.
     pub fn plan(&self) -> Option<Asks> {
-        let mut asks = Asks { jobs: vec![vec![]; self.atlas.sources().len()], bytes: 0 };
+        let mut asks = Asks { jobs: vec![vec![]; self.availability.sources().len()], bytes: 0 };
         for (place, job) in self.jobs.iter().enumerate() {
             for (source, shards) in self.helpers_for(job) {
                 asks.jobs[source].push(place);
@@ -72,13 +72,13 @@ impl Batch<'_> {
     }
 
     /// A helper that lets the batch down is left out of the next plan.
-    pub async fn gather(&mut self, asks: Asks, mut order: Order<'_>) {
-        let (node, atlas) = (self.pass.node, self.atlas);
-        let rota = self.pass.rota(atlas);
+    pub async fn gather(&mut self, asks: Asks, mut reservation: Reservation<'_>) {
+        let (node, availability) = (self.pass.node, self.availability);
+        let schedule = self.pass.schedule(availability);
         let mut answers = FuturesUnordered::new();
         for (place, jobs) in asks.jobs.into_iter().enumerate().filter(|(_, jobs)| !jobs.is_empty())
         {
-            let source = &atlas.sources()[place];
+            let source = &availability.sources()[place];
             let call = Symbols {
                 volume: self.pass.volume,
                 axis: self.axis,
@@ -87,16 +87,16 @@ impl Batch<'_> {
                 targets: self.shards.clone(),
                 lost: source.news_of(self.lost),
             };
-            let answer = node.healing.symbols.ask(source.node, &source.peer, rota, call);
+            let answer = node.healing.symbols.ask(source.node, &source.peer, schedule, call);
             answers.push(async move { (place, jobs, answer.await) });
         }
         while let Some((place, jobs, answer)) = answers.next().await {
-            let source = &atlas.sources()[place];
-            order.arrived(answer.as_ref().map_or(0, |(_, body)| body.len()));
+            let source = &availability.sources()[place];
+            reservation.arrived(answer.as_ref().map_or(0, |(_, body)| body.len()));
             match answer {
                 Ok((gave, body)) if self.take(place, &jobs, &gave, body.as_ref()).is_some() => {}
-                Err(wire::Error::Unreachable(_)) => source.leave_out(Repute::Silent),
-                _ => source.leave_out(Repute::Failed),
+                Err(wire::Error::Unreachable(_)) => source.leave_out(PeerHealth::Silent),
+                _ => source.leave_out(PeerHealth::Failed),
             }
         }
     }
@@ -107,13 +107,14 @@ impl Batch<'_> {
         let (code, axis, stripe) = (self.pass.code, self.axis.other(), &job.stripe);
         let (mut helpers, mut covered) = (vec![], ShardSet::default());
         let mut missing = job.rebuild.missing();
-        let mut sources = self.atlas.having(axis, stripe.id.number, self.pass.may_ask_the_busy());
+        let mut sources =
+            self.availability.having(axis, stripe.id.number, self.pass.may_ask_the_busy());
         while missing > 0 {
             let Some((place, source)) = sources.next() else { return vec![] };
             let (mut giving, mut useful) = (0, 0);
             for shard in stripe.not_empty(code, axis, &source.holding.shards) {
                 giving += 1;
-                if job.rebuild.wants(stripe.sliver_on(code, shard))
+                if job.rebuild.needs(stripe.sliver_on(code, shard))
                     && !covered.contains(shard)
                     && !job.answered.contains(&place)
                 {
@@ -131,7 +132,7 @@ impl Batch<'_> {
 
     /// Adds one source's symbols to the jobs that it was asked about, unless they don't add up.
     fn take(&mut self, source: usize, jobs: &[usize], gave: &Gave, mut body: &[u8]) -> Option<()> {
-        let (code, from) = (self.pass.code, &self.atlas.sources()[source].holding.shards);
+        let (code, from) = (self.pass.code, &self.availability.sources()[source].holding.shards);
         let (mut given, mut roots) = (Vec::with_capacity(jobs.len() * from.len()), 0);
         for &place in jobs {
             let Job { stripe, share_len, .. } = &self.jobs[place];
@@ -158,10 +159,10 @@ impl Batch<'_> {
 }
 
 /// The slivers of jobs that are done.
-pub fn decode(code: Code, axis: Axis, jobs: Vec<Job>) -> Result<Vec<Sliver>, Refusal> {
+pub fn decode(code: Code, axis: Axis, jobs: Vec<Job>) -> Result<Vec<Sliver>, RpcError> {
     let (lost, rebuilds): (Vec<_>, Vec<_>) =
         jobs.into_iter().map(|job| ((job.stripe, job.targets), job.rebuild)).unzip();
-    let rebuilt = redstuff::rebuild(&rebuilds).map_err(Refusal::invalid)?;
+    let rebuilt = redstuff::rebuild(&rebuilds).map_err(RpcError::invalid)?;
     let mut slivers = vec![];
     for ((stripe, targets), rebuilt) in lost.into_iter().zip(rebuilt) {
         for (shard, mut bytes) in targets.into_iter().zip(rebuilt) {

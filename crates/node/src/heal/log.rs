@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use protocol::{Epoch, Purpose, Volume};
 use tokio::time::Instant;
 
-use super::wants::Wants;
+use super::missing::MissingSet;
 
 const QUIET_FOR: Duration = Duration::from_secs(60);
 
@@ -66,7 +66,7 @@ impl State {
 }
 
 impl RepairLog {
-    pub fn begin(&self, volume: Volume, epoch: Epoch, missing: &Wants) -> Repair {
+    pub fn begin(&self, volume: Volume, epoch: Epoch, missing: &MissingSet) -> Repair {
         let began = Instant::now();
         let logged = self.0.lock().admit(volume, epoch, began);
         if logged {

@@ -9,7 +9,7 @@ use std::{
 use futures::{Stream, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, NodeId, Purpose, Refusal, Stripe, StripeSet, Volume,
+    Axis, Code, NodeId, Purpose, RpcError, Stripe, StripeSet, Volume,
     to_coordinator::{Describe, GetRoster, Joined},
 };
 use store::Sliver;
@@ -18,23 +18,23 @@ use wire::Peer;
 
 use super::{
     PAUSES,
-    atlas::Atlas,
+    availability::AvailabilityMap,
     findings::Lost,
-    intake::{Order, Turn},
     log::Repair,
-    wants::Wants,
+    missing::MissingSet,
+    scheduler::{Reservation, Turn},
 };
-use crate::{Node, rota::Rota};
+use crate::{Node, helper_schedule::HelperSchedule};
 
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
 
 /// Where a survey is slow, everything is. A pass then lasts as long as this many of them, or the
 /// network would carry nothing else.
-pub const SURVEYS_A_PASS: u32 = 8;
+pub const QUERIES_A_PASS: u32 = 8;
 
 /// A peer that says it has slivers and for this long doesn't give them is done without.
-const COPY_PATIENCE: Duration = Duration::from_secs(3);
+const COPY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Nodes that are handing their shards over are spared, since their successors can give the same
 /// symbols from a repair rate that is otherwise idle. But not for longer than this.
@@ -65,69 +65,94 @@ impl<'a> Pass<'a> {
     }
 
     /// Returns whether it wrote anything.
-    pub async fn run(self, wants: Wants) -> bool {
-        self.note(self.fetch(wants).await);
+    pub async fn run(self, missing: MissingSet) -> bool {
+        self.note(self.fetch(missing).await);
         self.progressed.into_inner()
     }
 
-    async fn fetch(&self, mut wants: Wants) -> Result<(), Refusal> {
+    async fn fetch(&self, mut missing: MissingSet) -> Result<(), RpcError> {
         let roster = self.node.coordinators.call(&GetRoster(self.volume)).await?;
-        let mut atlas = Atlas::new(self.volume, wants.stripes(), roster);
+        let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster);
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
-        let keepers = atlas.keepers_of(wants.shards()).filter(|&node| node != self.me).collect();
-        atlas.survey(self.node, BTreeSet::clone(&keepers), Rota::AT_ONCE).await;
-        let all = wants.clone();
-        let mut copies = atlas.take_copies(&mut wants);
-        if keepers.iter().all(|&keeper| atlas.has_answered(keeper)) {
+        let previous_holders = availability
+            .previous_holders_of(missing.shards())
+            .filter(|&node| node != self.me)
+            .collect();
+        availability
+            .query_inventory(self.node, BTreeSet::clone(&previous_holders), HelperSchedule::AT_ONCE)
+            .await;
+        let all = missing.clone();
+        let mut copies = availability.take_copies(&mut missing);
+        if previous_holders
+            .iter()
+            .all(|&previous_holder| availability.has_answered(previous_holder))
+        {
             self.node.healing.findings.note_no_copy(
                 self.repair.epoch,
                 self.volume,
-                wants.stripes(),
+                missing.stripes(),
             );
         }
-        if self.stalled > COPY_PATIENCE {
+        if self.stalled > COPY_TIMEOUT {
             // Copying still gets its try, in case it is rebuilding that can't be done.
             for (peer, has) in std::mem::take(&mut copies) {
                 self.copy(peer, &has).await;
                 if !self.progressed.load(Relaxed) {
-                    wants.merge(has);
+                    missing.merge(has);
                     self.upset.store(false, Relaxed);
                 }
             }
         }
-        tokio::join!(self.copy_all(copies), self.ask_everyone(atlas, wants, all));
+        tokio::join!(self.copy_all(copies), self.ask_everyone(availability, missing, all));
         Ok(())
     }
 
     /// Gets what the keepers didn't offer, of `all` that the pass is for.
-    async fn ask_everyone(&self, mut atlas: Atlas, mut wants: Wants, all: Wants) {
+    async fn ask_everyone(
+        &self,
+        mut availability: AvailabilityMap,
+        mut missing: MissingSet,
+        all: MissingSet,
+    ) {
         let findings = &self.node.healing.findings;
-        if wants.is_empty() {
+        if missing.is_empty() {
             return findings.note_lost(self.repair.epoch, self.volume, Lost::default());
         }
-        atlas.survey(self.node, atlas.everyone(), self.rota(&atlas)).await;
+        availability
+            .query_inventory(self.node, availability.everyone(), self.schedule(&availability))
+            .await;
         // Those that were only slow to reach are back by now, and a keeper may be among them.
-        atlas.survey(self.node, atlas.reachable(self.node), Rota::AT_ONCE).await;
-        *self.ends.lock() = Instant::now() + PASS_FOR.max(SURVEYS_A_PASS * atlas.surveyed_in());
+        availability
+            .query_inventory(self.node, availability.reachable(self.node), HelperSchedule::AT_ONCE)
+            .await;
+        *self.ends.lock() =
+            Instant::now() + PASS_FOR.max(QUERIES_A_PASS * availability.queried_in());
         findings.note_lost(
             self.repair.epoch,
             self.volume,
-            atlas.lost(all, 2 * self.code.tolerance()),
+            availability.lost(all, 2 * self.code.tolerance()),
         );
-        let excused =
-            self.node.disk.condition().full.then(|| atlas.excused(self.code, self.repair.epoch));
+        let excused = self
+            .node
+            .disk
+            .condition()
+            .full
+            .then(|| availability.excused(self.code, self.repair.epoch));
         findings.note_excused(self.repair.epoch, self.volume, excused.unwrap_or_default());
 
-        let copies =
-            if self.stalled > COPY_PATIENCE { vec![] } else { atlas.take_copies(&mut wants) };
+        let copies = if self.stalled > COPY_TIMEOUT {
+            vec![]
+        } else {
+            availability.take_copies(&mut missing)
+        };
         // Also if a keeper has not answered, since it may not be asked again for a long time.
-        findings.note_no_copy(self.repair.epoch, self.volume, wants.stripes());
-        let rebuild = join_all(Axis::BOTH.map(|axis| self.rebuild(&atlas, &wants, axis)));
+        findings.note_no_copy(self.repair.epoch, self.volume, missing.stripes());
+        let rebuild = join_all(Axis::BOTH.map(|axis| self.rebuild(&availability, &missing, axis)));
         tokio::join!(self.copy_all(copies), rebuild);
     }
 
-    async fn copy_all(&self, copies: Vec<(Peer, Wants)>) {
+    async fn copy_all(&self, copies: Vec<(Peer, MissingSet)>) {
         join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has))).await;
     }
 
@@ -135,11 +160,11 @@ impl<'a> Pass<'a> {
         self.stalled >= SPARE_BUSY_FOR
     }
 
-    pub fn rota(&self, atlas: &Atlas) -> Rota {
-        Rota::new(atlas.peers(), self.node.receiving.rate())
+    pub fn schedule(&self, availability: &AvailabilityMap) -> HelperSchedule {
+        HelperSchedule::new(availability.peers(), self.node.receiving.rate())
     }
 
-    fn note(&self, outcome: Result<(), Refusal>) {
+    fn note(&self, outcome: Result<(), RpcError>) {
         if let Err(why) = outcome
             && !self.upset.swap(true, Relaxed)
         {
@@ -148,7 +173,7 @@ impl<'a> Pass<'a> {
     }
 
     fn is_void(&self) -> bool {
-        self.upset.load(Relaxed) || self.node.standing.lock().duties.epoch != self.repair.epoch
+        self.upset.load(Relaxed) || self.node.state.lock().assignments.epoch != self.repair.epoch
     }
 
     pub fn is_over(&self) -> bool {
@@ -169,11 +194,13 @@ impl<'a> Pass<'a> {
     }
 
     /// Congestion can silence the coordinators too, and starting over would only add to it.
-    async fn describe(&self, call: &Describe) -> Result<Vec<Stripe>, Refusal> {
+    async fn describe(&self, call: &Describe) -> Result<Vec<Stripe>, RpcError> {
         let began = Instant::now();
         loop {
             match self.node.coordinators.call(call).await {
-                Err(_) if began.elapsed() < self.node.network.slack() => sleep(PAUSES.0).await,
+                Err(_) if began.elapsed() < self.node.network.timeout_allowance() => {
+                    sleep(PAUSES.0).await
+                }
                 outcome => return outcome,
             }
         }
@@ -183,12 +210,12 @@ impl<'a> Pass<'a> {
     /// plan has gone wrong by then pays nothing.
     pub async fn batch<F>(&self, axis: Axis, bytes: usize, work: impl FnOnce(Turn<'a>) -> F)
     where
-        F: Future<Output = Result<(), Refusal>>,
+        F: Future<Output = Result<(), RpcError>>,
     {
-        let intake = &self.node.healing.intake;
-        let _room = intake.room_for(bytes).await;
+        let scheduler = &self.node.healing.scheduler;
+        let _permit = scheduler.memory_permit(bytes).await;
         if !self.is_over() {
-            let turn = intake.turn((self.volume, axis)).await;
+            let turn = scheduler.turn((self.volume, axis)).await;
             if !self.is_void() {
                 self.note(work(turn).await);
             }
@@ -196,11 +223,11 @@ impl<'a> Pass<'a> {
     }
 
     /// Pays the repair rate for bytes that are about to be asked for.
-    pub async fn order(&self, bytes: usize) -> Order<'a> {
-        self.node.healing.intake.order(bytes, &self.node.receiving).await
+    pub async fn reserve(&self, bytes: usize) -> Reservation<'a> {
+        self.node.healing.scheduler.reserve(bytes, &self.node.receiving).await
     }
 
-    pub async fn write(&self, slivers: Vec<Sliver>, purpose: Purpose) -> Result<(), Refusal> {
+    pub async fn write(&self, slivers: Vec<Sliver>, purpose: Purpose) -> Result<(), RpcError> {
         if !slivers.is_empty() {
             let bytes = slivers.iter().map(|sliver| sliver.bytes.len()).sum();
             self.node.write(slivers, purpose).await?;

@@ -8,27 +8,27 @@ use std::time::Duration;
 use protocol::Epoch;
 use tokio::time::Instant;
 
-use super::wants::Wants;
+use super::missing::MissingSet;
 
 pub struct Progress {
     epoch: Epoch,
-    oldest: Wants,
+    oldest: MissingSet,
     made_at: Instant,
 }
 
 impl Progress {
     pub fn new() -> Progress {
-        Progress { epoch: Epoch(0), oldest: Wants::default(), made_at: Instant::now() }
+        Progress { epoch: Epoch(0), oldest: MissingSet::default(), made_at: Instant::now() }
     }
 
     /// Takes in all that is wanted now.
-    pub fn note(&mut self, epoch: Epoch, wants: &Wants) {
-        let left = self.oldest.also_in(wants);
+    pub fn note(&mut self, epoch: Epoch, missing: &MissingSet) {
+        let left = self.oldest.also_in(missing);
         if left != self.oldest {
             self.made_at = Instant::now();
         }
         // A switch brings work that must not pass for stuck because something older is.
-        self.oldest = if left.is_empty() || epoch != self.epoch { wants.clone() } else { left };
+        self.oldest = if left.is_empty() || epoch != self.epoch { missing.clone() } else { left };
         self.epoch = epoch;
     }
 
@@ -48,9 +48,9 @@ mod tests {
         let mut progress = Progress::new();
         let mut a_second_later = async |epoch, stripes: &[u32]| {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let mut wants = Wants::default();
-            wants.add(Axis::Primary, Shard(0), stripes.iter().collect());
-            progress.note(Epoch(epoch), &wants);
+            let mut missing = MissingSet::default();
+            missing.add(Axis::Primary, Shard(0), stripes.iter().collect());
+            progress.note(Epoch(epoch), &missing);
             progress.stalled_for().as_secs()
         };
         a_second_later(1, &[1, 2, 10]).await;

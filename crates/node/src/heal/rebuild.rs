@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use protocol::{Axis, Purpose, Refusal, Runs, Shard, ShardSet, Stripe};
+use protocol::{Axis, Purpose, RpcError, Runs, Shard, ShardSet, Stripe};
 use store::Sliver;
 
 use super::{
-    atlas::Atlas,
+    availability::AvailabilityMap,
     gather::{Batch, Job, decode},
-    intake::Turn,
+    missing::MissingSet,
     pass::{Pass, batches},
-    wants::Wants,
+    scheduler::Turn,
 };
 use crate::background;
 
@@ -34,21 +34,27 @@ const SCAN_BYTES: usize = 64 << 20;
 const RECALLS: usize = 3;
 
 impl Pass<'_> {
-    pub(super) async fn rebuild(&self, atlas: &Atlas, wants: &Wants, axis: Axis) {
+    pub(super) async fn rebuild(
+        &self,
+        availability: &AvailabilityMap,
+        missing: &MissingSet,
+        axis: Axis,
+    ) {
         // Margin goes by primaries, since those are what a read needs.
         let survivable = 2 * self.code.tolerance();
-        let tiers =
-            atlas.losses(Axis::Primary).least_margin_first(wants.stripes_on(axis), survivable);
-        let lost = Axis::BOTH.map(|axis| atlas.losses(axis).shards());
+        let tiers = availability
+            .losses(Axis::Primary)
+            .least_margin_first(missing.stripes_on(axis), survivable);
+        let lost = Axis::BOTH.map(|axis| availability.losses(axis).shards());
         let lost: ShardSet = lost.iter().flat_map(ShardSet::iter).collect();
         let lost: &Runs = &lost.iter().map(|shard| shard.0.into()).collect();
         let batches = self.pages(tiers).flat_map(|page| {
             let mut alike = BTreeMap::<Vec<Shard>, Vec<Stripe>>::new();
             for stripe in page {
-                alike.entry(wants.shards_of(axis, stripe.id.number)).or_default().push(stripe);
+                alike.entry(missing.shards_of(axis, stripe.id.number)).or_default().push(stripe);
             }
             let cut = alike.into_iter().flat_map(|(shards, stripes)| {
-                let batches = self.cut(atlas, stripes, shards.len());
+                let batches = self.cut(availability, stripes, shards.len());
                 batches.into_iter().map(move |batch| (shards.clone(), batch))
             });
             stream::iter(cut.collect::<Vec<_>>())
@@ -56,16 +62,21 @@ impl Pass<'_> {
         let rebuild = |(shards, stripes): (Vec<Shard>, Vec<Stripe>)| {
             let bytes =
                 stripes.iter().map(|stripe| stripe.bytes_on(self.code, axis, &shards)).sum();
-            let batch = Batch { pass: self, atlas, axis, shards, lost, jobs: vec![] };
+            let batch = Batch { pass: self, availability, axis, shards, lost, jobs: vec![] };
             self.batch(axis, bytes, |turn| self.rebuild_batch(batch, stripes, turn))
         };
         batches.for_each_concurrent(PIPELINE, rebuild).await;
     }
 
-    fn cut(&self, atlas: &Atlas, stripes: Vec<Stripe>, targets: usize) -> Vec<Vec<Stripe>> {
+    fn cut(
+        &self,
+        availability: &AvailabilityMap,
+        stripes: Vec<Stripe>,
+        targets: usize,
+    ) -> Vec<Vec<Stripe>> {
         let n = self.code.shards();
-        let helpers_shards = n.div_ceil(atlas.peers().max(1));
-        let least = self.node.receiving.batch_bytes().max(BYTES_PER_HELPER * atlas.peers());
+        let helpers_shards = n.div_ceil(availability.peers().max(1));
+        let least = self.node.receiving.batch_bytes().max(BYTES_PER_HELPER * availability.peers());
         let least = least.min(SCAN_BYTES * targets / helpers_shards);
         batches(stripes, least, |stripe| stripe.layout(self.code).stored_len() * targets / (2 * n))
     }
@@ -75,8 +86,8 @@ impl Pass<'_> {
         mut batch: Batch<'_>,
         stripes: Vec<Stripe>,
         turn: Turn<'_>,
-    ) -> Result<(), Refusal> {
-        let (code, axis, atlas) = (self.code, batch.axis, batch.atlas);
+    ) -> Result<(), RpcError> {
+        let (code, axis, availability) = (self.code, batch.axis, batch.availability);
         let mut slivers = vec![];
         for stripe in stripes {
             let targets = Vec::from_iter(stripe.not_empty(code, axis, &batch.shards));
@@ -90,15 +101,15 @@ impl Pass<'_> {
         let mut turn = Some(turn);
         for recalls in 0.. {
             while let Some(asks) = batch.plan() {
-                let order = self.order(asks.bytes).await;
+                let reservation = self.reserve(asks.bytes).await;
                 drop(turn.take());
-                batch.gather(asks, order).await;
+                batch.gather(asks, reservation).await;
             }
             drop(turn.take());
             if recalls == RECALLS || batch.jobs.iter().all(Job::is_done) {
                 break;
             }
-            atlas.recall(self.node.network.slack()).await;
+            availability.recall(self.node.network.timeout_allowance()).await;
         }
 
         let (done, short): (Vec<_>, Vec<_>) = batch.jobs.into_iter().partition(Job::is_done);
@@ -106,7 +117,7 @@ impl Pass<'_> {
         self.write(slivers, Purpose::Rebuild).await?;
         if axis == Axis::Primary {
             for Job { stripe, targets, .. } in short {
-                self.salvage_if_hopeless(atlas, stripe, &targets).await?;
+                self.decode_if_hopeless(availability, stripe, &targets).await?;
             }
         }
         Ok(())

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use protocol::{Many, Volume, to_coordinator::GetRoster, to_node::Survey};
+use protocol::{Many, Volume, to_coordinator::GetRoster, to_node::InventoryQuery};
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
@@ -50,7 +50,7 @@ impl Node {
     }
 
     fn is_idle(&self) -> bool {
-        let volumes = self.standing.lock().duties.volumes();
+        let volumes = self.state.lock().assignments.volumes();
         volumes.into_iter().all(|volume| self.work(volume).is_none())
     }
 
@@ -61,7 +61,7 @@ impl Node {
         });
         let tried = others.sample(&mut rand::rng(), PEERS_TRIED);
         let calls = tried.iter().map(async |(_, address)| {
-            self.network.peer(address).call(&Many(Vec::<Survey>::new())).await
+            self.network.peer(address).call(&Many(Vec::<InventoryQuery>::new())).await
         });
         2 * join_all(calls).await.iter().flatten().count() >= tried.len()
     }

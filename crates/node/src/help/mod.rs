@@ -11,7 +11,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{
-    Code, Many, Refusal, Shard, StripeId, check_stripe_count,
+    Code, Many, RpcError, Shard, StripeId, check_stripe_count,
     to_node::{Gave, Symbols},
 };
 
@@ -23,7 +23,7 @@ use self::{
 use crate::{
     Node,
     answer::{Answer, AnswerMany, distinct, each, fits_a_reply},
-    rota::Rota,
+    helper_schedule::HelperSchedule,
     throttle::LARGEST_BATCH,
 };
 
@@ -43,7 +43,7 @@ impl Node {
         let code = self.joined()?.code;
         let named = call.targets.iter().chain(&call.from).map(|shard| shard.0.into());
         if named.chain(call.lost.iter()).any(|shard| shard as usize >= code.shards()) {
-            return Err(Refusal::invalid("there is no such shard"));
+            return Err(RpcError::invalid("there is no such shard"));
         }
         check_stripe_count(call.stripes.count())?;
         distinct(&call.from).and(distinct(&call.targets))?;
@@ -69,7 +69,7 @@ impl Node {
         code: Code,
         call: &Symbols,
         slots: &mut [(StripeId, Locked)],
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RpcError> {
         let unread =
             slots.iter_mut().filter(|(_, slot)| !slot.as_ref().is_some_and(|s| s.serves(call)));
         let mut unread: VecDeque<_> = unread.collect();
@@ -90,8 +90,9 @@ impl Node {
             }
             // Paid for afterwards, since only the disk knew the stripes' sizes. Calls come once in
             // a period, so that long's budget is saved up for them, and they needn't wait.
-            let rota = Rota::new(code.shards() / call.from.len().max(1), self.reading.rate());
-            self.reading.take_saved(bytes, rota.period()).await;
+            let schedule =
+                HelperSchedule::new(code.shards() / call.from.len().max(1), self.reading.rate());
+            self.reading.take_saved(bytes, schedule.period()).await;
         }
         Ok(())
     }

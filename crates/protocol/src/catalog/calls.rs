@@ -5,14 +5,16 @@ use utoipa::ToSchema;
 
 use super::records::*;
 use crate::{
-    Call, Certificate, ContentId, Moment, MultipartId, Purpose, Receipt, StripeId, UploadId,
+    Call, Certificate, ContentId, IdempotencyKey, Moment, MultipartId, Purpose, StripeId, UploadId,
     call::calls,
-    to_coordinator::{Certify, GrantToken, Maintain, Retire, RevokeToken, SetRepairRate, Setback},
+    to_coordinator::{
+        Certify, GrantToken, Maintain, Retire, RetryReason, RevokeToken, SetRepairRate,
+    },
 };
 
 /// The ledger's considered no, which is as certain as a yes (rule 5).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Denial {
+pub enum CatalogError {
     #[error("no such blob has been certified")]
     NoSuchBlob,
     #[error("the blob has been deleted; uploading it again revives it")]
@@ -34,14 +36,14 @@ pub enum Denial {
     #[error("the object is not as the request's condition says")]
     Unexpected,
     #[error("the last stripe has to be acknowledged again")]
-    Setback(Setback),
+    Retry(RetryReason),
     #[error("the blob exists, but its stripes have to be examined")]
     Doubt,
 }
 
-pub type Answer<T> = Result<T, Denial>;
+pub type Answer<T> = Result<T, CatalogError>;
 
-/// A change to the catalog, or an operator's order. It travels only inside a [`Once`].
+/// A change to the catalog, or an operator's order. It travels only inside an [`Idempotent`].
 pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
     const KIND: u8;
     type Outcome: Serialize + DeserializeOwned + Send + Sync + 'static;
@@ -50,15 +52,15 @@ pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
 /// An edit whose repeats get the first one's answer. Carried out again, a put or a delete might
 /// undo a later write, or fail the condition that it had itself made false.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Once<E>(pub Receipt, pub E);
+pub struct Idempotent<E>(pub IdempotencyKey, pub E);
 
-impl<E: Edit> Once<E> {
-    pub fn new(edit: E) -> Once<E> {
-        Once(Receipt(rand::random()), edit)
+impl<E: Edit> Idempotent<E> {
+    pub fn new(edit: E) -> Idempotent<E> {
+        Idempotent(IdempotencyKey(rand::random()), edit)
     }
 }
 
-impl<E: Edit> Call for Once<E> {
+impl<E: Edit> Call for Idempotent<E> {
     const KIND: u8 = E::KIND;
     const PURPOSE: Purpose = Purpose::Control;
     type Reply = Answer<E::Outcome>;
@@ -74,8 +76,8 @@ macro_rules! edits {
 }
 
 edits! {
-    60: Keep => Kept;
-    61: DropHolds => Standing;
+    60: CommitBlob => CommittedBlob;
+    61: DropHolds => BlobReferences;
     62: ChangeRetention => Retention;
     63: CreateBucket => ();
     64: DeleteBucket => ();
@@ -91,7 +93,7 @@ edits! {
 }
 
 calls! {
-    80: GetStanding => Answer<Standing>, Control;
+    80: GetReferences => Answer<BlobReferences>, Control;
     81: ListBlobs => Answer<Vec<Listed>>, Control;
     82: GetRetention => Answer<Retention>, Control;
     83: ListBuckets => Answer<Vec<Bucket>>, Control;
@@ -105,11 +107,11 @@ calls! {
 /// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a
 /// blob comes to be wanted is this one transaction, so none can race with its deletion.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Keep {
+pub struct CommitBlob {
     pub id: ContentId,
     /// `None` if the blob must exist: a copy, or a restoration.
     pub source: Option<Source>,
-    pub keeper: Keeper,
+    pub reference: Reference,
 }
 
 /// The stripes that make a blob.
@@ -121,12 +123,12 @@ pub struct Source {
     pub multipart: Option<MultipartId>,
     /// One of them that has yet to be certified. That it is done here spares an editor a sync.
     pub last: Certify,
-    pub twin: Twin,
+    pub duplicate: Duplicate,
 }
 
 /// What the nodes have said of an older blob with the same ID.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Twin {
+pub enum Duplicate {
     Unexamined,
     Readable,
     /// The one that begins with this stripe. Another upload may have replaced it since.
@@ -134,7 +136,7 @@ pub enum Twin {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Keeper {
+pub enum Reference {
     /// That of the token with this name.
     Hold(String),
     Name(Box<Naming>),
@@ -160,16 +162,18 @@ pub enum Expect {
 impl Expect {
     pub fn check(&self, found: Option<&Object>) -> Answer<()> {
         match (self, found) {
-            (Expect::Something | Expect::Etag(_), None) => Err(Denial::NoSuchKey),
-            (Expect::Nothing, Some(_)) => Err(Denial::Unexpected),
-            (Expect::Etag(etag), Some(object)) if *etag != object.etag => Err(Denial::Unexpected),
+            (Expect::Something | Expect::Etag(_), None) => Err(CatalogError::NoSuchKey),
+            (Expect::Nothing, Some(_)) => Err(CatalogError::Unexpected),
+            (Expect::Etag(etag), Some(object)) if *etag != object.etag => {
+                Err(CatalogError::Unexpected)
+            }
             _ => Ok(()),
         }
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Kept {
+pub struct CommittedBlob {
     pub moment: Moment,
     pub created: bool,
     /// For an upload that is kept by a hold, unless this is a repeat and the blob has gone since.
@@ -227,7 +231,7 @@ pub struct AbortMultipart(pub MultipartId);
 pub const PAGE: usize = 1000;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct GetStanding(pub ContentId);
+pub struct GetReferences(pub ContentId);
 
 /// A page of the blobs that a token holds, or of all, in the order of their IDs.
 #[derive(Debug, Serialize, Deserialize)]

@@ -123,7 +123,7 @@ impl Default for Retention {
 
 /// A blob, and what keeps it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Standing {
+pub struct BlobReferences {
     pub id: ContentId,
     pub size: u64,
     /// The tokens that hold it; the first 100.

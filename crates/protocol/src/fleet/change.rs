@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Contents, Fleet, Member, Seat};
+use super::{Assignment, Contents, Fleet, Member};
 use crate::{
     Epoch, Incarnation, NodeId, Shard, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -69,7 +69,7 @@ impl Readiness {
 
 /// Why a change hasn't finished.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Hindrance {
+pub enum Blocker {
     /// These nodes are still fetching.
     Healing(Vec<NodeId>),
     /// More than f shards of a volume are with these nodes, which are unreadable or can't heal.
@@ -103,7 +103,7 @@ impl Fleet {
             let candidates = self.nodes().filter_map(|(id, member)| {
                 let (capacity, domain) =
                     ((capacity(id) as f64 * stretch) as u64, &member.profile.domain);
-                let may_gain = member.is_writable() && !member.is_resting();
+                let may_gain = member.is_writable() && !member.is_in_maintenance();
                 let stays = !goes(member) && (may_gain || shares[id.index()].held > 0);
                 stays.then_some(Candidate { id, capacity, domain, may_gain })
             });
@@ -124,11 +124,13 @@ impl Fleet {
     }
 
     fn placement(&self, volume: Volume, slice_bytes: u64) -> Placement {
-        let seats = self.seats(volume);
-        let keepers = (0..).map(Shard).zip(seats);
+        let assignments = self.assignments(volume);
+        let previous_holders = (0..).map(Shard).zip(assignments);
         Placement {
-            holders: seats.iter().map(|seat| seat.holder).collect(),
-            keepers: keepers.flat_map(|(at, s)| s.keepers.iter().map(move |&k| (at, k))).collect(),
+            holders: assignments.iter().map(|assignment| assignment.holder).collect(),
+            previous_holders: previous_holders
+                .flat_map(|(at, s)| s.previous_holders.iter().map(move |&k| (at, k)))
+                .collect(),
             slice_bytes,
         }
     }
@@ -142,13 +144,13 @@ impl Fleet {
         for (volume, holders) in (0..).map(Volume).zip(holders) {
             let bytes = bytes(volume);
             holders.iter().for_each(|holder| add(&mut after[holder.index()], bytes));
-            for (seat, holder) in self.seats(volume).iter().zip(holders) {
-                add(&mut before[seat.holder.index()], bytes);
-                if seat.holder == *holder {
+            for (assignment, holder) in self.assignments(volume).iter().zip(holders) {
+                add(&mut before[assignment.holder.index()], bytes);
+                if assignment.holder == *holder {
                     continue;
                 }
                 forecast.moved_slices += 1;
-                if seat.nodes().any(|source| self.member(source).is_readable()) {
+                if assignment.nodes().any(|source| self.member(source).is_readable()) {
                     forecast.move_bytes += bytes;
                 } else {
                     forecast.rebuild_bytes += bytes;
@@ -184,17 +186,21 @@ impl Fleet {
     pub fn switch(&mut self, plan: &Plan, now: Duration) {
         self.epoch = self.epoch.next();
         let since = self.epoch;
-        for (seats, holders) in self.committee.iter_mut().zip(&plan.holders) {
-            for (seat, &holder) in seats.iter_mut().zip(holders) {
-                seat.doubt(); // Rule 3: moved or not, every slice reports anew.
-                if seat.holder != holder {
-                    seat.hand_to(holder, since, &self.members[seat.holder.index()]);
+        for (assignments, holders) in self.committee.iter_mut().zip(&plan.holders) {
+            for (assignment, &holder) in assignments.iter_mut().zip(holders) {
+                assignment.doubt(); // Rule 3: moved or not, every slice reports anew.
+                if assignment.holder != holder {
+                    assignment.hand_to(holder, since, &self.members[assignment.holder.index()]);
                 }
             }
         }
         for holders in &plan.holders[self.committee.len()..] {
-            let empty =
-                |&holder| Seat { holder, since, contents: Contents::Complete, keepers: vec![] };
+            let empty = |&holder| Assignment {
+                holder,
+                since,
+                contents: Contents::Complete,
+                previous_holders: vec![],
+            };
             self.committee.push(holders.iter().map(empty).collect());
         }
         if self.changes.len() == CHANGES_REMEMBERED {
@@ -214,14 +220,16 @@ impl Fleet {
     /// Takes in nodes' words on their slices.
     pub fn report(&mut self, reports: &Reports) {
         let words = self.current_words(reports);
-        for (volume, seats) in (0..).map(Volume).zip(&mut self.committee) {
-            for (shard, seat) in (0..).map(Shard).zip(seats) {
-                let Some(word) = words[seat.holder.index()] else { continue };
+        for (volume, assignments) in (0..).map(Volume).zip(&mut self.committee) {
+            for (shard, assignment) in (0..).map(Shard).zip(assignments) {
+                let Some(word) = words[assignment.holder.index()] else { continue };
                 let slice = Slice { volume, shard };
-                seat.contents = match (word.unready.binary_search(&slice), word.loss(slice)) {
+                assignment.contents = match (word.unready.binary_search(&slice), word.loss(slice)) {
                     (Err(_), _) => Contents::Complete,
                     (Ok(_), Some(_)) => Contents::AllButLost,
-                    (Ok(_), None) if seat.contents == Contents::Arriving => Contents::Arriving,
+                    (Ok(_), None) if assignment.contents == Contents::Arriving => {
+                        Contents::Arriving
+                    }
                     (Ok(_), None) => Contents::Lacking,
                 };
             }
@@ -236,12 +244,15 @@ impl Fleet {
         }
         for (holder, word) in (0..).map(NodeId).zip(self.current_words(reports)) {
             for Loss { slice, asked } in word.iter().flat_map(|word| &word.lost) {
-                let seats = self.committee.get_mut(slice.volume.index());
-                let seat = seats.and_then(|seats| seats.get_mut(slice.shard.index()));
-                if let Some(seat) = seat.filter(|seat| seat.holder == holder)
+                let assignments = self.committee.get_mut(slice.volume.index());
+                let assignment =
+                    assignments.and_then(|assignments| assignments.get_mut(slice.shard.index()));
+                if let Some(assignment) =
+                    assignment.filter(|assignment| assignment.holder == holder)
                     && !self.members[holder.index()].has_failed()
                 {
-                    seat.keepers
+                    assignment
+                        .previous_holders
                         .retain(|it| !asked.contains(it) || self.members[it.index()].lost_a_disk);
                 }
             }
@@ -267,44 +278,44 @@ impl Fleet {
 
     /// What keeps the running change from finishing. It finishes when every slice is ready or
     /// its holder has failed, with at most f failed in any volume.
-    pub fn hindrance(&self, now: Duration) -> Option<Hindrance> {
-        let patient = now < self.gives_up_at()?;
+    pub fn blocker(&self, now: Duration) -> Option<Blocker> {
+        let before_deadline = now < self.gives_up_at()?;
         let mut healing = vec![];
         for volume in self.volumes() {
             let (mut failed, mut slow) = (vec![], vec![]);
-            for seat in self.seats(volume) {
-                let holder = self.member(seat.holder);
-                if !holder.is_readable() || !seat.is_healed() && !holder.is_writable() {
-                    failed.push(seat.holder);
-                } else if !seat.is_healed() {
-                    slow.push(seat.holder);
+            for assignment in self.assignments(volume) {
+                let holder = self.member(assignment.holder);
+                if !holder.is_readable() || !assignment.is_healed() && !holder.is_writable() {
+                    failed.push(assignment.holder);
+                } else if !assignment.is_healed() {
+                    slow.push(assignment.holder);
                 }
             }
             if failed.len() > self.code.tolerance() {
                 let shards = failed.len();
-                return Some(Hindrance::Failed { volume, shards, nodes: distinct(failed) });
+                return Some(Blocker::Failed { volume, shards, nodes: distinct(failed) });
             }
-            if patient || failed.len() + slow.len() > self.code.tolerance() {
+            if before_deadline || failed.len() + slow.len() > self.code.tolerance() {
                 healing.append(&mut slow);
             }
         }
-        (!healing.is_empty()).then(|| Hindrance::Healing(distinct(healing)))
+        (!healing.is_empty()).then(|| Blocker::Healing(distinct(healing)))
     }
 
     /// Finishes the change if it can, and releases the old copies that may then go: those whose
     /// successor is ready and has not failed, once no change is running (rule 4).
     pub fn settle(&mut self, now: Duration) {
-        self.dismiss_witnesses(now);
+        self.dismiss_mark_replicas(now);
         // A leaver must not be called safe to unplug while uploads need it as a witness.
-        if self.hindrance(now).is_some() || !self.outgoing.is_empty() {
+        if self.blocker(now).is_some() || !self.outgoing.is_empty() {
             return;
         }
         if self.change().is_some() {
             self.finish(now);
         }
-        for seat in self.committee.iter_mut().flatten() {
-            if seat.is_ready() && !self.members[seat.holder.index()].has_failed() {
-                seat.keepers.clear();
+        for assignment in self.committee.iter_mut().flatten() {
+            if assignment.is_ready() && !self.members[assignment.holder.index()].has_failed() {
+                assignment.previous_holders.clear();
             }
         }
     }
@@ -312,10 +323,12 @@ impl Fleet {
     /// Holders that are not ready keep their seats, and count against f until they are.
     fn finish(&mut self, now: Duration) {
         let mut unready = vec![];
-        for seat in self.committee.iter_mut().flatten().filter(|seat| !seat.is_healed()) {
-            unready.push(seat.holder);
-            if seat.contents == Contents::Arriving {
-                seat.contents = Contents::Lacking;
+        for assignment in
+            self.committee.iter_mut().flatten().filter(|assignment| !assignment.is_healed())
+        {
+            unready.push(assignment.holder);
+            if assignment.contents == Contents::Arriving {
+                assignment.contents = Contents::Lacking;
             }
         }
         let name = |node| self.member(node).profile.name.clone();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Diagnosis, Fault, Fleet};
-use crate::{Epoch, Incarnation, NodeId, Tick, Volume};
+use crate::{CommitNumber, Epoch, Incarnation, NodeId, Volume};
 
 /// One more than changing the cluster's secret takes.
 const CRASH_LOOP_RESTARTS: u32 = 4;
@@ -47,10 +47,10 @@ pub struct DiskCondition {
 /// Something that one coordinator has seen of one node.
 #[derive(Clone, Debug)]
 pub enum Observation {
-    /// `witnessed` is the newest tick on the node's disk.
+    /// `high_water` is the newest tick on the node's disk.
     Heartbeat {
         condition: Condition,
-        witnessed: Tick,
+        high_water: CommitNumber,
     },
     /// A probe that began in this epoch was answered.
     ProbePassed(Epoch),
@@ -77,7 +77,7 @@ struct Record {
     incarnation: Option<Incarnation>,
     /// Its latest heartbeat or join.
     heard_at: Duration,
-    witnessed: Tick,
+    high_water: CommitNumber,
     condition: Condition,
     /// How long it has been stalled while in touch, with a sound disk and sound sources.
     stalled_for: Duration,
@@ -131,7 +131,7 @@ impl Evidence {
         let Some(record) = record.filter(|record| record.incarnation == Some(run)) else { return };
         match seen {
             Observation::Heartbeat { .. } if at < record.heard_at => {}
-            Observation::Heartbeat { condition, witnessed } => {
+            Observation::Heartbeat { condition, high_water } => {
                 let gap = at - record.heard_at;
                 let is_to_blame = gap <= IN_TOUCH && condition.disk == DiskCondition::default();
                 record.stalled_for = match condition.stalled {
@@ -139,7 +139,8 @@ impl Evidence {
                     true => record.stalled_for,
                     false => Duration::ZERO,
                 };
-                (record.heard_at, record.condition, record.witnessed) = (at, condition, witnessed);
+                (record.heard_at, record.condition, record.high_water) =
+                    (at, condition, high_water);
             }
             Observation::ProbePassed(epoch) => {
                 (record.probed_in, record.failed_probes) =
@@ -175,8 +176,10 @@ impl Evidence {
     }
 
     /// Whether a node has started on an empty disk, or on an older one than it had.
-    pub fn disk_went_back(&self, node: NodeId, on_disk: Option<Tick>) -> bool {
-        on_disk.is_none_or(|tick| self.of(node).is_some_and(|record| tick < record.witnessed))
+    pub fn disk_went_back(&self, node: NodeId, on_disk: Option<CommitNumber>) -> bool {
+        on_disk.is_none_or(|commit_number| {
+            self.of(node).is_some_and(|record| commit_number < record.high_water)
+        })
     }
 
     pub fn is_behind(&self, node: NodeId, volume: Volume) -> bool {

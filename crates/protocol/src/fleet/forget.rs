@@ -6,15 +6,15 @@
 use std::time::Duration;
 
 use super::{Fleet, Member, Profile};
-use crate::{Tick, report::NodeState};
+use crate::{CommitNumber, report::NodeState};
 
 /// Until a retired node has been silent for this long, an operator can see it, and take it back.
 const REMEMBERED_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
 impl Fleet {
     /// Gives a node that is new the place of one that may be forgotten, if there is any. The node has
-    /// yet to join. Nobody may have seen `tick` before, and all who join from now on must.
-    pub fn make_room(&mut self, profile: &Profile, now: Duration, tick: Tick) {
+    /// yet to join. Nobody may have seen `commit_number` before, and all who join from now on must.
+    pub fn make_room(&mut self, profile: &Profile, now: Duration, commit_number: CommitNumber) {
         let long_dead = |m: &Member| {
             m.is_dead() && m.diagnosis.is_some_and(|it| now >= it.since + REMEMBERED_FOR)
         };
@@ -27,19 +27,19 @@ impl Fleet {
             let profile = profile.clone();
             *member = Member {
                 profile,
-                since: tick,
+                since: commit_number,
                 leaving: false,
-                rests_until: None,
+                maintenance_until: None,
                 lost_a_disk: false,
                 ..*member
             };
-            self.forgot = tick;
+            self.forgot = commit_number;
         }
     }
 
     /// Whether a folder that last saw this tick may be a forgotten node's. Let in, it would pass
     /// for a new node, and be given slices although it was retired.
-    pub fn has_forgotten(&self, name: &str, seen: Tick) -> bool {
+    pub fn has_forgotten(&self, name: &str, seen: CommitNumber) -> bool {
         seen < self.find(name).map_or(self.forgot, |node| self.member(node).since)
     }
 }

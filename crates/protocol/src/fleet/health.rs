@@ -124,6 +124,6 @@ impl Fleet {
             diagnosis.fault.calls_for_replacement()
                 && now >= diagnosis.since + self.settings.dead_after
         };
-        !member.is_resting() && member.diagnosis.is_some_and(has_lasted)
+        !member.is_in_maintenance() && member.diagnosis.is_some_and(has_lasted)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Fleet, Member, Seat};
+use super::{Assignment, Fleet, Member};
 use crate::{NodeId, Volume, report::NodeState};
 
 /// One node's part in the committee.
@@ -32,15 +32,15 @@ impl Fleet {
     /// Every node's share, by [`NodeId`].
     pub fn shares(&self) -> Vec<Share> {
         let mut shares = vec![Share::default(); self.members.len()];
-        for seats in &self.committee {
+        for assignments in &self.committee {
             let mut shards = vec![0; shares.len()];
-            for seat in seats {
-                shares[seat.holder.index()].held += 1;
-                shares[seat.holder.index()].unready += usize::from(!seat.is_ready());
-                shards[seat.holder.index()] += 1;
-                for keeper in &seat.keepers {
-                    shares[keeper.index()].kept += 1;
-                    shards[keeper.index()] += 1;
+            for assignment in assignments {
+                shares[assignment.holder.index()].held += 1;
+                shares[assignment.holder.index()].unready += usize::from(!assignment.is_ready());
+                shards[assignment.holder.index()] += 1;
+                for previous_holder in &assignment.previous_holders {
+                    shares[previous_holder.index()].kept += 1;
+                    shards[previous_holder.index()] += 1;
                 }
             }
             for (share, shards) in shares.iter_mut().zip(shards) {
@@ -51,30 +51,34 @@ impl Fleet {
     }
 
     /// Whether a shard has failed, or would have if these nodes were away too.
-    fn has_failed(&self, seat: &Seat, away: impl Fn(NodeId) -> bool) -> bool {
-        seat.is_lacking()
-            || seat.relies_on().any(|node| away(node) || self.member(node).has_failed())
+    fn has_failed(&self, assignment: &Assignment, away: impl Fn(NodeId) -> bool) -> bool {
+        assignment.is_lacking()
+            || assignment.relies_on().any(|node| away(node) || self.member(node).has_failed())
     }
 
     fn margin_of(&self, volume: Volume, away: impl Fn(NodeId) -> bool) -> i64 {
-        let failed = self.seats(volume).iter().filter(|seat| self.has_failed(seat, &away));
+        let failed =
+            self.assignments(volume).iter().filter(|assignment| self.has_failed(assignment, &away));
         self.code.tolerance() as i64 - failed.count() as i64
     }
 
     /// Whether some stripe of a volume might be unreadable. Each had n − f shards, so that takes
     /// more than f that are not known to have kept theirs.
     pub fn is_in_doubt(&self, volume: Volume) -> bool {
-        let is_sure = |seat: &&Seat| seat.is_ready() && self.member(seat.holder).is_readable();
-        self.seats(volume).iter().filter(is_sure).count() < self.code.columns()
+        let is_sure = |assignment: &&Assignment| {
+            assignment.is_ready() && self.member(assignment.holder).is_readable()
+        };
+        self.assignments(volume).iter().filter(is_sure).count() < self.code.columns()
     }
 
     /// How many shards of a volume may have stripes that only a dead node has.
     pub fn shards_away(&self, volume: Volume) -> usize {
         let is_dead = |node: &NodeId| self.member(*node).is_dead();
-        let is_away = |seat: &&Seat| {
-            is_dead(&seat.holder) || !seat.is_ready() && seat.keepers.iter().any(is_dead)
+        let is_away = |assignment: &&Assignment| {
+            is_dead(&assignment.holder)
+                || !assignment.is_ready() && assignment.previous_holders.iter().any(is_dead)
         };
-        self.seats(volume).iter().filter(is_away).count()
+        self.assignments(volume).iter().filter(is_away).count()
     }
 
     /// How many more shards can fail within f, in the worst volume.
@@ -93,8 +97,11 @@ impl Fleet {
         let can_fail = |volume| {
             let away = |node| away(node, volume);
             let mut shards = BTreeMap::<NodeId, i64>::new();
-            let sound = self.seats(volume).iter().filter(|seat| !self.has_failed(seat, away));
-            for node in sound.flat_map(Seat::relies_on) {
+            let sound = self
+                .assignments(volume)
+                .iter()
+                .filter(|assignment| !self.has_failed(assignment, away));
+            for node in sound.flat_map(Assignment::relies_on) {
                 *shards.entry(node).or_default() += 1;
             }
             let mut shards: Vec<_> = shards.into_values().collect();
@@ -112,7 +119,10 @@ impl Fleet {
     /// The most shards of any one volume whose holders are like this.
     pub fn most_shards_with(&self, like: impl Fn(NodeId, &Member) -> bool) -> usize {
         let count = |volume| {
-            self.seats(volume).iter().filter(|s| like(s.holder, self.member(s.holder))).count()
+            self.assignments(volume)
+                .iter()
+                .filter(|s| like(s.holder, self.member(s.holder)))
+                .count()
         };
         self.volumes().map(count).max().unwrap_or(0)
     }

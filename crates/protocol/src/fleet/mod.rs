@@ -8,26 +8,26 @@ mod change;
 mod evidence;
 mod forget;
 mod health;
+mod maintenance;
 mod margin;
-mod rest;
+mod mark_replicas;
 mod schedule;
 mod space;
-mod witnesses;
 
 use std::{collections::BTreeSet, time::Duration};
 
-pub use change::{Change, Hindrance, Loss, Plan, Readiness, Reports};
+pub use change::{Blocker, Change, Loss, Plan, Readiness, Reports};
 pub use evidence::{Condition, DiskCondition, Evidence, Observation};
 pub use health::{Diagnosis, Fault};
 pub use margin::Share;
+pub use mark_replicas::{Outgoing, ReplicaSet};
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use space::Usage;
-pub use witnesses::{Outgoing, Panel};
 
 use crate::{
-    Ack, ClusterId, Code, Epoch, History, Incarnation, NodeId, PublicKey, Refusal, Shard, ShardSet,
-    Slice, Tick, Volume,
+    Ack, ClusterId, Code, CommitNumber, Epoch, History, Incarnation, NodeId, PublicKey, RpcError,
+    Shard, ShardSet, Slice, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,9 +42,9 @@ pub struct Fleet {
     /// By [`NodeId`]. A new node may get the number of one that is long gone.
     pub members: Vec<Member>,
     /// When a node was last forgotten.
-    pub forgot: Tick,
+    pub forgot: CommitNumber,
     /// By [`Volume`], then by [`Shard`].
-    pub committee: Vec<Vec<Seat>>,
+    pub committee: Vec<Vec<Assignment>>,
     /// The most recent changes, oldest first. Only the last can be running.
     pub changes: Vec<Change>,
     /// Earlier committees that are still needed as witnesses. Each stays for seconds.
@@ -85,10 +85,10 @@ pub struct Member {
     pub profile: Profile,
     pub incarnation: Incarnation,
     /// A folder that has not seen this tick is that of a forgotten node, whatever its name.
-    pub since: Tick,
+    pub since: CommitNumber,
     /// The operator's intent.
     pub leaving: bool,
-    pub rests_until: Option<Duration>,
+    pub maintenance_until: Option<Duration>,
     /// What has been observed.
     pub diagnosis: Option<Diagnosis>,
     /// It has come back without what it held. The real disk may yet turn up.
@@ -97,14 +97,14 @@ pub struct Member {
 
 /// Who has one slice.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Assignment {
     /// Takes this epoch's writes.
     pub holder: NodeId,
     /// The epoch in which the holder's tenure began.
     pub since: Epoch,
     pub contents: Contents,
     /// Earlier holders that must keep their copies, the most recent last.
-    pub keepers: Vec<NodeId>,
+    pub previous_holders: Vec<NodeId>,
 }
 
 /// Whether a seat's holder has every stripe of earlier epochs.
@@ -122,7 +122,7 @@ pub enum Contents {
     AllButLost,
 }
 
-impl Seat {
+impl Assignment {
     pub fn is_ready(&self) -> bool {
         self.contents == Contents::Complete
     }
@@ -150,8 +150,8 @@ impl Seat {
     fn hand_to(&mut self, holder: NodeId, since: Epoch, from: &Member) {
         let failed = self.is_lacking() || from.has_failed();
         self.contents = if failed { Contents::Lacking } else { Contents::Arriving };
-        self.keepers.retain(|&keeper| keeper != holder);
-        self.keepers.push(self.holder);
+        self.previous_holders.retain(|&previous_holder| previous_holder != holder);
+        self.previous_holders.push(self.holder);
         (self.holder, self.since) = (holder, since);
     }
 
@@ -163,21 +163,21 @@ impl Seat {
 
     /// The holder, and then the keepers from the most recent.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        [self.holder].into_iter().chain(self.keepers.iter().rev().copied())
+        [self.holder].into_iter().chain(self.previous_holders.iter().rev().copied())
     }
 
     /// The nodes that may have a stripe certified in this epoch, the likeliest first.
     pub fn sources(&self, certified: Epoch) -> impl Iterator<Item = NodeId> {
         let holder_has_it = self.is_ready() || certified >= self.since;
-        let keepers = self.keepers.iter().rev().copied();
+        let previous_holders = self.previous_holders.iter().rev().copied();
         let (first, last) = (holder_has_it.then_some(self.holder), Some(self.holder));
-        first.into_iter().chain(keepers).chain(last.filter(|_| !holder_has_it))
+        first.into_iter().chain(previous_holders).chain(last.filter(|_| !holder_has_it))
     }
 }
 
 /// What one node has to do in an epoch. It may drop any other slice.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Duties {
+pub struct NodeAssignments {
     pub epoch: Epoch,
     /// To be kept complete. In order.
     pub held: Vec<Slice>,
@@ -185,7 +185,7 @@ pub struct Duties {
     pub kept: Vec<Slice>,
 }
 
-impl Duties {
+impl NodeAssignments {
     /// Whether a node may drop a slice, given the latest epoch in which it has acknowledged
     /// anything. These duties end only the tenures that began before them: in a later epoch the
     /// slice may have come back (rule 4).
@@ -221,7 +221,7 @@ impl Fleet {
             keys: vec![],
             epoch: Epoch(0),
             members: vec![],
-            forgot: Tick(0),
+            forgot: CommitNumber(0),
             committee: vec![],
             changes: vec![],
             outgoing: vec![],
@@ -240,8 +240,8 @@ impl Fleet {
         self.nodes().find(|(_, member)| member.profile.name == name).map(|(node, _)| node)
     }
 
-    fn find_all(&self, names: &[String]) -> Result<BTreeSet<NodeId>, Refusal> {
-        let unknown = |name| Refusal::Invalid(format!("no node is called {name}"));
+    fn find_all(&self, names: &[String]) -> Result<BTreeSet<NodeId>, RpcError> {
+        let unknown = |name| RpcError::Invalid(format!("no node is called {name}"));
         names.iter().map(|name| self.find(name).ok_or_else(|| unknown(name))).collect()
     }
 
@@ -250,18 +250,21 @@ impl Fleet {
     }
 
     /// A volume's seats; none if there is no such volume.
-    pub fn seats(&self, volume: Volume) -> &[Seat] {
+    pub fn assignments(&self, volume: Volume) -> &[Assignment] {
         self.committee.get(volume.index()).map_or(&[], Vec::as_slice)
     }
 
     /// Every node's duties, by [`NodeId`].
-    pub fn duties(&self) -> Vec<Duties> {
-        let mut all = vec![Duties { epoch: self.epoch, ..Duties::default() }; self.members.len()];
+    pub fn node_assignments(&self) -> Vec<NodeAssignments> {
+        let mut all = vec![
+            NodeAssignments { epoch: self.epoch, ..NodeAssignments::default() };
+            self.members.len()
+        ];
         for volume in self.volumes() {
-            for (shard, seat) in (0..).map(Shard).zip(self.seats(volume)) {
-                all[seat.holder.index()].held.push(Slice { volume, shard });
-                for keeper in &seat.keepers {
-                    all[keeper.index()].kept.push(Slice { volume, shard });
+            for (shard, assignment) in (0..).map(Shard).zip(self.assignments(volume)) {
+                all[assignment.holder.index()].held.push(Slice { volume, shard });
+                for previous_holder in &assignment.previous_holders {
+                    all[previous_holder.index()].kept.push(Slice { volume, shard });
                 }
             }
         }
@@ -279,20 +282,27 @@ impl Fleet {
         let earlier = self.members.get(node.index());
         let incarnation = self.next_incarnation(&profile.name);
         let leaving = earlier.is_some_and(|member| member.leaving);
-        let rests_until = earlier.and_then(|member| member.rests_until);
+        let maintenance_until = earlier.and_then(|member| member.maintenance_until);
         let since = earlier.map_or(self.forgot, |member| member.since);
         // A restart cures nothing but silence.
         let diagnosis = earlier.filter(|member| !member.is_dead()).and_then(|it| it.diagnosis);
         let lost_a_disk = earlier.is_some_and(|member| member.lost_a_disk);
-        let member =
-            Member { profile, incarnation, since, leaving, rests_until, diagnosis, lost_a_disk };
+        let member = Member {
+            profile,
+            incarnation,
+            since,
+            leaving,
+            maintenance_until,
+            diagnosis,
+            lost_a_disk,
+        };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,
             None => self.members.push(member),
         }
         // Its disk may be empty now, whatever it reported before.
-        let seats = self.committee.iter_mut().flatten();
-        seats.filter(|seat| seat.holder == node).for_each(Seat::doubt);
+        let assignments = self.committee.iter_mut().flatten();
+        assignments.filter(|assignment| assignment.holder == node).for_each(Assignment::doubt);
         (node, incarnation)
     }
 
@@ -301,11 +311,11 @@ impl Fleet {
     /// It stays a keeper all the same. Its disk may merely have failed to mount, and when it came
     /// back with that, it would drop the copies that it was no longer told to keep.
     pub fn note_lost_disk(&mut self, node: NodeId) {
-        for seat in self.committee.iter_mut().flatten() {
-            if seat.relies_on().any(|other| other == node) {
-                seat.contents = Contents::Lacking;
+        for assignment in self.committee.iter_mut().flatten() {
+            if assignment.relies_on().any(|other| other == node) {
+                assignment.contents = Contents::Lacking;
             }
-            self.members[node.index()].lost_a_disk |= seat.nodes().any(|other| other == node);
+            self.members[node.index()].lost_a_disk |= assignment.nodes().any(|other| other == node);
         }
     }
 
@@ -317,7 +327,7 @@ impl Fleet {
     }
 
     /// Marks nodes to leave at the next switch, or to stay after all. All of them or none.
-    pub fn set_leaving(&mut self, names: &[String], leaving: bool) -> Result<(), Refusal> {
+    pub fn set_leaving(&mut self, names: &[String], leaving: bool) -> Result<(), RpcError> {
         for node in self.find_all(names)? {
             self.members[node.index()].leaving = leaving;
         }
@@ -331,11 +341,12 @@ impl Fleet {
         if epoch != self.epoch {
             return Err(NoQuorum::OtherEpoch);
         }
-        let seats = self.seats(volume);
+        let assignments = self.assignments(volume);
         let mut shards = ShardSet::default();
         for ack in acks {
-            let held =
-                |shard: &Shard| seats.get(shard.index()).is_some_and(|s| s.holder == ack.node);
+            let held = |shard: &Shard| {
+                assignments.get(shard.index()).is_some_and(|s| s.holder == ack.node)
+            };
             shards.extend(ack.shards.iter().copied().filter(held));
         }
         match shards.len() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Fault, Fleet, Plan, Seat};
+use super::{Assignment, Fault, Fleet, Plan};
 use crate::{NodeId, Space, planner::Unplannable};
 
 /// What the fleet stores, and what its nodes last said of their disks.
@@ -28,9 +28,9 @@ impl Fleet {
     /// How full the fleet is, from 0 to 1. An upload can do without f shards, so this is the fill
     /// of the next fullest, in the worst volume.
     pub fn fill(&self, usage: &Usage) -> f64 {
-        let fill = |seat: &Seat| usage.disk(seat.holder).map_or(0.0, Space::fill);
-        let volumes = self.committee.iter().map(|seats| {
-            let mut fills = Vec::from_iter(seats.iter().map(fill));
+        let fill = |assignment: &Assignment| usage.disk(assignment.holder).map_or(0.0, Space::fill);
+        let volumes = self.committee.iter().map(|assignments| {
+            let mut fills = Vec::from_iter(assignments.iter().map(fill));
             *fills.select_nth_unstable_by(self.code.tolerance(), |a, b| b.total_cmp(a)).1
         });
         volumes.fold(0.0, f64::max)
@@ -41,17 +41,17 @@ impl Fleet {
     /// it goes by the disks' measured sizes instead, where it can.
     pub fn plan_to_fit(&self, usage: &Usage, now: Duration) -> Result<Plan, Unplannable> {
         let plan = self.plan(&usage.slice_bytes, now)?;
-        let is_stranded = |seat: &Seat| {
-            let is_full = self.member(seat.holder).fault() == Some(Fault::Full);
-            is_full && !seat.is_healed() && !seat.keepers.is_empty()
+        let is_stranded = |assignment: &Assignment| {
+            let is_full = self.member(assignment.holder).fault() == Some(Fault::Full);
+            is_full && !assignment.is_healed() && !assignment.previous_holders.is_empty()
         };
         if !self.overfills(&plan, usage) && !self.committee.iter().flatten().any(is_stranded) {
             return Ok(plan);
         }
         let mut placements = self.placements(&usage.slice_bytes);
-        for (placement, seats) in placements.iter_mut().zip(&self.committee) {
+        for (placement, assignments) in placements.iter_mut().zip(&self.committee) {
             for (holder, _) in
-                placement.holders.iter_mut().zip(seats).filter(|it| is_stranded(it.1))
+                placement.holders.iter_mut().zip(assignments).filter(|it| is_stranded(it.1))
             {
                 // The planner moves whatever is held by a node that it doesn't know.
                 holder.0 += self.members.len() as u32;
@@ -126,7 +126,9 @@ mod tests {
         let newcomer = add(&mut fleet, "n10");
         fleet.set_leaving(&["n0".into()], true).unwrap();
         fleet.switch(&fleet.plan(&[], NOW).unwrap(), NOW);
-        assert!(fleet.seats(Volume(0)).iter().any(|seat| seat.holder == newcomer));
+        assert!(
+            fleet.assignments(Volume(0)).iter().any(|assignment| assignment.holder == newcomer)
+        );
         fleet.members[10].diagnosis = Some(Diagnosis { fault: Fault::Full, since: NOW });
         // Its disk is large enough, but is taken up by copies that it must keep.
         let plan = fleet.plan_to_fit(&usage(&fleet, &[], disk(1000, 0, 0)), NOW).unwrap();

@@ -53,7 +53,7 @@ fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
 
 fn unready(fleet: &mut Fleet, node: u32) {
     let node = NodeId(node);
-    let unready = fleet.duties().swap_remove(node.index()).held;
+    let unready = fleet.node_assignments().swap_remove(node.index()).held;
     let readiness = Readiness { epoch: fleet.epoch, unready, lost: vec![] };
     fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
 }
@@ -72,9 +72,9 @@ fn margins(fleet: &Fleet) -> (i64, usize) {
     (fleet.margin(), fleet.nodes_can_fail(|_, _| false))
 }
 
-fn rest(fleet: &mut Fleet, names: &[&str], time: Duration) -> Result<(), Refusal> {
+fn set_maintenance(fleet: &mut Fleet, names: &[&str], time: Duration) -> Result<(), RpcError> {
     let names = Vec::from_iter(names.iter().map(|&name| name.to_owned()));
-    fleet.rest(&names, time, &Evidence::default(), NOW)
+    fleet.set_maintenance(&names, time, &Evidence::default(), NOW)
 }
 
 fn state(fleet: &Fleet, node: usize) -> NodeState {
@@ -85,7 +85,7 @@ fn state(fleet: &Fleet, node: usize) -> NodeState {
 fn a_leaver_is_retired_only_when_every_slice_has_reported() {
     let mut fleet = changing();
     ready(&mut fleet, 2..=10);
-    assert_eq!(fleet.hindrance(NOW), Some(Hindrance::Healing(vec![NodeId(1)])));
+    assert_eq!(fleet.blocker(NOW), Some(Blocker::Healing(vec![NodeId(1)])));
     assert_eq!(state(&fleet, 0), NodeState::Retiring);
     ready(&mut fleet, [1]);
     assert_eq!((fleet.change(), state(&fleet, 0)), (None, NodeState::Retired));
@@ -158,13 +158,15 @@ fn only_a_full_successor_among_those_with_a_fault_lets_its_predecessor_go() {
 }
 
 #[test]
-fn a_change_steps_past_a_lost_stripe_and_releases_only_the_keepers_that_were_asked_for_it() {
+fn a_change_steps_past_a_lost_stripe_and_releases_only_previous_holders_that_were_asked() {
     let mut fleet = changing();
     add(&mut fleet, "n11");
     fleet.set_leaving(&["n10".into()], true).unwrap();
     advance(&mut fleet);
     let report_losses = |fleet: &mut Fleet| {
-        for (node, Duties { epoch, held, .. }) in (0..).map(NodeId).zip(fleet.duties()) {
+        for (node, NodeAssignments { epoch, held, .. }) in
+            (0..).map(NodeId).zip(fleet.node_assignments())
+        {
             let lost = held.iter().map(|&slice| Loss { slice, asked: vec![NodeId(10)] }).collect();
             let readiness = Readiness { epoch, unready: held, lost };
             let reports = [(node, (Incarnation(0), readiness))].into();
@@ -186,7 +188,7 @@ fn a_change_steps_past_a_lost_stripe_and_releases_only_the_keepers_that_were_ask
 #[test]
 fn nodes_in_maintenance_or_with_a_fault_are_given_nothing_when_the_fleet_shrinks() {
     let troubles: [fn(&mut Fleet); 3] = [
-        |fleet| rest(fleet, &["n0", "n1"], NOW).unwrap(),
+        |fleet| set_maintenance(fleet, &["n0", "n1"], NOW).unwrap(),
         |fleet| sicken(fleet, 0..2, Fault::Full),
         |fleet| (0..2).for_each(|node| fleet.note_unreachable(NodeId(node), NOW)),
     ];
@@ -194,9 +196,9 @@ fn nodes_in_maintenance_or_with_a_fault_are_given_nothing_when_the_fleet_shrinks
         let mut fleet = formed();
         trouble(&mut fleet);
         fleet.set_leaving(&["n6".into(), "n7".into(), "n8".into(), "n9".into()], true).unwrap();
-        let before = fleet.duties();
+        let before = fleet.node_assignments();
         advance(&mut fleet);
-        assert!((0..2).all(|node| fleet.duties()[node].held == before[node].held));
+        assert!((0..2).all(|node| fleet.node_assignments()[node].held == before[node].held));
 
         fleet.set_leaving(&["n5".into()], true).unwrap();
         assert_eq!(fleet.plan(&[], NOW).unwrap_err(), crate::planner::Unplannable::TooFewTakers);
@@ -234,7 +236,7 @@ fn a_stuck_change_says_why_and_releases_nothing_until_another_finishes() {
     let mut fleet = changing();
     kill(&mut fleet, 1..=3);
     ready(&mut fleet, 4..=10);
-    assert!(matches!(fleet.hindrance(LATE), Some(Hindrance::Failed { shards: 6, .. })));
+    assert!(matches!(fleet.blocker(LATE), Some(Blocker::Failed { shards: 6, .. })));
 
     advance(&mut fleet);
     fleet.settle(NOW);
@@ -279,11 +281,11 @@ fn acknowledgements_count_in_their_epoch_and_for_their_own_shards() {
 #[test]
 fn a_release_does_not_reach_into_a_later_tenure() {
     let mut fleet = changing();
-    let slice = fleet.duties()[0].kept[0];
-    assert!(!fleet.duties()[0].releases(slice, Epoch(1)));
+    let slice = fleet.node_assignments()[0].kept[0];
+    assert!(!fleet.node_assignments()[0].releases(slice, Epoch(1)));
     ready(&mut fleet, 1..=10);
-    assert!(fleet.duties()[0].releases(slice, Epoch(2)));
-    assert!(!fleet.duties()[0].releases(slice, Epoch(3)));
+    assert!(fleet.node_assignments()[0].releases(slice, Epoch(2)));
+    assert!(!fleet.node_assignments()[0].releases(slice, Epoch(3)));
 }
 
 #[test]
@@ -303,7 +305,7 @@ fn a_node_that_returns_empty_counts_as_failed_until_it_has_healed() {
     assert_eq!(fleet.margin(), 4, "a restart alone is no failure");
     unready(&mut fleet, wiped.0);
     assert_eq!(fleet.margin(), 2);
-    assert!(rest(&mut fleet, &["n0", "n1"], NOW).is_err());
+    assert!(set_maintenance(&mut fleet, &["n0", "n1"], NOW).is_err());
 
     add(&mut fleet, "n3");
     advance(&mut fleet);
@@ -322,7 +324,11 @@ fn either_end_of_a_handoff_counts_as_failed_if_it_returns_empty() {
         fleet.note_lost_disk(wiped);
         unready(&mut fleet, 10);
         assert_eq!(fleet.margin(), 2, "{name}");
-        assert_eq!(fleet.duties(), changing().duties(), "the real disk may yet come back");
+        assert_eq!(
+            fleet.node_assignments(),
+            changing().node_assignments(),
+            "the real disk may yet come back"
+        );
         ready(&mut fleet, [10]);
         assert_eq!(fleet.margin(), 4);
     }
@@ -370,15 +376,15 @@ fn a_node_weighs_as_much_as_it_holds_and_has_yet_to_hand_over() {
 }
 
 #[test]
-fn one_keeper_does_not_stand_in_for_another() {
-    for keeper in [0, 10] {
+fn one_reference_does_not_stand_in_for_another() {
+    for previous_holder in [0, 10] {
         let mut fleet = changing();
         add(&mut fleet, "n11");
         fleet.set_leaving(&["n10".into()], true).unwrap();
         advance(&mut fleet);
         assert_eq!(fleet.margin(), 4);
-        kill(&mut fleet, [keeper]);
-        assert_eq!(fleet.margin(), 2, "n{keeper}");
+        kill(&mut fleet, [previous_holder]);
+        assert_eq!(fleet.margin(), 2, "n{previous_holder}");
     }
 }
 
@@ -390,17 +396,17 @@ fn an_unknown_name_retires_nobody() {
 }
 
 #[test]
-fn a_resting_node_is_not_replaced_until_its_time_is_up_but_counts_against_f() {
+fn a_node_in_maintenance_is_not_replaced_until_its_time_is_up_but_counts_against_f() {
     let (mut fleet, time) = (formed(), Duration::from_secs(100));
     add(&mut fleet, "n10");
-    rest(&mut fleet, &["n0", "n1"], time).unwrap();
-    assert!(rest(&mut fleet, &["n2"], time).is_err());
+    set_maintenance(&mut fleet, &["n0", "n1"], time).unwrap();
+    assert!(set_maintenance(&mut fleet, &["n2"], time).is_err());
     add(&mut fleet, "n0");
     kill(&mut fleet, [0, 1]);
     assert_eq!(fleet.margin(), 0);
 
     let mut replaced_at = |now| {
-        fleet.end_rests(now);
+        fleet.expire_maintenance(now);
         let early = fleet.trigger(&Evidence::default(), now).is_some();
         (early, fleet.plan(&[], now).unwrap().forecast.leaving.len())
     };
@@ -409,57 +415,59 @@ fn a_resting_node_is_not_replaced_until_its_time_is_up_but_counts_against_f() {
 }
 
 #[test]
-fn a_new_coordinator_waits_until_it_must_have_heard_a_witness() {
+fn a_new_coordinator_waits_until_it_must_have_heard_the_high_water_mark() {
     let mut fleet = formed();
-    assert!(!fleet.is_witnessed(|node| node.0 < 7), "the other three may be the only ones");
-    assert!(fleet.is_witnessed(|node| node.0 < 8));
+    assert!(!fleet.enough_marks_heard(|node| node.0 < 7), "the other three may be the only ones");
+    assert!(fleet.enough_marks_heard(|node| node.0 < 8));
     kill(&mut fleet, 6..10);
-    assert!(fleet.is_witnessed(|node| node.0 < 6), "the dead are not waited for");
+    assert!(fleet.enough_marks_heard(|node| node.0 < 6), "the dead are not waited for");
     kill(&mut fleet, [5]);
-    assert!(!fleet.is_witnessed(|node| node.0 < 5), "unless they may be all the witnesses");
+    assert!(!fleet.enough_marks_heard(|node| node.0 < 5), "unless they may be all the witnesses");
 }
 
 /// Replaces nodes as a coordinator would, in a transaction with this tick.
-fn replace(fleet: &mut Fleet, leavers: Range<usize>, tick: u64) {
+fn replace(fleet: &mut Fleet, leavers: Range<usize>, commit_number: u64) {
     for node in leavers {
         add(fleet, &format!("n{}", fleet.members.len()));
         fleet.members[node].leaving = true;
     }
-    fleet.retain_witnesses(Tick(tick), NOW);
+    fleet.retain_mark_replicas(CommitNumber(commit_number), NOW);
     advance(fleet);
 }
 
 #[test]
-fn witnesses_are_those_that_a_backup_from_before_the_switch_would_wait_for() {
-    let (before, mut fleet) = (formed().witnesses().remove(0), formed());
+fn mark_replicas_are_those_that_a_backup_from_before_the_switch_would_wait_for() {
+    let (before, mut fleet) = (formed().mark_replicas().remove(0), formed());
     replace(&mut fleet, 0..1, 50);
-    let [kept] = &fleet.witnesses()[..] else { panic!("one round of calls will do") };
+    let [kept] = &fleet.mark_replicas()[..] else { panic!("one round of calls will do") };
     assert_eq!(kept.len(), 9);
     assert!(kept.iter().all(|(node, shards)| before.get(node) == Some(shards)));
     kill(&mut fleet, 1..4);
-    let [old, new] = &fleet.witnesses()[..] else { panic!("f more failures would leave too few") };
+    let [old, new] = &fleet.mark_replicas()[..] else {
+        panic!("f more failures would leave too few")
+    };
     assert!(*old == before && new.contains_key(&NodeId(10)));
 }
 
 #[test]
-fn an_old_committee_witnesses_and_stays_until_enough_of_it_have_noted_the_switch() {
-    let (before, mut fleet) = (formed().witnesses().remove(0), formed());
+fn an_old_committee_stores_marks_and_stays_until_enough_of_it_have_noted_the_switch() {
+    let (before, mut fleet) = (formed().mark_replicas().remove(0), formed());
     replace(&mut fleet, 0..10, 50);
     replace(&mut fleet, 10..20, 60);
-    let note = |fleet: &mut Fleet, nodes: Range<u32>, tick| {
-        fleet.note_witnessed(&nodes.map(|node| (NodeId(node), Tick(tick))).collect());
+    let note = |fleet: &mut Fleet, nodes: Range<u32>, commit_number| {
+        fleet.note_marks(&nodes.map(|node| (NodeId(node), CommitNumber(commit_number))).collect());
         ready(fleet, 20..30);
     };
-    assert_eq!(fleet.witnesses().len(), 3);
+    assert_eq!(fleet.mark_replicas().len(), 3);
     note(&mut fleet, 0..10, 49);
     note(&mut fleet, 10..30, 60);
     note(&mut fleet, 0..4, 50);
-    assert!(fleet.witnesses().len() == 2 && fleet.witnesses().contains(&before));
+    assert!(fleet.mark_replicas().len() == 2 && fleet.mark_replicas().contains(&before));
     assert_eq!(fleet.uninformed(), (4..10).map(NodeId).collect());
     assert_eq!(state(&fleet, 9), NodeState::Retiring);
 
     note(&mut fleet, 4..5, 50);
-    assert_eq!((fleet.witnesses().len(), state(&fleet, 9)), (1, NodeState::Retired));
+    assert_eq!((fleet.mark_replicas().len(), state(&fleet, 9)), (1, NodeState::Retired));
 }
 
 #[test]
@@ -469,5 +477,5 @@ fn uploads_do_not_wait_for_an_old_committee_that_is_lost() {
     replace(&mut dead, 0..10, 50);
     replace(&mut mute, 0..10, 50);
     mute.settle(LATE);
-    assert_eq!((dead.witnesses().len(), mute.witnesses().len()), (1, 1));
+    assert_eq!((dead.mark_replicas().len(), mute.mark_replicas().len()), (1, 1));
 }

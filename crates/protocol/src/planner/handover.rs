@@ -30,7 +30,7 @@ pub fn make(table: &mut Table, volumes: &[Placement]) -> Vec<Vec<Handover>> {
     let forced: usize = nodes.clone().map(|node| greedy.must_give(node)).sum();
     greedy.spare = forced.saturating_sub(nodes.map(|node| greedy.need(node)).sum());
 
-    greedy.return_to_keepers(volumes);
+    greedy.return_to_previous_holders(volumes);
     greedy.thin_nodes();
     greedy.thin_domains();
     greedy.relieve_the_full();
@@ -117,13 +117,15 @@ impl Greedy<'_> {
         self.made[volume].push(Handover { from, to });
     }
 
-    fn return_to_keepers(&mut self, volumes: &[Placement]) {
+    fn return_to_previous_holders(&mut self, volumes: &[Placement]) {
         let mut copies = Vec::new();
         for (volume, placement) in volumes.iter().enumerate() {
-            copies.extend(placement.keepers.iter().filter_map(|&(shard, keeper)| {
-                let from = self.table.find(placement.holders[shard.index()])?;
-                Some((volume, shard, from, self.table.find(keeper)?))
-            }));
+            copies.extend(placement.previous_holders.iter().filter_map(
+                |&(shard, previous_holder)| {
+                    let from = self.table.find(placement.holders[shard.index()])?;
+                    Some((volume, shard, from, self.table.find(previous_holder)?))
+                },
+            ));
         }
         // Slices that must move anyway have the first claim on a keeper's room.
         copies.sort_by_cached_key(|&(volume, shard, from, _)| {

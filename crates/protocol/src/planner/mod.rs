@@ -42,7 +42,7 @@ pub struct Placement {
     /// By shard. The slices of holders that aren't candidates must move.
     pub holders: Vec<NodeId>,
     /// Older copies. Moving a slice back to one is nearly free.
-    pub keepers: Vec<(Shard, NodeId)>,
+    pub previous_holders: Vec<(Shard, NodeId)>,
     /// What one slice stores.
     pub slice_bytes: u64,
 }
@@ -128,7 +128,11 @@ fn plan_with(code: Code, shares: &Shares, volumes: &[Placement]) -> Option<Vec<V
     let fresh = wanted - volumes.len();
     let bytes = volumes.iter().map(|volume| volume.slice_bytes).chain(std::iter::repeat(0));
     let all = balanced.into_iter().chain(shares.deal(n, fresh)).zip(bytes);
-    let all = all.map(|(holders, slice_bytes)| Placement { holders, keepers: vec![], slice_bytes });
+    let all = all.map(|(holders, slice_bytes)| Placement {
+        holders,
+        previous_holders: vec![],
+        slice_bytes,
+    });
     balance(shares, &all.collect::<Vec<_>>(), fresh)
 }
 

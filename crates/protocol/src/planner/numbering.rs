@@ -27,9 +27,9 @@ fn choose_in(
     };
     volume.make_offers();
 
-    for &(shard, keeper) in &placement.keepers {
+    for &(shard, previous_holder) in &placement.previous_holders {
         let holder = table.find(volume.holders[shard.index()]);
-        if let (Some(from), Some(to)) = (holder, table.find(keeper)) {
+        if let (Some(from), Some(to)) = (holder, table.find(previous_holder)) {
             volume.pass(Handover { from, to }, Some(shard.index()));
         }
     }

@@ -56,7 +56,7 @@ fn without_rule_1_a_stripe_is_lost() {
 
 #[test]
 fn without_either_half_of_rule_2_a_stripe_is_lost() {
-    assert_breaks(Lapse::SweepsOpenLeases, SAFE);
+    assert_breaks(Lapse::CollectsOpenLeases, SAFE);
     assert_breaks(Lapse::CertifiesClosedLeases, SAFE);
 }
 
@@ -76,6 +76,6 @@ fn releasing_a_later_tenure_loses_a_stripe() {
 }
 
 #[test]
-fn without_a_census_a_change_waits_for_the_dead() {
-    assert_breaks(Lapse::NoCensus, FINISHES);
+fn without_liveness_a_change_waits_for_the_dead() {
+    assert_breaks(Lapse::NoLiveness, FINISHES);
 }

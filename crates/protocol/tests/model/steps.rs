@@ -3,7 +3,9 @@
 use protocol::{Epoch, NodeId};
 use stateright::{Model, Property};
 
-use crate::world::{Books, Committee, EARLY, LATE, Laggard, NODES, Orders, World, nodes};
+use crate::world::{
+    Books, Committee, EARLY, HeartbeatResponse, LATE, Laggard, NODES, World, nodes,
+};
 
 pub const SAFE: &str = "a certified stripe has n - 2f shards on living nodes that readers ask";
 pub const FINISHES: &str = "once failures stop, the change finishes and every holder is healed";
@@ -14,7 +16,7 @@ pub enum Lapse {
     /// Rule 1: unmoved shards' acknowledgements are carried into the next epoch.
     OldAcksCount,
     /// Rule 2: what is not live is garbage, even under an open lease.
-    SweepsOpenLeases,
+    CollectsOpenLeases,
     /// Rule 2: the ledger certifies under a closed lease.
     CertifiesClosedLeases,
     /// Rule 3: a slice that doesn't move stays ready.
@@ -24,7 +26,7 @@ pub enum Lapse {
     /// Rule 4: a release ends later tenures too.
     ReleasesAnyTenure,
     /// Not a rule: nobody notices the dead. It shows that [`FINISHES`] can fail.
-    NoCensus,
+    NoLiveness,
 }
 
 #[derive(Clone, Copy)]
@@ -42,12 +44,12 @@ pub enum Step {
     Certify,
     CloseLease,
     Switch,
-    Census,
+    Liveness,
     Settle,
     Heal(NodeId),
     LaggardHears,
     LaggardReports,
-    LaggardSweeps,
+    LaggardCollects,
     LaggardsReportArrives,
     LaggardDeletes,
     /// With its disk as it was, and so briefly that it is no failure.
@@ -62,13 +64,13 @@ impl Scenario {
         self.lapse == Some(lapse)
     }
 
-    fn would_delete(&self, world: &World, node: NodeId, orders: &Orders) -> bool {
+    fn would_delete(&self, world: &World, node: NodeId, response: &HeartbeatResponse) -> bool {
         let fenced = world.lags(node) && !self.lapses(Lapse::ReleasesAnyTenure);
         let acknowledged = if fenced { world.laggard.acknowledged } else { Epoch(0) };
         world.stored[node.index()]
-            && (orders.releases(node, acknowledged)
-                || orders.books.is_garbage()
-                || self.lapses(Lapse::SweepsOpenLeases) && !orders.books.live)
+            && (response.releases(node, acknowledged)
+                || response.books.is_garbage()
+                || self.lapses(Lapse::CollectsOpenLeases) && !response.books.live)
     }
 
     fn gateway_steps(&self, world: &World, steps: &mut Vec<Step>) {
@@ -82,18 +84,20 @@ impl Scenario {
     }
 
     fn laggard_steps(&self, world: &World, steps: &mut Vec<Step>) {
-        let Laggard { node, orders, acknowledged, dropping, report } = &world.laggard;
+        let Laggard { node, response, acknowledged, dropping, report } = &world.laggard;
         steps.extend(world.is_up(*node).then_some(Step::LaggardHears));
         steps.extend(dropping.then_some(Step::LaggardDeletes));
         steps.extend(report.is_some().then_some(Step::LaggardsReportArrives));
-        let Some(orders) = orders else { return };
-        steps.extend(world.can_heal(*node, orders).then_some(Step::Heal(*node)));
-        steps.extend(self.would_delete(world, *node, orders).then_some(Step::LaggardSweeps));
-        if !orders.duties.held.is_empty() && world.readiness(*node, orders).1.unready.is_empty() {
+        let Some(response) = response else { return };
+        steps.extend(world.can_heal(*node, response).then_some(Step::Heal(*node)));
+        steps.extend(self.would_delete(world, *node, response).then_some(Step::LaggardCollects));
+        if !response.assignments.held.is_empty()
+            && world.readiness(*node, response).1.unready.is_empty()
+        {
             steps.push(Step::LaggardReports);
         }
         // A restart matters for making the node forget what it has acknowledged.
-        if world.may_start(*node) && orders.duties.epoch < *acknowledged {
+        if world.may_start(*node) && response.assignments.epoch < *acknowledged {
             steps.push(Step::LaggardRestarts);
         }
     }
@@ -101,12 +105,13 @@ impl Scenario {
     /// The other nodes report and delete as soon as they may, since waiting could only keep more
     /// copies for longer. That makes the search small enough.
     fn hurry(&self, world: &mut World) {
-        for (node, orders) in nodes().zip(world.fresh_orders()) {
+        for (node, response) in nodes().zip(world.fresh_response()) {
             if world.is_up(node) && !world.lags(node) {
-                world.stored[node.index()] &= !self.would_delete(world, node, &orders);
-                let seat = world.fleet.committee[0].iter().find(|seat| seat.holder == node);
-                if seat.is_some_and(|seat| !seat.is_ready()) {
-                    world.report(node, world.readiness(node, &orders));
+                world.stored[node.index()] &= !self.would_delete(world, node, &response);
+                let assignment =
+                    world.fleet.committee[0].iter().find(|assignment| assignment.holder == node);
+                if assignment.is_some_and(|assignment| !assignment.is_ready()) {
+                    world.report(node, world.readiness(node, &response));
                 }
             }
         }
@@ -118,20 +123,22 @@ impl Scenario {
         if world.laggard.dropping {
             self.take(&mut world, Step::LaggardDeletes);
         }
-        if !self.lapses(Lapse::NoCensus) {
-            world.take_census();
+        if !self.lapses(Lapse::NoLiveness) {
+            world.update_liveness();
         }
         let mut healed = true;
-        for (node, orders) in nodes().zip(world.fresh_orders()) {
-            if world.is_up(node) && !orders.duties.held.is_empty() {
-                world.stored[node.index()] |= world.can_heal(node, &orders);
+        for (node, response) in nodes().zip(world.fresh_response()) {
+            if world.is_up(node) && !response.assignments.held.is_empty() {
+                world.stored[node.index()] |= world.can_heal(node, &response);
                 healed &= world.stored[node.index()] || !world.books.live;
-                world.report(node, world.readiness(node, &orders));
+                world.report(node, world.readiness(node, &response));
             }
         }
         world.settle(EARLY);
-        let mut seats = world.fleet.committee.iter().flatten();
-        let released = seats.all(|seat| seat.keepers.is_empty() || !world.is_up(seat.holder));
+        let mut assignments = world.fleet.committee.iter().flatten();
+        let released = assignments.all(|assignment| {
+            assignment.previous_holders.is_empty() || !world.is_up(assignment.holder)
+        });
         healed && released && world.fleet.change().is_none()
     }
 
@@ -152,28 +159,33 @@ impl Scenario {
                 let before = world.fleet.committee[0].clone();
                 world.switch(self.committees[world.fleet.epoch.index()]);
                 if self.lapses(Lapse::UnmovedStayReady) {
-                    for (seat, before) in world.fleet_mut().committee[0].iter_mut().zip(before) {
-                        if seat.holder == before.holder {
-                            seat.contents = before.contents;
+                    for (assignment, before) in
+                        world.fleet_mut().committee[0].iter_mut().zip(before)
+                    {
+                        if assignment.holder == before.holder {
+                            assignment.contents = before.contents;
                         }
                     }
                 }
             }
-            Step::Census => world.take_census(),
+            Step::Liveness => world.update_liveness(),
             Step::Settle => {
                 // Whatever an early round may do, a late one may too.
                 world.settle(LATE);
                 if self.lapses(Lapse::ReleasesBeforeFinish) {
-                    let seats = world.fleet_mut().committee[0].iter_mut();
-                    seats.filter(|seat| seat.is_ready()).for_each(|seat| seat.keepers.clear());
+                    let assignments = world.fleet_mut().committee[0].iter_mut();
+                    assignments
+                        .filter(|assignment| assignment.is_ready())
+                        .for_each(|assignment| assignment.previous_holders.clear());
                 }
             }
             Step::Heal(node) => world.stored[node.index()] = true,
             Step::LaggardReports => {
-                let Laggard { node, orders, .. } = &world.laggard;
-                world.laggard.report = orders.as_ref().map(|orders| world.readiness(*node, orders));
+                let Laggard { node, response, .. } = &world.laggard;
+                world.laggard.report =
+                    response.as_ref().map(|response| world.readiness(*node, response));
             }
-            Step::LaggardSweeps => world.laggard.dropping = true,
+            Step::LaggardCollects => world.laggard.dropping = true,
             Step::LaggardHears => world.hear(),
             Step::LaggardsReportArrives => {
                 let report = world.laggard.report.take().expect("one is on its way");
@@ -214,20 +226,20 @@ impl Model for Scenario {
         }
         steps.push(Step::Settle);
         if nodes().any(|node| world.is_up(node) == world.fleet.member(node).is_dead()) {
-            steps.push(Step::Census);
+            steps.push(Step::Liveness);
         }
 
         self.laggard_steps(world, steps);
-        for (node, orders) in nodes().zip(world.fresh_orders()) {
+        for (node, response) in nodes().zip(world.fresh_response()) {
             if !world.is_up(node) {
                 steps.extend(world.may_start(node).then_some(Step::ReturnWiped(node)));
                 continue;
             }
-            let has_duties = !orders.duties.volumes().is_empty();
-            if has_duties && world.may_fail(node) {
+            let has_assignments = !response.assignments.volumes().is_empty();
+            if has_assignments && world.may_fail(node) {
                 steps.push(Step::Crash(node));
             }
-            if !world.lags(node) && world.can_heal(node, &orders) {
+            if !world.lags(node) && world.can_heal(node, &response) {
                 steps.push(Step::Heal(node));
             }
         }
@@ -248,7 +260,7 @@ impl Model for Scenario {
         let finishes = Property::always(FINISHES, Scenario::finishes);
         match self.lapse {
             None => vec![safe, finishes],
-            Some(Lapse::NoCensus) => vec![finishes],
+            Some(Lapse::NoLiveness) => vec![finishes],
             Some(_) => vec![safe],
         }
     }

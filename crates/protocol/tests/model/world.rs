@@ -1,6 +1,6 @@
 //! One stripe, four shards with f = 1, seven nodes, a gateway and the ledger.
 //!
-//! Every decision is the shipped code's: [`Fleet`], [`Duties::releases`] and [`Stock::garbage`].
+//! Every decision is the shipped code's: [`Fleet`], [`NodeAssignments::releases`] and [`LiveSet::garbage`].
 //! Modelled here is only what carries them out: disks, messages and failures.
 
 use std::{
@@ -9,9 +9,9 @@ use std::{
 };
 
 use protocol::{
-    AckKey, ClusterId, Code, Epoch, Incarnation, NodeId, Root, Secret, Shard, Slice, Stock, Stripe,
-    StripeId, Volume,
-    fleet::{Diagnosis, Duties, Fault, Fleet, Plan, Profile, Readiness, Settings},
+    AckKey, ClusterId, Code, Epoch, Incarnation, LiveSet, NodeId, Root, Secret, Shard, Slice,
+    Stripe, StripeId, Volume,
+    fleet::{Diagnosis, Fault, Fleet, NodeAssignments, Plan, Profile, Readiness, Settings},
     report::Forecast,
 };
 
@@ -46,7 +46,7 @@ pub struct Books {
 impl Books {
     pub fn is_garbage(self) -> bool {
         let set = |has: bool| has.then_some(0).into_iter().collect();
-        !Stock { live: set(self.live), closed: set(self.lease_closed) }
+        !LiveSet { live: set(self.live), closed: set(self.lease_closed) }
             .garbage(&[0].into())
             .is_empty()
     }
@@ -54,16 +54,16 @@ impl Books {
 
 /// One snapshot of the ledger, as a node has it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Orders {
-    pub duties: Duties,
+pub struct HeartbeatResponse {
+    pub assignments: NodeAssignments,
     pub books: Books,
     /// The stripe was live when the node first saw this epoch.
-    pub owed: bool,
+    pub required: bool,
 }
 
-impl Orders {
+impl HeartbeatResponse {
     pub fn releases(&self, node: NodeId, acknowledged: Epoch) -> bool {
-        self.duties.releases(slice_of(node), acknowledged)
+        self.assignments.releases(slice_of(node), acknowledged)
     }
 }
 
@@ -72,7 +72,7 @@ impl Orders {
 pub struct Laggard {
     pub node: NodeId,
     /// `None` from a start until its first orders.
-    pub orders: Option<Orders>,
+    pub response: Option<HeartbeatResponse>,
     pub acknowledged: Epoch,
     /// It has decided to delete, and hasn't yet.
     pub dropping: bool,
@@ -134,8 +134,8 @@ impl World {
 
     /// Whether a reader that follows the committee would get this node's shard.
     fn can_read(&self, shard_of: NodeId) -> bool {
-        let seat = &self.fleet.seats(VOLUME)[slice_of(shard_of).shard.index()];
-        seat.sources(Epoch(1)).any(|node| self.is_up(node) && self.stored[node.index()])
+        let assignment = &self.fleet.assignments(VOLUME)[slice_of(shard_of).shard.index()];
+        assignment.sources(Epoch(1)).any(|node| self.is_up(node) && self.stored[node.index()])
     }
 
     pub fn readable_shards(&self) -> usize {
@@ -143,32 +143,43 @@ impl World {
     }
 
     /// What the ledger would tell each node now.
-    pub fn fresh_orders(&self) -> Vec<Orders> {
-        let orders = |duties| Orders { duties, books: self.books, owed: self.live_at_switch };
-        self.fleet.duties().into_iter().map(orders).collect()
+    pub fn fresh_response(&self) -> Vec<HeartbeatResponse> {
+        let response = |assignments| HeartbeatResponse {
+            assignments,
+            books: self.books,
+            required: self.live_at_switch,
+        };
+        self.fleet.node_assignments().into_iter().map(response).collect()
     }
 
     pub fn hear(&mut self) {
-        let mut orders = self.fresh_orders().swap_remove(self.laggard.node.index());
-        orders.owed = match &self.laggard.orders {
-            Some(before) if before.duties.epoch == orders.duties.epoch => before.owed,
-            _ => orders.books.live,
+        let mut response = self.fresh_response().swap_remove(self.laggard.node.index());
+        response.required = match &self.laggard.response {
+            Some(before) if before.assignments.epoch == response.assignments.epoch => {
+                before.required
+            }
+            _ => response.books.live,
         };
-        self.laggard.orders = Some(orders);
+        self.laggard.response = Some(response);
     }
 
     /// It lacks the stripe, and can copy or rebuild it.
-    pub fn can_heal(&self, node: NodeId, orders: &Orders) -> bool {
-        let lacks =
-            orders.books.live && !orders.duties.held.is_empty() && !self.stored[node.index()];
+    pub fn can_heal(&self, node: NodeId, response: &HeartbeatResponse) -> bool {
+        let lacks = response.books.live
+            && !response.assignments.held.is_empty()
+            && !self.stored[node.index()];
         lacks && (self.can_read(node) || self.readable_shards() >= self.fleet.code.rows())
     }
 
-    pub fn readiness(&self, node: NodeId, orders: &Orders) -> (Incarnation, Readiness) {
-        let lacks = orders.owed && !self.stored[node.index()];
+    pub fn readiness(
+        &self,
+        node: NodeId,
+        response: &HeartbeatResponse,
+    ) -> (Incarnation, Readiness) {
+        let lacks = response.required && !self.stored[node.index()];
         let unready = lacks || self.lags(node) && self.laggard.dropping;
-        let unready = if unready { orders.duties.held.clone() } else { vec![] };
-        let readiness = Readiness { epoch: orders.duties.epoch, unready, lost: vec![] };
+        let unready = if unready { response.assignments.held.clone() } else { vec![] };
+        let readiness = Readiness { epoch: response.assignments.epoch, unready, lost: vec![] };
         (self.fleet.member(node).incarnation, readiness)
     }
 
@@ -210,7 +221,7 @@ impl World {
         }
     }
 
-    pub fn take_census(&mut self) {
+    pub fn update_liveness(&mut self) {
         let (down, silent) = (self.down, Diagnosis { fault: Fault::Silent, since: EARLY });
         for (member, down) in self.fleet_mut().members.iter_mut().zip(down) {
             member.diagnosis = down.then_some(silent);
@@ -247,8 +258,8 @@ impl World {
     /// Makes one state of those that differ only in how they came about. So the states are finite
     /// though the failures are not.
     pub fn forget_history(&mut self) {
-        let Laggard { node: laggard, orders, acknowledged, report, .. } = &mut self.laggard;
-        if orders.as_ref().is_some_and(|orders| *acknowledged <= orders.duties.epoch) {
+        let Laggard { node: laggard, response, acknowledged, report, .. } = &mut self.laggard;
+        if response.as_ref().is_some_and(|response| *acknowledged <= response.assignments.epoch) {
             *acknowledged = Epoch(0);
         }
         let awaited = report.is_some().then_some(*laggard);

@@ -79,7 +79,7 @@ fn churn_keeps_full_and_empty_slices_mixed() {
 }
 
 #[test]
-fn slices_go_back_to_their_keepers() {
+fn slices_go_back_to_their_previous_holders() {
     let mut fleet = Fleet::equal(400);
     let (nodes, original) = (fleet.nodes.clone(), fleet.volumes.clone());
     fleet.retire(32, &mut random());
@@ -87,8 +87,9 @@ fn slices_go_back_to_their_keepers() {
     fleet.change().unwrap();
 
     for (volume, original) in fleet.volumes.iter_mut().zip(&original) {
-        let seats = (0..).map(Shard).zip(original.holders.iter().copied());
-        volume.keepers = seats.filter(|&(at, was)| volume.holders[at.index()] != was).collect();
+        let assignments = (0..).map(Shard).zip(original.holders.iter().copied());
+        volume.previous_holders =
+            assignments.filter(|&(at, was)| volume.holders[at.index()] != was).collect();
     }
     fleet.nodes = nodes;
     fleet.change().unwrap();
@@ -120,8 +121,8 @@ fn a_rack_goes_over_f_only_if_the_others_are_full() {
 fn too_few_nodes_are_refused_unless_that_is_no_worse() {
     let mut fleet = Fleet::equal(11);
     fleet.retire(3, &mut random());
-    let refusal = fleet.change().unwrap_err();
-    assert!(refusal.to_string().contains("add 2 nodes"), "{refusal}");
+    let error = fleet.change().unwrap_err();
+    assert!(error.to_string().contains("add 2 nodes"), "{error}");
 
     let mut small = Fleet::equal(3);
     small.retire(1, &mut random());
@@ -139,8 +140,8 @@ fn overfilling_is_refused_and_the_advice_works() {
     fleet.volumes[0].slice_bytes = TB * 9 / 10 / 50;
     assert_eq!(fleet.change().unwrap().moved, 0);
     fleet.retire(3, &mut random());
-    let refusal = fleet.change().unwrap_err();
-    assert!(refusal.to_string().contains("add 3 TB"), "{refusal}");
+    let error = fleet.change().unwrap_err();
+    assert!(error.to_string().contains("add 3 TB"), "{error}");
     fleet.add_equal(3);
     fleet.change().unwrap();
 }

@@ -15,25 +15,25 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{folder::Folder, pid::Pid};
+use super::{cluster_dir::ClusterDir, pid::Pid};
 
 /// Of the processes that didn't start, how many are named.
 const NAMED: usize = 10;
 
 /// Starts those of these processes that aren't running. They outlive this process.
-pub async fn launch(folder: &mut Folder, indices: &[usize]) -> Result<Starting> {
+pub async fn launch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<Starting> {
     let mut children = vec![];
     let spawned = async {
         for &index in indices {
-            if !folder.process(index).is_staying().await {
-                children.push((index, spawn(folder, index).await?));
+            if !cluster_dir.process(index).is_staying().await {
+                children.push((index, spawn(cluster_dir, index).await?));
             }
         }
         anyhow::Ok(())
     };
     let spawned = spawned.await;
     // Even after a failure, or `local down` would miss what did start.
-    if let Err(error) = folder.save() {
+    if let Err(error) = cluster_dir.save() {
         // No later command could find them, and they would keep their folders and their ports.
         for (_, child) in &mut children {
             child.kill().await?;
@@ -41,8 +41,9 @@ pub async fn launch(folder: &mut Folder, indices: &[usize]) -> Result<Starting> 
         return Err(error);
     }
     spawned?;
-    let describe =
-        |(index, child)| (folder.process(index).name.clone(), folder.log_file(index), child);
+    let describe = |(index, child)| {
+        (cluster_dir.process(index).name.clone(), cluster_dir.log_file(index), child)
+    };
     Ok(Starting(children.into_iter().map(describe).collect()))
 }
 
@@ -51,8 +52,8 @@ pub struct Starting(Vec<(String, PathBuf, Child)>);
 
 impl Starting {
     /// Waits until each is ready or has ended, or patience has.
-    pub async fn wait(self, patience: Duration) -> Result<Launched> {
-        let give_up = Instant::now() + patience;
+    pub async fn wait(self, timeout: Duration) -> Result<Launched> {
+        let give_up = Instant::now() + timeout;
         let mut launched = Launched::default();
         for (name, log, mut child) in self.0 {
             let mut announcement = child.stdout.take().expect("it is piped");
@@ -69,10 +70,10 @@ impl Starting {
     }
 }
 
-async fn spawn(folder: &mut Folder, index: usize) -> Result<Child> {
-    let config = folder.configure(index).await?;
-    let log = File::options().create(true).append(true).open(folder.log_file(index))?;
-    let process = folder.process(index);
+async fn spawn(cluster_dir: &mut ClusterDir, index: usize) -> Result<Child> {
+    let config = cluster_dir.configure(index).await?;
+    let log = File::options().create(true).append(true).open(cluster_dir.log_file(index))?;
+    let process = cluster_dir.process(index);
     let child = Command::new(env::current_exe()?)
         .args([process.role.name(), "--config"])
         .arg(config)
@@ -83,7 +84,7 @@ async fn spawn(folder: &mut Folder, index: usize) -> Result<Child> {
         .process_group(0)
         .spawn()
         .with_context(|| format!("can't start {}", process.name))?;
-    folder.started(index, child.id().and_then(Pid::of));
+    cluster_dir.started(index, child.id().and_then(Pid::of));
     Ok(child)
 }
 

@@ -1,10 +1,10 @@
 //! `local`: a whole cluster on this machine, each of its members a process of its own.
 
-mod folder;
+mod cluster_dir;
 mod launch;
 mod pid;
 mod ports;
-mod rebuild;
+mod recovery;
 mod up;
 
 use std::{
@@ -18,17 +18,17 @@ use clap::Parser;
 use protocol::{report::Status, to_coordinator::GetStatus};
 use serde::{Deserialize, Serialize};
 
-pub use self::{folder::Folder, rebuild::rebuild_ledger, up::up};
-use self::{folder::Role, launch::launch};
+pub use self::{cluster_dir::ClusterDir, recovery::recover_ledger, up::up};
+use self::{cluster_dir::Role, launch::launch};
 use crate::{
-    charter::{Charter, Schedule},
-    coordinators::{Coordinators, LEDGER_PATIENCE},
+    coordinators::{Coordinators, LEDGER_TIMEOUT},
+    parameters::{ClusterParameters, Schedule},
     process::interruption,
     roles::S3Domains,
 };
 
 /// For thousands of processes to start on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// For a process to find fault with its folder or its port, when it has nobody to join.
 const GLANCE: Duration = Duration::from_secs(1);
@@ -89,7 +89,7 @@ pub struct Shape {
     #[command(flatten)]
     s3_domains: S3Domains,
     #[command(flatten)]
-    pub charter: Charter,
+    pub parameters: ClusterParameters,
     /// How often the epoch changes by itself
     #[arg(long, default_value = "never", value_name = "EVERY")]
     auto_epoch: Schedule,
@@ -97,7 +97,7 @@ pub struct Shape {
 
 impl Shape {
     fn delete_after(&self) -> Duration {
-        self.charter.upkeep.delete_after.unwrap_or(self.charter.upkeep.dead_after)
+        self.parameters.settings.delete_after.unwrap_or(self.parameters.settings.dead_after)
     }
 }
 
@@ -111,10 +111,10 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Up { place, detach, shape } => {
-                let (folder, status) = up(&place.dir, &shape).await?;
+                let (cluster_dir, status) = up(&place.dir, &shape).await?;
                 let interruption = interruption()?;
-                greet(&folder, &status);
-                drop(folder);
+                greet(&cluster_dir, &status);
+                drop(cluster_dir);
                 if detach {
                     return Ok(());
                 }
@@ -132,59 +132,61 @@ impl Command {
     }
 }
 
-fn greet(folder: &Folder, status: &Status) {
+fn greet(cluster_dir: &ClusterDir, status: &Status) {
     let (dir, Status { epoch, shards, tolerate, nodes_can_fail, .. }) =
-        (folder.dir.display(), status);
+        (cluster_dir.dir.display(), status);
     println!("The cluster in {dir} is up, at epoch {epoch}.");
     println!(
         "Of its {shards} shards {tolerate} may fail, which is any {nodes_can_fail} of its nodes."
     );
-    println!("  export SHARDTIDE_ENDPOINT={}", folder.gateways().join(","));
+    println!("  export SHARDTIDE_ENDPOINT={}", cluster_dir.gateways().join(","));
     println!("  export SHARDTIDE_TOKEN=$(cat '{dir}/token')");
     println!("And for S3, with the keys that are also in cluster.json:");
-    println!("  export AWS_ENDPOINT_URL={}", folder.s3_endpoints()[0]);
+    println!("  export AWS_ENDPOINT_URL={}", cluster_dir.s3_endpoints()[0]);
     println!("  eval \"$(shardtide token s3)\"");
     status.warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
 }
 
 pub async fn add(dir: &Path, count: usize) -> Result<Vec<String>> {
-    let mut folder = Folder::open(dir)?;
-    let coordinators = Coordinators::of(&folder)?;
+    let mut cluster_dir = ClusterDir::open(dir)?;
+    let coordinators = Coordinators::of(&cluster_dir)?;
     coordinators
-        .ask(&GetStatus, LEDGER_PATIENCE)
+        .ask(&GetStatus, LEDGER_TIMEOUT)
         .await
         .context("new nodes would have nobody to join")?;
-    let nodes = folder.enlist(Role::Node, count)?;
-    launch(&mut folder, &nodes).await?.wait(PATIENCE).await?.all_ready()?;
-    Ok(nodes.into_iter().map(|index| folder.process(index).name.clone()).collect())
+    let nodes = cluster_dir.enlist(Role::Node, count)?;
+    launch(&mut cluster_dir, &nodes).await?.wait(TIMEOUT).await?.all_ready()?;
+    Ok(nodes.into_iter().map(|index| cluster_dir.process(index).name.clone()).collect())
 }
 
 async fn start(dir: &Path, names: &[String]) -> Result<()> {
-    let mut folder = Folder::open(dir)?;
-    let named = names.iter().map(|name| folder.find(name)).collect::<Result<Vec<_>>>()?;
+    let mut cluster_dir = ClusterDir::open(dir)?;
+    let named = names.iter().map(|name| cluster_dir.find(name)).collect::<Result<Vec<_>>>()?;
     let (first, rest): (Vec<_>, Vec<_>) =
-        named.into_iter().partition(|&index| folder.process(index).role == Role::Coordinator);
-    let (first, rest) = (launch(&mut folder, &first).await?, launch(&mut folder, &rest).await?);
-    let coordinators = Coordinators::of(&folder)?;
+        named.into_iter().partition(|&index| cluster_dir.process(index).role == Role::Coordinator);
+    let (first, rest) =
+        (launch(&mut cluster_dir, &first).await?, launch(&mut cluster_dir, &rest).await?);
+    let coordinators = Coordinators::of(&cluster_dir)?;
     // They may be waiting for a process that somebody else is about to start.
-    drop(folder);
-    let first = first.wait(LEDGER_PATIENCE).await?;
+    drop(cluster_dir);
+    let first = first.wait(LEDGER_TIMEOUT).await?;
 
     // Only by joining does a node learn that its folder is another cluster's.
     let joinable = tokio::time::timeout(GLANCE, coordinators.ask(&GetStatus, GLANCE)).await;
-    let patience = if matches!(joinable, Ok(Ok(_))) { LEDGER_PATIENCE } else { GLANCE };
-    let rest = rest.wait(patience).await?;
+    let time_limit = if matches!(joinable, Ok(Ok(_))) { LEDGER_TIMEOUT } else { GLANCE };
+    let rest = rest.wait(time_limit).await?;
     first.all_alive().and(rest.all_alive())
 }
 
 pub async fn down(dir: &Path) -> Result<()> {
-    Folder::open(dir)?.stop().await
+    ClusterDir::open(dir)?.stop().await
 }
 
 /// Ends a process as a crash would.
 pub fn crash(dir: &Path, name: &str) -> Result<()> {
-    let folder = Folder::open(dir)?;
-    let pid = folder.process(folder.find(name)?).pid.as_ref().context("it never started")?;
+    let cluster_dir = ClusterDir::open(dir)?;
+    let pid =
+        cluster_dir.process(cluster_dir.find(name)?).pid.as_ref().context("it never started")?;
     pid.signal(nix::sys::signal::Signal::SIGKILL);
     Ok(())
 }

@@ -73,8 +73,8 @@ pub async fn stop(pids: &[&Pid]) -> bool {
     outlive(pids, DYING).await
 }
 
-async fn outlive(pids: &[&Pid], patience: Duration) -> bool {
-    let give_up = Instant::now() + patience;
+async fn outlive(pids: &[&Pid], timeout: Duration) -> bool {
+    let give_up = Instant::now() + timeout;
     for pid in pids {
         while pid.is_alive() {
             if Instant::now() >= give_up {

@@ -9,39 +9,39 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use protocol::{
     Cause, Epoch, Grant, TokenHash,
-    catalog::Once,
+    catalog::Idempotent,
     report::{NodeState, Status},
     to_coordinator::{Advance, GetStatus, GrantToken},
 };
 
 use super::{
-    PATIENCE, Shape,
-    folder::{Folder, Role},
+    Shape, TIMEOUT,
+    cluster_dir::{ClusterDir, Role},
     launch::launch,
 };
 use crate::{
     api::{self, Api, Problem},
-    coordinators::{Coordinators, LEDGER_PATIENCE},
+    coordinators::{Coordinators, LEDGER_TIMEOUT},
     epoch,
     failure::later,
     process::interruptible,
 };
 
-pub async fn up(dir: &Path, shape: &Shape) -> Result<(Folder, Status)> {
-    shape.charter.check(shape.auto_epoch)?;
+pub async fn up(dir: &Path, shape: &Shape) -> Result<(ClusterDir, Status)> {
+    shape.parameters.check(shape.auto_epoch)?;
     shape.s3_domains.check()?;
-    let (mut folder, new) = Folder::open_or_create(dir, shape)?;
-    if shape != folder.shape() && *shape != Shape::default() {
+    let (mut cluster_dir, new) = ClusterDir::open_or_create(dir, shape)?;
+    if shape != cluster_dir.shape() && *shape != Shape::default() {
         eprintln!("Warning: this cluster exists, and keeps the settings that it was created with.");
     }
-    match interruptible(bring_up(&mut folder, new)).await {
-        Ok(status) => Ok((folder, status)),
-        Err(error) if new => folder.discard().await.and(Err(error)),
+    match interruptible(bring_up(&mut cluster_dir, new)).await {
+        Ok(status) => Ok((cluster_dir, status)),
+        Err(error) if new => cluster_dir.discard().await.and(Err(error)),
         Err(error) => Err(error.context("what could start is running, but uploads don't work")),
     }
 }
 
-pub async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
+pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status> {
     // A cluster that has data is better up in part than not at all.
     let excuse = |outcome: Result<()>| match outcome {
         Err(error) if !new => {
@@ -50,48 +50,48 @@ pub async fn bring_up(folder: &mut Folder, new: bool) -> Result<Status> {
         }
         outcome => outcome,
     };
-    let coordinators = Coordinators::of(folder)?;
+    let coordinators = Coordinators::of(cluster_dir)?;
     excuse(
-        launch(folder, &folder.all(Role::Coordinator))
+        launch(cluster_dir, &cluster_dir.all(Role::Coordinator))
             .await?
-            .wait(LEDGER_PATIENCE)
+            .wait(LEDGER_TIMEOUT)
             .await?
             .all_ready(),
     )?;
-    let before = coordinators.ask(&GetStatus, LEDGER_PATIENCE).await?;
+    let before = coordinators.ask(&GetStatus, LEDGER_TIMEOUT).await?;
     ensure!(!new || before.epoch == Epoch(0), "that ledger belongs to another cluster");
 
     let retired = before.nodes.iter().filter(|node| node.state == NodeState::Retired);
     let retired: HashSet<_> = retired.map(|node| &node.name).collect();
-    let mut rest = [folder.all(Role::Gateway), folder.all(Role::Node)].concat();
-    rest.retain(|&index| !retired.contains(&folder.process(index).name));
-    folder.move_ousted_gateways().await?;
-    excuse(launch(folder, &rest).await?.wait(PATIENCE).await?.all_ready())?;
+    let mut rest = [cluster_dir.all(Role::Gateway), cluster_dir.all(Role::Node)].concat();
+    rest.retain(|&index| !retired.contains(&cluster_dir.process(index).name));
+    cluster_dir.move_ousted_gateways().await?;
+    excuse(launch(cluster_dir, &rest).await?.wait(TIMEOUT).await?.all_ready())?;
 
     let founding = before.epoch == Epoch(0);
     if founding {
-        coordinators.grant_token(folder).await?;
-        coordinators.ask(&Advance { from: Some(Epoch(0)), ..Advance::default() }, PATIENCE).await?;
+        coordinators.grant_token(cluster_dir).await?;
+        coordinators.ask(&Advance { from: Some(Epoch(0)), ..Advance::default() }, TIMEOUT).await?;
     }
-    for gateway in folder.gateways() {
-        let api = folder.api(std::slice::from_ref(&gateway))?;
+    for gateway in cluster_dir.gateways() {
+        let api = cluster_dir.api(std::slice::from_ref(&gateway))?;
         await_ready(&api).await.with_context(|| format!("{gateway} isn't ready"))?;
     }
     if founding {
-        return epoch::finish(&folder.api(&folder.gateways())?, Epoch(1)).await;
+        return epoch::finish(&cluster_dir.api(&cluster_dir.gateways())?, Epoch(1)).await;
     }
-    coordinators.ask(&GetStatus, PATIENCE).await
+    coordinators.ask(&GetStatus, TIMEOUT).await
 }
 
 impl Coordinators {
-    pub fn of(folder: &Folder) -> Result<Coordinators> {
-        Coordinators::new(&folder.secret_file(), &folder.coordinators())
+    pub fn of(cluster_dir: &ClusterDir) -> Result<Coordinators> {
+        Coordinators::new(&cluster_dir.secret_file(), &cluster_dir.coordinators())
     }
 
-    pub async fn grant_token(&self, folder: &Folder) -> Result<()> {
+    pub async fn grant_token(&self, cluster_dir: &ClusterDir) -> Result<()> {
         let admin = Grant { name: "local".into(), role: protocol::Role::Admin };
-        let grant = Once::new(GrantToken(TokenHash::of(&folder.token), admin));
-        Ok(self.ask(&grant, PATIENCE).await??)
+        let grant = Idempotent::new(GrantToken(TokenHash::of(&cluster_dir.token), admin));
+        Ok(self.ask(&grant, TIMEOUT).await??)
     }
 }
 
@@ -113,5 +113,5 @@ async fn await_ready(gateway: &Api) -> Result<()> {
         }
         Ok(())
     };
-    gateway.patient(PATIENCE).attempt(ready).await
+    gateway.retrying_for(TIMEOUT).attempt(ready).await
 }

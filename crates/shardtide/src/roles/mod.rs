@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use self::service::{Service, announce_ready, bind};
 use crate::{
-    charter::{Charter, Schedule},
     failure::usage,
     memory,
+    parameters::{ClusterParameters, Schedule},
 };
 
 /// Beyond one for each worker: a node's disk work must go on while a scan or a sync is slow.
@@ -121,7 +121,7 @@ pub struct Coordinator {
     #[command(flatten)]
     service: Service,
     #[command(flatten, next_help_heading = "If the ledger is new")]
-    charter: Charter,
+    parameters: ClusterParameters,
     /// How often the epoch changes by itself, or `never`
     #[arg(long, default_value = "7d", value_name = "EVERY")]
     auto_epoch: Schedule,
@@ -129,8 +129,8 @@ pub struct Coordinator {
 
 impl Coordinator {
     fn run(self) -> Result<()> {
-        let Coordinator { ledger, name, listen, service, charter, auto_epoch } = self;
-        let (code, settings) = charter.check(auto_epoch)?;
+        let Coordinator { ledger, name, listen, service, parameters, auto_epoch } = self;
+        let (code, settings) = parameters.check(auto_epoch)?;
         service.runtime().build()?.block_on(async {
             let (secrets, network) = service.network(listen)?;
             let config = coordinator::Config { ledger, code, settings };

@@ -142,7 +142,7 @@ fn garbage_and_strangers_are_turned_away() {
 }
 
 #[test]
-fn a_folder_in_use_or_from_another_cluster() {
+fn a_data_directory_in_use_or_from_another_cluster() {
     let cluster = Cluster::up("");
     let blobs = cluster.fill();
     cluster.run("node --config cluster/config/node-0.toml").fails(1, "in use");

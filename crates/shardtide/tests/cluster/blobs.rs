@@ -7,7 +7,7 @@ use reqwest::{Method, blocking::Body};
 
 use crate::harness::{Blob, Cluster, Ledger, Ran};
 
-on_both_ledgers!(edge_sizes_come_back_under_b3sums_id, twin_uploads_make_one_blob);
+on_both_ledgers!(edge_sizes_come_back_under_b3sums_id, duplicate_uploads_make_one_blob);
 
 fn edge_sizes_come_back_under_b3sums_id(ledger: Ledger) {
     let cluster = Cluster::up_on(ledger, "");
@@ -30,7 +30,7 @@ fn edge_sizes_come_back_under_b3sums_id(ledger: Ledger) {
     assert_eq!(cluster.fsck().unreadable, 0);
 }
 
-fn twin_uploads_make_one_blob(ledger: Ledger) {
+fn duplicate_uploads_make_one_blob(ledger: Ledger) {
     let cluster = Cluster::up_on(ledger, "--gateways 2 --coordinators 2");
     let blob = Blob::random(3_000_000);
     fs::write(cluster.path("in"), blob.bytes()).unwrap();

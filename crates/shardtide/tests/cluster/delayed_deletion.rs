@@ -23,8 +23,8 @@ fn for_each_table(db: &Scratch, statements: &str) {
     ));
 }
 
-fn tick(db: &Scratch) -> u64 {
-    psql(&db.url(), "SELECT tick FROM head").parse().unwrap()
+fn commit_number(db: &Scratch) -> u64 {
+    psql(&db.url(), "SELECT commit_number FROM head").parse().unwrap()
 }
 
 fn warns(cluster: &Cluster, words: &str) -> bool {
@@ -34,7 +34,7 @@ fn warns(cluster: &Cluster, words: &str) -> bool {
 /// The rows are put back by hand, under a coordinator that saw none of what they lack. The ledger
 /// then passes every tick that could give it away before any node is heard.
 #[test]
-fn a_ledger_that_goes_back_unannounced_costs_a_rebuild_and_no_blob() {
+fn a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob() {
     let db = Scratch::postgres();
     let cluster = Cluster::up(&format!("--coordinators 2 --delete-after 1h --ledger {}", db.url()));
     let mut blobs = vec![Blob::random(500_000)];
@@ -57,14 +57,14 @@ fn a_ledger_that_goes_back_unannounced_costs_a_rebuild_and_no_blob() {
 
     cluster.freeze(&all);
     cluster.kill(&["coordinator-0".into(), "gateway-0".into()]);
-    let lost = tick(&db);
+    let lost = commit_number(&db);
     for_each_table(&db, "DELETE FROM %1$I; INSERT INTO %1$I TABLE saved.%1$I");
     cluster.thaw(&sleeper);
     cluster.start(&["gateway-0".into()]);
-    while tick(&db) <= lost {
+    while commit_number(&db) <= lost {
         for rate in 50_000_000..50_000_020 {
-            let order = cluster.request(Method::PUT, "/v1/repair-rate");
-            order.json(&json!({"bytes_per_second": rate})).send().unwrap();
+            let command = cluster.request(Method::PUT, "/v1/repair-rate");
+            command.json(&json!({"bytes_per_second": rate})).send().unwrap();
         }
     }
     cluster.thaw(&all);

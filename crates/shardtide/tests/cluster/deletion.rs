@@ -2,7 +2,7 @@
 
 use std::{thread, time::Duration};
 
-use protocol::catalog::{Listed, Standing};
+use protocol::catalog::{BlobReferences, Listed};
 use reqwest::Method;
 use serde_json::Value;
 
@@ -35,12 +35,12 @@ fn a_blob_goes_once_nothing_keeps_it(ledger: Ledger) {
     assert_eq!((listed.id.to_string(), listed.size), (id.clone(), 40_000_000));
 
     cluster.run(&format!("rm {id} --holder local --token {ada}")).fails(1, "only an admin");
-    let left: Standing = cluster.run(&format!("rm {id} --json")).json();
+    let left: BlobReferences = cluster.run(&format!("rm {id} --json")).json();
     assert_eq!((left.holds, left.names), (vec!["ada".into()], vec!["reels/a".into()]));
-    let left: Standing = cluster.run(&format!("rm {id} --holder ada --json")).json();
+    let left: BlobReferences = cluster.run(&format!("rm {id} --holder ada --json")).json();
     assert_eq!((left.holds.len(), left.grace_left_seconds), (0, None));
     shell(&cluster, "aws s3 rm s3://reels/a");
-    let left: Standing = cluster.run(&format!("stat {id} --json")).json();
+    let left: BlobReferences = cluster.run(&format!("stat {id} --json")).json();
     assert!(left.grace_left_seconds > Some(6 * 24 * 3600));
     cluster.read_back(std::slice::from_ref(&blob));
     cluster.run(&format!("restore {id}")).ok();

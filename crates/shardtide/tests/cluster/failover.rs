@@ -107,7 +107,7 @@ fn a_coordinator_freezes_while_it_holds_the_lock() {
         cluster.begin_held_change();
         // One is caught at its first statement, and the other after it has read and written.
         let blocks = [
-            ("UPDATE head SET tick = tick", "UPDATE head"),
+            ("UPDATE head SET commit_number = commit_number", "UPDATE head"),
             ("LOCK documents IN EXCLUSIVE MODE", "INSERT INTO documents"),
         ];
         for (name, (block, statement)) in ["coordinator-0", "coordinator-1"].into_iter().zip(blocks)

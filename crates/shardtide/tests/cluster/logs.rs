@@ -40,13 +40,13 @@ fn a_handoff_logs_what_each_successor_lacked_and_what_it_copied_or_rebuilt() {
 }
 
 #[test]
-fn a_coordinator_logs_each_order_with_who_gave_it_and_how_it_ended() {
+fn a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended() {
     let cluster = Cluster::up(SMALL);
     let token = cluster.run("token create ada --role admin").ok();
     let logged = |words: &[&str]| cluster.assert_logged("coordinator-0", words);
     logged(&["carried out", "the join secret", "epoch advance --from 0"]);
     logged(&["carried out", "token create ada --role admin"]);
-    for order in [
+    for command in [
         "repair-rate 1000000",
         "retention --grace 60s",
         "maintenance --for 90s node-1",
@@ -54,8 +54,8 @@ fn a_coordinator_logs_each_order_with_who_gave_it_and_how_it_ended() {
         "retire --undo node-1 node-2",
         "epoch advance --from 1",
     ] {
-        cluster.run(&format!("{order} --token {token}")).ok();
-        logged(&["carried out", r#"by="ada""#, order]);
+        cluster.run(&format!("{command} --token {token}")).ok();
+        logged(&["carried out", r#"by="ada""#, command]);
     }
     let refused = cluster.request(Method::DELETE, "/v1/tokens/nobody").send().unwrap();
     let id = refused.headers()["x-request-id"].to_str().unwrap();

@@ -110,40 +110,40 @@ fn parts_that_were_lost_are_neither_listed_nor_certified() {
 
 /// The new holders are alive, and say that they have nothing.
 #[test]
-fn parts_are_not_lost_while_their_keepers_are_away() {
+fn parts_are_not_lost_while_their_previous_holders_are_away() {
     let cluster = Cluster::up("");
-    let (upload, keepers) = (Upload::new(&cluster), nodes(0..8));
+    let (upload, previous_holders) = (Upload::new(&cluster), nodes(0..8));
     (1..=3).for_each(|number| upload.send(number));
-    cluster.replace(&keepers);
+    cluster.replace(&previous_holders);
     cluster.begin_held_change();
-    cluster.kill(&keepers);
-    cluster.await_state(&keepers, NodeState::Dead);
+    cluster.kill(&previous_holders);
+    cluster.await_state(&previous_holders, NodeState::Dead);
     assert_try_later(upload.finish());
     assert_try_later(upload.list());
     assert_eq!(upload.list().text().unwrap().matches("(no heartbeat)").count(), 5);
 
-    cluster.start(&keepers);
-    cluster.await_state(&keepers, NodeState::Retiring);
+    cluster.start(&previous_holders);
+    cluster.await_state(&previous_holders, NodeState::Retiring);
     assert_eq!(upload.finish().status(), 201);
     cluster.read_back(&[upload.blob]);
 }
 
 /// As when their disks fail to mount after a power cut.
 #[test]
-fn keepers_that_start_empty_count_against_f_and_keep_what_they_later_find() {
+fn previous_holders_that_start_empty_count_against_f_and_keep_what_they_later_find() {
     let cluster = Cluster::up("");
-    let (blobs, keepers) = (cluster.fill(), nodes(0..8));
-    cluster.replace(&keepers);
+    let (blobs, previous_holders) = (cluster.fill(), nodes(0..8));
+    cluster.replace(&previous_holders);
     cluster.begin_held_change();
-    keepers.iter().for_each(|name| cluster.snapshot(name, &cluster.path(name)));
-    cluster.wipe(&keepers);
-    cluster.start(&keepers);
-    cluster.await_state(&keepers, NodeState::Retiring);
+    previous_holders.iter().for_each(|name| cluster.snapshot(name, &cluster.path(name)));
+    cluster.wipe(&previous_holders);
+    cluster.start(&previous_holders);
+    cluster.await_state(&previous_holders, NodeState::Retiring);
     eventually("it is known", || cluster.status().margin_shards <= -300);
     cluster.run("maintenance node-19 --for 1m").fails(1, "would be away");
 
-    keepers.iter().for_each(|name| cluster.swap_disk(name, &cluster.path(name)));
-    cluster.start(&keepers);
+    previous_holders.iter().for_each(|name| cluster.swap_disk(name, &cluster.path(name)));
+    cluster.start(&previous_holders);
     cluster.let_finish();
     cluster.read_back(&blobs);
     eventually("it is mended", || cluster.status().margin_shards == 100);

@@ -131,7 +131,7 @@ fn a_ledger_restored_while_everything_is_down_is_noticed(ledger: Ledger) {
 
 /// It took writes in an epoch that it never heard of from the ledger, so it is no witness.
 #[test]
-fn a_successor_that_returns_before_any_witness_deletes_nothing() {
+fn a_successor_that_returns_before_any_mark_replica_deletes_nothing() {
     let (db, cluster) = up(Ledger::Sqlite);
     let successor = cluster.replace(&nodes(0..1));
     let (folder, unaware) = (cluster.process(&successor[0]).data_dir, cluster.path("unaware"));
@@ -212,7 +212,7 @@ fn a_coordinator_that_slept_through_a_restore_under_load_denies_nothing() {
 
 /// To a coordinator, a table that has moved to a new file is a restore. This one lacks nothing.
 #[test]
-fn witnessing_anew_refuses_nothing_though_f_shards_have_just_died() {
+fn a_new_rollback_check_refuses_nothing_though_f_shards_have_just_died() {
     let db = Scratch::postgres();
     let cluster = Cluster::up(&format!("--coordinators 2 --ledger {}", db.url()));
     cluster.under_load(&mut vec![], |traffic| {
@@ -283,7 +283,7 @@ fn nothing_is_certified_that_only_a_new_committee_has_heard_of() {
 
 /// The second gateway finds the upload completed, and can't know how far the first one got.
 #[test]
-fn a_repeated_completion_waits_for_witnesses_too() {
+fn a_repeated_completion_waits_for_the_high_water_mark_too() {
     let cluster = Cluster::up("--gateways 2");
     let complete = "AWS_MAX_ATTEMPTS=1 aws s3api complete-multipart-upload --bucket reels --key a \
         --upload-id $(<id) --multipart-upload file://parts";

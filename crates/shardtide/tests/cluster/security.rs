@@ -9,8 +9,8 @@ use std::{
 
 use ledger::testing::Postgres;
 use protocol::{
-    AckKey, Axis, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session, Shard,
-    StripeId, Tick, TokenHash, UploadId, Volume,
+    AckKey, Axis, CommitNumber, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session,
+    Shard, StripeId, TokenHash, UploadId, Volume,
     fleet::Profile,
     to_coordinator::{Certify, Join, Renew, Watch},
     to_node::{Fetch, Put},
@@ -37,7 +37,7 @@ fn every_route_takes_its_role() {
         (Method::GET, "/v1/status", Role::Read),
         (Method::GET, "/v1/epoch/plan", Role::Read),
         (Method::GET, "/v1/blobs", Role::Read),
-        (Method::GET, &format!("{}/standing", blob.path()), Role::Read),
+        (Method::GET, &format!("{}/references", blob.path()), Role::Read),
         (Method::GET, "/v1/retention", Role::Read),
         (Method::GET, "/v1/access-key", Role::Read),
         (Method::PUT, &format!("{}/hold", blob.path()), Role::Write),
@@ -108,7 +108,8 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
 
         let [name, address, domain] = ["x"; 3].map(String::from);
         let profile = Profile { name, address, domain, capacity: 1 << 40 };
-        let join = Join { profile, incarnation: Incarnation(0), witness: None, stored_bytes: 0 };
+        let join =
+            Join { profile, incarnation: Incarnation(0), high_water_mark: None, stored_bytes: 0 };
         turned_away(outsider.peer(&coordinator).call(&join).await.err());
 
         let fetch = Fetch { axis: Axis::Primary, wanted: vec![(stripe, shards())] };
@@ -133,7 +134,8 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
         let lease: Lease = ledger.call(&renew).await.unwrap().leases.into_keys().next().unwrap();
         let id = StripeId { volume, number: *lease.numbers().start() };
         let stripe = Sealed::new(vec![1], None).named(id);
-        let view = ledger.call(&Watch { known: Tick(0), at_once: true }).await.unwrap().unwrap();
+        let view =
+            ledger.call(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap().unwrap();
         let certify = |secret| {
             let vouch = |(node, _)| AckKey::new(secret).vouch(node, epoch, &stripe, shards());
             let acks = view.fleet.nodes().map(vouch).collect();

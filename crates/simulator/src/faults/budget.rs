@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use protocol::{
     Epoch, NodeId,
-    fleet::{Contents, Fleet, Member, Seat},
+    fleet::{Assignment, Contents, Fleet, Member},
 };
 
 use crate::{cluster::Cluster, server::Server, world::now};
@@ -22,7 +22,7 @@ pub fn failed_shards(cluster: &Cluster, also: impl Fn(&Server) -> bool) -> usize
         let counts_for = if member.has_failed() { longest } else { RECOVERY };
         node.was_impaired_after(now() - counts_for) || also(node)
     };
-    count(cluster, has_failed, |seat| seat.contents == Contents::Lacking)
+    count(cluster, has_failed, |assignment| assignment.contents == Contents::Lacking)
 }
 
 pub fn shards_with(cluster: &Cluster, like: impl Fn(&Server) -> bool) -> usize {
@@ -32,17 +32,22 @@ pub fn shards_with(cluster: &Cluster, like: impl Fn(&Server) -> bool) -> usize {
 fn count(
     cluster: &Cluster,
     like: impl Fn(&Member, &Server) -> bool,
-    or: impl Fn(&Seat) -> bool,
+    or: impl Fn(&Assignment) -> bool,
 ) -> usize {
     let Some(fleet) = cluster.fleet() else { return 0 };
     let is_alike =
         |member: &Member| cluster.server(&member.profile.name).is_some_and(|it| like(member, &it));
     let alike: Vec<_> = fleet.members.iter().map(is_alike).collect();
-    let counts = |seat: &&Seat| {
-        let is_needed = |node: &NodeId| *node == seat.holder || !seat.is_ready();
-        or(seat) || seat.nodes().filter(is_needed).any(|node| alike[node.index()])
+    let counts = |assignment: &&Assignment| {
+        let is_needed = |node: &NodeId| *node == assignment.holder || !assignment.is_ready();
+        or(assignment) || assignment.nodes().filter(is_needed).any(|node| alike[node.index()])
     };
-    fleet.committee.iter().map(|seats| seats.iter().filter(counts).count()).max().unwrap_or(0)
+    fleet
+        .committee
+        .iter()
+        .map(|assignments| assignments.iter().filter(counts).count())
+        .max()
+        .unwrap_or(0)
 }
 
 /// The nodes that have lost data, and the epoch in which they did. Coming back doesn't undo such a

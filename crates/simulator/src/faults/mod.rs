@@ -159,8 +159,10 @@ impl Faults {
     /// Half the time, a node that is at one end of a handoff.
     fn choose_victim(&self, role: Role) -> Rc<Server> {
         let fleet = self.cluster.fleet().filter(|_| role == Role::Node && random());
-        let seats = fleet.iter().flat_map(|fleet| fleet.committee.iter().flatten());
-        let moving = seats.filter(|seat| !seat.keepers.is_empty()).flat_map(|seat| seat.nodes());
+        let assignments = fleet.iter().flat_map(|fleet| fleet.committee.iter().flatten());
+        let moving = assignments
+            .filter(|assignment| !assignment.previous_holders.is_empty())
+            .flat_map(|assignment| assignment.nodes());
         let moving: Vec<_> = moving.collect();
         let chosen = fleet.as_ref().zip(moving.choose(&mut rand::rng()));
         let chosen =

@@ -32,7 +32,7 @@ impl Faults {
         let (restored, lacks_a_blob) = (now(), cluster.last_saved.get() > backup.taken);
         tracing::info!("fault: the ledger is back at {:.3}", backup.taken);
         report::count(|counts| counts.faults += 1);
-        cluster.record(Event::Rebuilt { backup: backup.taken, at: restored });
+        cluster.record(Event::Recovered { backup: backup.taken, at: restored });
         let returns = stopped.iter().map(async |server| {
             let is_quick = server.role() != Role::Node && random();
             sleep(seconds(random_range(0.0..if is_quick { 0.1 } else { 5.0 }))).await;
@@ -44,10 +44,10 @@ impl Faults {
             let conditions = Conditions::LedgerBehind;
             cluster.record(Event::Period { from: restored, to: now(), conditions });
         }
-        self.rebuild(&backup).await;
+        self.recover(&backup).await;
     }
 
-    async fn rebuild(self: &Rc<Self>, backup: &Snapshot) {
+    async fn recover(self: &Rc<Self>, backup: &Snapshot) {
         let cluster = &self.cluster;
         let _no_faults = self.dealing.lock().await;
         tokio::join!(self.passing.heal(), self.lasting.heal());
@@ -62,13 +62,13 @@ impl Faults {
         nodes.iter().for_each(|node| node.start(cluster));
         let process = Machine::new(&cluster.world, "rebuild").start_process();
         eventually("a restored ledger can be rebuilt", 10.0, async || {
-            let config = rebuild::Config {
+            let config = recovery::Config {
                 ledger: cluster.ledger.url(),
                 nodes: cluster.all(Role::Node).iter().map(|it| address_of(it.name())).collect(),
                 settings: cluster.scenario.settings,
                 abandon_fragments: true,
             };
-            let rebuilt = process.spawn(async move { rebuild::rebuild(config, &secrets()).await });
+            let rebuilt = process.spawn(async move { recovery::recover(config, &secrets()).await });
             rebuilt.await.expect("nothing kills it").map_err(|why| format!("{why:#}"))
         })
         .await;
@@ -76,7 +76,7 @@ impl Faults {
         // The rebuilt ledger has no lease for the garbage on an old disk, which would stay for good.
         self.snapshots.take();
         tracing::info!("healed: the ledger is rebuilt");
-        cluster.record(Event::Rebuilt { backup: backup.taken, at: now() });
+        cluster.record(Event::Recovered { backup: backup.taken, at: now() });
         cluster.ledger.note_rebuilt();
         others.iter().for_each(|server| server.start(cluster));
     }

@@ -4,7 +4,7 @@
 //! the stripe again shows it.
 
 use protocol::{Axis, Code, Purpose, Shard, Stripe, Tree};
-use redstuff::Crew;
+use redstuff::WorkerPool;
 use store::Store;
 
 /// `holders` is by shard, and each must have both its slivers.
@@ -22,7 +22,7 @@ pub fn check(code: Code, stripe: &Stripe, holders: &[Store]) -> Result<(), Strin
     let payload = layout.decode(primaries.map(|(place, sliver)| (place[0].1, &sliver[..])));
     let payload = payload.map_err(|why| why.to_string())?;
     Tree::check_payload(stripe, &payload).map_err(|why| why.to_string())?;
-    let right = layout.encode(&payload, &places, Crew::ALONE);
+    let right = layout.encode(&payload, &places, WorkerPool::ALONE);
     match (0..places.len()).find(|&i| slivers[i] != right[i]) {
         Some(i) => Err(format!("{:?} is not what the stripe encodes to", places[i][0])),
         None => Ok(()),

@@ -129,6 +129,6 @@ impl Copies {
 }
 
 fn is_holder(fleet: &Fleet, slice: Slice, node: &str) -> bool {
-    let seat = fleet.seats(slice.volume).get(slice.shard.index());
-    seat.is_some_and(|seat| fleet.member(seat.holder).profile.name == node)
+    let assignment = fleet.assignments(slice.volume).get(slice.shard.index());
+    assignment.is_some_and(|assignment| fleet.member(assignment.holder).profile.name == node)
 }

@@ -64,9 +64,9 @@ impl Margin {
             let absence = |shard: Shard| {
                 let holders = copies.holders(Key::new(stripe, shard, Axis::Primary)).iter();
                 let holder = fleet
-                    .seats(stripe.volume)
+                    .assignments(stripe.volume)
                     .get(shard.index())
-                    .map(|seat| &*fleet.member(seat.holder).profile.name);
+                    .map(|assignment| &*fleet.member(assignment.holder).profile.name);
                 let causes = holders.map(|node| {
                     cluster.server(node)?.disabled(&cluster.scenario, holder == Some(node))
                 });

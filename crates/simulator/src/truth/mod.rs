@@ -11,7 +11,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use protocol::{
     Axis, Certificate, CertifiedStripe, Code, ContentId, Shard, StripeId,
-    fleet::{Fleet, Seat},
+    fleet::{Assignment, Fleet},
     report::Status,
 };
 use testkit::history::Moment;
@@ -85,11 +85,12 @@ impl Truth {
 
     /// For a fleet that has healed: every holder has the right bytes of each blob that is watched.
     pub fn check_contents(&self, cluster: &Cluster, fleet: &Fleet) {
-        let store_of =
-            |seat: &Seat| cluster.server(&fleet.member(seat.holder).profile.name)?.store();
+        let store_of = |assignment: &Assignment| {
+            cluster.server(&fleet.member(assignment.holder).profile.name)?.store()
+        };
         for CertifiedStripe { stripe, .. } in self.watched.borrow().values().flatten() {
             let holders: Option<Vec<_>> =
-                fleet.seats(stripe.id.volume).iter().map(store_of).collect();
+                fleet.assignments(stripe.id.volume).iter().map(store_of).collect();
             if let Err(how) =
                 contents::check(self.code, stripe, &holders.expect("they have healed"))
             {

@@ -89,7 +89,7 @@ impl Blob {
     }
 
     /// A rebuilt ledger holds every blob for good, and has forgotten those that were deleted.
-    pub fn predates_rebuild(&self) -> bool {
+    pub fn predates_recovery(&self) -> bool {
         self.cluster.ledger.was_restored_after(self.born)
     }
 

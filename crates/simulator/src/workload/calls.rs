@@ -7,7 +7,9 @@ use client::{Client, Error, Result};
 use futures::StreamExt;
 use protocol::{
     Certificate, ContentId, MultipartId,
-    catalog::{AbortMultipart, BeginMultipart, Denial, DropHolds, Keep, Keeper, Multipart},
+    catalog::{
+        AbortMultipart, BeginMultipart, CatalogError, CommitBlob, DropHolds, Multipart, Reference,
+    },
 };
 use testkit::history::{self, Answer, Body, Manner, Outcome, Request, Span};
 use tokio::time::sleep;
@@ -37,9 +39,11 @@ impl Content {
 pub async fn make(client: Arc<Client>, content: Arc<Content>, request: Request) -> Reply {
     carry_out(&client, &content, request).await.unwrap_or_else(|error| {
         let outcome = match &error {
-            Error::Denied(Denial::NoSuchBlob | Denial::NoSuchUpload) => Outcome::NotFound,
-            Error::Denied(Denial::Deleted) => Outcome::Gone,
-            Error::Denied(Denial::NoSuchPart) | Error::Invalid(_) | Error::WrongId { .. } => {
+            Error::Denied(CatalogError::NoSuchBlob | CatalogError::NoSuchUpload) => {
+                Outcome::NotFound
+            }
+            Error::Denied(CatalogError::Deleted) => Outcome::Gone,
+            Error::Denied(CatalogError::NoSuchPart) | Error::Invalid(_) | Error::WrongId { .. } => {
                 Outcome::Invalid
             }
             Error::Denied(_) => Outcome::Failed,
@@ -68,7 +72,9 @@ async fn carry_out(client: &Arc<Client>, content: &Content, request: Request) ->
         Request::Read { span, .. } => (read(client, content, span).await?, None),
         Request::Certificate { .. } => certified(client.certificate(id).await?),
         Request::Hold { holder, .. } => {
-            client.keep(Keep { id, source: None, keeper: Keeper::Hold(holder) }).await?;
+            client
+                .commit_blob(CommitBlob { id, source: None, reference: Reference::Hold(holder) })
+                .await?;
             done(Body::Nothing)
         }
         Request::Release { holder, .. } => {
@@ -112,7 +118,7 @@ async fn send_part(client: &Arc<Client>, content: &Content, number: u32) -> Resu
 async fn complete(client: &Arc<Client>, content: &Content, holder: String) -> Result<Certificate> {
     let (_, parts) = client.parts(content.multipart()).await?;
     if parts.len() != content.parts.len() {
-        return Err(Denial::NoSuchPart.into());
+        return Err(CatalogError::NoSuchPart.into());
     }
     let staged = client.assemble(content.multipart(), &parts, Some(content.id)).await?;
     Ok(staged.hold(holder).await?.0)

@@ -58,7 +58,7 @@ impl Workload {
 
     async fn edit(self: Rc<Self>) {
         let blobs = self.blobs.borrow().clone();
-        let is_mutable = |blob: &&Rc<Blob>| !blob.predates_rebuild();
+        let is_mutable = |blob: &&Rc<Blob>| !blob.predates_recovery();
         let releasable: Vec<_> =
             blobs[MASTERS..].iter().filter(is_mutable).filter(|it| it.is_kept()).collect();
         let kept: Vec<_> = blobs.iter().filter(|it| it.is_kept() && !it.was_released()).collect();

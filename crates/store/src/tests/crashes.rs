@@ -9,7 +9,8 @@ use std::{
 
 use super::*;
 use crate::{
-    BLOCK, Cache, Disk, folder::Folder, log::Log, record::Change, recover::recover, writer::Writer,
+    BLOCK, Cache, Disk, data_dir::DataDir, log::Log, record::Change, recover::recover,
+    writer::Writer,
 };
 
 const SEEDS: u64 = 8;
@@ -158,13 +159,14 @@ fn a_failed_commit_cannot_undo_a_later_call() {
 fn turning_to_an_earlier_segment_leaks_no_record() {
     for (seed, step) in (0..20).flat_map(|seed| (0..6).map(move |step| (seed, step))) {
         let disk = MemoryDisk::new(seed);
-        let folder = Arc::new(Folder::new(disk.clone()));
-        let Writer { shared, log, reclaimer, .. } = &mut recover(folder.clone(), 0, TINY).unwrap();
+        let data_dir = Arc::new(DataDir::new(disk.clone()));
+        let Writer { shared, log, reclaimer, .. } =
+            &mut recover(data_dir.clone(), 0, TINY).unwrap();
         // The index never hears of these records, so all of their space is to be given back.
         let slivers = slivers(&keys(&[0]));
         let [earlier, later] = [(1, 1), (2, 5)].map(|(segment, count)| {
             let puts = (0..count).map(|_| (Change::put(&slivers), &slivers[..])).collect();
-            let records = Log::new(folder.clone(), 0, segment, u64::MAX).commit(puts).unwrap();
+            let records = Log::new(data_dir.clone(), 0, segment, u64::MAX).commit(puts).unwrap();
             records.iter().map(|record| record.position).collect::<Vec<_>>()
         });
         reclaimer.examine(later.clone());
@@ -201,7 +203,7 @@ fn a_full_disk_refuses_puts_and_nothing_else() {
         let used = disk.state().blocks_used();
         disk.state().room = used;
         model.check(&store);
-        store.record_witness(witness(0)).unwrap();
+        store.record_high_water_mark(high_water_mark(0)).unwrap();
         model.remove(&store, &[0], &NUMBERS).unwrap();
         model.remove(&store, &[2], &NUMBERS).unwrap();
         model.check(&store);

@@ -12,7 +12,7 @@ use proptest::{collection::vec, prelude::*, sample::Index};
 use super::*;
 use crate::{
     BLOCK, Cache, Disk, Open,
-    folder::{Folder, Name},
+    data_dir::{DataDir, Name},
     frame,
     identity::Identity,
     log::Log,
@@ -100,7 +100,7 @@ fn assert_heals(disk: &MemoryDisk, store: Store, model: &Model, bound: usize) ->
     assert!(lost <= bound, "lost {lost}");
     drop(store);
     let store = open(disk).unwrap();
-    assert_eq!(store.witness(), Some(witness(model.ticks.0)));
+    assert_eq!(store.high_water_mark(), Some(high_water_mark(model.commit_numbers.0)));
     assert!(before.iter().all(|key| holds(&store, *key) == after.contains(key)));
     disk.state().bad_block = None;
     block_on(store.put(slivers(&before), Purpose::Rebuild)).unwrap();
@@ -281,10 +281,10 @@ fn an_unreadable_block_does_not_cost_the_slivers_fetched_with_it() {
 }
 
 #[test]
-fn a_folder_of_an_unknown_version_or_without_an_identity_is_refused() {
+fn a_data_directory_of_an_unknown_version_or_without_an_identity_is_refused() {
     let (disk, _) = used();
     let (mut register, _) =
-        Register::open(Arc::new(Folder::new(disk.clone())), Name::Identity).unwrap();
+        Register::open(Arc::new(DataDir::new(disk.clone())), Name::Identity).unwrap();
     register.save(&[2, 0xff]).unwrap();
     assert!(matches!(open(&disk), Err(Error::UnknownVersion(2))));
     (0..2).for_each(|side| disk.delete(&Name::Identity(side).to_string()).unwrap());
@@ -372,7 +372,7 @@ proptest! {
     fn forged_registers_cause_no_panic(is_identity: bool, edits in edits()) {
         let (disk, _) = used();
         let name = if is_identity { Name::Identity } else { Name::Checkpoint };
-        let (mut register, value) = Register::open(Arc::new(Folder::new(disk.clone())), name)?;
+        let (mut register, value) = Register::open(Arc::new(DataDir::new(disk.clone())), name)?;
         register.save(&edited(&value.unwrap(), edits))?;
         assert_survives(&disk);
     }
@@ -380,15 +380,15 @@ proptest! {
     #[test]
     fn forged_headers_cause_no_panic(which: Index, edits in edits()) {
         let (disk, _) = used();
-        let folder = Arc::new(Folder::new(disk.clone()));
-        let salt = Identity::open(&folder, "node")?.salt;
-        let log = Log::new(folder.clone(), salt, 0, 0);
+        let data_dir = Arc::new(DataDir::new(disk.clone()));
+        let salt = Identity::open(&data_dir, "node")?.salt;
+        let log = Log::new(data_dir.clone(), salt, 0, 0);
         let places = (0..20).flat_map(|segment| (0..64).map(move |block| Position { segment, block }));
         let records: Vec<_> = places.filter_map(|at| log.read(at, Cache::Use).unwrap()).collect();
         let record = which.get(&records);
         let body = edited(&postcard::to_stdvec(&record.header)?, edits);
         let forged = frame::encode(record.position.seed(salt), &body);
-        let file = folder.create(Name::Segment(record.position.segment))?;
+        let file = data_dir.create(Name::Segment(record.position.segment))?;
         file.write(record.position.offset(), &[&forged])?;
         assert_survives(&disk);
     }

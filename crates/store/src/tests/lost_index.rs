@@ -1,7 +1,7 @@
 //! The copies that a lost index leaves behind in the log.
 
 use super::*;
-use crate::{BLOCK, Cache, Disk, Scrub, folder::Name};
+use crate::{BLOCK, Cache, Disk, Scrub, data_dir::Name};
 
 /// Every entry is saved as soon as it is made.
 fn open(disk: &MemoryDisk) -> Store {

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use futures::{executor::block_on, future::join_all};
 use protocol::{
-    Axis, ClusterId, Code, Epoch, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeSet, Tick,
-    Volume, Witness,
+    Axis, ClusterId, Code, CommitNumber, Epoch, HighWaterMark, Purpose, Root, Shard, Slice, Stripe,
+    StripeId, StripeSet, Volume,
 };
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -28,9 +28,14 @@ const SHARDS: [u16; 3] = [0, 1, 2];
 /// Some share a block of the index, and some don't.
 const NUMBERS: [u32; 8] = [0, 1, 2, 31, 32, 1024, 1025, u32::MAX];
 
-fn witness(tick: u64) -> Witness {
+fn high_water_mark(commit_number: u64) -> HighWaterMark {
     let code = Code::new(10, 2).unwrap();
-    Witness { cluster: ClusterId([5; 16]), code, epoch: Epoch(1), tick: Tick(tick) }
+    HighWaterMark {
+        cluster: ClusterId([5; 16]),
+        code,
+        epoch: Epoch(1),
+        commit_number: CommitNumber(commit_number),
+    }
 }
 
 fn open(disk: &MemoryDisk) -> Result<Store, Error> {
@@ -101,14 +106,14 @@ enum Promise {
 struct Model {
     promises: BTreeMap<Key, Promise>,
     /// The newest tick that was recorded, and the newest that we tried to record.
-    ticks: (u64, u64),
+    commit_numbers: (u64, u64),
     rng: SmallRng,
 }
 
 impl Model {
     fn new(seed: u64) -> Model {
         let promises = keys(&NUMBERS).into_iter().map(|key| (key, Promise::Gone)).collect();
-        Model { promises, ticks: (0, 0), rng: SmallRng::seed_from_u64(seed) }
+        Model { promises, commit_numbers: (0, 0), rng: SmallRng::seed_from_u64(seed) }
     }
 
     fn held(&self) -> Vec<Key> {
@@ -157,9 +162,9 @@ impl Model {
         let rng = &mut self.rng;
         match rng.random_range(0..10) {
             0 => {
-                self.ticks.1 += 1;
-                driven.store().record_witness(witness(self.ticks.1))?;
-                self.ticks.0 = self.ticks.1;
+                self.commit_numbers.1 += 1;
+                driven.store().record_high_water_mark(high_water_mark(self.commit_numbers.1))?;
+                self.commit_numbers.0 = self.commit_numbers.1;
                 Ok(())
             }
             1..=3 => {
@@ -192,8 +197,12 @@ impl Model {
             bytes += u64::from(held) * sliver(key).bytes.len() as u64;
         }
         assert_eq!((store.stats().stored_bytes, store.stats().rotten), (bytes, 0));
-        let tick = store.witness().map_or(0, |seen| seen.tick.0);
-        assert!((self.ticks.0..=self.ticks.1).contains(&tick), "tick {tick} of {:?}", self.ticks);
+        let commit_number = store.high_water_mark().map_or(0, |seen| seen.commit_number.0);
+        assert!(
+            (self.commit_numbers.0..=self.commit_numbers.1).contains(&commit_number),
+            "tick {commit_number} of {:?}",
+            self.commit_numbers
+        );
     }
 
     /// What a store claims after a restart is a promise too.
@@ -201,6 +210,6 @@ impl Model {
         for (_, promise) in self.promises.iter_mut().filter(|(key, _)| holds(store, **key)) {
             *promise = Promise::Held;
         }
-        self.ticks.0 = store.witness().map_or(0, |seen| seen.tick.0);
+        self.commit_numbers.0 = store.high_water_mark().map_or(0, |seen| seen.commit_number.0);
     }
 }

@@ -47,7 +47,7 @@ pub enum Event {
         conditions: Conditions,
     },
     /// The ledger was rebuilt, and may have forgotten the names and holds written since `backup`.
-    Rebuilt {
+    Recovered {
         backup: Moment,
         at: Moment,
     },

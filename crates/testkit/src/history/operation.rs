@@ -87,7 +87,7 @@ pub enum Request {
         holder: String,
     },
     /// Asks for a blob's holds and names.
-    Keepers {
+    References {
         blob: Blob,
     },
     /// Whole, or as the completion of a multipart upload.
@@ -225,7 +225,7 @@ pub enum Body {
     },
     /// Each part's number and size, in order.
     Parts(Vec<(u32, u64)>),
-    Keepers(BTreeSet<String>),
+    References(BTreeSet<String>),
     /// Every entry for the name, of which there should be one at most.
     Listed(Vec<Blob>),
     Value(String),
@@ -268,7 +268,7 @@ impl Request {
             Upload { blob, .. } | Part { blob, .. } | ListParts { blob } | Abort { blob } => {
                 Some(blob)
             }
-            Read { blob, .. } | Head { blob } | Certificate { blob } | Keepers { blob } => {
+            Read { blob, .. } | Head { blob } | Certificate { blob } | References { blob } => {
                 Some(blob)
             }
             Hold { blob, .. } | Release { blob, .. } => Some(blob),

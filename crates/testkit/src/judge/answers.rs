@@ -59,7 +59,7 @@ fn is_lookup(request: &Request) -> bool {
         Read { .. }
             | Head { .. }
             | Certificate { .. }
-            | Keepers { .. }
+            | References { .. }
             | Hold { .. }
             | Release { .. }
     )
@@ -80,7 +80,7 @@ fn is_first_offered_in(spans: &Spans, offered: f64, ended: f64) -> bool {
 
 /// A rebuilt ledger may not know that a deleted blob ever was.
 fn was_rebuilt_before(run: &Run, moment: f64) -> bool {
-    run.rebuilds().any(|(_, at)| at <= moment)
+    run.recoveries().any(|(_, at)| at <= moment)
 }
 
 /// Whether this request can ever end so. `models` says whether it could at that moment.
@@ -126,7 +126,7 @@ fn check_body(run: &Run, call: &Call, mut expect: impl FnMut(Promise, bool)) {
             let quorum = run.setup.shards - run.setup.tolerate;
             // A rebuilt ledger lists the shards that it found, until the blob is uploaded again.
             let found = |(_, at)| run.life(&blob.id).offered <= at && at <= call.attempt.ended;
-            if is_upload || !run.rebuilds().any(found) {
+            if is_upload || !run.recoveries().any(found) {
                 expect(Promise::SavedOnlyWithAQuorum, certificate.fewest_shards >= quorum);
             }
         }

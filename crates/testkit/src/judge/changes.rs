@@ -51,9 +51,9 @@ fn changes(run: &Run, verdict: &mut Verdict) -> BTreeMap<u64, Change> {
     let (mut changes, mut before) = (BTreeMap::<u64, Change>::new(), None::<&Sample>);
     for sample in history::samples(run.events) {
         let is_new = before.is_some_and(|before| before.epoch < sample.epoch);
-        if is_new && !plans.is_empty() && !run.setup.auto_epoch && run.rebuilds().count() == 0 {
+        if is_new && !plans.is_empty() && !run.setup.auto_epoch && run.recoveries().count() == 0 {
             verdict.expect(
-                Promise::OrdersTakeEffectOnce,
+                Promise::CommandsTakeEffectOnce,
                 plans.contains_key(&sample.epoch),
                 || format!("nobody asked for epoch {}", sample.epoch),
             );

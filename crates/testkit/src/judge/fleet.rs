@@ -38,12 +38,13 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
                 let (from, to) = (held.asked - notice, sample.answered);
                 // A ledger that has gone back knows of no holder that had nothing yet, nor who was
                 // retiring.
-                let forgotten = run.rebuilds().any(|(backup, at)| backup <= to && held.asked <= at);
+                let forgotten =
+                    run.recoveries().any(|(backup, at)| backup <= to && held.asked <= at);
                 let had_cause = forgotten
                     || had_failed(run, node, from, to)
                     || had_crash_loop(run, node, from, to)
                     || may_have_been_cut_off(run, from, to)
-                    || run.excused.overlap(from, to) && was_ordered(run, held.asked, to);
+                    || run.excused.overlap(from, to) && had_command(run, held.asked, to);
                 verdict.expect(Promise::HealthyNodesStay, had_cause, || {
                     format!("{} was replaced by epoch {}, at {to:.3}", node.name, sample.epoch)
                 });
@@ -121,10 +122,10 @@ fn may_have_been_cut_off(run: &Run, from: Moment, to: Moment) -> bool {
     run.excused.between(from, to).map(seconds).sum::<f64>() > run.setup.dead_after / 2.0
 }
 
-fn was_ordered(run: &Run, after: Moment, before: Moment) -> bool {
-    let is_order =
+fn had_command(run: &Run, after: Moment, before: Moment) -> bool {
+    let is_command =
         |it: &Event| matches!(*it, Event::Advanced { from, to } if from <= before && after <= to);
-    run.events.iter().any(is_order)
+    run.events.iter().any(is_command)
 }
 
 /// Whether a node was disabled throughout these moments, and for long enough before them to show.

@@ -13,7 +13,7 @@ pub struct Run<'a> {
     pub setup: Setup,
     /// When no cluster could have done better. The clocks of the promises about time stop then.
     pub excused: Spans,
-    rebuilds: Vec<(Moment, Moment)>,
+    recoveries: Vec<(Moment, Moment)>,
     /// By process.
     faults: BTreeMap<&'a str, Vec<Fault>>,
     /// By content ID.
@@ -59,15 +59,15 @@ impl<'a> Run<'a> {
     pub fn new(events: &'a [Event]) -> Run<'a> {
         let setup =
             |event: &Event| if let Event::Began(it) = event { Some(it.clone()) } else { None };
-        let rebuild = |event: &Event| match *event {
-            Event::Rebuilt { backup, at } => Some((backup, at)),
+        let recovery = |event: &Event| match *event {
+            Event::Recovered { backup, at } => Some((backup, at)),
             _ => None,
         };
         let mut run = Run {
             events,
             setup: events.iter().find_map(setup).unwrap_or_default(),
             excused: Spans::default(),
-            rebuilds: events.iter().filter_map(rebuild).collect(),
+            recoveries: events.iter().filter_map(recovery).collect(),
             faults: faults(events),
             blobs: BTreeMap::new(),
             names: BTreeMap::new(),
@@ -134,8 +134,8 @@ impl<'a> Run<'a> {
     }
 
     /// The time of each rebuild's backup, and its own.
-    pub fn rebuilds(&self) -> impl Iterator<Item = (Moment, Moment)> {
-        self.rebuilds.iter().copied()
+    pub fn recoveries(&self) -> impl Iterator<Item = (Moment, Moment)> {
+        self.recoveries.iter().copied()
     }
 
     fn lives(&self) -> BTreeMap<&'a str, Life> {

@@ -64,14 +64,14 @@ fn not_found_is_false_only_after_the_certificate_and_gone_always() {
 
 /// A restored ledger once denied a blob that its backup lacked, and the nodes then erased it.
 #[test]
-fn nothing_excuses_the_denial_of_a_blob_that_is_kept() {
+fn nothing_excuses_not_finding_a_blob_that_is_referenced() {
     let restored = period(2.0, 9.0, Conditions::LedgerBehind);
-    let rebuilt = Event::Rebuilt { backup: -1.0, at: 9.0 };
+    let recovered = Event::Recovered { backup: -1.0, at: 9.0 };
     for at in [3.0, 10.0] {
         let asked = |outcome| {
             let lost = period(2.0, 20.0, Conditions::DataLost);
             let read = once(at, at + 1.0, read("a"), refusal(outcome));
-            broken_by([restored.clone(), rebuilt.clone(), lost, read])
+            broken_by([restored.clone(), recovered.clone(), lost, read])
         };
         assert_eq!(asked(Unavailable), []);
         assert_eq!(asked(NotFound), [NoFalseNotFound]);
@@ -117,11 +117,11 @@ fn bad_certificates() {
 }
 
 #[test]
-fn only_a_rebuild_excuses_a_thin_certificate_and_not_for_an_upload() {
+fn only_a_recovery_excuses_a_thin_certificate_and_not_for_an_upload() {
     let certificate = Certificate { fewest_shards: 31, ..certificate("a") };
     let thin = Answer::new(Done, Body::Certificate { saved: Some(blob("a")), certificate });
     let given = |request, at| {
-        broken_by([Event::Rebuilt { backup: 1.2, at }, once(2.0, 3.0, request, thin.clone())])
+        broken_by([Event::Recovered { backup: 1.2, at }, once(2.0, 3.0, request, thin.clone())])
     };
     assert_eq!(given(Request::Certificate { blob: blob("a") }, 1.5), []);
     assert_eq!(given(Request::Certificate { blob: blob("a") }, 4.0), [SavedOnlyWithAQuorum]);

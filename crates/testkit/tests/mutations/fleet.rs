@@ -52,7 +52,10 @@ fn a_change_that_overruns() {
 fn an_advance_that_makes_two_epochs() {
     let planned = || vec![Event::Planned { epoch: 2, bound_seconds: 15.0 }];
     assert_eq!(broken_by_samples(&[sample(5.0, 2, false, &[])], planned()), []);
-    assert_eq!(broken_by_samples(&[sample(5.0, 3, false, &[])], planned()), [OrdersTakeEffectOnce]);
+    assert_eq!(
+        broken_by_samples(&[sample(5.0, 3, false, &[])], planned()),
+        [CommandsTakeEffectOnce]
+    );
 }
 
 #[test]
@@ -120,12 +123,12 @@ fn a_healthy_node_that_is_replaced() {
         let calm = sample(19.0, 1, false, &[]);
         broken_by_samples(&[calm, sample(20.0, 2, false, &[node("n0", state, 0, 0)])], faults)
     };
-    let ordered = Event::Advanced { from: 19.2, to: 19.3 };
+    let advance = Event::Advanced { from: 19.2, to: 19.3 };
     let restart = |at| sick("n0", Kind::Restart, 15.0 + f64::from(at), 15.1 + f64::from(at));
     let restarts = |count| (0..count).flat_map(restart).collect();
     assert_eq!(replaced(Joining, restarts(4)), []);
-    assert_eq!(replaced(Joining, [no_ledger(2.0, 19.0), vec![ordered.clone()]].concat()), []);
-    assert_eq!(replaced(Joining, vec![Event::Rebuilt { backup: 18.0, at: 19.5 }]), []);
+    assert_eq!(replaced(Joining, [no_ledger(2.0, 19.0), vec![advance.clone()]].concat()), []);
+    assert_eq!(replaced(Joining, vec![Event::Recovered { backup: 18.0, at: 19.5 }]), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::FullDisk, 19.0, 19.5)), []);
     assert_eq!(replaced(Retired, vec![]), []);
     let partly = || fault("c", Role::Coordinator, Kind::OneWay, 2.0, 30.0);
@@ -140,7 +143,7 @@ fn a_healthy_node_that_is_replaced() {
         sick("n1", Kind::Freeze, 15.0, 18.0),
         fault("g", Role::Gateway, Kind::BadLink, 2.0, 30.0),
         no_ledger(2.0, 19.0),
-        vec![ordered.clone()],
+        vec![advance.clone()],
         restarts(3),
         partly(),
         and_no_other(16.5),
@@ -151,21 +154,24 @@ fn a_healthy_node_that_is_replaced() {
 
 #[test]
 fn a_sick_node_that_is_given_shards() {
-    let seated = |unready, faults| {
+    let assigned = |unready, faults| {
         let switch = sample(20.0, 2, true, &[node("n0", Active, 4, unready)]);
         broken_by_samples(&[sample(19.0, 1, false, &[]), switch], faults)
     };
-    assert_eq!(seated(4, sick("n0", Kind::Uncallable, 10.0, 30.0)), [SickNodesGo]);
-    assert_eq!(seated(4, sick("n0", Kind::Uncallable, 16.0, 30.0)), []);
+    assert_eq!(assigned(4, sick("n0", Kind::Uncallable, 10.0, 30.0)), [SickNodesGo]);
+    assert_eq!(assigned(4, sick("n0", Kind::Uncallable, 16.0, 30.0)), []);
     let restarted =
         |kind| [sick("n0", kind, 10.0, 30.0), sick("n0", Kind::Restart, 17.0, 17.1)].concat();
-    assert_eq!(seated(4, restarted(Kind::Uncallable)), []);
-    assert_eq!(seated(4, restarted(Kind::Freeze)), [SickNodesGo]);
+    assert_eq!(assigned(4, restarted(Kind::Uncallable)), []);
+    assert_eq!(assigned(4, restarted(Kind::Freeze)), [SickNodesGo]);
     let beside_full = |count| {
         let full = (1..=count).flat_map(|i| sick(&format!("n{i}"), Kind::FullDisk, 1.0, 2.0));
         full.chain(sick("n0", Kind::Uncallable, 10.0, 30.0)).collect()
     };
-    assert_eq!((seated(4, beside_full(4)), seated(4, beside_full(5))), (vec![SickNodesGo], vec![]));
+    assert_eq!(
+        (assigned(4, beside_full(4)), assigned(4, beside_full(5))),
+        (vec![SickNodesGo], vec![])
+    );
     // It only keeps its old copies.
-    assert_eq!(seated(0, sick("n0", Kind::Uncallable, 10.0, 30.0)), []);
+    assert_eq!(assigned(0, sick("n0", Kind::Uncallable, 10.0, 30.0)), []);
 }

@@ -105,11 +105,11 @@ fn overlapping_and_unanswered_writes_may_fall_either_way() {
 }
 
 #[test]
-fn a_rebuild_may_forget_only_what_its_backup_lacked() {
+fn a_recovery_may_forget_only_what_its_backup_lacked() {
     let forgotten = |backup, at| {
         broken_by_rows(
             vec![(2, 3, wrote("x")), (8, 9, saw_none())],
-            &[Event::Rebuilt { backup, at }],
+            &[Event::Recovered { backup, at }],
         )
     };
     assert_eq!(forgotten(1.0, 5.0), []);
@@ -129,9 +129,9 @@ fn gone() -> (Request, Answer) {
     (read("x"), refusal(Gone))
 }
 
-fn kept_by(keepers: &[&str]) -> (Request, Answer) {
-    let keepers = keepers.iter().map(|it| it.to_string()).collect();
-    (Request::Keepers { blob: blob("x") }, Answer::new(Done, Body::Keepers(keepers)))
+fn kept_by(references: &[&str]) -> (Request, Answer) {
+    let references = references.iter().map(|it| it.to_string()).collect();
+    (Request::References { blob: blob("x") }, Answer::new(Done, Body::References(references)))
 }
 
 fn copied() -> (Request, Answer) {
@@ -205,8 +205,8 @@ fn parts_that_are_forgotten_or_outlive_an_abort() {
     each_breaks(&[], sound);
     let forgetful = both(vec![(2, 3, lists(&[2]))]);
     assert_eq!(broken_by_rows(forgetful.clone(), &[period(1.0, 2.0, Conditions::DataLost)]), []);
-    let rebuilt = |at| broken_by_rows(forgetful.clone(), &[Event::Rebuilt { backup: 1.2, at }]);
-    assert_eq!((rebuilt(1.5), rebuilt(4.0)), (vec![], vec![PartsAreKept]));
+    let recovered = |at| broken_by_rows(forgetful.clone(), &[Event::Recovered { backup: 1.2, at }]);
+    assert_eq!((recovered(1.5), recovered(4.0)), (vec![], vec![PartsAreKept]));
     let unsound = vec![
         forgetful,
         both(vec![(2, 3, abort()), (4, 5, lists(&[1]))]),
@@ -216,7 +216,7 @@ fn parts_that_are_forgotten_or_outlive_an_abort() {
 }
 
 #[test]
-fn an_order_that_is_carried_out_again() {
+fn a_command_that_is_carried_out_again() {
     let set = |value: &str| (Request::Set { setting: "rate".into(), value: value.into() }, done());
     let shows = |value: &str| {
         (Request::Show { setting: "rate".into() }, Answer::new(Done, Body::Value(value.into())))
@@ -231,5 +231,5 @@ fn an_order_that_is_carried_out_again() {
         ]
     };
     each_breaks(&[], vec![after(shows("2"))]);
-    each_breaks(&[OrdersTakeEffectOnce], vec![after(shows("1"))]);
+    each_breaks(&[CommandsTakeEffectOnce], vec![after(shows("1"))]);
 }

@@ -4,7 +4,7 @@ use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use protocol::{Purpose, Refusal};
+use protocol::{Purpose, RpcError};
 use tokio::{net::TcpListener, time::sleep};
 use wire::{Error, MAX_BODY, MAX_HEAD};
 
@@ -31,10 +31,10 @@ async fn many_calls_share_one_connection_and_get_their_own_replies() {
 async fn a_bad_call_is_refused_and_the_connection_lives() {
     let server = Server::start().await;
     let peer = member().peer(&server.address);
-    let invalid = |error| matches!(error, Error::Refused(Refusal::Invalid(_)));
+    let invalid = |error| matches!(error, Error::Refused(RpcError::Invalid(_)));
 
-    let refusal = Refusal::Unavailable("full".into());
-    assert_eq!(peer.call(&Fail(Some("full".into()))).await, Err(refusal.into()));
+    let rpc_error = RpcError::Unavailable("full".into());
+    assert_eq!(peer.call(&Fail(Some("full".into()))).await, Err(rpc_error.into()));
     assert!(peer.call(&Fail(None)).await.unwrap_err().to_string().contains("panicked"));
     assert!(invalid(peer.call(&Unserved(())).await.unwrap_err()));
     assert!(invalid(peer.call(&Misshapen(())).await.unwrap_err()));
@@ -142,13 +142,13 @@ async fn calls_come_from_the_loopback_address_given() {
 
 /// A node must leave a frozen coordinator sooner than its link would find it frozen.
 #[tokio::test]
-async fn an_impatient_caller_leaves_a_server_that_sits_on_its_call() {
+async fn a_caller_with_a_timeout_leaves_a_server_that_sits_on_its_call() {
     let (slow, quick) = (Server::start().await, Server::start().await);
     quick.open_gate();
     let addresses = [slow.address.clone(), quick.address.clone()];
     while slow.entered() == 0 {
         let either = wire::AnyOf::new(&member(), &addresses);
-        soon(either.call_impatiently(&Hold(()), Duration::from_secs(1))).await.unwrap();
+        soon(either.call_with_timeout(&Hold(()), Duration::from_secs(1))).await.unwrap();
     }
 }
 
@@ -180,6 +180,6 @@ async fn a_late_answer_ends_the_wait_for_the_last_server() {
         until(|| entered().count() > 1).await;
         first.open_gate();
     };
-    let call = either.call_impatiently(&Hold(()), Duration::from_secs(1));
+    let call = either.call_with_timeout(&Hold(()), Duration::from_secs(1));
     soon(async { tokio::join!(call, recover) }).await.0.unwrap();
 }

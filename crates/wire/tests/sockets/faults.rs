@@ -127,7 +127,7 @@ async fn a_caller_that_stops_in_the_middle_of_a_frame_is_dropped() {
 }
 
 #[tokio::test]
-async fn in_the_background_a_peer_whose_every_handshake_outlasts_patience_is_reached() {
+async fn in_the_background_a_peer_whose_every_handshake_outlasts_the_timeout_is_reached() {
     let server = Server::start().await;
     let slow = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let peer = member().background().peer(&slow.local_addr().unwrap().to_string());

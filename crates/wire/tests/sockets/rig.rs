@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use protocol::{Call, Purpose, Refusal, Secret};
+use protocol::{Call, Purpose, RpcError, Secret};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -55,15 +55,15 @@ pub struct Service {
 }
 
 impl Service {
-    async fn hold(self: Arc<Self>, _: Hold, _body: Bytes) -> Result<((), Vec<Bytes>), Refusal> {
+    async fn hold(self: Arc<Self>, _: Hold, _body: Bytes) -> Result<((), Vec<Bytes>), RpcError> {
         self.entered.fetch_add(1, SeqCst);
         drop(self.gate.acquire().await);
         self.finished.fetch_add(1, SeqCst);
         Ok(((), vec![]))
     }
 
-    async fn fail(self: Arc<Self>, call: Fail) -> Result<(), Refusal> {
-        Err(Refusal::Unavailable(call.0.expect("a panic was asked for")))
+    async fn fail(self: Arc<Self>, call: Fail) -> Result<(), RpcError> {
+        Err(RpcError::Unavailable(call.0.expect("a panic was asked for")))
     }
 }
 

@@ -11,7 +11,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// What a node does in one second.
 #[derive(Clone, Copy, PartialEq)]
-enum Acts {
+enum Behaviour {
     Well,
     Silent,
     Restarts,
@@ -23,11 +23,12 @@ enum Acts {
     Stalled,
 }
 
-const READ_ONLY: Acts =
-    Acts::Disk(DiskCondition { reads_fail: false, writes_fail: true, full: false });
-const UNREADABLE: Acts =
-    Acts::Disk(DiskCondition { reads_fail: true, writes_fail: false, full: false });
-const FULL: Acts = Acts::Disk(DiskCondition { reads_fail: false, writes_fail: false, full: true });
+const READ_ONLY: Behaviour =
+    Behaviour::Disk(DiskCondition { reads_fail: false, writes_fail: true, full: false });
+const UNREADABLE: Behaviour =
+    Behaviour::Disk(DiskCondition { reads_fail: true, writes_fail: false, full: false });
+const FULL: Behaviour =
+    Behaviour::Disk(DiskCondition { reads_fail: false, writes_fail: false, full: true });
 
 struct Watch {
     fleet: Fleet,
@@ -41,42 +42,42 @@ impl Watch {
         add(&mut fleet, "n10");
         add(&mut fleet, "n11");
         let mut watch = Watch { fleet, evidence: Evidence::default(), now: NOW };
-        watch.run(1, 0, Acts::Well);
+        watch.run(1, 0, Behaviour::Well);
         watch
     }
 
     /// The first `nodes` act so, and the others are well.
-    fn run(&mut self, seconds: u32, nodes: u32, acts: Acts) {
+    fn run(&mut self, seconds: u32, nodes: u32, behaviour: Behaviour) {
         for _ in 0..seconds {
-            self.step(|node| if node.0 < nodes { acts } else { Acts::Well });
+            self.step(|node| if node.0 < nodes { behaviour } else { Behaviour::Well });
         }
     }
 
-    fn step(&mut self, acts: impl Fn(NodeId) -> Acts) {
+    fn step(&mut self, behaviour: impl Fn(NodeId) -> Behaviour) {
         self.now += SECOND;
         let Watch { fleet, evidence, now } = self;
         for node in (0..fleet.members.len() as u32).map(NodeId) {
-            if acts(node) == Acts::Restarts {
+            if behaviour(node) == Behaviour::Restarts {
                 add(fleet, &format!("n{node}"));
             }
             evidence.note_joins(fleet, *now);
             let mut note = |seen| evidence.note(node, fleet.member(node).incarnation, *now, seen);
             let mut condition = Condition::default();
-            match acts(node) {
-                Acts::Silent => continue,
-                Acts::Disk(disk) => condition.disk = disk,
-                Acts::Stalled => condition.stalled = true,
+            match behaviour(node) {
+                Behaviour::Silent => continue,
+                Behaviour::Disk(disk) => condition.disk = disk,
+                Behaviour::Stalled => condition.stalled = true,
                 _ => {}
             }
-            note(Observation::Heartbeat { condition, witnessed: Tick(7) });
-            if acts(node) != Acts::Uncallable {
+            note(Observation::Heartbeat { condition, high_water: CommitNumber(7) });
+            if behaviour(node) != Behaviour::Uncallable {
                 note(Observation::ProbePassed(fleet.epoch));
             }
-            if matches!(acts(node), Acts::Uncallable | Acts::HalfCallable) {
+            if matches!(behaviour(node), Behaviour::Uncallable | Behaviour::HalfCallable) {
                 note(Observation::ProbeFailed);
             }
         }
-        evidence.note_gateways(|node| acts(node) != Acts::CutOffFromGateways, *now);
+        evidence.note_gateways(|node| behaviour(node) != Behaviour::CutOffFromGateways, *now);
         fleet.diagnose(evidence, *now);
     }
 
@@ -97,32 +98,32 @@ impl Watch {
 #[test]
 fn a_fault_gets_a_node_replaced_only_once_it_has_lasted_dead_after() {
     let cases = [
-        (Acts::Silent, Some(Fault::Silent), 2, 1),
-        (Acts::Restarts, Some(Fault::CrashLoop), 2, 1),
-        (Acts::Uncallable, Some(Fault::Unreachable), 2, 1),
+        (Behaviour::Silent, Some(Fault::Silent), 2, 1),
+        (Behaviour::Restarts, Some(Fault::CrashLoop), 2, 1),
+        (Behaviour::Uncallable, Some(Fault::Unreachable), 2, 1),
         (UNREADABLE, Some(Fault::ReadErrors), 2, 1),
         (READ_ONLY, Some(Fault::WriteErrors), 2, 1),
-        (Acts::Stalled, Some(Fault::Stalled), 2, 1),
-        (Acts::CutOffFromGateways, Some(Fault::CutOffFromGateways), 2, 0),
+        (Behaviour::Stalled, Some(Fault::Stalled), 2, 1),
+        (Behaviour::CutOffFromGateways, Some(Fault::CutOffFromGateways), 2, 0),
         (FULL, Some(Fault::Full), 4, 0),
-        (Acts::HalfCallable, None, 4, 0),
+        (Behaviour::HalfCallable, None, 4, 0),
     ];
-    for (acts, fault, margin, replaced) in cases {
+    for (behaviour, fault, margin, replaced) in cases {
         let mut watch = Watch::new();
-        if acts == Acts::Stalled {
-            watch.run(120, 1, acts);
+        if behaviour == Behaviour::Stalled {
+            watch.run(120, 1, behaviour);
             assert_eq!(watch.fault(), None);
         }
-        watch.run(10, 1, acts);
+        watch.run(10, 1, behaviour);
         assert_eq!(watch.replaced(), 0, "{fault:?}");
-        watch.run(1, 1, acts);
+        watch.run(1, 1, behaviour);
         let found = (watch.fault(), watch.fleet.margin(), watch.replaced());
         assert_eq!(found, (fault, margin, replaced));
 
         let before = watch.fleet.members[0].diagnosis;
-        watch.run(100, 1, acts);
+        watch.run(100, 1, behaviour);
         assert_eq!(watch.fleet.members[0].diagnosis, before, "gateways would refetch the fleet");
-        watch.run(31, 1, Acts::Well);
+        watch.run(31, 1, Behaviour::Well);
         assert_eq!((watch.fault(), watch.replaced()), (None, 0), "{fault:?}");
     }
 }
@@ -132,9 +133,9 @@ fn a_crash_loop_is_found_however_it_is_timed() {
     for (up, down) in [(0, 1), (0, 9), (0, 25), (5, 0), (20, 5)] {
         let mut watch = Watch::new();
         for _ in 0..7 {
-            watch.run(down, 1, Acts::Silent);
-            watch.run(1, 1, Acts::Restarts);
-            watch.run(up, 1, Acts::Well);
+            watch.run(down, 1, Behaviour::Silent);
+            watch.run(1, 1, Behaviour::Restarts);
+            watch.run(up, 1, Behaviour::Well);
         }
         assert_eq!((watch.fault(), watch.replaced()), (Some(Fault::CrashLoop), 1), "{up}, {down}");
     }
@@ -145,9 +146,9 @@ fn restarts_for_a_new_secret_or_far_apart_or_soon_over_are_no_crash_loop() {
     for (restarts, up) in [(3, 8), (20, 30), (9, 0)] {
         let mut watch = Watch::new();
         for _ in 0..restarts {
-            watch.run(1, 1, Acts::Restarts);
+            watch.run(1, 1, Behaviour::Restarts);
             assert_eq!(watch.fault(), None, "{restarts}, {up}");
-            watch.run(up, 1, Acts::Well);
+            watch.run(up, 1, Behaviour::Well);
         }
     }
 }
@@ -155,11 +156,11 @@ fn restarts_for_a_new_secret_or_far_apart_or_soon_over_are_no_crash_loop() {
 #[test]
 fn a_node_that_cannot_be_called_stays_failed_through_a_restart_until_it_passes() {
     let mut watch = Watch::new();
-    watch.run(11, 1, Acts::Uncallable);
+    watch.run(11, 1, Behaviour::Uncallable);
     add(&mut watch.fleet, "n0");
-    watch.run(1, 1, Acts::Uncallable);
+    watch.run(1, 1, Behaviour::Uncallable);
     assert_eq!((watch.fault(), watch.replaced()), (Some(Fault::Unreachable), 1));
-    watch.run(1, 1, Acts::Well);
+    watch.run(1, 1, Behaviour::Well);
     assert_eq!(watch.fault(), None);
 }
 
@@ -179,9 +180,9 @@ fn a_node_is_not_blamed_for_stalling_when_its_sources_have_failed() {
         let mut watch = Watch::new();
         for _ in 0..300 {
             watch.step(|node| match node.0 {
-                0 => Acts::Stalled,
-                other if other <= dead => Acts::Silent,
-                _ => Acts::Well,
+                0 => Behaviour::Stalled,
+                other if other <= dead => Behaviour::Silent,
+                _ => Behaviour::Well,
             });
             assert_eq!(watch.fault(), None);
         }
@@ -190,16 +191,16 @@ fn a_node_is_not_blamed_for_stalling_when_its_sources_have_failed() {
     };
     after_a_stall_with(2);
     let mut watch = after_a_stall_with(3);
-    watch.run(119, 1, Acts::Stalled);
+    watch.run(119, 1, Behaviour::Stalled);
     assert_eq!(watch.fault(), None, "it has its full time once they are back");
 }
 
 #[test]
 fn a_node_is_not_blamed_for_stalling_while_it_could_reach_no_coordinator() {
     let mut watch = Watch::new();
-    watch.run(5, 1, Acts::Stalled);
-    watch.run(300, 1, Acts::Silent);
-    watch.run(100, 1, Acts::Stalled);
+    watch.run(5, 1, Behaviour::Stalled);
+    watch.run(300, 1, Behaviour::Silent);
+    watch.run(100, 1, Behaviour::Stalled);
     assert_eq!(watch.fault(), None);
 }
 
@@ -207,7 +208,7 @@ fn a_node_is_not_blamed_for_stalling_while_it_could_reach_no_coordinator() {
 fn a_stall_that_is_excused_hides_no_other_fault() {
     let mut watch = Watch::new();
     for _ in 0..300 {
-        watch.run(1, 3, Acts::Stalled);
+        watch.run(1, 3, Behaviour::Stalled);
         let Watch { fleet, evidence, now } = &mut watch;
         for record in &mut evidence.nodes[..3] {
             record.gateway_complaints =
@@ -221,22 +222,22 @@ fn a_stall_that_is_excused_hides_no_other_fault() {
 #[test]
 fn a_restart_after_a_long_silence_is_no_crash_loop() {
     let mut watch = Watch::new();
-    watch.run(3, 1, Acts::Restarts);
-    watch.run(3600, 1, Acts::Silent);
-    watch.run(1, 1, Acts::Restarts);
+    watch.run(3, 1, Behaviour::Restarts);
+    watch.run(3600, 1, Behaviour::Silent);
+    watch.run(1, 1, Behaviour::Restarts);
     assert_eq!((watch.fault(), watch.replaced()), (None, 0));
 }
 
 #[test]
 fn a_change_starts_early_when_failed_nodes_hold_over_half_of_f_but_not_past_2f() {
-    for acts in [Acts::Silent, Acts::Uncallable, READ_ONLY] {
+    for behaviour in [Behaviour::Silent, Behaviour::Uncallable, READ_ONLY] {
         for (nodes, early) in [(1, false), (2, true), (4, true), (5, false)] {
             let mut watch = Watch::new();
-            watch.run(29, nodes, acts);
+            watch.run(29, nodes, behaviour);
             assert_eq!(watch.trigger(), None);
-            watch.run(2, nodes, acts);
+            watch.run(2, nodes, behaviour);
             assert_eq!(watch.trigger(), early.then_some(Trigger::Failures), "{nodes} nodes");
-            watch.run(1000, nodes, acts);
+            watch.run(1000, nodes, behaviour);
             assert_eq!(watch.trigger(), (nodes < 5).then_some(Trigger::Schedule));
         }
     }
@@ -256,13 +257,13 @@ fn nobody_is_replaced_for_being_among_the_last_back_from_a_partition() {
     // The second is over before anybody counts as dead. The change is overdue by its end.
     for (calm, partition) in [(900, 200), (990, 9)] {
         let mut watch = Watch::new();
-        watch.run(calm, 0, Acts::Well);
-        watch.run(partition, 12, Acts::Silent);
+        watch.run(calm, 0, Behaviour::Well);
+        watch.run(partition, 12, Behaviour::Silent);
         for _ in 0..15 {
-            watch.run(1, 4, Acts::Silent);
+            watch.run(1, 4, Behaviour::Silent);
             assert_eq!((watch.trigger(), watch.replaced()), (None, 0));
         }
-        watch.run(1, 1, Acts::Silent);
+        watch.run(1, 1, Behaviour::Silent);
         assert_eq!((watch.trigger(), watch.replaced()), (Some(Trigger::Schedule), 1));
     }
 }
@@ -270,9 +271,9 @@ fn nobody_is_replaced_for_being_among_the_last_back_from_a_partition() {
 #[test]
 fn nobody_is_replaced_for_being_the_first_to_fall_silent_in_a_partition() {
     let mut watch = Watch::new();
-    watch.run(988, 0, Acts::Well);
-    watch.run(1, 2, Acts::Silent);
-    watch.run(10, 12, Acts::Silent);
+    watch.run(988, 0, Behaviour::Well);
+    watch.run(1, 2, Behaviour::Silent);
+    watch.run(10, 12, Behaviour::Silent);
     assert_eq!((watch.fault(), watch.trigger()), (Some(Fault::Silent), None));
     assert!(watch.fleet.next_scheduled_change().is_some_and(|at| at <= watch.now));
 }
@@ -280,18 +281,18 @@ fn nobody_is_replaced_for_being_the_first_to_fall_silent_in_a_partition() {
 #[test]
 fn a_partition_does_not_excuse_a_node_that_was_dead_before_it() {
     let mut watch = Watch::new();
-    watch.run(30, 1, Acts::Silent);
-    watch.run(30, 12, Acts::Silent);
-    watch.run(1, 1, Acts::Silent);
+    watch.run(30, 1, Behaviour::Silent);
+    watch.run(30, 12, Behaviour::Silent);
+    watch.run(1, 1, Behaviour::Silent);
     assert_eq!(watch.replaced(), 1);
 }
 
 #[test]
 fn a_fleet_that_hears_nobody_stays_as_it_is() {
     let mut watch = Watch::new();
-    watch.run(11, 12, Acts::Silent);
+    watch.run(11, 12, Behaviour::Silent);
     let before = watch.fleet.clone();
-    watch.run(1000, 12, Acts::Silent);
+    watch.run(1000, 12, Behaviour::Silent);
     assert_eq!(watch.fleet, before);
 }
 
@@ -303,9 +304,9 @@ fn a_word_on_slices_counts_only_after_a_probe_of_this_run_in_this_epoch() {
 }
 
 #[test]
-fn a_disk_has_gone_back_if_it_lacks_a_tick_that_the_node_has_reported() {
+fn a_disk_has_gone_back_if_it_lacks_a_commit_number_that_the_node_has_reported() {
     let evidence = Watch::new().evidence;
-    let on_disk = [None, Some(Tick(6)), Some(Tick(7)), Some(Tick(8))];
+    let on_disk = [None, Some(CommitNumber(6)), Some(CommitNumber(7)), Some(CommitNumber(8))];
     assert_eq!(
         on_disk.map(|it| evidence.disk_went_back(NodeId(0), it)),
         [true, true, false, false]

@@ -3,7 +3,9 @@
 
 use std::fs;
 
-use drill::clients::{Ask, PARTS, Reply, Wire, clerks::BUCKET, part, put_name, read, upload};
+use drill::clients::{
+    Ask, PARTS, Reply, Wire, catalog_workload::BUCKET, part, put_name, read, upload,
+};
 use protocol::report::NodeState;
 use reqwest::Method;
 use testkit::history::{Blob, Body, Conditions, Effort, Manner, Outcome, Request, Span};
@@ -213,7 +215,7 @@ fn s3_parts_are_asked_for_again_though_no_node_is_dead_any_more() {
 
 /// With over 2f shards away and the coordinators restarted, nobody can vouch for the ledger.
 #[test]
-fn only_an_order_to_trust_the_ledger_lets_uploads_work_again() {
+fn only_a_command_to_trust_the_ledger_lets_uploads_work_again() {
     let cluster = Judged::up("");
     cluster.masters();
     let (away, coordinators) =

@@ -9,7 +9,7 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use drill::{
-    clients::{ADMIN, Ask, Reply, Wire, clerks::BUCKET, part, put_name, read, upload},
+    clients::{ADMIN, Ask, Reply, Wire, catalog_workload::BUCKET, part, put_name, read, upload},
     cluster::S3,
     faults::network::Firewall,
     now,
@@ -38,10 +38,10 @@ fn json_of(reply: &Reply) -> Value {
 /// Downloads lie half read while their blobs are uploaded again. A leaver crashes, and a node that
 /// stays returns empty.
 #[test]
-fn twins_meet_a_change() {
+fn duplicates_meet_a_change() {
     let cluster = Judged::up("");
     let (long, short) = (cluster.blob((48 << 20) + 1), cluster.blob(200_000));
-    let twin = |blob: &Blob| {
+    let duplicate = |blob: &Blob| {
         cluster.must(upload(blob, Manner::Again));
         cluster.must(Request::Certificate { blob: blob.clone() });
         pause(0.6);
@@ -51,13 +51,13 @@ fn twins_meet_a_change() {
         || _ = cluster.ask(Ask { pauses: rand::random_range(2.0..8.0), ..Ask::once(read(&long)) });
     cluster.gently(|| {
         thread::scope(|scope| {
-            [&long, &long, &short, &short].map(|it| _ = scope.spawn(|| twin(it)))
+            [&long, &long, &short, &short].map(|it| _ = scope.spawn(|| duplicate(it)))
         });
         let [leaver, stayer] = cluster.victims();
         cluster.replace(from_ref(&leaver));
         let jobs: [&(dyn Fn() + Sync); 6] = [
-            &|| twin(&long),
-            &|| twin(&short),
+            &|| duplicate(&long),
+            &|| duplicate(&short),
             &by_name,
             &|| _ = cluster.must(read(&short)),
             &slowly,
@@ -138,7 +138,7 @@ fn a_nul_in_a_name_harms_nobody() {
 }
 
 /// Carries out an operator's order, and returns whether that succeeded.
-fn order(cluster: &Judged, setting: &str, value: Value, wire: Wire) -> bool {
+fn command(cluster: &Judged, setting: &str, value: Value, wire: Wire) -> bool {
     let request = Request::Set { setting: setting.into(), value: value.to_string() };
     cluster.ask(Ask::once(request).sent_as(wire)).is_success()
 }
@@ -162,7 +162,7 @@ fn calls_that_arrive_late_undo_nothing() {
     cluster.save(1000);
     let number = |setting, method: Method, path, field: &str, base: u64| {
         for value in [base + rand::random_range(1..1000), base] {
-            order(
+            command(
                 cluster,
                 setting,
                 value.into(),
@@ -201,8 +201,8 @@ fn calls_that_arrive_late_undo_nothing() {
             });
             let create = Wire::native(Method::POST, "/v1/tokens")
                 .json(&json!({"name": token, "role": "read"}));
-            if order(cluster, &token, true.into(), create) {
-                order(
+            if command(cluster, &token, true.into(), create) {
+                command(
                     cluster,
                     &token,
                     false.into(),
@@ -222,7 +222,7 @@ fn calls_that_arrive_late_undo_nothing() {
                 all.as_array().unwrap().iter().any(|it| it["name"] == *token).into()
             });
             for blob in &blobs {
-                cluster.once(Request::Keepers { blob: blob.clone() });
+                cluster.once(Request::References { blob: blob.clone() });
                 cluster.once(Request::ReadName { name: name(blob) });
             }
         }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use drill::{
-    clients::{ADMIN, Ask, Wire, clerks::BUCKET, put_name, read, upload},
+    clients::{ADMIN, Ask, Wire, catalog_workload::BUCKET, put_name, read, upload},
     now,
 };
 use ledger::testing::Scratch;
@@ -118,7 +118,7 @@ impl Restore {
         });
         let record = |event| cluster.driver.recorder.record(event);
         record(Event::Period { from: lost, to: now(), conditions: Conditions::Degraded });
-        record(Event::Rebuilt { backup, at: now() });
+        record(Event::Recovered { backup, at: now() });
         assert_eq!(cluster.listing().gateways, listing.gateways);
         cluster.await_full_margin();
         // A local rebuild starts the retired nodes too, and they need a moment to join.
@@ -237,7 +237,7 @@ fn the_backup_lacks_a_hold() {
         cluster.must(Request::Hold { blob: blob.clone(), holder: ADMIN.into() }).is_success()
     };
     let ask =
-        || _ = [Request::Keepers { blob: blob.clone() }, read(&blob)].map(|it| cluster.once(it));
+        || _ = [Request::References { blob: blob.clone() }, read(&blob)].map(|it| cluster.once(it));
     restore.forget(Stopping::Everyone, hold, &ask);
     cluster.audit([read(&blob)]);
     cluster.judge();

@@ -12,7 +12,7 @@ pub struct BlobModel {
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct State {
     life: Life,
-    keepers: BTreeSet<String>,
+    references: BTreeSet<String>,
     /// The earliest that it can have lost its last keeper.
     unkept_since: Micros,
     /// The copies that have found their source and not yet written their name.
@@ -53,7 +53,7 @@ pub enum Action {
     /// A copy's second step. Other requests may come between the two.
     WriteCopy(CopyId),
     SawNoSource(String),
-    SawKeepers(BTreeSet<String>),
+    SawReferences(BTreeSet<String>),
     /// A gateway may serve a blob for a while after it has gone.
     SawBytes,
     SawNotFound,
@@ -95,7 +95,9 @@ pub fn steps(id: &str, call: Call) -> Vec<Step<Action>> {
         }
         (_, Outcome::NotFound, _) => Action::SawNotFound,
         (_, Outcome::Gone, _) => Action::SawGone { by: micros(ended) },
-        (_, Outcome::Done, Body::Keepers(keepers)) => Action::SawKeepers(keepers.clone()),
+        (_, Outcome::Done, Body::References(references)) => {
+            Action::SawReferences(references.clone())
+        }
         (_, Outcome::Done, _) => Action::SawBytes,
         _ => return vec![],
     };
@@ -110,32 +112,34 @@ impl Model for BlobModel {
         let mut state = before.clone();
         let (alive, born) = (state.life == Life::Alive, state.life != Life::Unborn);
         let fits = match action {
-            Action::Save(keeper) | Action::Hold(keeper) => {
-                state.keep(keeper);
+            Action::Save(reference) | Action::Hold(reference) => {
+                state.add_reference(reference);
                 alive || matches!(action, Action::Save(_))
             }
-            Action::Release { holder: keeper, sent } | Action::Unname { name: keeper, sent } => {
-                if state.keepers.remove(keeper) && state.keepers.is_empty() {
+            Action::Release { holder: reference, sent }
+            | Action::Unname { name: reference, sent } => {
+                if state.references.remove(reference) && state.references.is_empty() {
                     state.unkept_since = *sent;
                 }
                 alive || matches!(action, Action::Unname { .. })
             }
             Action::FindSource { source, copy, surely } => {
-                let found = state.keepers.contains(source);
+                let found = state.references.contains(source);
                 state.copying.extend(found.then(|| copy.clone()));
                 found || !surely
             }
             Action::WriteCopy(copy) => {
-                state.keep(&copy.0);
+                state.add_reference(&copy.0);
                 state.copying.remove(copy) && alive
             }
-            Action::SawNoSource(source) => !state.keepers.contains(source),
-            Action::SawKeepers(keepers) => alive && state.keepers == *keepers,
+            Action::SawNoSource(source) => !state.references.contains(source),
+            Action::SawReferences(references) => alive && state.references == *references,
             Action::SawBytes => born,
             Action::SawNotFound => !born,
             Action::SawGone { by } => {
                 state.life = Life::Gone;
-                born && state.keepers.is_empty() && *by >= state.unkept_since + micros(self.grace)
+                born && state.references.is_empty()
+                    && *by >= state.unkept_since + micros(self.grace)
             }
         };
         if fits { vec![state] } else { vec![] }
@@ -143,14 +147,14 @@ impl Model for BlobModel {
 
     fn only_reads(&self, action: &Action) -> bool {
         use Action::*;
-        matches!(action, SawNoSource(_) | SawKeepers(_) | SawBytes | SawNotFound)
+        matches!(action, SawNoSource(_) | SawReferences(_) | SawBytes | SawNotFound)
     }
 }
 
 impl State {
-    fn keep(&mut self, keeper: &str) {
+    fn add_reference(&mut self, reference: &str) {
         (self.life, self.unkept_since) = (Life::Alive, 0);
-        self.keepers.insert(keeper.into());
+        self.references.insert(reference.into());
     }
 }
 

@@ -29,7 +29,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         search.run(Promise::NamesAreLinearizable, &Register, Some(None), calls, register::steps);
     }
     for calls in settings.values() {
-        search.run(Promise::OrdersTakeEffectOnce, &Register, None, calls, register::steps);
+        search.run(Promise::CommandsTakeEffectOnce, &Register, None, calls, register::steps);
     }
     let losses = run.periods(|conditions| conditions == Conditions::DataLost);
     for (id, calls) in &blobs {
@@ -114,7 +114,7 @@ impl<'a> Search<'a, '_> {
                 |call: &Call| call.is_unclear() || call.attempt.ended >= backup || is_part(call);
             calls.iter().filter(writes).any(|call| call.attempt.began <= at && late(call))
         };
-        self.run.rebuilds().filter(loses_one).map(|(_, at)| at).fold(Moment::INFINITY, f64::min)
+        self.run.recoveries().filter(loses_one).map(|(_, at)| at).fold(Moment::INFINITY, f64::min)
     }
 }
 

@@ -1,0 +1,119 @@
+//! Reading and editing the catalog, and having a blob kept once its stripes are saved.
+
+use std::sync::Arc;
+
+use protocol::{
+    Call, Cause, Certificate, ContentId, MultipartId, StripeId,
+    catalog::{
+        Answer, CatalogError, CommitBlob, CommittedBlob, Duplicate, Edit, Idempotent, Reference,
+        Source,
+    },
+    to_coordinator::{Certify, GetCertificate},
+};
+
+use crate::{Client, Error, Result, deliver::Delivery, memory::MemoryPermit, session::Claim};
+
+impl Client {
+    pub async fn ask<T>(&self, question: &impl Call<Reply = Answer<T>>) -> Result<T> {
+        Ok(self.call(question).await??)
+    }
+
+    /// Has an edit carried out once, however many tries that takes.
+    pub async fn edit<E: Edit>(&self, edit: E) -> Result<E::Outcome> {
+        Ok(self.call_with_retries(&Idempotent::new(edit)).await??)
+    }
+
+    /// The same for an operator, who is told at once if the ledger is away.
+    pub async fn command<E: Edit>(&self, command: E) -> Result<E::Outcome> {
+        self.ask(&Idempotent::new(command)).await
+    }
+
+    /// Gives a blob a hold or a name, on which the editor can rely from then on.
+    pub async fn commit_blob(&self, commit_blob: CommitBlob) -> Result<CommittedBlob> {
+        let id = commit_blob.id;
+        let kept = self.edit(commit_blob).await?;
+        self.found.forget(id);
+        self.replicate_mark(kept.moment).await?;
+        Ok(kept)
+    }
+
+    pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
+        let Some((certificate, moment)) = self.call(&GetCertificate(id)).await? else {
+            return Err(self.why_absent(id).await);
+        };
+        // The gateway that had it recorded may have stopped before it got this far.
+        self.replicate_mark(moment).await?;
+        Ok(certificate)
+    }
+}
+
+/// A blob whose stripes are all on the nodes. Nothing is promised until it is kept, and dropping
+/// this abandons it.
+pub struct Staged {
+    pub id: ContentId,
+    pub size: u64,
+    pub(crate) client: Arc<Client>,
+    pub(crate) claim: Claim,
+    pub(crate) multipart: Option<MultipartId>,
+    /// All but the last stripe, which are certified.
+    pub(crate) earlier: Vec<StripeId>,
+    /// The last is certified in the transaction that keeps the blob, and may have to be sent again.
+    pub(crate) last: Delivery,
+    pub(crate) quorum: Certify,
+    pub(crate) _permit: Option<MemoryPermit>,
+}
+
+impl Staged {
+    pub async fn commit_blob(mut self, reference: Reference) -> Result<CommittedBlob> {
+        let Staged { id, multipart, .. } = self;
+        let mut duplicate = Duplicate::Unexamined;
+        loop {
+            self.check_earlier().await?;
+            let stripes = [&self.earlier[..], &[self.quorum.stripe.id]].concat();
+            let source =
+                Source { stripes, upload: self.claim.id, multipart, last: self.quorum, duplicate };
+            let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
+            match self.client.commit_blob(commit_blob).await {
+                Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
+                    self.last.recover_from(retry_reason).await?
+                }
+                Err(Error::Denied(CatalogError::Doubt)) => {
+                    duplicate = self.client.examine(id).await?
+                }
+                Err(Error::Denied(CatalogError::NoSuchPart)) => {
+                    return Err(Error::unavailable(
+                        Cause::Other,
+                        "a part was sent again meanwhile",
+                    ));
+                }
+                kept => return kept,
+            }
+            self.quorum = self.last.reach_quorum().await?;
+        }
+    }
+
+    /// A slow upload may have outlasted a loss. Nearly every upload passes here, so it goes by
+    /// the margin, and not by doubt, which any large change raises.
+    async fn check_earlier(&self) -> Result<()> {
+        if self.earlier.is_empty() {
+            return Ok(());
+        }
+        let fleet = self.client.view()?.fleet;
+        if fleet.margin() < 0 && !self.client.lost_among(&fleet, &self.earlier).await?.is_empty() {
+            return Err(Error::unavailable(
+                Cause::Nodes,
+                "some of the upload was lost after it had been saved",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Keeps it by a hold in a token's name. Gives its certificate, and whether it is new.
+    pub async fn hold(self, holder: String) -> Result<(Certificate, bool)> {
+        let CommittedBlob { certificate, created, .. } =
+            self.commit_blob(Reference::Hold(holder)).await?;
+        let gone =
+            || Error::unavailable(Cause::Other, "the blob was saved, and has been deleted since");
+        Ok((certificate.ok_or_else(gone)?, created))
+    }
+}

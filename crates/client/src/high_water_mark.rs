@@ -1,0 +1,145 @@
+//! Having nodes witness what the ledger has recorded, before an editor is told (rule 6).
+//!
+//! Until then only the ledger knows, and a backup from just before could pass for it.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
+
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use protocol::{
+    Cause, CommitNumber, HighWaterMark, Moment,
+    fleet::{Fleet, ReplicaSet},
+    to_coordinator::Attest,
+};
+use rand::seq::SliceRandom;
+use tokio::{sync::Mutex, time::timeout};
+
+use crate::{
+    Client, Error, Result,
+    failures::{NodeFailures, TIMED_OUT},
+};
+
+/// More nodes are asked each time that those already asked have been silent for this long.
+const HEDGE_AFTER: Duration = Duration::from_millis(15);
+
+/// With nobody left to ask, or behind a round that has nobody.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+
+/// One round of calls is under way at a time, and the next serves all who came meanwhile.
+#[derive(Default)]
+pub struct MarkReplicator {
+    wanted: AtomicU64,
+    rounds: Mutex<Rounds>,
+}
+
+#[derive(Default)]
+struct Rounds {
+    reached: CommitNumber,
+    /// Worked out once for each view, and this is that view's tick.
+    view: CommitNumber,
+    replica_sets: Vec<ReplicaSet>,
+}
+
+impl Client {
+    /// Returns once no ledger that lacks this tick can go unnoticed.
+    pub(crate) async fn replicate_mark(
+        &self,
+        Moment { commit_number, epoch }: Moment,
+    ) -> Result<()> {
+        // An older view would name a committee that a backup from just before doesn't wait for.
+        timeout(GIVE_UP_AFTER, self.epoch_reaches(epoch)).await.map_err(|_| too_few())?;
+        let MarkReplicator { wanted, rounds } = &self.mark_replicator;
+        wanted.fetch_max(commit_number.0, SeqCst);
+        let mut rounds = timeout(GIVE_UP_AFTER, rounds.lock()).await.map_err(|_| too_few())?;
+        if rounds.reached < commit_number {
+            self.make_round(&mut rounds, CommitNumber(wanted.load(SeqCst))).await?;
+        }
+        drop(rounds);
+        // They came too late if the ledger has been restored already.
+        self.call_with_retries(&Attest(commit_number)).await
+    }
+
+    async fn make_round(&self, rounds: &mut Rounds, commit_number: CommitNumber) -> Result<()> {
+        let mut view = self.view()?;
+        loop {
+            if rounds.view != view.commit_number {
+                (rounds.view, rounds.replica_sets) =
+                    (view.commit_number, view.fleet.mark_replicas());
+            }
+            let told = rounds
+                .replica_sets
+                .iter()
+                .map(|replica_set| self.tell(&view.fleet, replica_set, commit_number));
+            let Err(why) = try_join_all(told).await else {
+                rounds.reached = commit_number;
+                return Ok(());
+            };
+            // They may have been retired and unplugged since this view.
+            view = self.refresh_view().await?;
+            if view.fleet.mark_replicas() == rounds.replica_sets {
+                return Err(why);
+            }
+        }
+    }
+
+    async fn tell(
+        &self,
+        fleet: &Fleet,
+        replica_set: &ReplicaSet,
+        commit_number: CommitNumber,
+    ) -> Result<()> {
+        let seen = HighWaterMark {
+            cluster: fleet.cluster,
+            code: fleet.code,
+            epoch: fleet.epoch,
+            commit_number,
+        };
+        let mut nodes = Vec::from_iter(replica_set.iter().map(|(&node, &shards)| (node, shards)));
+        nodes.shuffle(&mut rand::rng());
+        // A node that is still busy with slivers would be slow to sync anything else.
+        nodes.sort_by_cached_key(|&(node, _)| {
+            let member = fleet.member(node);
+            let peer = self.writing.peer(&member.profile.address);
+            (member.is_dead() || peer.is_down(), peer.quiet_for())
+        });
+
+        let needed = fleet.mark_quorum();
+        let spare = needed.div_ceil(8);
+        let (mut unasked, mut calls) = (nodes.into_iter(), FuturesUnordered::new());
+        let (mut wanted, mut asked, mut noted) = (needed + spare, 0, 0);
+        let (mut awaited, mut failures) = (vec![], NodeFailures::default());
+        while noted < needed {
+            while asked < wanted
+                && let Some((node, shards)) = unasked.next()
+            {
+                let peer = self.reading.peer(&fleet.member(node).profile.address);
+                calls.push(async move { (node, shards, peer.call(&seen).await) });
+                awaited.push(node);
+                asked += shards;
+            }
+            let time_limit = if unasked.len() > 0 { HEDGE_AFTER } else { GIVE_UP_AFTER };
+            match timeout(time_limit, calls.next()).await {
+                Ok(Some((node, shards, Ok(())))) => {
+                    noted += shards;
+                    awaited.retain(|&other| other != node);
+                }
+                Ok(Some((node, shards, Err(why)))) => {
+                    asked -= shards;
+                    failures.note(node, why);
+                }
+                Err(_) if unasked.len() > 0 => wanted = asked + spare,
+                _ => {
+                    awaited.into_iter().for_each(|node| failures.note(node, TIMED_OUT));
+                    return Err(failures.into_error(fleet, too_few()));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn too_few() -> Error {
+    Error::unavailable(Cause::Nodes, "too few nodes can witness the ledger")
+}

@@ -1,0 +1,254 @@
+//! How long the running change has left. `journal/time-left.md` has the measurements.
+//!
+//! A change ends when its busiest node is done, and that is often not one of those that fetch. An
+//! old holder may feed many, and one crash makes every node of the volume read all that it has.
+//! So the work is charged to whoever pays for it, and then corrected by the pace really seen.
+
+use std::time::Duration;
+
+use ledger::LedgerCache;
+use protocol::{
+    Epoch, NodeId, Shard, Slice,
+    fleet::{Assignment, Fleet},
+    to_coordinator::Vitals,
+};
+
+/// What is left of a change.
+pub struct Left {
+    pub to_copy: u64,
+    pub to_rebuild: u64,
+    /// What the busiest node needs, if it reaches the repair rate.
+    pub seconds_at_full_rate: f64,
+    pub seconds: f64,
+}
+
+/// What one coordinator has seen of a change. One that starts midway begins to look from there.
+#[derive(Default)]
+pub struct EtaEstimator {
+    epoch: Epoch,
+    /// Nodes count what they owe in slivers. These averages are kept from the switch, since
+    /// newer stripes don't move, and may be of quite another size.
+    sliver_bytes: f64,
+    slivers_per_slice: f64,
+    observed_rate: ObservedRate,
+}
+
+impl EtaEstimator {
+    pub fn look<'a>(
+        &mut self,
+        cache: &LedgerCache,
+        vitals: impl Fn(NodeId) -> Option<&'a Vitals>,
+    ) -> Left {
+        let fleet = &cache.view().fleet;
+        if self.epoch != fleet.epoch {
+            let slivers = 2.0 * cache.live_stripes().max(1) as f64;
+            let stored = cache.volume_bytes().iter().sum::<u64>() as f64;
+            *self = EtaEstimator {
+                epoch: fleet.epoch,
+                sliver_bytes: stored / slivers / fleet.code.shards() as f64,
+                slivers_per_slice: slivers / fleet.committee.len() as f64,
+                observed_rate: ObservedRate::default(),
+            };
+        }
+        let load = Load::of(fleet, self.slivers_per_slice, vitals);
+        let seconds = load.busiest * self.sliver_bytes / fleet.settings.repair_rate as f64;
+        Left {
+            to_copy: (load.to_copy * self.sliver_bytes) as u64,
+            to_rebuild: (load.to_rebuild * self.sliver_bytes) as u64,
+            seconds_at_full_rate: seconds,
+            seconds: self.observed_rate.correct(fleet, seconds, cache.now()),
+        }
+    }
+}
+
+/// In slivers.
+#[derive(Debug, Default, PartialEq)]
+struct Load {
+    to_copy: f64,
+    to_rebuild: f64,
+    /// The most that any node has to read, or to receive.
+    busiest: f64,
+}
+
+impl Load {
+    fn of<'a>(
+        fleet: &Fleet,
+        whole_slice: f64,
+        vitals: impl Fn(NodeId) -> Option<&'a Vitals>,
+    ) -> Load {
+        let alive = |node: &NodeId| fleet.member(*node).is_readable();
+        let previous_holder =
+            |assignment: &Assignment| assignment.previous_holders.iter().rev().copied().find(alive);
+        let awaited = |assignment: &Assignment| {
+            !assignment.is_ready() && fleet.member(assignment.holder).is_writable()
+        };
+        let lacks = |slice, assignment: &Assignment| match vitals(assignment.holder) {
+            Some(Vitals { epoch, missing, .. }) if *epoch == fleet.epoch => {
+                let found = missing.binary_search_by_key(&slice, |(slice, _)| *slice);
+                found.map_or(0.0, |at| missing[at].1 as f64)
+            }
+            // It hasn't heard of the switch yet.
+            _ if assignment.previous_holders.is_empty() => 0.0,
+            _ => whole_slice,
+        };
+
+        let mut load = Load::default();
+        let mut reads = vec![0.0; fleet.members.len()];
+        let mut receives = reads.clone();
+        for (volume, assignments) in fleet.volumes().zip(&fleet.committee) {
+            // Rebuilders share the helpers' reads, so the one furthest behind decides them.
+            let mut scan = 0.0_f64;
+            for (shard, assignment) in
+                (0..).map(Shard).zip(assignments).filter(|(_, assignment)| awaited(assignment))
+            {
+                let lacks = lacks(Slice { volume, shard }, assignment);
+                receives[assignment.holder.index()] += lacks;
+                if let Some(previous_holder) = previous_holder(assignment) {
+                    reads[previous_holder.index()] += lacks;
+                    load.to_copy += lacks;
+                } else {
+                    scan = scan.max(lacks);
+                    load.to_rebuild += lacks;
+                }
+            }
+            for assignment in assignments
+                .iter()
+                .filter(|assignment| assignment.is_ready() && alive(&assignment.holder))
+            {
+                reads[assignment.holder.index()] += scan;
+            }
+        }
+        load.busiest = reads.into_iter().chain(receives).fold(0.0, f64::max);
+        load
+    }
+}
+
+/// How fast the work has really gone, since it last took a turn. Disks, networks and editors all
+/// keep nodes below the repair rate, and nothing but watching tells by how much.
+#[derive(Default)]
+struct ObservedRate {
+    /// The repair rate, and how many old copies are with the dead.
+    circumstances: (u64, usize),
+    /// The time, and the seconds then left at the full rate: at the turn, and when those last moved.
+    first: (f64, f64),
+    last: (f64, f64),
+    /// The first batches have arrived. Waiting for those says nothing of the pace after them.
+    under_way: bool,
+}
+
+impl ObservedRate {
+    /// The nodes count as having kept to the repair rate for this long before they were watched.
+    /// It outweighs the second by which their reports lag.
+    const BENEFIT_OF_DOUBT: f64 = 2.0;
+
+    /// Until this share of the work has been seen done, they are taken to keep to it still.
+    const EVIDENCE: f64 = 0.05;
+
+    /// Takes the seconds left at the full rate, and gives them at the pace seen.
+    fn correct(&mut self, fleet: &Fleet, seconds: f64, now: Duration) -> f64 {
+        let previous_holders =
+            fleet.committee.iter().flatten().flat_map(|assignment| &assignment.previous_holders);
+        let dead = previous_holders
+            .filter(|&&previous_holder| !fleet.member(previous_holder).is_readable())
+            .count();
+        let (circumstances, now) = ((fleet.settings.repair_rate, dead), now.as_secs_f64());
+        if circumstances != self.circumstances || seconds > self.first.1 {
+            *self = ObservedRate {
+                circumstances,
+                first: (now, seconds),
+                last: (now, seconds),
+                under_way: false,
+            };
+        } else if seconds != self.last.1 {
+            self.last = (now, seconds);
+        }
+        let evident = |(_, then): (f64, f64)| then - seconds >= Self::EVIDENCE * then;
+        if !self.under_way && evident(self.first) {
+            (self.first, self.under_way) = (self.last, true);
+        }
+        let (took, done) = (self.last.0 - self.first.0, self.first.1 - seconds);
+        let slowness = (took + Self::BENEFIT_OF_DOUBT) / (done + Self::BENEFIT_OF_DOUBT);
+        let (when, left) = match evident(self.first) {
+            true => (self.last.0, seconds * slowness),
+            false => self.first,
+        };
+        // A batch shows only once it is written, and a rebuild's can be all that a small node
+        // owes. So the clock runs on between them; but what is overdue gets later, not nearer.
+        let waited = now - when;
+        (left - waited).max(waited / 4.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{
+        ClusterId, Code, Volume,
+        fleet::{Contents, Diagnosis, Fault, Profile, Settings},
+    };
+
+    use super::*;
+
+    const DEAD: Diagnosis = Diagnosis { fault: Fault::Silent, since: Duration::ZERO };
+
+    /// Ten nodes of four shards each, just after node 0 was replaced by node 10 and node 11.
+    fn changing() -> Fleet {
+        let settings = Settings {
+            repair_rate: 1,
+            dead_after: Duration::ZERO,
+            delete_after: Duration::ZERO,
+            auto_epoch: None,
+        };
+        let mut fleet = Fleet::new(ClusterId([0; 16]), Code::new(40, 8).unwrap(), settings);
+        for name in (0..12).map(|node| node.to_string()) {
+            fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 });
+        }
+        fleet.epoch = Epoch(2);
+        let assignment = |shard: u32| {
+            let (moved, since) = (shard < 4, Epoch(2));
+            let holder = NodeId(if moved { 10 + shard / 2 } else { shard / 4 });
+            let contents = if moved { Contents::Arriving } else { Contents::Complete };
+            Assignment {
+                holder,
+                since,
+                contents,
+                previous_holders: vec![NodeId(0); usize::from(moved)],
+            }
+        };
+        fleet.committee.push((0..40).map(assignment).collect());
+        fleet
+    }
+
+    #[test]
+    fn the_work_is_charged_to_the_old_holder_and_after_its_crash_to_the_helpers() {
+        let mut fleet = changing();
+        let vitals = [(0, 10), (2, 30)].map(|(first, lacks)| {
+            let missing = |shard| (Slice { volume: Volume(0), shard: Shard(shard) }, lacks);
+            Vitals {
+                epoch: Epoch(2),
+                missing: vec![missing(first), missing(first + 1)],
+                ..Vitals::default()
+            }
+        });
+        let vitals_of = |node: NodeId| vitals.get(node.index() - 10);
+        let load = |to_copy, to_rebuild, busiest| Load { to_copy, to_rebuild, busiest };
+        assert_eq!(Load::of(&fleet, 50.0, |_| None), load(200.0, 0.0, 200.0));
+        assert_eq!(Load::of(&fleet, 50.0, vitals_of), load(80.0, 0.0, 80.0));
+        fleet.members[0].diagnosis = Some(DEAD);
+        assert_eq!(Load::of(&fleet, 50.0, vitals_of), load(0.0, 80.0, 120.0));
+    }
+
+    #[test]
+    fn a_slow_fleet_is_believed_until_a_crash_changes_the_work() {
+        let (mut fleet, mut observed_rate) = (changing(), ObservedRate::default());
+        let mut left = |fleet: &Fleet, seconds, now| {
+            observed_rate.correct(fleet, seconds, Duration::from_secs(now)).round()
+        };
+        assert_eq!(left(&fleet, 900.0, 0), 900.0);
+        assert_eq!(left(&fleet, 800.0, 400), 800.0);
+        assert_eq!(left(&fleet, 700.0, 600), 1386.0);
+        fleet.members[0].diagnosis = Some(DEAD);
+        assert_eq!(left(&fleet, 800.0, 601), 800.0);
+        assert_eq!(left(&fleet, 800.0, 901), 500.0, "a long batch is no stall");
+        assert_eq!(left(&fleet, 800.0, 4601), 1000.0);
+    }
+}

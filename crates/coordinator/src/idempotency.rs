@@ -1,0 +1,32 @@
+//! Carrying out an edit once, however many copies of it arrive, and however late.
+
+use futures::future::BoxFuture;
+use ledger::{Error, Result, Txn};
+use protocol::{IdempotencyKey, RpcError, catalog::Answer};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Tells a denial, which is an answer, from a failure to get one.
+pub fn answer<T>(outcome: Result<T>) -> Result<Answer<T>> {
+    match outcome {
+        Err(Error::Denied(catalog_error)) => Ok(Err(catalog_error)),
+        other => other.map(Ok),
+    }
+}
+
+/// Decides, unless this receipt has had an answer.
+pub async fn apply_once<T: Serialize + DeserializeOwned>(
+    txn: &mut Txn,
+    idempotency_key: IdempotencyKey,
+    decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, Result<T>>,
+) -> Result<T> {
+    if let Some(first) = txn.answer_to::<Result<Answer<T>, RpcError>>(idempotency_key).await? {
+        return Ok(first??);
+    }
+    // A final no is noted too, or a copy of the call that was held up might yet succeed.
+    let first = match answer(decide(txn).await) {
+        Err(Error::Refused(invalid @ RpcError::Invalid(_))) => Err(invalid),
+        other => Ok(other?),
+    };
+    txn.note_answer(idempotency_key, &first);
+    Ok(first??)
+}

@@ -1,0 +1,81 @@
+//! What is known of each node. A node calls one coordinator, so they pool it in the ledger.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use ledger::{Prefetch, Txn};
+use protocol::{
+    Incarnation, NodeId,
+    fleet::{Evidence, Observation},
+    to_coordinator::Vitals,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+const DOCUMENT: &str = "liveness";
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Liveness {
+    pub evidence: Evidence,
+    /// By [`NodeId`].
+    pub vitals: Vec<Vitals>,
+}
+
+/// What this coordinator has seen since its last census.
+#[derive(Default)]
+pub struct Sightings {
+    observations: Vec<(NodeId, Incarnation, Instant, Observation)>,
+    vitals: BTreeMap<NodeId, Vitals>,
+    /// The nodes that every gateway has failed to call, of those that have reported.
+    cut_off: Option<BTreeSet<NodeId>>,
+}
+
+impl Sightings {
+    pub fn note(&mut self, node: NodeId, run: Incarnation, seen: Observation) {
+        self.observations.push((node, run, Instant::now(), seen));
+    }
+
+    pub fn note_vitals(&mut self, node: NodeId, vitals: Vitals) {
+        self.vitals.insert(node, vitals);
+    }
+
+    pub fn note_gateway(&mut self, unreachable: BTreeSet<NodeId>) {
+        let others = self.cut_off.take();
+        self.cut_off = Some(others.map(|others| &others & &unreachable).unwrap_or(unreachable));
+    }
+}
+
+/// What [`take`] reads.
+pub fn prefetch() -> Prefetch {
+    Prefetch::document(DOCUMENT)
+}
+
+/// Adds what this coordinator has seen to what the others have, and diagnoses every node.
+pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> {
+    let now = txn.now();
+    let mut liveness: Liveness = txn.document(DOCUMENT).await?.unwrap_or_default();
+    liveness.add(txn, seen, now);
+    txn.fleet_mut().diagnose(&mut liveness.evidence, now);
+    txn.set_document(DOCUMENT, &liveness).await?;
+    Ok(liveness)
+}
+
+impl Liveness {
+    fn add(&mut self, txn: &Txn, mut seen: Sightings, now: Duration) {
+        self.evidence.note_joins(txn.fleet(), now);
+        for (node, run, when, observation) in seen.observations {
+            self.evidence.note(node, run, now.saturating_sub(when.elapsed()), observation);
+        }
+        if let Some(cut_off) = seen.cut_off {
+            self.evidence.note_gateways(|node| !cut_off.contains(&node), now);
+        }
+        self.vitals.resize(txn.fleet().members.len(), Vitals::default());
+        for (node, vitals) in (0..).map(NodeId).zip(&mut self.vitals) {
+            if let Some(newer) = seen.vitals.remove(&node) {
+                *vitals = newer;
+            }
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! What a coordinator does unasked: it passes on what nodes have told it, notices silence, and
+//! moves changes along. Every coordinator makes these rounds, and repeats are harmless.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::FutureExt;
+use ledger::{Prefetch, Txn};
+use protocol::{
+    CommitNumber, Incarnation, NodeId, PublicKey,
+    fleet::{Evidence, Observation, Reports, Usage},
+    to_coordinator::Heartbeat,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Coordinator,
+    events::EventLog,
+    liveness::{self, Liveness, Sightings},
+    operators, retention,
+    rollback_check::RollbackCheck,
+    space,
+};
+
+/// Also the longest that a coordinator takes to learn of what another has decided.
+const RECONCILE_EVERY: Duration = Duration::from_millis(200);
+
+/// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
+/// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
+const SESSION_TIMEOUT_FACTOR: u32 = 6;
+
+pub struct Reconciler {
+    seen: Sightings,
+    /// Each node's newest word since the last round.
+    readiness: Reports,
+    commits_on_disk: BTreeMap<NodeId, CommitNumber>,
+    pub liveness: Arc<Liveness>,
+    liveness_due: Instant,
+    /// Planning takes too long to repeat in every round, when no plan will do.
+    may_plan_from: Instant,
+    pub rollback_check: RollbackCheck,
+}
+
+impl Reconciler {
+    pub fn new() -> Reconciler {
+        Reconciler {
+            seen: Sightings::default(),
+            readiness: BTreeMap::new(),
+            commits_on_disk: BTreeMap::new(),
+            liveness: Arc::default(),
+            liveness_due: Instant::now(),
+            may_plan_from: Instant::now(),
+            rollback_check: RollbackCheck::default(),
+        }
+    }
+
+    pub fn hear(&mut self, heartbeat: Heartbeat) {
+        let Heartbeat { node, incarnation, high_water, readiness, condition, vitals, .. } =
+            heartbeat;
+        self.commits_on_disk.insert(node, high_water);
+        self.seen.note(node, incarnation, Observation::Heartbeat { condition, high_water });
+        self.seen.note_vitals(node, vitals);
+        self.readiness.insert(node, (incarnation, readiness));
+    }
+
+    /// `is_awaited` if the node's word on its slices doesn't count until it passes.
+    pub fn note_probe(
+        &mut self,
+        node: NodeId,
+        run: Incarnation,
+        seen: Observation,
+        is_awaited: bool,
+    ) {
+        if is_awaited && matches!(seen, Observation::ProbePassed(_)) {
+            self.liveness_due = Instant::now();
+        }
+        self.seen.note(node, run, seen);
+    }
+
+    pub fn note_gateway(&mut self, unreachable: BTreeSet<NodeId>) {
+        self.seen.note_gateway(unreachable);
+    }
+}
+
+/// What goes into one round's transaction.
+struct ReconcilePass {
+    key: PublicKey,
+    readiness: Reports,
+    commits_on_disk: BTreeMap<NodeId, CommitNumber>,
+    /// `None` if no census is due.
+    seen: Option<Sightings>,
+    liveness: Arc<Liveness>,
+    rollback_check: RollbackCheck,
+    may_plan: bool,
+    usage: Usage,
+}
+
+/// What comes out of it.
+struct Outcome {
+    liveness: Arc<Liveness>,
+    rollback_check: RollbackCheck,
+    planned_in_vain: bool,
+}
+
+impl Coordinator {
+    pub(crate) async fn reconcile_loop(self: &Arc<Self>) {
+        let (mut failing, mut events) = (false, EventLog::new(&self.ledger.cache()));
+        loop {
+            let outcome = self.reconcile().await;
+            match (&outcome, failing) {
+                (Err(why), false) => tracing::warn!("{why}"),
+                (Ok(()), true) => tracing::info!("the ledger is back"),
+                _ => {}
+            }
+            failing = outcome.is_err();
+            let is_outage = self.liveness().evidence.is_outage();
+            events.catch_up(&self.ledger.cache(), is_outage);
+            sleep(RECONCILE_EVERY).await;
+        }
+    }
+
+    pub(crate) async fn reconcile(self: &Arc<Self>) -> ledger::Result<()> {
+        let (pass, settings) = {
+            let (cache, now) = (self.ledger.cache(), Instant::now());
+            let (settings, mut reconciler) = (cache.view().fleet.settings, self.reconciler.lock());
+            let liveness_due =
+                reconciler.rollback_check.is_in_question(&cache) || now >= reconciler.liveness_due;
+            if liveness_due {
+                reconciler.liveness_due = now + settings.heartbeat();
+            }
+            let pass = ReconcilePass {
+                key: self.notary.public_key(),
+                readiness: mem::take(&mut reconciler.readiness),
+                commits_on_disk: mem::take(&mut reconciler.commits_on_disk),
+                seen: liveness_due.then(|| mem::take(&mut reconciler.seen)),
+                liveness: reconciler.liveness.clone(),
+                rollback_check: reconciler.rollback_check,
+                may_plan: liveness_due && now >= reconciler.may_plan_from,
+                usage: space::usage(&cache, &reconciler.liveness),
+            };
+            (pass, settings)
+        };
+        let updates_liveness = pass.seen.is_some();
+        let Outcome { liveness, rollback_check, planned_in_vain } =
+            self.ledger.transact(pass.prefetches(), |txn| pass.decide(txn).boxed()).await?;
+        if updates_liveness {
+            self.progress(&self.ledger.cache(), &liveness);
+            let mut reconciler = self.reconciler.lock();
+            (reconciler.liveness, reconciler.rollback_check) = (liveness, rollback_check);
+            if planned_in_vain {
+                reconciler.may_plan_from = Instant::now() + settings.dead_after;
+            }
+            drop(reconciler);
+            self.probe_suspects();
+        }
+        Ok(())
+    }
+}
+
+impl ReconcilePass {
+    fn prefetches(&self) -> Vec<Prefetch> {
+        let mut prefetches = retention::prefetches();
+        if self.seen.is_some() {
+            prefetches.extend([liveness::prefetch(), Prefetch::longest_silent_session()]);
+        }
+        prefetches
+    }
+
+    async fn decide(mut self, txn: &mut Txn) -> ledger::Result<Outcome> {
+        let (now, updates_liveness) = (txn.now(), self.seen.is_some());
+        let mut outcome = Outcome {
+            liveness: self.liveness,
+            rollback_check: self.rollback_check,
+            planned_in_vain: false,
+        };
+        if let Some(seen) = self.seen {
+            outcome.liveness = Arc::new(liveness::update(txn, seen).await?);
+            outcome.rollback_check = self.rollback_check.after(&outcome.liveness, txn);
+        }
+        let (rollback_checked, evidence) =
+            (self.rollback_check.covers(txn.instance()), &outcome.liveness.evidence);
+        let fleet = txn.fleet_mut();
+        if !fleet.keys.contains(&self.key) {
+            fleet.keys.push(self.key);
+        }
+        self.readiness.retain(|&node, (run, _)| evidence.was_probed(node, *run, fleet.epoch));
+        fleet.report(&self.readiness);
+        fleet.note_marks(&self.commits_on_disk);
+        if !rollback_checked {
+            return Ok(outcome);
+        }
+        fleet.settle(now);
+        fleet.release_despite_losses(&self.readiness);
+        fleet.expire_maintenance(now);
+        if self.may_plan {
+            outcome.planned_in_vain = change_if_due(txn, evidence, &self.usage) == Some(false);
+        }
+        if updates_liveness {
+            let timeout = SESSION_TIMEOUT_FACTOR * txn.fleet().settings.dead_after;
+            for session in txn.sessions_silent_for(timeout).await? {
+                txn.end_session(session).await?;
+            }
+        }
+        retention::collect(txn).await?;
+        Ok(outcome)
+    }
+}
+
+/// If a change is due, says whether it has begun. `status` tells operators why none can.
+fn change_if_due(txn: &mut Txn, evidence: &Evidence, usage: &Usage) -> Option<bool> {
+    let (fleet, now) = (txn.fleet(), txn.now());
+    let trigger = fleet.trigger(evidence, now)?;
+    let plan = fleet.plan_to_fit(usage, now).ok();
+    let plan = plan.filter(|plan| fleet.is_worth_starting(trigger, plan, now));
+    let began = plan.map(|plan| operators::switch(txn, &plan));
+    began.inspect(|epoch| tracing::info!(epoch = epoch.0, ?trigger, "starting a change"));
+    Some(began.is_some())
+}

@@ -1,0 +1,54 @@
+//! The answers to recent edits, so that a repeat is answered and not carried out.
+
+use std::time::Duration;
+
+use protocol::IdempotencyKey;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Prefetch, Result, Txn, encode, sql::sql};
+
+/// A gateway repeats an edit for some seconds. This leaves room for one that was frozen.
+const KEPT_FOR: Duration = Duration::from_secs(3600);
+
+/// At a time. With several times a second, that is more than the ledger can issue.
+const FORGOTTEN: i64 = 2048;
+
+impl Prefetch {
+    pub fn answer_to(idempotency_key: IdempotencyKey) -> Prefetch {
+        Prefetch::keyed(
+            "idempotency_keys",
+            sql!("SELECT answer, at_ms FROM idempotency_keys WHERE id = $1", idempotency_key.0),
+        )
+    }
+}
+
+impl Txn {
+    pub async fn answer_to<T: DeserializeOwned>(
+        &mut self,
+        idempotency_key: IdempotencyKey,
+    ) -> Result<Option<T>> {
+        self.value(Prefetch::answer_to(idempotency_key)).await
+    }
+
+    pub fn note_answer(&mut self, idempotency_key: IdempotencyKey, answer: &impl Serialize) {
+        let (now, answer) = (self.ms_ago(Duration::ZERO), encode(answer));
+        self.db
+            .write_keys(sql!(
+                "INSERT INTO idempotency_keys VALUES ($1, $2, $3)",
+                idempotency_key.0,
+                now,
+                &answer[..]
+            ))
+            .amend(&Prefetch::answer_to(idempotency_key), |rows| rows.push((answer, now)));
+    }
+
+    pub fn forget_old_answers(&mut self) {
+        // An answer that this transaction has already read may as well be given once more.
+        _ = self.db.write_keys(sql!(
+            "DELETE FROM idempotency_keys WHERE id IN
+             (SELECT id FROM idempotency_keys WHERE at_ms < $1 ORDER BY at_ms LIMIT $2)",
+            self.ms_ago(KEPT_FOR),
+            FORGOTTEN,
+        ));
+    }
+}

@@ -1,0 +1,199 @@
+//! A transaction's talk with the database, in as few round trips as can be, since every
+//! coordinator waits for each of them.
+//!
+//! Writes are held back, and go ahead of the next read or of the commit. Reads that decisions
+//! have named in advance, as [`Prefetch`]s, go with the lock. So a group of uploads takes two trips,
+//! however many they are, and each still sees the ledger as the one before left it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::TryStreamExt;
+use sqlx::{AssertSqlSafe, Either, FromRow, any::AnyRow, raw_sql};
+
+use crate::{Result, connection::SqlConnection, dialect::Dialect, sql::Sql};
+
+/// A read that a decision can name in advance. To name too few or too many costs only time.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Prefetch {
+    table: &'static str,
+    /// It is about one key, so whoever writes that key can keep it true.
+    keyed: bool,
+    /// Gives bytes and a number.
+    select: Sql,
+}
+
+pub type Rows = Vec<(Vec<u8>, i64)>;
+
+impl Prefetch {
+    pub(crate) fn keyed(table: &'static str, select: Sql) -> Prefetch {
+        Prefetch { table, keyed: true, select }
+    }
+
+    /// Any write to the table may change it.
+    pub(crate) fn broad(table: &'static str, select: Sql) -> Prefetch {
+        Prefetch { table, keyed: false, select }
+    }
+}
+
+pub struct StatementBatch {
+    db: SqlConnection,
+    dialect: &'static Dialect,
+    unsent: String,
+    /// How many that has.
+    statements: usize,
+    /// The last of them, if more rows may be added to it.
+    open_insert: Option<&'static str>,
+    /// As they will be once the unsent writes have been made.
+    known: BTreeMap<Prefetch, Rows>,
+    /// What has been named, and not yet read.
+    declared: BTreeSet<Prefetch>,
+}
+
+/// What is known, for a writer to bring up to date.
+#[must_use]
+pub struct Known<'a>(&'a mut BTreeMap<Prefetch, Rows>);
+
+impl Known<'_> {
+    pub fn amend(&mut self, prefetch: &Prefetch, change: impl FnOnce(&mut Rows)) {
+        self.0.get_mut(prefetch).map(change);
+    }
+
+    pub fn forget(&mut self, prefetch: &Prefetch) {
+        self.0.remove(prefetch);
+    }
+}
+
+impl StatementBatch {
+    pub fn new(db: SqlConnection) -> StatementBatch {
+        let (unsent, statements, open_insert, known, declared) = Default::default();
+        StatementBatch {
+            dialect: Dialect::of(&db),
+            db,
+            unsent,
+            statements,
+            open_insert,
+            known,
+            declared,
+        }
+    }
+
+    /// Has these fetched with whatever is next sent.
+    pub fn declare(&mut self, prefetches: impl IntoIterator<Item = Prefetch>) {
+        self.declared.extend(prefetches);
+    }
+
+    pub async fn read(&mut self, prefetch: Prefetch) -> Result<&Rows> {
+        if !self.known.contains_key(&prefetch) {
+            self.declared.insert(prefetch.clone());
+            self.exchange(vec![]).await?;
+        }
+        self.declared.remove(&prefetch);
+        Ok(&self.known[&prefetch])
+    }
+
+    /// Holds a write back, and forgets all that was known of its table.
+    pub fn write(&mut self, sql: Sql) {
+        let table = sql.target();
+        self.known.retain(|prefetch, _| Some(prefetch.table) != table);
+        self.push(&sql);
+    }
+
+    /// The same, but the caller sees to the facts about the keys that it writes.
+    pub fn write_keys(&mut self, sql: Sql) -> Known<'_> {
+        self.push(&sql);
+        self.keys_of(&sql)
+    }
+
+    /// The same for an `INSERT … VALUES (…)`, whose key no other row of this transaction has.
+    /// Such rows share a statement, which spares the database from planning each.
+    pub fn write_row(&mut self, sql: Sql) -> Known<'_> {
+        match sql.text.split_once(" VALUES ").filter(|_| self.open_insert == Some(sql.text)) {
+            Some((_, row)) => {
+                // What follows the row moves behind the new one.
+                let tail = row.split_once(')').map_or("", |(_, tail)| tail);
+                self.unsent.truncate(self.unsent.len() - tail.len() - ";".len());
+                let row = Sql { text: row, values: sql.values.clone() };
+                self.unsent.extend([",", &row.spell(self.dialect), ";"]);
+            }
+            None => self.push(&sql),
+        }
+        self.open_insert = Some(sql.text);
+        self.keys_of(&sql)
+    }
+
+    fn keys_of(&mut self, write: &Sql) -> Known<'_> {
+        let table = write.target();
+        self.known.retain(|prefetch, _| prefetch.keyed || Some(prefetch.table) != table);
+        Known(&mut self.known)
+    }
+
+    /// Runs a statement whose rows are needed, which takes a trip.
+    pub async fn query<R: for<'r> FromRow<'r, AnyRow>>(&mut self, sql: Sql) -> Result<Vec<R>> {
+        parse(&self.exchange(vec![sql]).await?[0])
+    }
+
+    pub async fn first<R: for<'r> FromRow<'r, AnyRow>>(&mut self, sql: Sql) -> Result<Option<R>> {
+        Ok(self.query(sql).await?.into_iter().next())
+    }
+
+    /// One trip: the writes that were held back, these statements, and the facts that are
+    /// foreseen. Gives the rows of each of these statements.
+    pub async fn exchange(&mut self, statements: Vec<Sql>) -> Result<Vec<Vec<AnyRow>>> {
+        let first = self.statements;
+        statements.into_iter().for_each(|sql| self.write(sql));
+        let last = self.statements;
+        let unknown = self.declared.iter().filter(|prefetch| !self.known.contains_key(prefetch));
+        let unknown: Vec<_> = unknown.cloned().collect();
+        unknown.iter().for_each(|prefetch| self.push(&prefetch.select));
+
+        let mut answers = self.send().await?;
+        for (prefetch, rows) in unknown.into_iter().zip(&answers[last..]) {
+            self.known.insert(prefetch, parse(rows)?);
+        }
+        Ok(answers.drain(first..last).collect())
+    }
+
+    /// For a transaction that writes without end.
+    pub async fn send_if_long(&mut self) -> Result<()> {
+        if self.unsent.len() > 1 << 16 {
+            self.send().await?;
+        }
+        Ok(())
+    }
+
+    /// The connection itself, for a write of this fact alone, to a table that no other touches.
+    pub fn bypass(&mut self, prefetch: &Prefetch) -> &mut SqlConnection {
+        self.known.remove(prefetch);
+        &mut self.db
+    }
+
+    pub async fn commit(mut self) -> Result<SqlConnection> {
+        // Both databases stop at the first statement that fails.
+        self.push(&Sql { text: "COMMIT", values: vec![] });
+        self.send().await?;
+        Ok(self.db)
+    }
+
+    fn push(&mut self, sql: &Sql) {
+        self.unsent.extend([&sql.spell(self.dialect), ";"]);
+        (self.statements, self.open_insert) = (self.statements + 1, None);
+    }
+
+    async fn send(&mut self) -> Result<Vec<Vec<AnyRow>>> {
+        (self.statements, self.open_insert) = (0, None);
+        let message = raw_sql(AssertSqlSafe(std::mem::take(&mut self.unsent)));
+        let mut replies = message.fetch_many(&mut self.db);
+        let (mut answers, mut rows) = (vec![], vec![]);
+        while let Some(reply) = replies.try_next().await? {
+            match reply {
+                Either::Right(row) => rows.push(row),
+                Either::Left(_done) => answers.push(std::mem::take(&mut rows)),
+            }
+        }
+        Ok(answers)
+    }
+}
+
+pub fn parse<R: for<'r> FromRow<'r, AnyRow>>(rows: &[AnyRow]) -> Result<Vec<R>> {
+    Ok(rows.iter().map(R::from_row).collect::<Result<_, _>>()?)
+}

@@ -1,0 +1,379 @@
+//! Which peers have what, of the stripes that a pass is about.
+
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use protocol::{
+    Axis, Code, Epoch, Losses, NodeId, Runs, Shard, StripeSet, Volume,
+    to_coordinator::Roster,
+    to_node::{Holding, InventoryQuery},
+};
+use tokio::time::{Instant, sleep, timeout};
+use wire::Peer;
+
+use super::{
+    findings::{Excused, Lost},
+    missing::MissingSet,
+};
+use crate::{Node, helper_schedule::HelperSchedule};
+
+/// A survey is answered from memory, so when none has come in for this long the rest won't.
+const QUERY_LULL: Duration = Duration::from_secs(4);
+
+/// How often a wait looks whether it has reason to go on.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+pub struct AvailabilityMap {
+    inventory_query: InventoryQuery,
+    roster: Roster,
+    answered: BTreeSet<NodeId>,
+    queried_in: Duration,
+    /// In the order in which they are asked for help, which is the same for every rebuilder.
+    sources: Vec<Source>,
+}
+
+/// Shards of one peer that lack the same stripes.
+pub struct Source {
+    pub peer: Peer,
+    pub holding: Holding,
+    pub node: NodeId,
+    /// The node's repair rate is being spent on handing these shards over.
+    handing_over: bool,
+    peer_health: Mutex<PeerHealth>,
+    told: AtomicBool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum PeerHealth {
+    Sound,
+    /// It is left out until it is [recalled](AvailabilityMap::recall).
+    Silent,
+    /// It is left out for the rest of the pass.
+    Failed,
+}
+
+impl Source {
+    /// What to tell it is lost. It remembers, and the list is half of a call, so only once.
+    pub fn news_of(&self, lost: &Runs) -> Runs {
+        if self.told.swap(true, Relaxed) { Runs::default() } else { lost.clone() }
+    }
+
+    pub fn leave_out(&self, why: PeerHealth) {
+        *self.peer_health.lock() = why;
+        self.told.store(false, Relaxed);
+    }
+}
+
+impl AvailabilityMap {
+    pub fn new(volume: Volume, stripes: StripeSet, roster: Roster) -> AvailabilityMap {
+        AvailabilityMap {
+            inventory_query: InventoryQuery { volume, stripes },
+            roster,
+            answered: BTreeSet::new(),
+            queried_in: Duration::ZERO,
+            sources: vec![],
+        }
+    }
+
+    pub fn previous_holders_of(
+        &self,
+        shards: impl Iterator<Item = Shard>,
+    ) -> impl Iterator<Item = NodeId> {
+        let assignments = shards.filter_map(|shard| self.roster.assignments.get(shard.index()));
+        assignments.flat_map(|assignment| assignment.previous_holders.iter().copied())
+    }
+
+    pub fn everyone(&self) -> BTreeSet<NodeId> {
+        self.roster.addresses.keys().copied().collect()
+    }
+
+    /// Asks those of these nodes that haven't answered yet. One that gives no answer has nothing.
+    pub async fn query_inventory(
+        &mut self,
+        me: &Node,
+        nodes: BTreeSet<NodeId>,
+        schedule: HelperSchedule,
+    ) {
+        let (inventory_query, began) = (&self.inventory_query, Instant::now());
+        let mut answers = FuturesUnordered::new();
+        for node in &nodes - &self.answered {
+            let Some(address) = self.roster.addresses.get(&node) else { continue };
+            let peer = me.network.peer(address);
+            answers.push(async move {
+                let answer = me
+                    .healing
+                    .inventory_queries
+                    .ask(node, &peer, schedule, inventory_query.clone())
+                    .await;
+                (node, answer.map(|(holdings, _)| holdings), peer)
+            });
+        }
+        let mut last = began;
+        while !answers.is_empty() && last.elapsed() < QUERY_LULL + me.network.timeout_allowance() {
+            let Ok(Some((node, Ok(holdings), peer))) = timeout(LOOK_EVERY, answers.next()).await
+            else {
+                continue;
+            };
+            last = Instant::now();
+            self.answered.insert(node);
+            for holding in holdings {
+                let assignments =
+                    holding.shards.iter().map(|shard| self.roster.assignments.get(shard.index()));
+                let Some(assignments) = assignments.collect::<Option<Vec<_>>>() else { continue };
+                let handing_over = assignments.iter().all(|assignment| {
+                    assignment.holder != node
+                        && !assignment.is_ready()
+                        && self.roster.addresses.contains_key(&assignment.holder)
+                });
+                let (peer, peer_health, told) =
+                    (peer.clone(), PeerHealth::Sound.into(), false.into());
+                self.sources.push(Source { peer, holding, node, handing_over, peer_health, told });
+            }
+        }
+        self.sources.sort_by_key(|source| (source.handing_over, source.node));
+        self.queried_in += began.elapsed();
+    }
+
+    /// The nodes that can be reached now, whatever became of earlier calls.
+    pub fn reachable(&self, me: &Node) -> BTreeSet<NodeId> {
+        let addresses = self.roster.addresses.iter();
+        addresses.filter(|(_, at)| !me.network.peer(at).is_down()).map(|(&node, _)| node).collect()
+    }
+
+    pub fn has_answered(&self, node: NodeId) -> bool {
+        self.answered.contains(&node)
+    }
+
+    pub fn queried_in(&self) -> Duration {
+        self.queried_in
+    }
+
+    /// Takes back the silent sources that can be reached again within `time_limit`, and gives up
+    /// the rest.
+    pub async fn recall(&self, time_limit: Duration) {
+        let until = Instant::now() + time_limit;
+        loop {
+            let mut waiting = false;
+            for source in &self.sources {
+                let mut peer_health = source.peer_health.lock();
+                match *peer_health {
+                    PeerHealth::Silent if !source.peer.is_down() => {
+                        *peer_health = PeerHealth::Sound
+                    }
+                    PeerHealth::Silent if Instant::now() < until => waiting = true,
+                    PeerHealth::Silent => *peer_health = PeerHealth::Failed,
+                    PeerHealth::Sound | PeerHealth::Failed => {}
+                }
+            }
+            if !waiting {
+                return;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Takes out of `missing` all that some peer has, and says which peer.
+    pub fn take_copies(&self, missing: &mut MissingSet) -> Vec<(Peer, MissingSet)> {
+        let mut copies = vec![];
+        for Source { peer, holding, .. } in &self.sources {
+            let mut has = MissingSet::default();
+            for &shard in &holding.shards {
+                for axis in Axis::BOTH {
+                    has.add(axis, shard, missing.take_all_but(axis, shard, holding.lacks(axis)));
+                }
+            }
+            copies.extend((!has.is_empty()).then(|| (peer.clone(), has)));
+        }
+        copies
+    }
+
+    /// The sources that have a stripe's slivers of one axis, each with its place among all.
+    pub fn having(
+        &self,
+        axis: Axis,
+        number: u32,
+        even_if_busy: bool,
+    ) -> impl Iterator<Item = (usize, &Source)> {
+        self.sources.iter().enumerate().filter(move |(_, source)| {
+            (even_if_busy || !source.handing_over)
+                && *source.peer_health.lock() == PeerHealth::Sound
+                && !source.holding.lacks(axis).contains(number)
+        })
+    }
+
+    pub fn sources(&self) -> &[Source] {
+        &self.sources
+    }
+
+    pub fn peers(&self) -> usize {
+        self.roster.addresses.len()
+    }
+
+    pub fn healable_shards(&self) -> usize {
+        self.roster.healable
+    }
+
+    /// The wanted stripes that more than `survivable` shards have lost, and of which there is
+    /// nothing left to copy. A node that ought to have answered, and hasn't, may have anything.
+    pub fn lost(&self, mut missing: MissingSet, survivable: usize) -> Lost {
+        let is_unknown = |node| self.roster.readable.contains(&node) && !self.has_answered(node);
+        let unknown = self
+            .roster
+            .assignments
+            .iter()
+            .filter(|assignment| assignment.nodes().any(is_unknown))
+            .count();
+        let asked = self
+            .previous_holders_of(missing.shards())
+            .filter(|&it| self.has_answered(it))
+            .collect();
+        let copies = self.take_copies(&mut missing);
+        let no_copy = copies.iter().fold(missing.stripes(), |rest, (_, has)| rest - has.stripes());
+        let hopeless =
+            self.losses(Axis::Primary).tiers(no_copy).split_off(&(survivable + unknown + 1));
+        Lost {
+            stripes: hopeless.into_values().fold(StripeSet::new(), |all, tier| all | tier),
+            asked,
+        }
+    }
+
+    /// What a node that is full needn't fetch in this epoch. That is nothing while a change could
+    /// finish without the nodes that can't write.
+    pub fn excused(&self, code: Code, epoch: Epoch) -> Excused {
+        if self.roster.epoch != epoch || self.roster.healable >= code.columns() {
+            return Excused::default();
+        }
+        let (assignments, stripes) = (&self.roster.assignments, &self.inventory_query.stripes);
+        let mut lacks = vec![None; assignments.len()];
+        for Source { node, holding, .. } in &self.sources {
+            for shard in &holding.shards {
+                // Until it has reported, a new holder may drop its copy from an earlier tenure.
+                let assignment = &assignments[shard.index()];
+                let stays = assignment.is_ready() || assignment.previous_holders.is_empty();
+                if assignment.holder == *node && stays && self.roster.readable.contains(node) {
+                    lacks[shard.index()] = Some(&holding.lacks_primary | &holding.lacks_secondary);
+                }
+            }
+        }
+        let mut losses = Losses::default();
+        for (shard, lacks) in (0..).map(Shard).zip(lacks) {
+            losses.add(shard, lacks.unwrap_or_else(|| stripes.clone()));
+        }
+        let tiers = losses.tiers(stripes.clone());
+        let settled = (0..)
+            .map(Shard)
+            .zip(assignments)
+            .filter(|(_, assignment)| assignment.previous_holders.is_empty());
+        Excused {
+            shards: settled.map(|(shard, _)| shard).collect(),
+            stripes: tiers.range(..=code.tolerance()).fold(StripeSet::new(), |all, it| all | it.1),
+        }
+    }
+
+    /// For each shard, the stripes whose sliver nobody has.
+    pub fn losses(&self, axis: Axis) -> Losses {
+        let mut lacks = vec![vec![]; self.roster.assignments.len()];
+        for Source { holding, .. } in &self.sources {
+            holding.shards.iter().for_each(|shard| lacks[shard.index()].push(holding.lacks(axis)));
+        }
+        let mut losses = Losses::default();
+        for (shard, lacks) in (0..).map(Shard).zip(lacks) {
+            losses.add(
+                shard,
+                lacks
+                    .into_iter()
+                    .fold(self.inventory_query.stripes.clone(), |lost, lacks| lost & lacks),
+            );
+        }
+        losses
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{
+        Secret,
+        fleet::{Assignment, Contents},
+    };
+    use wire::Network;
+
+    use super::*;
+
+    type Change = fn(&mut AvailabilityMap);
+
+    const EPOCH: Epoch = Epoch(2);
+
+    /// Four shards, of which one may fail. Every node is full, and node 0 lacks stripes 1 and 2.
+    /// Node 1 lacks stripe 2 as well.
+    fn availability() -> AvailabilityMap {
+        let nodes = || (0..4).map(NodeId);
+        let assignment = |holder| Assignment {
+            holder,
+            since: Epoch(1),
+            contents: Contents::Lacking,
+            previous_holders: vec![],
+        };
+        let roster = Roster {
+            epoch: EPOCH,
+            assignments: nodes().map(assignment).collect(),
+            healable: 0,
+            addresses: [].into(),
+            readable: nodes().collect(),
+        };
+        let mut availability = AvailabilityMap::new(Volume(0), [1, 2].into(), roster);
+        let network = Network::new(&Secret([1; 32]).into());
+        for (node, lacks) in nodes().zip([&[1, 2][..], &[2], &[], &[]]) {
+            let holding = Holding {
+                shards: vec![Shard(node.0 as u16)],
+                lacks_primary: StripeSet::new(),
+                lacks_secondary: lacks.iter().collect(),
+            };
+            let (peer, peer_health, told) =
+                (network.peer("nowhere"), PeerHealth::Sound.into(), false.into());
+            availability.sources.push(Source {
+                peer,
+                holding,
+                node,
+                handing_over: false,
+                peer_health,
+                told,
+            });
+        }
+        availability
+    }
+
+    fn excused_after(change: Change) -> Vec<u32> {
+        let mut availability = availability();
+        change(&mut availability);
+        let Excused { shards, stripes } = availability.excused(Code::new(4, 1).unwrap(), EPOCH);
+        stripes.into_iter().filter(|_| shards.contains(Shard(0))).collect()
+    }
+
+    #[tokio::test]
+    async fn a_full_node_is_excused_only_what_a_quorum_of_this_epoch_surely_has() {
+        assert_eq!(excused_after(|_| ()), [1]);
+        let none: [(&str, Change); 7] = [
+            ("a holder is silent", |availability| drop(availability.sources.pop())),
+            ("a holder is unreadable", |availability| _ = availability.roster.readable.pop_last()),
+            ("a copy is not the holder's", |availability| availability.sources[3].node = NodeId(2)),
+            ("a new holder hasn't reported", |availability| {
+                availability.roster.assignments[3].previous_holders.push(NodeId(9))
+            }),
+            ("its own keeper would be released", |availability| {
+                availability.roster.assignments[0].previous_holders.push(NodeId(9))
+            }),
+            ("the holders are another epoch's", |availability| {
+                availability.roster.epoch = Epoch(1)
+            }),
+            ("the change can finish without it", |availability| availability.roster.healable = 3),
+        ];
+        for (why, change) in none {
+            assert_eq!(excused_after(change), [0; 0], "{why}");
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The last resort: fetching a whole stripe to get a primary sliver of it.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use protocol::{
+    Axis, Purpose, RpcError, Shard, ShardSet, Stripe, Tree,
+    to_node::{Fetch, FetchForDecode},
+};
+use store::Sliver;
+
+use super::{
+    availability::AvailabilityMap,
+    pass::{Pass, QUERIES_A_PASS},
+};
+use crate::background;
+
+/// How long to wait for n − f secondaries if too few shards have a living holder to rebuild them.
+const TIMEOUT: Duration = Duration::from_secs(4);
+
+/// And how long if there are enough holders, but they aren't getting there.
+const LONG_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Pass<'_> {
+    pub(super) async fn decode_if_hopeless(
+        &self,
+        availability: &AvailabilityMap,
+        stripe: Stripe,
+        targets: &[Shard],
+    ) -> Result<(), RpcError> {
+        let (code, axis) = (self.code, Axis::Primary);
+        let timeout = if availability.healable_shards() >= code.columns() {
+            // Congestion hides helpers, and whole stripes are the last thing that it needs.
+            LONG_TIMEOUT.max(QUERIES_A_PASS * availability.queried_in())
+        } else {
+            TIMEOUT
+        };
+        if self.stalled < timeout || self.is_over() {
+            return Ok(());
+        }
+        let layout = stripe.layout(code);
+        let (mut calls, mut covered) = (vec![], ShardSet::default());
+        for (_, source) in availability.having(axis, stripe.id.number, true) {
+            let shards = stripe.not_empty(code, axis, &source.holding.shards);
+            let fresh = shards.filter(|&shard| !covered.contains(shard));
+            let shards = Vec::from_iter(fresh.take(layout.primaries_needed() - covered.len()));
+            if !shards.is_empty() {
+                covered.extend(shards.iter().copied());
+                calls.push((
+                    &source.peer,
+                    FetchForDecode(Fetch { axis, wanted: vec![(stripe, shards)] }),
+                ));
+            }
+        }
+        if covered.len() < layout.primaries_needed() {
+            return Ok(()); // Not until some node comes back.
+        }
+
+        let reservation =
+            self.reserve(calls.iter().map(|(_, call)| call.0.bytes(code)).sum()).await;
+        let fetches = calls.iter().map(async |(peer, call)| {
+            let (fetched, body) = peer.exchange(call, vec![]).await?;
+            call.0.unpack(code, &fetched, body)
+        });
+        let primaries = try_join_all(fetches).await?.concat();
+        drop(reservation);
+        let targets = targets.to_vec();
+        let slivers = background::run(move || {
+            let numbered = primaries
+                .iter()
+                .map(|(_, shard, bytes)| (stripe.sliver_on(code, *shard), &bytes[..]));
+            let payload = layout.decode(numbered).map_err(RpcError::unavailable)?;
+            Tree::check_payload(&stripe, &payload).map_err(RpcError::unavailable)?;
+            let alone = |&shard| vec![(axis, stripe.sliver_on(code, shard))];
+            let made = layout.encode(
+                &payload,
+                &Vec::from_iter(targets.iter().map(alone)),
+                redstuff::WorkerPool::ALONE,
+            );
+            let slivers = targets.into_iter().zip(made).map(|(shard, bytes)| Sliver {
+                stripe,
+                shard,
+                axis,
+                bytes: bytes.into(),
+            });
+            Ok::<_, RpcError>(slivers.collect())
+        });
+        let slivers = slivers.await?;
+        self.node.counts.decoded_whole_stripe();
+        self.write(slivers, Purpose::Rebuild).await
+    }
+}

@@ -1,0 +1,71 @@
+//! Telling a peer that heals, a gateway or `fsck` which slivers are here. It is answered from memory.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use protocol::{
+    Axis, Many, RpcError, Slice, Volume,
+    to_node::{Audit, Holding, InventoryQuery},
+};
+
+use crate::{
+    Node,
+    answer::{AnswerMany, each},
+    watchdog::hung,
+};
+
+impl Node {
+    /// A peer that heals had better go elsewhere as soon as a repair is overdue here.
+    async fn query_inventory(
+        self: Arc<Self>,
+        call: InventoryQuery,
+    ) -> Result<Vec<Holding>, RpcError> {
+        self.repairs.check()?;
+        self.holdings(call)
+    }
+
+    fn holdings(&self, call: InventoryQuery) -> Result<Vec<Holding>, RpcError> {
+        self.joined()?;
+        let mut alike: Vec<Holding> = vec![];
+        for slice in self.slices_of(call.volume) {
+            let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));
+            let [mut lacks_primary, mut lacks_secondary] = lacks;
+            lacks_primary.optimize();
+            lacks_secondary.optimize();
+            let same = |other: &&mut Holding| {
+                other.lacks_primary == lacks_primary && other.lacks_secondary == lacks_secondary
+            };
+            match alike.iter_mut().find(same) {
+                Some(holding) => holding.shards.push(slice.shard),
+                None => alike.push(Holding {
+                    shards: vec![slice.shard],
+                    lacks_primary,
+                    lacks_secondary,
+                }),
+            }
+        }
+        Ok(alike)
+    }
+
+    pub(crate) async fn inventory_queries(
+        self: Arc<Self>,
+        calls: Many<InventoryQuery>,
+        _: Bytes,
+    ) -> AnswerMany<InventoryQuery> {
+        each(calls, |call| self.clone().query_inventory(call).map_ok(|found| (found, vec![]))).await
+    }
+
+    /// An editor may be refused for want of this answer, so a node that is only busy gives it.
+    pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, RpcError> {
+        if self.disk.reads_hang() { Err(hung()) } else { self.holdings(call.0) }
+    }
+
+    /// The slices of a volume that have anything on this disk, in order.
+    pub(crate) fn slices_of(&self, volume: Volume) -> Vec<Slice> {
+        let mut slices = self.store.slices();
+        slices.retain(|slice| slice.volume == volume);
+        slices.sort_unstable();
+        slices
+    }
+}

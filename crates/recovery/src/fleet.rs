@@ -1,0 +1,87 @@
+//! A fleet and its committee, from the slices that the nodes have.
+
+use anyhow::{Result, bail};
+use ledger::Remains;
+use protocol::{
+    CertifiedStripe, CommitNumber, Epoch, History, NodeId, Shard, Slice, Volume,
+    fleet::{Assignment, Contents, Fleet, Plan, Settings},
+};
+
+use crate::inventory_scan::InventoryScan;
+
+/// Far more than can have passed without any node noting it.
+const EPOCHS_SKIPPED: u32 = 100;
+const COMMITS_SKIPPED: u64 = 1 << 44;
+
+/// Gives a fleet at the start of a change, so that every copy of a slice is kept until its holder
+/// has reported ready (rule 4), and the tick with which its history begins.
+pub fn recover(
+    scan: &InventoryScan,
+    stripes: &[CertifiedStripe],
+    remains: &Remains,
+    settings: Settings,
+) -> Result<(Fleet, CommitNumber)> {
+    let seen = scan.high_water_mark;
+    let backup = match &remains.fleet {
+        Some(old) if old.cluster == seen.cluster => Some(old),
+        // A coordinator that finds no ledger founds a cluster, which nobody can have used.
+        Some(other) if other.epoch > Epoch(0) => {
+            bail!(
+                "that ledger is cluster {}'s, and the nodes are {}'s",
+                other.cluster,
+                seen.cluster
+            )
+        }
+        _ => None,
+    };
+    let mut fleet =
+        Fleet::new(seen.cluster, seen.code, backup.map_or(settings, |old| old.settings));
+    for (profile, _) in &scan.nodes {
+        fleet.join(profile.clone());
+    }
+    fleet.keys = backup.map(|old| old.keys.clone()).unwrap_or_default();
+    fleet.epoch =
+        Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + EPOCHS_SKIPPED);
+    let commit_number =
+        CommitNumber(seen.commit_number.max(remains.commit_number).0 + COMMITS_SKIPPED);
+    fleet.history = History::recovered(commit_number, scan.nodes.len());
+    // Those that are unplugged or wiped too, or they could come back as new nodes.
+    for old in backup.iter().flat_map(|old| &old.members).filter(|old| old.leaving) {
+        let node =
+            fleet.find(&old.profile.name).unwrap_or_else(|| fleet.join(old.profile.clone()).0);
+        fleet.members[node.index()].leaving = true;
+    }
+
+    let volumes = scan.volumes().max(backup.map_or(0, |old| old.committee.len()));
+    let mut anybody = (0..scan.nodes.len() as u32).map(NodeId).cycle();
+    let mut assignment = |slice| {
+        let mut having = scan.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
+        let (fullest, previous_holders) = (having.next(), Vec::from_iter(having.rev()));
+        let contents = match fullest {
+            None => Contents::Lacking,
+            Some(_) if previous_holders.is_empty() => Contents::Unconfirmed,
+            Some(_) => Contents::Arriving,
+        };
+        let holder = fullest.or_else(|| anybody.next()).expect("some node was a witness");
+        Assignment { holder, since: Epoch(0), contents, previous_holders }
+    };
+    for volume in (0..volumes as u16).map(Volume) {
+        let shards = (0..seen.code.shards() as u16).map(Shard);
+        fleet.committee.push(shards.map(|shard| assignment(Slice { volume, shard })).collect());
+    }
+
+    let mut slice_bytes = vec![0; volumes];
+    for CertifiedStripe { stripe, .. } in stripes {
+        let bytes = stripe.layout(seen.code).stored_len() / seen.code.shards();
+        slice_bytes[stripe.id.volume.index()] += bytes as u64;
+    }
+    // A fleet that is too small to plan for can still serve what it has.
+    let plan = fleet.plan(&slice_bytes, remains.now).unwrap_or_else(|_| {
+        let holders = |assignments: &Vec<Assignment>| {
+            assignments.iter().map(|assignment| assignment.holder).collect()
+        };
+        Plan { holders: fleet.committee.iter().map(holders).collect(), ..Plan::default() }
+    });
+    fleet.switch(&plan, remains.now);
+    Ok((fleet, commit_number))
+}

@@ -1,0 +1,44 @@
+//! The steps of a ledger's rebuild that an operator takes by hand on a real fleet.
+
+use std::{fs, path::Path, time::Duration};
+
+use anyhow::Result;
+use recovery::{Config, Report, recover};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use super::{
+    GLANCE, TIMEOUT,
+    cluster_dir::{ClusterDir, Role},
+    launch::launch,
+    up::bring_up,
+};
+use crate::{coordinators::Coordinators, roles::secret};
+
+pub async fn recover_ledger(dir: &Path, abandon_fragments: bool) -> Result<Report> {
+    let mut cluster_dir = ClusterDir::open(dir)?;
+    cluster_dir.stop().await?;
+    let (indices, nodes) = (cluster_dir.all(Role::Node), cluster_dir.addresses(Role::Node));
+    launch(&mut cluster_dir, &indices).await?.wait(GLANCE).await?.all_alive()?;
+    // With nobody to join they never say that they are ready. The rebuild names any that isn't.
+    let listening = async {
+        for address in &nodes {
+            while TcpStream::connect(address).await.is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    };
+    timeout(TIMEOUT, listening).await.ok();
+
+    fs::create_dir_all(cluster_dir.dir.join("ledger"))?;
+    let mut settings =
+        cluster_dir.shape().parameters.settings.check(cluster_dir.shape().auto_epoch)?;
+    settings.delete_after = cluster_dir.shape().delete_after();
+    let config = Config { ledger: cluster_dir.ledger(), nodes, settings, abandon_fragments };
+    let report = recover(config, &secret::read(&cluster_dir.secret_file())?).await?;
+    bring_up(&mut cluster_dir, false).await?;
+    Coordinators::of(&cluster_dir)?.grant_token(&cluster_dir).await?;
+    Ok(report)
+}

@@ -1,0 +1,86 @@
+//! What is chosen when a cluster is created, and what of that a rebuild may have to be told again.
+
+use std::{str::FromStr, time::Duration};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use protocol::{Code, fleet::Settings};
+use serde::{Deserialize, Serialize};
+
+use crate::failure::usage;
+
+#[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct ClusterParameters {
+    /// n: how many shards each stripe is spread over
+    #[arg(long, default_value_t = 1000, value_name = "N")]
+    pub shards: usize,
+    /// f: how many shards may fail within one epoch
+    #[arg(long, default_value_t = 100, value_name = "F")]
+    pub tolerate: usize,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub settings: SettingsArgs,
+}
+
+impl ClusterParameters {
+    pub fn check(self, auto_epoch: Schedule) -> Result<(Code, Settings)> {
+        let settings = self.settings.check(auto_epoch)?;
+        Ok((Code::new(self.shards, self.tolerate).map_err(usage)?, settings))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct SettingsArgs {
+    /// What each node may spend a second on handoff and repair
+    #[arg(long, default_value = "50MB", value_name = "BYTES", value_parser = bytes)]
+    pub repair_rate: u64,
+    /// The silence after which a node counts as gone
+    #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub dead_after: Duration,
+    /// How long nodes keep what is deleted or handed over, in case the ledger has gone back
+    /// [default: 3d; in a local cluster, --dead-after]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub delete_after: Option<Duration>,
+}
+
+/// A long weekend.
+const DELETE_AFTER: Duration = Duration::from_secs(3 * 24 * 3600);
+
+fn bytes(text: &str) -> Result<u64, String> {
+    text.parse::<ByteSize>().map(|size| size.0)
+}
+
+impl SettingsArgs {
+    pub fn check(self, Schedule(auto_epoch): Schedule) -> Result<Settings> {
+        let SettingsArgs { repair_rate, dead_after, delete_after } = self;
+        let delete_after = delete_after.unwrap_or(DELETE_AFTER);
+        let settings = Settings { repair_rate, dead_after, delete_after, auto_epoch };
+        if repair_rate == 0 {
+            return Err(usage("with a repair rate of 0 nothing would ever heal"));
+        }
+        if dead_after < 4 * settings.heartbeat() {
+            return Err(usage("--dead-after is so short that living nodes would count as dead"));
+        }
+        Ok(settings)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Schedule(Option<Duration>);
+
+impl FromStr for Schedule {
+    type Err = humantime::DurationError;
+
+    fn from_str(text: &str) -> Result<Schedule, Self::Err> {
+        (text != "never").then(|| humantime::parse_duration(text)).transpose().map(Schedule)
+    }
+}
+
+impl std::fmt::Display for Schedule {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.0 {
+            Some(every) => humantime::format_duration(every).fmt(f),
+            None => f.write_str("never"),
+        }
+    }
+}
