@@ -1,4 +1,4 @@
-//! Logging operators' orders: who gave each, what it was, and how it ended.
+//! The audit log of operators' commands: who gave each, what it was, and how it ended.
 
 use std::{fmt::Display, sync::Arc};
 
@@ -26,7 +26,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     route(routes, Coordinator::edit::<ChangeRetention>)
 }
 
-/// An order comes from a gateway, on behalf of a token, or from a command that has the join secret.
+/// A command comes from a gateway, on behalf of a token, or from a CLI that has the join secret.
 fn route<C, F>(
     routes: Routes<Coordinator>,
     apply_command: fn(Arc<Coordinator>, C) -> F,
@@ -41,10 +41,11 @@ where
         let reply = apply_command(this, call).await;
         let (by, request) = by.map(|by| (by.token, by.request)).unzip();
         let (by, request) = (by.as_deref().unwrap_or("the join secret"), request.flatten());
-        // Two statements, so that retries of a refused order can't use up the other's lines.
+        // Two log statements, so that retries of a failed command can't use up the other's rate
+        // limit.
         match reply.as_ref().map_or_else(|why| Err(why.to_string()), Outcome::check) {
-            Ok(()) => tracing::info!(by, request, command, "carried out an order"),
-            Err(why) => tracing::warn!(by, request, command, why, "an order failed"),
+            Ok(()) => tracing::info!(by, request, command, "carried out a command"),
+            Err(why) => tracing::warn!(by, request, command, why, "a command failed"),
         }
         reply
     };

@@ -1,4 +1,4 @@
-//! The catalog's calls. Each takes a transaction, so that no answer is stale (rule 5).
+//! The catalog's RPCs. Each takes a transaction, so that no answer is stale (rule 5).
 
 use std::sync::Arc;
 
@@ -59,7 +59,8 @@ impl Coordinator {
         self.consult(prefetches_of(&call), |txn| carry_out(txn, call).boxed()).await
     }
 
-    /// An edit like the others, but for the certificate, which is too big to keep with a receipt.
+    /// An edit like the others, but for the certificate, which is too big to store with an
+    /// idempotency key.
     async fn commit_blob(
         self: Arc<Self>,
         mut call: Idempotent<CommitBlob>,

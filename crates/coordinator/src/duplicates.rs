@@ -1,5 +1,5 @@
 //! Two processes that claim one node's name. If the later always won, a supervisor that restarts
-//! the loser would have them take turns, and the node would never be whole.
+//! the loser would have them take turns, and the node would never finish healing.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use crate::{Coordinator, liveness::Liveness};
 
-/// Every restart waits for this answer, and silence only lets the newcomer in.
+/// Every restart waits for this answer. On a timeout the new process is simply admitted.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 impl Coordinator {
@@ -23,8 +23,8 @@ impl Coordinator {
         let Some(node) = fleet.find(name).filter(|&node| !fleet.member(node).is_dead()) else {
             return Ok(());
         };
-        // An empty folder may have taken the name while this one was away. Whichever is turned
-        // out has less, so it can't do the same.
+        // A node with an empty data directory may have taken the name while this one was away. The
+        // node that is displaced stores less, so it can't take the name back in the same way.
         let stored = liveness.vitals.get(node.index()).map(|vitals| vitals.stored_bytes);
         if stored.is_some_and(|stored| call.stored_bytes / 2 > stored) {
             return Ok(());

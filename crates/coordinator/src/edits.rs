@@ -1,5 +1,5 @@
-//! What each edit of the catalog does. All its checks come before its first change, since a
-//! denial doesn't roll the transaction back.
+//! What each edit of the catalog does. All its checks come before its first change, since a catalog
+//! error doesn't roll the transaction back.
 
 use std::collections::BTreeSet;
 
@@ -16,7 +16,7 @@ use crate::{
 };
 
 pub trait Decide: Edit {
-    /// What it will read, if it is common enough for that to matter.
+    /// The reads to prefetch, if it is common enough for that to matter.
     fn prefetches(&self) -> Vec<Prefetch> {
         vec![]
     }

@@ -1,8 +1,8 @@
 //! How long the running change has left. `journal/time-left.md` has the measurements.
 //!
 //! A change ends when its busiest node is done, and that is often not one of those that fetch. An
-//! old holder may feed many, and one crash makes every node of the volume read all that it has.
-//! So the work is charged to whoever pays for it, and then corrected by the pace really seen.
+//! old holder may feed many, and one crash makes every node of the volume read all that it has. So
+//! the work is charged to whoever pays for it, and then corrected by the observed rate.
 
 use std::time::Duration;
 
@@ -17,16 +17,16 @@ use protocol::{
 pub struct Left {
     pub to_copy: u64,
     pub to_rebuild: u64,
-    /// What the busiest node needs, if it reaches the repair rate.
+    /// The time that the busiest node needs, if it reaches the repair rate.
     pub seconds_at_full_rate: f64,
     pub seconds: f64,
 }
 
-/// What one coordinator has seen of a change. One that starts midway begins to look from there.
+/// What one coordinator has seen of a change. One that starts midway measures from there.
 #[derive(Default)]
 pub struct EtaEstimator {
     epoch: Epoch,
-    /// Nodes count what they owe in slivers. These averages are kept from the switch, since
+    /// Nodes count what they are missing in slivers. These averages date from the switch, since
     /// newer stripes don't move, and may be of quite another size.
     sliver_bytes: f64,
     slivers_per_slice: f64,
@@ -123,28 +123,29 @@ impl Load {
     }
 }
 
-/// How fast the work has really gone, since it last took a turn. Disks, networks and editors all
-/// keep nodes below the repair rate, and nothing but watching tells by how much.
+/// The observed rate of the work, since the conditions last changed. Disks, networks and client
+/// load all keep nodes below the repair rate, and only measuring tells by how much.
 #[derive(Default)]
 struct ObservedRate {
-    /// The repair rate, and how many old copies are with the dead.
+    /// The repair rate, and how many old copies are on unreadable nodes.
     circumstances: (u64, usize),
-    /// The time, and the seconds then left at the full rate: at the turn, and when those last moved.
+    /// The time, and the seconds then left at the full rate: when the conditions last changed, and
+    /// when those seconds last did.
     first: (f64, f64),
     last: (f64, f64),
-    /// The first batches have arrived. Waiting for those says nothing of the pace after them.
+    /// The first batches have arrived. Waiting for those says nothing of the rate after them.
     under_way: bool,
 }
 
 impl ObservedRate {
-    /// The nodes count as having kept to the repair rate for this long before they were watched.
-    /// It outweighs the second by which their reports lag.
+    /// The estimate starts as if the nodes had run at the full repair rate for this long. That
+    /// outweighs the second by which their reports lag.
     const BENEFIT_OF_DOUBT: f64 = 2.0;
 
-    /// Until this share of the work has been seen done, they are taken to keep to it still.
+    /// Until this share of the work has been observed, nodes are assumed to run at the full rate.
     const EVIDENCE: f64 = 0.05;
 
-    /// Takes the seconds left at the full rate, and gives them at the pace seen.
+    /// Converts the seconds left at the full repair rate to those at the observed rate.
     fn correct(&mut self, fleet: &Fleet, seconds: f64, now: Duration) -> f64 {
         let previous_holders =
             fleet.committee.iter().flatten().flat_map(|assignment| &assignment.previous_holders);
@@ -172,8 +173,9 @@ impl ObservedRate {
             true => (self.last.0, seconds * slowness),
             false => self.first,
         };
-        // A batch shows only once it is written, and a rebuild's can be all that a small node
-        // owes. So the clock runs on between them; but what is overdue gets later, not nearer.
+        // A batch counts only once it is written, and one rebuild batch can be all that a small
+        // node is missing. So the ETA counts down between batches, but grows again when one is
+        // overdue.
         let waited = now - when;
         (left - waited).max(waited / 4.0)
     }

@@ -1,11 +1,11 @@
-//! Carrying out an edit once, however many copies of it arrive, and however late.
+//! Idempotent edits: each is applied once, however many copies of it arrive, and however late.
 
 use futures::future::BoxFuture;
 use ledger::{Error, Result, Txn};
 use protocol::{IdempotencyKey, RpcError, catalog::Answer};
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Tells a denial, which is an answer, from a failure to get one.
+/// Separates a catalog error, which is an answer, from a failure to get an answer.
 pub fn answer<T>(outcome: Result<T>) -> Result<Answer<T>> {
     match outcome {
         Err(Error::Denied(catalog_error)) => Ok(Err(catalog_error)),
@@ -13,7 +13,7 @@ pub fn answer<T>(outcome: Result<T>) -> Result<Answer<T>> {
     }
 }
 
-/// Decides, unless this receipt has had an answer.
+/// Runs the decision, unless an answer is already stored for this idempotency key.
 pub async fn apply_once<T: Serialize + DeserializeOwned>(
     txn: &mut Txn,
     idempotency_key: IdempotencyKey,
@@ -22,7 +22,7 @@ pub async fn apply_once<T: Serialize + DeserializeOwned>(
     if let Some(first) = txn.answer_to::<Result<Answer<T>, RpcError>>(idempotency_key).await? {
         return Ok(first??);
     }
-    // A final no is noted too, or a copy of the call that was held up might yet succeed.
+    // A catalog error is stored too, or a delayed copy of the request might yet succeed.
     let first = match answer(decide(txn).await) {
         Err(Error::Refused(invalid @ RpcError::Invalid(_))) => Err(invalid),
         other => Ok(other?),

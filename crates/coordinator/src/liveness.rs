@@ -1,4 +1,5 @@
-//! What is known of each node. A node calls one coordinator, so they pool it in the ledger.
+//! Liveness: what is known of each node. A node calls only one coordinator, so the coordinators
+//! merge what they have seen in the ledger.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,7 +24,7 @@ pub struct Liveness {
     pub vitals: Vec<Vitals>,
 }
 
-/// What this coordinator has seen since its last census.
+/// What this coordinator has seen since its last liveness update.
 #[derive(Default)]
 pub struct Sightings {
     observations: Vec<(NodeId, Incarnation, Instant, Observation)>,

@@ -43,7 +43,7 @@ impl Coordinator {
         }
         if let Some(change) = self.progress(&cache, &liveness) {
             sink.gauge("change_elapsed_seconds", "Of the running change", change.elapsed_seconds);
-            sink.gauge("change_left_seconds", "At the pace so far", change.left_seconds);
+            sink.gauge("change_left_seconds", "At the rate observed so far", change.left_seconds);
             sink.gauge(
                 "change_bound_seconds",
                 "The most that it should take",

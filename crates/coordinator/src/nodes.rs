@@ -1,4 +1,4 @@
-//! What nodes ask: to join, their orders, and what they need to know to heal.
+//! The RPCs that nodes make: joining, heartbeats, and what they need to know to heal.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use protocol::{
 
 use crate::{Coordinator, rollback_check::RollbackCheck};
 
-/// Every node's duties, worked out once for each view and not once for each heartbeat.
+/// Every node's assignments, worked out once for each view and not once for each heartbeat.
 #[derive(Default)]
 pub struct AssignmentsCache {
     view: CommitNumber,
@@ -23,8 +23,8 @@ fn same_cluster(nodes: ClusterId, ledgers: ClusterId) -> Result<(), RpcError> {
         return Ok(());
     }
     Err(RpcError::Invalid(format!(
-        "this node's folder belongs to cluster {nodes}, but the ledger is that of cluster \
-         {ledgers}; if the ledger was lost, run `shardtide ledger rebuild`"
+        "this node's data directory belongs to cluster {nodes}, but the ledger is that of \
+         cluster {ledgers}; if the ledger was lost, run `shardtide ledger rebuild`"
     )))
 }
 
@@ -45,16 +45,17 @@ impl Coordinator {
                 same_cluster(seen.cluster, fleet.cluster)?;
                 if fleet.history.missed(fleet.find(&call.profile.name), seen.commit_number) {
                     return Err(RpcError::invalid(
-                        "the ledger was rebuilt without this node's folder, which may hold blobs \
-                         that it lacks; rebuild it again with this node, or empty the folder",
+                        "the ledger was rebuilt without this node's data directory, which may hold \
+                         blobs that it lacks; rebuild it again with this node, or empty the \
+                         directory",
                     ));
                 }
                 let forgotten = fleet.has_forgotten(&call.profile.name, seen.commit_number);
                 txn.check_rollback(seen.commit_number);
                 if forgotten {
                     return Err(RpcError::invalid(
-                        "this folder is that of a node that was retired long ago, and has been \
-                         forgotten; empty it, to join as a new node",
+                        "this data directory is that of a node that was retired long ago, and has \
+                         been forgotten; empty it, to join as a new node",
                     ));
                 }
             }
@@ -64,7 +65,8 @@ impl Coordinator {
             if call.incarnation != next {
                 return Ok(Err(next));
             }
-            // Only now, so that a folder which is turned away still gives a backup away.
+            // Checked only now, so that a node which is rejected can still reveal a restored
+            // ledger.
             name_is_free?;
             let (node, incarnation) = txn.fleet_mut().join(call.profile);
             if liveness

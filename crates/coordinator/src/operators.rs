@@ -43,10 +43,11 @@ impl Coordinator {
     }
 
     pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, RpcError> {
-        // This finds a new instance, if there is one, so that its witnesses are the ones awaited.
+        // This detects a new instance, if there is one, so that the rollback check below is for it.
         let liveness = self.liveness();
         let usage = self.current(|cache| usage(cache, &liveness)).await?;
-        // A restored ledger could otherwise seat witnesses who know no better (rule 6).
+        // A restored ledger could otherwise choose mark replicas that can't detect the rollback
+        // (rule 6).
         let checked = if call.trust_ledger { None } else { self.await_rollback_check().await.ok() };
         let advance = self.ledger.decide(move |txn| {
             let believed = call.trust_ledger || checked == Some(txn.instance());
@@ -75,7 +76,8 @@ impl Coordinator {
         Ok(advance.await?)
     }
 
-    /// Carries out an order once. It seats nobody, so it needn't wait for witnesses.
+    /// Applies a command idempotently. It assigns no slices, so it needn't wait for the rollback
+    /// check.
     async fn apply_command<E: Edit>(
         &self,
         Idempotent(idempotency_key, command): Idempotent<E>,

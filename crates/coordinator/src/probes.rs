@@ -16,7 +16,7 @@ use wire::Network;
 
 use crate::Coordinator;
 
-/// A link gives up on a silent peer sooner. This is for one that talks, and never answers.
+/// A connection times out sooner on a silent peer. This is for one that talks, and never answers.
 const PROBE_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Prober {
@@ -41,7 +41,7 @@ impl Prober {
         passed
     }
 
-    /// Says whether a probe may begin, and if so takes it to have begun.
+    /// Says whether a probe may begin, and if so records that it has.
     fn begin(&self, node: NodeId, pause: Duration) -> bool {
         let mut ended = self.ended.lock();
         let is_due = ended.get(&node).is_none_or(|at| at.is_some_and(|at| at.elapsed() >= pause));

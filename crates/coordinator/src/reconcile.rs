@@ -1,5 +1,5 @@
-//! What a coordinator does unasked: it passes on what nodes have told it, notices silence, and
-//! moves changes along. Every coordinator makes these rounds, and repeats are harmless.
+//! The reconcile loop: it records what nodes have reported, notices silence, and moves changes
+//! along. Every coordinator runs it, and each pass is idempotent.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,12 +35,12 @@ const SESSION_TIMEOUT_FACTOR: u32 = 6;
 
 pub struct Reconciler {
     seen: Sightings,
-    /// Each node's newest word since the last round.
+    /// Each node's newest readiness report since the last pass.
     readiness: Reports,
     commits_on_disk: BTreeMap<NodeId, CommitNumber>,
     pub liveness: Arc<Liveness>,
     liveness_due: Instant,
-    /// Planning takes too long to repeat in every round, when no plan will do.
+    /// Planning takes too long to repeat in every pass, when no plan will do.
     may_plan_from: Instant,
     pub rollback_check: RollbackCheck,
 }
@@ -67,7 +67,7 @@ impl Reconciler {
         self.readiness.insert(node, (incarnation, readiness));
     }
 
-    /// `is_awaited` if the node's word on its slices doesn't count until it passes.
+    /// `is_awaited` if the node's readiness report doesn't count until a probe succeeds.
     pub fn note_probe(
         &mut self,
         node: NodeId,
@@ -86,12 +86,12 @@ impl Reconciler {
     }
 }
 
-/// What goes into one round's transaction.
+/// What goes into one pass's transaction.
 struct ReconcilePass {
     key: PublicKey,
     readiness: Reports,
     commits_on_disk: BTreeMap<NodeId, CommitNumber>,
-    /// `None` if no census is due.
+    /// `None` if no liveness update is due.
     seen: Option<Sightings>,
     liveness: Arc<Liveness>,
     rollback_check: RollbackCheck,

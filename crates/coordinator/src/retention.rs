@@ -1,12 +1,13 @@
-//! Letting go of what nobody wants: blobs past their grace, and abandoned uploads.
+//! Deleting what is no longer needed: blobs past their grace, and abandoned uploads.
 
 use ledger::{Prefetch, Txn};
 
-/// A round stops deleting once it has dropped this many stripes, since uploads wait for its lock.
+/// A reconcile pass stops deleting once it has dropped this many stripes, since uploads wait for
+/// its lock.
 const STRIPES_A_PASS: usize = 512;
 
-/// A blob's or an upload's own statements cost about as much as this many stripes. So five rounds
-/// a second delete 150 small blobs, where the archive takes in 7.
+/// A blob's or an upload's own statements cost about as much as this many stripes. So five passes a
+/// second delete 150 small blobs, where the archive takes in 7.
 const OVERHEAD: usize = 16;
 
 /// What [`collect`] reads when nothing is due.

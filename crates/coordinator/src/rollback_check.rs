@@ -1,8 +1,9 @@
 //! Whether the ledger can be believed (rule 6).
 //!
-//! A restored one would deny blobs, have them deleted, and lease numbers a second time, so first
-//! the nodes have their chance to give it away. That holds for one [`Instance`]. A coordinator
-//! that finds another is like one that has just started: it can't know what others have committed.
+//! A restored ledger would report blobs as not found, have them deleted, and lease numbers a second
+//! time. So first the nodes' high-water marks are checked against it. The check holds for one
+//! [`Instance`]. A coordinator that finds another instance is like one that has just started: it
+//! can't know what others have committed.
 
 use std::{future::ready, time::Duration};
 
@@ -14,7 +15,8 @@ use tokio::time::{Instant, sleep};
 use crate::{Coordinator, liveness::Liveness};
 
 /// Calls are held for this long, so that neither a failover nor restarting one coordinator after
-/// another fails any. It covers a heartbeat, and the census by which another passes that on.
+/// another fails any. It covers a heartbeat, and the liveness update in which another coordinator
+/// records it.
 const CHECK_WITHIN: Duration = Duration::from_secs(4);
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -22,9 +24,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, Default)]
 pub struct RollbackCheck {
     instance: Instance,
-    /// Its time at this coordinator's first census of it, which may count older joins as new.
+    /// The ledger's time at this coordinator's first liveness update on it. That update may count
+    /// older joins as new.
     since: Duration,
-    /// Since then, enough nodes have found it no older than what they remember.
+    /// Since then, enough nodes have found it no older than their high-water marks.
     passed: bool,
 }
 
@@ -33,12 +36,13 @@ impl RollbackCheck {
         self.passed && self.instance == instance
     }
 
-    /// Whether this coordinator may be waiting for a census, or another that came a little later.
+    /// Whether this coordinator, or another that found the instance a little later, may be waiting
+    /// for a liveness update.
     pub fn is_in_question(self, cache: &LedgerCache) -> bool {
         !self.covers(cache.instance()) || cache.now() < self.since + CHECK_WITHIN
     }
 
-    /// What it will be once the transaction that took this census has committed.
+    /// The state of the check once the transaction with this liveness update has committed.
     pub fn after(self, liveness: &Liveness, txn: &Txn) -> RollbackCheck {
         if self.instance != txn.instance() {
             return RollbackCheck { instance: txn.instance(), since: txn.now(), passed: false };
@@ -49,8 +53,8 @@ impl RollbackCheck {
 }
 
 impl Coordinator {
-    /// A transaction on a ledger that is the primary and no backup, so that even a no is certain
-    /// (rules 5 and 6).
+    /// A transaction on a ledger that is the primary and not a restored backup, so that even a
+    /// not-found is certain (rules 5 and 6).
     pub(crate) async fn prove<T: Send + 'static>(
         &self,
         prefetches: Vec<Prefetch>,
@@ -73,7 +77,8 @@ impl Coordinator {
         }
     }
 
-    /// Waits until the instance that was last reached has been witnessed, and gives that.
+    /// Waits until the instance that was last reached has passed the rollback check, and returns
+    /// it.
     pub(crate) async fn await_rollback_check(&self) -> Result<Instance, RpcError> {
         let began = Instant::now();
         loop {

@@ -10,7 +10,7 @@ use telemetry::Sink;
 
 use crate::{liveness::Liveness, warnings::names};
 
-/// How far below the mark `status` begins to warn, as the alert does.
+/// How far below the fill limit `status` begins to warn, as the alert does.
 const WARN_BEFORE: f64 = 0.1;
 
 pub fn usage(cache: &LedgerCache, liveness: &Liveness) -> Usage {
@@ -25,7 +25,7 @@ pub fn fill(cache: &LedgerCache, liveness: &Liveness) -> f64 {
     cache.view().fleet.fill(&usage(cache, liveness))
 }
 
-/// The living nodes whose last heartbeat was like this.
+/// The live nodes whose last heartbeat was like this.
 fn nodes_with(fleet: &Fleet, liveness: &Liveness, like: impl Fn(&Vitals) -> bool) -> Vec<NodeId> {
     let heard = fleet.nodes().zip(&liveness.vitals);
     let chosen = heard.filter(|((_, member), vitals)| !member.is_dead() && like(vitals));

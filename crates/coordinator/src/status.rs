@@ -64,7 +64,8 @@ impl Coordinator {
         status.warnings.splice(..0, warnings::lost(&Vec::from_iter(names)));
     }
 
-    /// Also notes the change's pace, so the rounds call it whether or not anybody is looking.
+    /// Also samples the change's rate, so the reconcile loop calls it whether or not anybody is
+    /// looking.
     pub(crate) fn progress(&self, cache: &LedgerCache, liveness: &Liveness) -> Option<Progress> {
         let (fleet, now) = (&cache.view().fleet, cache.now());
         let change = fleet.change()?;
@@ -74,7 +75,7 @@ impl Coordinator {
         let sum = |of: fn(&Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
         let total_bytes = change.move_bytes + change.rebuild_bytes;
         let blocker = fleet.blocker(now);
-        // Slow holders that are within f are not waited for without end.
+        // Slow holders that are within f are waited for only until a deadline.
         let gives_up_at = fleet.gives_up_at()?;
         let limit = match fleet.blocker(gives_up_at) {
             None => gives_up_at.saturating_sub(now).as_secs_f64(),

@@ -1,4 +1,5 @@
-//! What gateways ask for editors: leases, certifying stripes, recording and finding blobs.
+//! The RPCs that gateways make for editors: leases, certifying stripes, recording and finding
+//! blobs.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -77,12 +78,14 @@ impl Coordinator {
         self: Arc<Self>,
         GetCertificate(id): GetCertificate,
     ) -> Result<Option<(Certificate, Moment)>, RpcError> {
-        let prefetches = [prefetches_of_blob(id), vec![Prefetch::last_kept(id)]].concat();
+        let prefetches = [prefetches_of_blob(id), vec![Prefetch::last_referenced(id)]].concat();
         let found = self.prove(prefetches, move |txn| {
             Box::pin(async move {
                 let epoch = txn.fleet().epoch;
-                let moment =
-                    txn.last_kept(id).await?.map(|commit_number| Moment { commit_number, epoch });
+                let moment = txn
+                    .last_referenced(id)
+                    .await?
+                    .map(|commit_number| Moment { commit_number, epoch });
                 Ok(txn.blob(id).await?.zip(moment))
             })
         });
@@ -148,7 +151,7 @@ pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), 
 #[derive(Clone, Copy, PartialEq)]
 pub enum DedupDecision {
     NewBlob,
-    /// Those of its twin stay, since readers may be using them.
+    /// The blob is a duplicate. The existing stripes stay, since readers may be using them.
     Dropped,
     /// The editor has brought the only good copy, and is about to be told that it is safe.
     Replacement,
@@ -182,7 +185,8 @@ pub async fn dedup_decision(
     }
 }
 
-/// Makes a blob of an upload's stripes, if that is their fate. The caller must keep it.
+/// Makes a blob of an upload's stripes, if the dedup decision says so. The caller must add a
+/// reference to it.
 pub async fn enter_blob(
     txn: &mut Txn,
     upload: UploadId,

@@ -6,11 +6,11 @@ CREATE TABLE head (
     wall_ms       BIGINT NOT NULL, -- the database's time at the last transaction
     blobs         BIGINT NOT NULL,
     bytes         BIGINT NOT NULL,
-    restored      BIGINT NOT NULL  -- 1 once somebody has shown a later tick than this ledger has
+    restored      BIGINT NOT NULL  -- 1 once somebody has shown a commit number that it lacks
 );
 INSERT INTO head VALUES (0, 0, 0, 0, 0, 0, 0);
 
--- Values that are read and written whole: the fleet, the tokens, the census.
+-- Values that are read and written whole: the fleet, the tokens, the liveness record.
 CREATE TABLE documents (
     name TEXT PRIMARY KEY,
     body BYTEA NOT NULL
@@ -45,7 +45,7 @@ CREATE TABLE blobs (
     id      BYTEA PRIMARY KEY,
     size    BIGINT NOT NULL,
     stripes BYTEA  NOT NULL, -- their names, in order
-    kept    BIGINT NOT NULL  -- the tick at which it last got a hold or a name
+    kept    BIGINT NOT NULL  -- the commit number at which it last got a hold or a name
 );
 
 -- Who has asked for a blob to be kept.

@@ -115,7 +115,7 @@ impl LedgerCache {
         self.volumes.get(&volume).map(|v| v.live_set.live.clone()).unwrap_or_default()
     }
 
-    /// How a volume's stock has changed after a tick, if it has.
+    /// How a volume's live set has changed since a commit number, if it has.
     pub fn live_set_after(
         &self,
         volume: Volume,

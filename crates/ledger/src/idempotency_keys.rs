@@ -1,4 +1,5 @@
-//! The answers to recent edits, so that a repeat is answered and not carried out.
+//! The answers to recent edits, by idempotency key, so that a retry is answered and not applied
+//! again.
 
 use std::time::Duration;
 
@@ -7,10 +8,11 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Prefetch, Result, Txn, encode, sql::sql};
 
-/// A gateway repeats an edit for some seconds. This leaves room for one that was frozen.
+/// A gateway retries an edit for some seconds. This also covers one that was frozen.
 const KEPT_FOR: Duration = Duration::from_secs(3600);
 
-/// At a time. With several times a second, that is more than the ledger can issue.
+/// How many are deleted at a time. At several times a second, that is more than the ledger can
+/// issue.
 const FORGOTTEN: i64 = 2048;
 
 impl Prefetch {

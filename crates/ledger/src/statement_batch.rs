@@ -1,9 +1,9 @@
-//! A transaction's talk with the database, in as few round trips as can be, since every
-//! coordinator waits for each of them.
+//! Batching a transaction's statements into as few round trips as possible, since every coordinator
+//! waits for each of them.
 //!
-//! Writes are held back, and go ahead of the next read or of the commit. Reads that decisions
-//! have named in advance, as [`Prefetch`]s, go with the lock. So a group of uploads takes two trips,
-//! however many they are, and each still sees the ledger as the one before left it.
+//! Writes are buffered, and go ahead of the next read or of the commit. Reads that decisions have
+//! declared in advance, as [`Prefetch`]s, go with the lock. So a group of uploads takes two round
+//! trips, however many they are, and each still sees the ledger as the one before left it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,11 +12,11 @@ use sqlx::{AssertSqlSafe, Either, FromRow, any::AnyRow, raw_sql};
 
 use crate::{Result, connection::SqlConnection, dialect::Dialect, sql::Sql};
 
-/// A read that a decision can name in advance. To name too few or too many costs only time.
+/// A read that a decision can declare in advance. To declare too few or too many costs only time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Prefetch {
     table: &'static str,
-    /// It is about one key, so whoever writes that key can keep it true.
+    /// It is about one key, so whoever writes that key can keep the result up to date.
     keyed: bool,
     /// Gives bytes and a number.
     select: Sql,
@@ -91,14 +91,14 @@ impl StatementBatch {
         Ok(&self.known[&prefetch])
     }
 
-    /// Holds a write back, and forgets all that was known of its table.
+    /// Buffers a write, and invalidates the prefetched reads of its table.
     pub fn write(&mut self, sql: Sql) {
         let table = sql.target();
         self.known.retain(|prefetch, _| Some(prefetch.table) != table);
         self.push(&sql);
     }
 
-    /// The same, but the caller sees to the facts about the keys that it writes.
+    /// The same, but the caller updates the prefetched reads of the keys that it writes.
     pub fn write_keys(&mut self, sql: Sql) -> Known<'_> {
         self.push(&sql);
         self.keys_of(&sql)
@@ -127,7 +127,7 @@ impl StatementBatch {
         Known(&mut self.known)
     }
 
-    /// Runs a statement whose rows are needed, which takes a trip.
+    /// Runs a statement whose rows are needed, which takes a round trip.
     pub async fn query<R: for<'r> FromRow<'r, AnyRow>>(&mut self, sql: Sql) -> Result<Vec<R>> {
         parse(&self.exchange(vec![sql]).await?[0])
     }
@@ -136,8 +136,8 @@ impl StatementBatch {
         Ok(self.query(sql).await?.into_iter().next())
     }
 
-    /// One trip: the writes that were held back, these statements, and the facts that are
-    /// foreseen. Gives the rows of each of these statements.
+    /// One round trip: the buffered writes, these statements, and the prefetches that have been
+    /// declared. Gives the rows of each of these statements.
     pub async fn exchange(&mut self, statements: Vec<Sql>) -> Result<Vec<Vec<AnyRow>>> {
         let first = self.statements;
         statements.into_iter().for_each(|sql| self.write(sql));
@@ -161,7 +161,8 @@ impl StatementBatch {
         Ok(())
     }
 
-    /// The connection itself, for a write of this fact alone, to a table that no other touches.
+    /// The connection itself, for a write that affects only this prefetched read, to a table that
+    /// no other statement touches.
     pub fn bypass(&mut self, prefetch: &Prefetch) -> &mut SqlConnection {
         self.known.remove(prefetch);
         &mut self.db

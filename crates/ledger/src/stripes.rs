@@ -13,7 +13,7 @@ pub enum Owner {
     Upload(UploadId),
     Blob(ContentId),
     Multipart(MultipartId),
-    /// A rebuild found it in no blob, or in several. It is never dropped.
+    /// Ledger recovery found it in no blob, or in several. It is never dropped.
     Nobody,
 }
 

@@ -38,7 +38,7 @@ macro_rules! on_both_databases {
 
 impl Scratch {
     pub fn sqlite() -> Scratch {
-        Scratch::Sqlite(TempDir::with_prefix("sqlite-").expect("a folder"))
+        Scratch::Sqlite(TempDir::with_prefix("sqlite-").expect("a directory"))
     }
 
     pub fn postgres() -> Scratch {
@@ -97,7 +97,7 @@ impl Scratch {
     }
 }
 
-/// A server of its own, on a socket in a temporary folder. Dropping it stops it.
+/// A server of its own, on a socket in a temporary directory. Dropping it stops it.
 pub struct Postgres {
     dir: TempDir,
 }
@@ -126,7 +126,7 @@ impl Postgres {
     }
 
     fn made_by(program: &str, args: &[&str], options: &str) -> Postgres {
-        let server = Postgres { dir: TempDir::with_prefix("postgres-").expect("a folder") };
+        let server = Postgres { dir: TempDir::with_prefix("postgres-").expect("a directory") };
         let dir = server.dir.path();
         if is_root() {
             std::os::unix::fs::chown(dir, Some(NOBODY), Some(NOBODY)).expect("chown");
@@ -155,14 +155,14 @@ impl Postgres {
     }
 
     /// Has its socket.
-    pub fn folder(&self) -> &Path {
+    pub fn dir(&self) -> &Path {
         self.dir.path()
     }
 
-    /// One URL for the servers whose sockets are in these folders.
-    pub fn url_of(folders: &[&Path]) -> String {
-        let host = |folder: &&Path| folder.display().to_string().replace('/', "%2F");
-        let hosts: Vec<_> = folders.iter().map(host).collect();
+    /// One URL for the servers whose sockets are in these directories.
+    pub fn url_of(dirs: &[&Path]) -> String {
+        let host = |dir: &&Path| dir.display().to_string().replace('/', "%2F");
+        let hosts: Vec<_> = dirs.iter().map(host).collect();
         format!("postgres://shardtide@{}/postgres", hosts.join(","))
     }
 

@@ -85,7 +85,7 @@ async fn transactions_run_one_at_a_time(db: &Scratch) {
     let counts = ledgers.iter().map(async |ledger| {
         let mut counts = vec![];
         for _ in 0..10 {
-            // A refusal doesn't disturb the decisions that share its transaction.
+            // A failed decision doesn't disturb the decisions that share its transaction.
             let refused = ledger.decide(|_| Err::<(), _>(RpcError::invalid("no")));
             let (a, no, b) = tokio::join!(count(ledger, Ok(())), refused, count(ledger, Ok(())));
             assert!(matches!(no, Err(Error::Refused(RpcError::Invalid(_)))));
@@ -210,7 +210,7 @@ async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &
     drop_holds(&old, 3).await;
 
     let new = recover(&[1, 2]).await;
-    assert!(matches!(count(&old, Ok(())).await, Err(Error::Unusable(_))), "its mirror is stale");
+    assert!(matches!(count(&old, Ok(())).await, Err(Error::Unusable(_))), "its cache is stale");
     assert!(!delete(&new).await, "somebody may have wanted the first since the backup");
     let third = new.transact(vec![], |txn| txn.size_of(ContentId([3; 32])).boxed()).await;
     assert_eq!(third.unwrap_err().to_string(), Error::from(CatalogError::Deleted).to_string());
@@ -225,7 +225,7 @@ async fn a_promoted_standby_is_followed_and_a_deposed_primary_is_not() {
     let old = Postgres::start();
     drop(try_open(&old.url()).await.unwrap());
     let new = old.standby();
-    let ledger = try_open(&Postgres::url_of(&[old.folder(), new.folder()])).await.unwrap();
+    let ledger = try_open(&Postgres::url_of(&[old.dir(), new.dir()])).await.unwrap();
     let commit_number_of = async |server: &Postgres| -> Option<i64> {
         let mut db = PgConnection::connect(&server.url()).await.unwrap();
         query_scalar("SELECT commit_number FROM head").fetch_one(&mut db).await.ok()

@@ -1,4 +1,4 @@
-//! The shape of a node's answers, and the bounds that keep a small call from costing much.
+//! The shape of a node's answers, and the bounds that keep a small request from costing much.
 
 use bytes::Bytes;
 use postcard::experimental::serialized_size;

@@ -1,9 +1,9 @@
 //! When a rebuilder calls each of its helpers.
 //!
-//! Left alone, every rebuilder calls a thousand helpers at the same instant, and editors queue
-//! behind the burst. Instead each helper has its own moment in a period. The calls are spread
-//! evenly, and those for one helper, of all volumes and all rebuilders, reach it together, which
-//! costs it far less than waking for each.
+//! Without a schedule, every rebuilder calls a thousand helpers at the same instant, and clients
+//! queue behind the burst. Instead each helper has its own time slot in a period. The RPCs are
+//! spread evenly, and those for one helper, of all volumes and all rebuilders, reach it together,
+//! which costs it far less than waking for each.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -14,10 +14,11 @@ use crate::heal::BYTES_RESERVED;
 
 const PER_HELPER: Duration = Duration::from_millis(2);
 
-/// A rebuild waits for two or three periods in all, which has to fit in a change's slack.
+/// A rebuild waits for two or three periods in all, which has to fit in the fixed part of a
+/// change's time bound.
 const LONGEST: Duration = Duration::from_secs(2);
 
-/// Rounding up can double a period, and what is on order waits for helpers' disks as well.
+/// Rounding up can double a period, and reserved bytes wait for helpers' disks as well.
 const HEADROOM: usize = 4;
 
 #[derive(Clone, Copy)]
@@ -29,8 +30,8 @@ impl HelperSchedule {
     /// No waiting.
     pub const AT_ONCE: HelperSchedule = HelperSchedule { period_ms: 1 };
 
-    /// The period is short enough that what can be on order still fills the repair rate. It is a
-    /// power of two, so that rebuilders with about as many helpers agree on it.
+    /// The period is short enough that the bytes that can be reserved at once still fill the repair
+    /// rate. It is a power of two, so that rebuilders with about as many helpers agree on it.
     pub fn new(helpers: usize, repair_rate: u64) -> HelperSchedule {
         let bytes_a_period = (BYTES_RESERVED / HEADROOM) as f64;
         let affordable = Duration::from_secs_f64(bytes_a_period / repair_rate as f64);
@@ -42,7 +43,7 @@ impl HelperSchedule {
         Duration::from_millis(self.period_ms)
     }
 
-    /// Waits for a helper's moment. Clocks that disagree only make more of them.
+    /// Waits for a helper's time slot. Clock skew only gives the helper more slots.
     pub async fn turn_of(self, helper: NodeId) {
         let now = host::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let wait = self.wait_ms(helper, now);
@@ -53,8 +54,8 @@ impl HelperSchedule {
 
     fn wait_ms(self, helper: NodeId, now: u64) -> u64 {
         // Multiples of the golden ratio are evenly spread, however many of them are taken.
-        let moment = (u64::from(helper.0.wrapping_mul(0x9e37_79b9)) * self.period_ms) >> 32;
-        moment.wrapping_sub(now) % self.period_ms
+        let slot = (u64::from(helper.0.wrapping_mul(0x9e37_79b9)) * self.period_ms) >> 32;
+        slot.wrapping_sub(now) % self.period_ms
     }
 }
 

@@ -1,4 +1,4 @@
-//! Telling what is on the disk, for a ledger to be rebuilt from.
+//! Listing what is on the disk, for ledger recovery.
 
 use std::sync::Arc;
 
@@ -14,7 +14,8 @@ impl Node {
         self: Arc<Self>,
         _: TakeInventory,
     ) -> Result<Inventory, RpcError> {
-        // Only until it joins does a node neither store nor delete anything.
+        // A node's disk is unchanging only until it joins: before that it neither stores nor
+        // deletes.
         if self.joined().is_ok() {
             return Err(RpcError::invalid(
                 "it follows a ledger; restart it with no coordinator up",

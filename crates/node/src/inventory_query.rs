@@ -1,4 +1,5 @@
-//! Telling a peer that heals, a gateway or `fsck` which slivers are here. It is answered from memory.
+//! Inventory queries: telling a healing peer, a gateway or `fsck` which slivers are here. They are
+//! answered from memory.
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use crate::{
 };
 
 impl Node {
-    /// A peer that heals had better go elsewhere as soon as a repair is overdue here.
+    /// As soon as a repair is overdue here, a healing peer had better use other nodes.
     async fn query_inventory(
         self: Arc<Self>,
         call: InventoryQuery,
@@ -56,7 +57,7 @@ impl Node {
         each(calls, |call| self.clone().query_inventory(call).map_ok(|found| (found, vec![]))).await
     }
 
-    /// An editor may be refused for want of this answer, so a node that is only busy gives it.
+    /// An editor's request may fail without this answer, so a node gives it even when it is busy.
     pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, RpcError> {
         if self.disk.reads_hang() { Err(hung()) } else { self.holdings(call.0) }
     }

@@ -17,11 +17,11 @@ use crate::Node;
 
 #[derive(Default)]
 pub struct LocalState {
-    /// The duties and the stock are one snapshot of the ledger, as of this tick.
+    /// The assignments and the live sets are one snapshot of the ledger, as of this commit number.
     pub commit_number: CommitNumber,
     pub assignments: NodeAssignments,
     pub live_sets: BTreeMap<Volume, LiveSet>,
-    /// The ledger that gave them is known to be no backup. Until then, nothing may be deleted.
+    /// The ledger that gave them has passed the rollback check. Until then, nothing may be deleted.
     rollback_checked: bool,
     /// When they were asked for. They are no older than that.
     pub asked: Option<Instant>,
@@ -35,10 +35,10 @@ pub struct LocalState {
     pub missed: BTreeMap<Volume, StripeSet>,
     /// Stripes whose slivers have arrived and are waiting for the disk, once for each call.
     pub arriving: Vec<StripeId>,
-    /// The latest epoch for which a gateway has asked for an acknowledgement. That can be ahead
-    /// of the duties, since uploads don't wait for nodes to hear of a switch.
+    /// The latest epoch for which a gateway has asked for an acknowledgement. That can be ahead of
+    /// the assignments, since uploads don't wait for nodes to hear of a switch.
     pub acknowledged: Epoch,
-    /// Slices on their way off the disk, for which nothing may be vouched.
+    /// Slices that are being deleted, for which nothing may be acknowledged.
     pub dropping: BTreeSet<Slice>,
 }
 
@@ -80,8 +80,9 @@ impl LocalState {
         switched
     }
 
-    /// A restored ledger's duties may lack a slice that this node took writes for before it
-    /// restarted. And before the first committee, or the first orders, there are none at all.
+    /// A restored ledger's assignments may lack a slice that this node took writes for before it
+    /// restarted. And before the first committee, or the first heartbeat response, there are none
+    /// at all.
     pub fn may_delete(&self) -> bool {
         self.rollback_checked && self.forgotten_stripes == 0 && self.assignments.epoch > Epoch(0)
     }

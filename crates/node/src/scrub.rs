@@ -1,5 +1,5 @@
 //! Reading what is stored, to find rot before an editor or a rebuild does. The store forgets a
-//! sliver that fails its checksum, and the healing loop then finds it lacking.
+//! sliver that fails its checksum, and the healing loop then finds it missing.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -13,8 +13,8 @@ use crate::{Node, background, watchdog::hung};
 /// day or two, every byte is read about once a month.
 const SHARE: u32 = 20;
 
-/// Before a pass, so that a nearly empty node doesn't read itself without end. The rest is short
-/// while the disk is in doubt, after a start or any rot, and doubles with each clean pass.
+/// The pause before a pass, so that a nearly empty node doesn't read itself without end. It is
+/// short while the disk is in doubt, after a start or any rot, and doubles with each clean pass.
 const MIN_PAUSE: Duration = Duration::from_secs(60);
 const MAX_PAUSE: Duration = Duration::from_secs(24 * 3600);
 

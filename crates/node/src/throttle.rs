@@ -48,7 +48,7 @@ impl Throttle {
         (self.rate() as usize / 16).clamp(1, FULL_BATCH)
     }
 
-    /// As much as can be paid for with one wait, up to the largest batch.
+    /// As much as one wait for the rate limit allows, up to the largest batch.
     pub fn step_bytes(&self) -> usize {
         ((self.rate() as f64 * STEP.as_secs_f64()) as usize).clamp(1, LARGEST_BATCH)
     }
@@ -58,7 +58,7 @@ impl Throttle {
         self.take_saved(bytes, BURST).await;
     }
 
-    /// The same, for a spender who may make up for this much unused time.
+    /// The same, for a caller who may make up for this much unused time.
     pub async fn take_saved(&self, bytes: usize, saved: Duration) {
         let mut spent_until = self.spent_until.lock().await;
         *spent_until = (*spent_until).max(Instant::now() - saved.max(BURST));

@@ -255,7 +255,7 @@ async fn old_copies_stay_while_their_ready_successors_hang_on_reads() {
 
 /// The leaver missed an upload, and is away when its successor asks what it has.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_successor_counts_against_f_for_what_nobody_offers_though_its_keeper_has_not_answered() {
+async fn a_successor_counts_against_f_for_what_nobody_offers_though_its_predecessor_is_silent() {
     let mut cluster = Cluster::start(Duration::from_secs(300)).await;
     let others = std::mem::take(&mut cluster.stop);
     cluster.add("leaver", Io::Read).await;

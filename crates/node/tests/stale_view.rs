@@ -1,5 +1,6 @@
-//! Whom a gateway has witness a tick when its view is out of date. A process can't be kept from
-//! hearing the news, so this cluster runs in one, and its gateway hears only when it asks.
+//! Where a gateway replicates the high-water mark when its view is out of date. A separate process
+//! can't be kept from refreshing its view, so this cluster runs in one process, and its gateway
+//! learns of a change only when it asks.
 
 mod rig;
 
@@ -41,7 +42,8 @@ async fn a_gateway_that_has_missed_a_switch_does_not_make_do_with_the_old_mark_r
     cluster.hold_again().await.unwrap();
 }
 
-/// A change that has little to move can finish in the very transaction that lets its witnesses go.
+/// A change that has little to move can finish in the very transaction that drops the outgoing mark
+/// replicas.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn retired_nodes_can_be_unplugged_before_a_gateway_has_heard_that_they_are() {
     let cluster = Cluster::about_to_be_replaced().await;

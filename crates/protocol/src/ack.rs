@@ -1,4 +1,4 @@
-//! A node's word that slivers are durably on its disk.
+//! A node's statement that slivers are durably on its disk.
 
 use serde::{Deserialize, Serialize};
 

@@ -10,8 +10,8 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// Calls of one kind, carried out in turn for the price of one. Each answer comes with the length
-/// of its part of the body.
+/// Calls of one kind, batched into one RPC and carried out in turn. Each answer comes with the
+/// length of its part of the body.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Many<C>(pub Vec<C>);
 

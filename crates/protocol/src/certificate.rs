@@ -1,4 +1,4 @@
-//! The availability certificate: the cluster's signed word that a blob is saved.
+//! The availability certificate: the cluster's signed statement that a blob is saved.
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ pub struct CertifiedStripe {
 }
 
 impl CertifiedStripe {
-    /// It has, unless a rebuild of the ledger found it on too few shards.
+    /// It has, unless ledger recovery found it on too few shards.
     pub fn has_quorum(&self, code: Code) -> bool {
         self.shards.len() >= code.columns()
     }

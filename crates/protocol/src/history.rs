@@ -1,4 +1,5 @@
-//! Telling the ledger that the nodes have followed from one that has lost part of its past.
+//! Detecting a rollback: telling the ledger that the nodes have followed from one that has lost
+//! part of its history.
 
 use std::ops::Range;
 
@@ -6,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, Code, CommitNumber, Epoch, NodeId};
 
-/// Nodes forget an old tick as soon as they see a newer one, so only recent gaps matter.
+/// Nodes forget an old commit number as soon as they see a newer one, so only recent gaps matter.
 const GAPS_REMEMBERED: usize = 1024;
 
-/// What a node's folder remembers of the ledger: enough to notice an older one (rule 6), and to
-/// begin a new one. As a call, it asks a node to remember that, and is answered after the sync.
+/// What a node's data directory records of the ledger: enough to detect an older one (rule 6), and
+/// to begin a new one. As an RPC, it asks a node to store that, and is answered after the fsync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HighWaterMark {
     pub cluster: ClusterId,
@@ -19,24 +20,24 @@ pub struct HighWaterMark {
     pub commit_number: CommitNumber,
 }
 
-/// When the ledger recorded something. The epoch says who can witness the tick.
+/// When the ledger recorded something. The epoch says which nodes are the mark replicas for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {
     pub commit_number: CommitNumber,
     pub epoch: Epoch,
 }
 
-/// Which ticks are this ledger's own.
+/// Which commit numbers are this ledger's own.
 ///
-/// A restored ledger goes on ticking, and would soon pass every tick that could give it away. So
-/// each coordinator skips a great many when it starts or finds the ledger replaced, and whoever
-/// has seen one of those has seen another history.
+/// A restored ledger goes on committing, and would soon pass every commit number that could reveal
+/// the rollback. So each coordinator skips a great many numbers when it starts or finds the ledger
+/// replaced, and whoever has seen a skipped number has seen another history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
     gaps: Vec<Range<CommitNumber>>,
-    /// The tick with which it began again, if it has been rebuilt.
+    /// The commit number at which it began again, if it has been recovered from the nodes.
     recovered: CommitNumber,
-    /// The nodes below this one are those that it was rebuilt from.
+    /// The nodes below this one are those that it was recovered from.
     first_uncounted: NodeId,
 }
 
@@ -52,7 +53,7 @@ impl History {
         self.gaps.push(commit_numbers);
     }
 
-    /// Whether somebody has seen a tick that this ledger, now at `newest`, never had.
+    /// Whether somebody has seen a commit number that this ledger, now at `newest`, never had.
     pub fn lacks(&self, seen: CommitNumber, newest: CommitNumber) -> bool {
         let gap = self.gaps.get(self.gaps.partition_point(|gap| gap.end <= seen));
         seen > newest || gap.is_some_and(|gap| gap.contains(&seen))
@@ -62,7 +63,8 @@ impl History {
         commit_number < self.recovered
     }
 
-    /// Whether a folder that last saw this tick may hold blobs that the ledger was rebuilt without.
+    /// Whether a data directory that last saw this commit number may hold blobs that the ledger was
+    /// recovered without.
     pub fn missed(&self, node: Option<NodeId>, seen: CommitNumber) -> bool {
         self.was_recovered_after(seen) && node.is_none_or(|node| node >= self.first_uncounted)
     }

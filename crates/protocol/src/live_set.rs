@@ -1,4 +1,4 @@
-//! Which stripes of a volume must be kept, and which never can be again.
+//! The live set: which stripes of a volume must be kept, and which can never be live again.
 
 use std::ops::RangeInclusive;
 
@@ -66,7 +66,8 @@ impl LiveSet {
         garbage
     }
 
-    /// What brings an older stock up to this one, given the blocks that have changed since.
+    /// The delta that brings an older live set up to this one, given the blocks that have changed
+    /// since.
     pub fn delta(&self, blocks: RoaringBitmap, dropped: impl Fn(u32) -> u16) -> LiveSetDelta {
         let mut live = StripeSet::new();
         for block in &blocks {
@@ -79,8 +80,8 @@ impl LiveSet {
     }
 
     /// Returns how many more stripes have stopped being live than the ledger remembers dropping.
-    /// Any at all prove that it has gone back. Those of an aborted upload were either never live,
-    /// or were dropped like any others.
+    /// Any at all prove that it has been rolled back. Those of an aborted upload were either never
+    /// live, or were dropped like any others.
     pub fn apply(&mut self, delta: &LiveSetDelta) -> u64 {
         let mut unexplained = 0;
         for (block, &dropped) in delta.blocks.iter().zip(&delta.dropped) {

@@ -31,7 +31,7 @@ macro_rules! numbers {
 }
 
 numbers! {
-    /// The reign of one committee. It rises at each switch; 0 is before the first.
+    /// The period in which one committee serves. It rises at each switch; 0 is before the first.
     Epoch(u32);
     /// A point in the ledger's history. It rises with each transaction that changes something.
     CommitNumber(u64);
@@ -146,6 +146,6 @@ digests! {
     PublicKey(32);
     /// An upload that comes in parts.
     MultipartId(16);
-    /// Tells an edit of the catalog from all others but its own repeats.
+    /// Tells an edit of the catalog from all others but its own retries.
     IdempotencyKey(16);
 }

@@ -1,5 +1,5 @@
 //! Whether the processes that are not storage nodes are running. This is for operators, and no
-//! decision rests on it.
+//! decision depends on it.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -59,6 +59,6 @@ pub enum ProcessState {
     Running,
     /// It said that it was stopping.
     Stopped,
-    /// It fell silent without a word.
+    /// It went silent without announcing that it was stopping.
     Dead,
 }

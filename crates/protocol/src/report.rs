@@ -56,14 +56,14 @@ pub struct Status {
 pub struct Progress {
     pub elapsed_seconds: f64,
     pub bound_seconds: f64,
-    /// At the pace seen so far.
+    /// At the rate observed so far.
     pub left_seconds: f64,
     /// If every node reached the repair rate. When that is much less, a higher rate won't help.
     pub left_at_full_rate_seconds: f64,
     /// As planned.
     pub total_bytes: u64,
     pub left_bytes: u64,
-    /// The part of `left_bytes` that no living node has.
+    /// The part of `left_bytes` that no live node has.
     pub left_to_rebuild_bytes: u64,
     /// These two include missed writes, and start again for a node that restarts.
     pub copied_bytes: u64,

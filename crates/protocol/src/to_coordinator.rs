@@ -1,5 +1,5 @@
-//! The calls that a coordinator serves. Any coordinator serves any of them, and all may be
-//! repeated when their answer is lost. Those that a late copy could do harm by travel in a
+//! The RPCs that a coordinator serves. Any coordinator serves any of them, and all may be retried
+//! when their answer is lost. Those whose late copy could do harm travel in an
 //! [`Idempotent`](crate::catalog::Idempotent).
 
 use std::{
@@ -48,7 +48,7 @@ calls! {
 pub struct Join {
     pub profile: Profile,
     pub incarnation: Incarnation,
-    /// The ledger that the node's folder last saw.
+    /// The ledger that the node's data directory last saw.
     pub high_water_mark: Option<HighWaterMark>,
     pub stored_bytes: u64,
 }
@@ -69,18 +69,18 @@ pub struct Heartbeat {
     pub cluster: ClusterId,
     pub node: NodeId,
     pub incarnation: Incarnation,
-    /// The newest tick on its disk, which a gateway may have brought.
+    /// The commit number of the high-water mark on its disk, which a gateway may have sent it.
     pub high_water: CommitNumber,
-    /// The tick of its last orders.
+    /// The commit number of its last heartbeat response.
     pub commit_number: CommitNumber,
-    /// The volumes whose stock it has, as of that tick.
+    /// The volumes whose live sets it has, as of that commit number.
     pub following: Vec<Volume>,
     pub readiness: Readiness,
     pub condition: Condition,
     pub vitals: Vitals,
 }
 
-/// Figures for operators, and for judging how full the fleet is. No blob's safety rests on them.
+/// Figures for operators, and for judging how full the fleet is. No blob's safety depends on them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
     pub stored_bytes: u64,
@@ -103,7 +103,8 @@ pub struct Vitals {
 pub struct HeartbeatResponse {
     pub commit_number: CommitNumber,
     pub assignments: NodeAssignments,
-    /// Enough nodes have been heard to show that the ledger is no restored backup (rule 6).
+    /// Enough nodes have reported their high-water marks to show that the ledger is not a restored
+    /// backup (rule 6).
     pub rollback_checked: bool,
     /// Changes to the volumes that it follows, and the whole of those that it must begin to.
     pub live_sets: Vec<(Volume, LiveSetDelta)>,
@@ -116,7 +117,7 @@ pub struct HeartbeatResponse {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetRoster(pub Volume);
 
-/// Who has each shard of a volume, and where the living among them are.
+/// Who has each shard of a volume, and the addresses of those that are alive.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Roster {
     pub epoch: Epoch,
@@ -140,7 +141,7 @@ pub struct Watch {
     pub at_once: bool,
 }
 
-/// Is refused if the ledger no longer has this tick (rule 6).
+/// Fails if the ledger no longer has this commit number (rule 6).
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Attest(pub CommitNumber);
 
@@ -198,7 +199,8 @@ pub enum RetryReason {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Lookup(pub ContentId);
 
-/// It comes with when the blob last got a hold or a name, which nodes may have yet to witness.
+/// The answer also says when the blob last got a reference. Nodes may not have stored that commit
+/// number as their high-water mark yet.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetCertificate(pub ContentId);
 
@@ -208,7 +210,7 @@ pub struct GetStatus;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PlanEpoch;
 
-/// An operator's order, with who gave it, for the coordinator's log.
+/// An operator's command, with who gave it, for the coordinator's log.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct OnBehalf<C>(pub Operator, pub C);
 
@@ -229,11 +231,12 @@ pub struct Operator {
 /// Starts a change, and answers with its epoch.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Advance {
-    /// Does nothing if the epoch is already past this one, which is what makes a repeat safe.
+    /// Does nothing if the epoch is already past this one, which is what makes the command
+    /// idempotent.
     pub from: Option<Epoch>,
     #[serde(default)]
     pub supersede: bool,
-    /// Goes ahead though too few nodes are left to show that the ledger is no restored backup.
+    /// Goes ahead though too few nodes are left to show that the ledger is not a restored backup.
     #[serde(default)]
     pub trust_ledger: bool,
 }

@@ -40,7 +40,7 @@ pub struct Put {
 }
 
 impl Put {
-    /// How long a node that is alive may take to acknowledge. Then both ends give up.
+    /// The timeout: how long a live node may take to acknowledge. Both ends apply it.
     pub const WITHIN: Duration = Duration::from_secs(20);
 }
 
@@ -52,7 +52,7 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    /// How long a node that is alive may take over this, or a [`DegradedRead`]. Then both ends give up.
+    /// The timeout of this RPC and of a [`DegradedRead`]. Both ends apply it.
     pub const WITHIN: Duration = Duration::from_secs(15);
 
     pub fn bytes(&self, code: Code) -> usize {
@@ -111,7 +111,8 @@ pub struct InventoryQuery {
     pub stripes: StripeSet,
 }
 
-/// A survey for `fsck` or a gateway. A node answers it even when it is too busy for repairs.
+/// An inventory query for `fsck` or a gateway. A node answers it even when it is too busy for
+/// repairs.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Audit(pub InventoryQuery);
 

@@ -14,7 +14,7 @@ const EPOCHS_SKIPPED: u32 = 100;
 const COMMITS_SKIPPED: u64 = 1 << 44;
 
 /// Gives a fleet at the start of a change, so that every copy of a slice is kept until its holder
-/// has reported ready (rule 4), and the tick with which its history begins.
+/// has reported ready (rule 4), and the commit number with which its history begins.
 pub fn recover(
     scan: &InventoryScan,
     stripes: &[CertifiedStripe],
@@ -62,7 +62,7 @@ pub fn recover(
             Some(_) if previous_holders.is_empty() => Contents::Unconfirmed,
             Some(_) => Contents::Arriving,
         };
-        let holder = fullest.or_else(|| anybody.next()).expect("some node was a witness");
+        let holder = fullest.or_else(|| anybody.next()).expect("some node had a high-water mark");
         Assignment { holder, since: Epoch(0), contents, previous_holders }
     };
     for volume in (0..volumes as u16).map(Volume) {

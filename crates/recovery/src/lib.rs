@@ -2,8 +2,8 @@
 //!
 //! Nodes can't tell a certified stripe from one that wasn't, so every stripe that can be read is
 //! kept. One that can't may be a certified stripe whose other slivers are on a node that is away,
-//! so it stops the rebuild until the operator gives it up. A node that was away can't join the
-//! rebuilt ledger with its data ([`protocol::History::missed`]), and so deletes nothing for it.
+//! so it stops the recovery until the operator gives it up. A node that was away can't join the
+//! recovered ledger with its data ([`protocol::History::missed`]), and so deletes nothing for it.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 

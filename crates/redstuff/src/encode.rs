@@ -8,11 +8,11 @@ use crate::tile::{BLOCK, Tile};
 use crate::worker_pool::{JOB_BYTES, Job, WorkerPool};
 use crate::{Axis, Layout, SliverIndex};
 
-/// Where each sliver of one axis goes, by position. One that isn't wanted has no room.
+/// Where each sliver of one axis goes, by position. One that isn't wanted gets an empty slice.
 type Places<'a> = Vec<&'a mut [u8]>;
 
 impl Layout {
-    /// Makes a parcel for each list: those slivers, end to end.
+    /// Makes one `Put` body for each list: those slivers, end to end.
     ///
     /// # Panics
     /// If the payload isn't of the length that was laid out, or a sliver is listed twice.

@@ -139,7 +139,7 @@ fn width_of(bytes: &Range<usize>) -> usize {
     bytes.len().div_ceil(BLOCK)
 }
 
-/// Room for two tiles. It lasts for one call, so an idle process holds nothing.
+/// Scratch space for two tiles. It lasts for one call, so an idle process holds nothing.
 struct Workspace {
     line: Line,
     kernel: &'static dyn Kernel,

@@ -101,7 +101,7 @@ fn check_encode(stripe: &Stripe) {
     }
     assert_eq!(stripe.layout.stored_len(), slivers.concat().len());
 
-    // Only some, in one parcel, by several threads.
+    // Only some, in one body, by several threads.
     let some = all.into_iter().rev().step_by(3).collect();
     let pool = redstuff::WorkerPool::hurrying(usize::MAX);
     let expected: Vec<_> = slivers.into_iter().rev().step_by(3).flatten().collect();

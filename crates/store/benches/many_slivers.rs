@@ -1,6 +1,6 @@
 //! One node with millions of tiny slivers: its memory, its restart, and finding what it lacks.
 //!
-//! `cargo bench -p store --bench many_slivers -- [MILLIONS] [FOLDER]` needs 200 MB a million.
+//! `cargo bench -p store --bench many_slivers -- [MILLIONS] [DIR]` needs 200 MB a million.
 
 use std::{env, fs, process::Command, time::Instant};
 
@@ -51,7 +51,7 @@ fn fill(data_dir: &str, millions: usize) {
     println!("filled in {:.1?}, peak memory {}", start.elapsed(), peak_memory());
 }
 
-/// Drops the folder from the page cache, as a reboot would.
+/// Drops the directory from the page cache, as a reboot would.
 fn evict(data_dir: &str) {
     for file in fs::read_dir(data_dir).unwrap() {
         let file = fs::File::open(file.unwrap().path()).unwrap();

@@ -1,7 +1,7 @@
 //! Many stores on one disk: upload latency at the archive's rate, reading back what was just
 //! written, uploads beside a removal, and the most that the disk will take.
 //!
-//! `cargo bench -p store --bench uploads -- [STORES] [FOLDER]` needs 5 GB in FOLDER.
+//! `cargo bench -p store --bench uploads -- [STORES] [DIR]` needs 5 GB in DIR.
 
 use std::{
     ops::Range,

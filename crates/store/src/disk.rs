@@ -1,4 +1,4 @@
-//! The one seam to the operating system: a flat folder of sparse files.
+//! The one seam to the operating system: a flat directory of sparse files.
 
 use std::{io, ops::Range, sync::Arc};
 
@@ -9,8 +9,8 @@ use rustix::io::Errno;
 pub const BLOCK: u64 = 4096;
 
 pub trait Disk: Send + Sync + 'static {
-    /// Creates the folder if need be, and keeps others out of it until this is dropped.
-    /// Fails with [`io::ErrorKind::WouldBlock`] if it is in use.
+    /// Creates the directory if need be, and keeps others out of it until this is dropped. Fails
+    /// with [`io::ErrorKind::WouldBlock`] if it is in use.
     fn lock(&mut self) -> io::Result<()>;
     fn list(&self) -> io::Result<Vec<String>>;
     fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>>;

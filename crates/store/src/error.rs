@@ -6,15 +6,15 @@ use protocol::{ClusterId, StripeId};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the data folder is in use by another process")]
+    #[error("the data directory is in use by another process")]
     InUse,
-    #[error("the data folder belongs to {0}")]
+    #[error("the data directory belongs to {0}")]
     OtherNode(String),
-    #[error("the data folder belongs to another cluster, {0}")]
+    #[error("the data directory belongs to another cluster, {0}")]
     OtherCluster(ClusterId),
-    #[error("the data folder has format version {0}, which this program doesn't know")]
+    #[error("the data directory has format version {0}, which this program doesn't know")]
     UnknownVersion(u32),
-    #[error("the data folder has lost its identity; empty it, and the node will heal")]
+    #[error("the data directory has lost its identity; empty it, and the node will heal")]
     NoIdentity,
     #[error("stripe {0} is already held with another root")]
     OtherRoot(StripeId),

@@ -1,4 +1,4 @@
-//! Whose folder this is, and the newest ledger that it has seen.
+//! Whose data directory this is, and the newest ledger that it has seen.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use crate::{
     register::Register,
 };
 
-/// Of the whole folder. Every version starts its identity with this number.
+/// Of the whole data directory. Every version starts its identity with this number.
 const VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -24,7 +24,7 @@ struct Saved {
 
 pub struct Identity {
     node: String,
-    /// Drawn when the folder is made. See [`crate::log::Log`].
+    /// Drawn when the data directory is made. See [`crate::log::Log`].
     pub salt: u64,
     register: Mutex<Register>,
     /// Apart from the register, so that looking at it never waits for a sync.
@@ -39,7 +39,7 @@ impl Identity {
             None if data_dir.list()?.iter().all(|name| matches!(name, Name::Identity(_))) => {
                 let saved =
                     Saved { node: node.into(), salt: rand::random(), high_water_mark: None };
-                // Into both files, so that a witness can be recorded on a full disk.
+                // Into both files, so that a high-water mark can be recorded on a full disk.
                 register.save(&saved.encode())?;
                 register.save(&saved.encode())?;
                 saved

@@ -1,7 +1,7 @@
-//! A disk in memory that is as unkind as a real one is allowed to be.
+//! A disk in memory that behaves as badly as a real one is allowed to.
 //!
-//! A power cut keeps or loses each unsynced sector, hole, size and name by itself. A failed sync
-//! behaves as on Linux: the cache goes on showing the new bytes, and the next sync ignores them.
+//! A power cut keeps or loses each unsynced sector, hole, size and name by itself. A failed fsync
+//! behaves as on Linux: the cache goes on showing the new bytes, and the next fsync ignores them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -27,7 +27,7 @@ const WRITE_AT_ONCE: usize = 1 << 20;
 
 pub struct OsDisk {
     path: PathBuf,
-    /// The lock is on the folder itself, so that no copy of the folder can carry it.
+    /// The lock is on the directory itself, so that no copy of the directory can carry it.
     lock: Option<fs::File>,
 }
 
@@ -169,10 +169,10 @@ impl File for OsFile {
     }
 }
 
-fn first_bytes<'a>(parts: &'a [IoSlice], mut room: usize) -> Vec<IoSlice<'a>> {
+fn first_bytes<'a>(parts: &'a [IoSlice], mut left: usize) -> Vec<IoSlice<'a>> {
     let fit = |part: &'a IoSlice| {
-        let len = part.len().min(room);
-        room -= len;
+        let len = part.len().min(left);
+        left -= len;
         (len > 0).then(|| IoSlice::new(&part[..len]))
     };
     parts.iter().map_while(fit).collect()
@@ -204,16 +204,16 @@ fn read_at_once(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
 fn read_direct(file: &fs::File, offset: u64, len: usize) -> io::Result<Bytes> {
     let lead = (offset % BLOCK) as usize;
     let blocks = (lead + len).next_multiple_of(BLOCK as usize);
-    let mut room = Vec::<u8>::with_capacity(blocks + BLOCK as usize);
-    let start = room.as_ptr().align_offset(BLOCK as usize);
-    room.resize(start, 0);
-    let (got, _) = pread(file, &mut room.spare_capacity_mut()[..blocks], offset - lead as u64)?;
+    let mut buffer = Vec::<u8>::with_capacity(blocks + BLOCK as usize);
+    let start = buffer.as_ptr().align_offset(BLOCK as usize);
+    buffer.resize(start, 0);
+    let (got, _) = pread(file, &mut buffer.spare_capacity_mut()[..blocks], offset - lead as u64)?;
     let got = got.len();
     #[allow(unsafe_code)]
     // SAFETY: the read has filled that much of the spare capacity. Clearing it first, or copying
     // it out, would cost a scrub more than its checksums do.
     unsafe {
-        room.set_len(start + got)
+        buffer.set_len(start + got)
     };
-    Ok(Bytes::from(room).slice(start + got.min(lead)..start + got.min(lead + len)))
+    Ok(Bytes::from(buffer).slice(start + got.min(lead)..start + got.min(lead + len)))
 }

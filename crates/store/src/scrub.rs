@@ -1,7 +1,7 @@
 //! Checking all that is held against the disk itself.
 //!
-//! A stripe's slivers are small and lie among other volumes', so reading them by name would take
-//! a seek for each. A scrub walks the log in long reads instead, and ticks off those that it finds
+//! A stripe's slivers are small and lie among other volumes', so reading them by name would take a
+//! seek for each. A scrub walks the log in long reads instead, and records those that it finds
 //! sound. It judges nothing: the rest are read by name, which forgets them if they are rotten.
 //!
 //! It also comes upon what nothing else can find: the old copies of slivers whose entries were lost.

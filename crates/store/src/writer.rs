@@ -1,5 +1,5 @@
-//! The one thread that changes the log and the index. Between commits it does its chores,
-//! checkpoints and giving space back, in steps short enough for an upload to wait behind.
+//! The one thread that changes the log and the index. Between commits it does its background work
+//! (checkpoints and reclaiming space) in steps short enough for an upload to wait behind.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},

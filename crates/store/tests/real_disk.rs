@@ -11,8 +11,8 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use store::{Error, OsDisk, Sliver, Store};
 use tempfile::TempDir;
 
-/// A folder on the build's disk, and one on tmpfs.
-fn folders() -> [TempDir; 2] {
+/// A directory on the build's disk, and one on tmpfs.
+fn dirs() -> [TempDir; 2] {
     [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"].map(|parent| TempDir::new_in(parent).unwrap())
 }
 
@@ -64,7 +64,7 @@ fn allocated(data_dir: &TempDir) -> u64 {
 fn slivers_of_every_size_come_back_after_a_restart_and_from_a_copy() {
     let lens = [0, 1, 1600, 4095, 4096, 4097, 29_000, 5_000_000];
     let all: Vec<_> = (0..).zip(lens).map(|(n, len)| slivers(n << 29, 0..3, len)).collect();
-    for data_dir in folders() {
+    for data_dir in dirs() {
         let (original, copy) = (data_dir.path().join("a/b"), data_dir.path().join("copy"));
         let store = open(&original);
         all.iter().for_each(|slivers| put(&store, slivers.clone()));
@@ -84,7 +84,7 @@ fn slivers_of_every_size_come_back_after_a_restart_and_from_a_copy() {
 fn little_space_is_wasted_and_removal_gives_it_back() {
     // Enough slivers for a checkpoint, of a size that makes neighbours share blocks.
     let (stripes, len) = (200, 5000);
-    for data_dir in folders() {
+    for data_dir in dirs() {
         let store = open(&data_dir);
         (0..stripes).for_each(|number| put(&store, slivers(number, 0..50, len)));
         let full = store.stats().stored_bytes;
@@ -111,7 +111,7 @@ fn little_space_is_wasted_and_removal_gives_it_back() {
 
 #[test]
 fn a_put_is_idempotent_and_never_replaces_a_root() {
-    let [data_dir, _] = folders();
+    let [data_dir, _] = dirs();
     let store = open(&data_dir);
     let pair = slivers(9, 0..1, 100);
     put(&store, vec![pair[0].clone(), pair[0].clone()]);
@@ -137,7 +137,7 @@ fn a_put_is_idempotent_and_never_replaces_a_root() {
 
 #[test]
 fn a_data_directory_has_one_user_one_node_and_one_cluster() {
-    let [data_dir, _] = folders();
+    let [data_dir, _] = dirs();
     let (cluster, code) = (ClusterId([1; 16]), Code::new(10, 2).unwrap());
     let ours = HighWaterMark { cluster, code, epoch: Epoch(2), commit_number: CommitNumber(8) };
     let theirs =

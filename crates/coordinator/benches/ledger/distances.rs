@@ -25,7 +25,7 @@ pub async fn compare(trips: &[String]) -> Result<()> {
         let postgres = Postgres::start();
         let near = postgres.url();
         let trip = Duration::from_secs_f64(trip.parse::<f64>()? / 1000.0);
-        let far = Postgres::url_of(&[&Line::to(&postgres, trip)?.folder]);
+        let far = Postgres::url_of(&[&Line::to(&postgres, trip)?.dir]);
         Bench::found(&near).await?;
         let (near, far) = (Bench::start(&near).await?, Bench::start(&far).await?);
         near.join(0..NODES).await?;

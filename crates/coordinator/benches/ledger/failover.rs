@@ -17,7 +17,7 @@ pub async fn compare(delays: &[String]) -> Result<()> {
         let delay = Duration::from_secs_f64(delay.parse()?);
         let primary = Postgres::start_with("-c synchronous_standby_names='*'");
         let (standby, line) = (primary.standby(), Line::to(&primary, Duration::ZERO)?);
-        let url = Postgres::url_of(&[&line.folder, standby.folder()]);
+        let url = Postgres::url_of(&[&line.dir, standby.dir()]);
         Bench::found(&url).await?;
         let bench = Bench::start(&url).await?;
         bench.join(0..NODES).await?;

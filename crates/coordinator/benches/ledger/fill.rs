@@ -44,7 +44,7 @@ impl Filling {
             copier.await??;
         }
 
-        // Old leases were last changed long ago, each at a tick of its own.
+        // Old leases were last changed long ago, each with its own commit number.
         let stripes = count * self.stripes_each;
         let stored = self.stripe(0).layout(self.code).stored_len() as u64;
         let mut leases = Rows::default();
@@ -60,7 +60,10 @@ impl Filling {
             }
         }
         leases
-            .copy(&mut db, "COPY leases (id, live, bytes, tick) FROM STDIN (FORMAT binary)")
+            .copy(
+                &mut db,
+                "COPY leases (id, live, bytes, commit_number) FROM STDIN (FORMAT binary)",
+            )
             .await?;
         query("UPDATE head SET blobs = blobs + $1").bind(count as i64).execute(&mut db).await?;
         query("ANALYZE").execute(&mut db).await?;

@@ -21,17 +21,17 @@ const SOCKET: &str = ".s.PGSQL.5432";
 #[derive(Clone)]
 pub struct Line {
     /// Has the socket at this end.
-    pub folder: PathBuf,
+    pub dir: PathBuf,
     round_trip: Duration,
     silent: Arc<AtomicBool>,
 }
 
 impl Line {
     pub fn to(server: &Postgres, round_trip: Duration) -> io::Result<Line> {
-        let line = Line { folder: server.folder().join("far"), round_trip, silent: Arc::default() };
-        std::fs::create_dir(&line.folder)?;
-        let listener = UnixListener::bind(line.folder.join(SOCKET))?;
-        let (server, carrier) = (server.folder().join(SOCKET), line.clone());
+        let line = Line { dir: server.dir().join("far"), round_trip, silent: Arc::default() };
+        std::fs::create_dir(&line.dir)?;
+        let listener = UnixListener::bind(line.dir.join(SOCKET))?;
+        let (server, carrier) = (server.dir().join(SOCKET), line.clone());
         thread::spawn(move || -> io::Result<()> {
             loop {
                 let (client, server) = (listener.accept()?.0, UnixStream::connect(&server)?);

@@ -156,7 +156,7 @@ impl Bench {
         founder.fleet().await
     }
 
-    /// Waits until it has had its witnesses, which are the nodes that have joined again.
+    /// Waits until it has passed the rollback check, for which enough nodes must have rejoined.
     pub async fn until_rollback_checked(&self) {
         while self.peer.call(&Lookup(ContentId([0; 32]))).await.is_err() {
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -59,22 +59,22 @@ impl Processes {
     }
 }
 
-fn just_heard(role: ProcessRole, mut word: Announce) -> Heard {
-    word.name.truncate(word.name.floor_char_boundary(LONGEST_NAME));
-    [((role, word.name.clone()), (Instant::now(), word))].into()
+fn just_heard(role: ProcessRole, mut announce: Announce) -> Heard {
+    announce.name.truncate(announce.name.floor_char_boundary(LONGEST_NAME));
+    [((role, announce.name.clone()), (Instant::now(), announce))].into()
 }
 
 impl Coordinator {
-    pub(crate) async fn announce(self: Arc<Self>, word: Announce) -> Result<(), RpcError> {
-        // Without the ledger it can't pass the word on, and the gateway should try another.
+    pub(crate) async fn announce(self: Arc<Self>, announce: Announce) -> Result<(), RpcError> {
+        // Without the ledger it can't record the announcement, and the gateway should try another.
         self.with_cache(|_| ())?;
-        if word.stopping {
-            // It won't be said again, so it isn't left in memory.
-            return Ok(self.pool(just_heard(ProcessRole::Gateway, word), None).await?);
+        if announce.stopping {
+            // It won't be announced again, so it is written to the ledger now.
+            return Ok(self.pool(just_heard(ProcessRole::Gateway, announce), None).await?);
         }
         let mut heard = self.processes.heard.lock();
         if heard.len() < MOST_PROCESSES {
-            heard.extend(just_heard(ProcessRole::Gateway, word));
+            heard.extend(just_heard(ProcessRole::Gateway, announce));
         }
         Ok(())
     }
@@ -84,8 +84,8 @@ impl Coordinator {
         let run = rand::random();
         let news = |stopping| {
             let mut heard = std::mem::take(&mut *self.processes.heard.lock());
-            let word = Announce { name: name.clone(), run, stopping, unready: None };
-            heard.extend(just_heard(ProcessRole::Coordinator, word));
+            let announce = Announce { name: name.clone(), run, stopping, unready: None };
+            heard.extend(just_heard(ProcessRole::Coordinator, announce));
             heard
         };
         let keep_current = async {
@@ -106,13 +106,14 @@ impl Coordinator {
             async move {
                 let now = txn.now();
                 let mut table: ProcessTable = txn.document(DOCUMENT).await?.unwrap_or_default();
-                for ((role, _), (when, word)) in heard {
-                    table.hear(role, word, now.saturating_sub(when.elapsed()));
+                for ((role, _), (when, announce)) in heard {
+                    table.hear(role, announce, now.saturating_sub(when.elapsed()));
                 }
                 table.hear_standbys(standbys.unwrap_or_default(), now);
                 table.prune(now);
                 txn.set_document(DOCUMENT, &table).await?;
-                // Twice a node's, since a gateway's word is sent and passed on half as often.
+                // Twice a node's timeout, since a gateway's announcements are sent and recorded
+                // half as often.
                 Ok(table.report(now, 2 * txn.fleet().settings.dead_after))
             }
             .boxed()

@@ -16,15 +16,15 @@ pub const MOST_PROCESSES: usize = 500;
 pub struct ProcessTable(BTreeMap<(ProcessRole, String), (Duration, Announce)>);
 
 impl ProcessTable {
-    pub fn hear(&mut self, role: ProcessRole, word: Announce, at: Duration) {
-        let key = (role, word.name.clone());
+    pub fn hear(&mut self, role: ProcessRole, announce: Announce, at: Duration) {
+        let key = (role, announce.name.clone());
         let is_outdated =
-            self.0.get(&key).is_some_and(|(last_at, last)| match last.run == word.run {
-                true => last.stopping || at < *last_at && !word.stopping,
+            self.0.get(&key).is_some_and(|(last_at, last)| match last.run == announce.run {
+                true => last.stopping || at < *last_at && !announce.stopping,
                 false => at < *last_at,
             });
         if !is_outdated {
-            self.0.insert(key, (at, word));
+            self.0.insert(key, (at, announce));
         }
     }
 
@@ -37,8 +37,8 @@ impl ProcessTable {
                     *role == ProcessRole::Standby && !streaming.contains(name)
                 });
             }
-            let word = Announce { name: name.clone(), run: 0, stopping: false, unready: None };
-            self.hear(ProcessRole::Standby, word, now);
+            let announce = Announce { name: name.clone(), run: 0, stopping: false, unready: None };
+            self.hear(ProcessRole::Standby, announce, now);
         }
     }
 
@@ -87,12 +87,12 @@ mod tests {
     }
 
     fn hear(table: &mut ProcessTable, name: &str, (at, run, stopping): (u64, u64, bool)) {
-        let word = Announce { name: name.into(), run, stopping, unready: None };
-        table.hear(ProcessRole::Gateway, word, Duration::from_secs(at));
+        let announce = Announce { name: name.into(), run, stopping, unready: None };
+        table.hear(ProcessRole::Gateway, announce, Duration::from_secs(at));
     }
 
     #[test]
-    fn a_process_is_dead_only_if_it_fell_silent_without_a_word_and_not_for_ever() {
+    fn a_process_is_dead_only_if_it_fell_silent_unannounced_and_not_for_ever() {
         // What was heard, as (when, run, stopping), in the order that it reached the ledger.
         let cases: [(&[_], u64, _); 9] = [
             (&[(0, 1, false)], 10, Some(Running)),
@@ -107,7 +107,7 @@ mod tests {
         ];
         for (heard, now, expected) in cases {
             let mut table = ProcessTable::default();
-            heard.iter().for_each(|&word| hear(&mut table, "g", word));
+            heard.iter().for_each(|&announce| hear(&mut table, "g", announce));
             assert_eq!(
                 states(&mut table, now).pop().map(|(_, state)| state),
                 expected,

@@ -28,7 +28,7 @@ async fn save(desk: Desk, gateway: &Gateway) -> Joined {
     seen
 }
 
-/// Between two of its rounds, another coordinator records a blob and the ledger loses it.
+/// Between two of its reconcile passes, another coordinator records a blob and the ledger loses it.
 async fn miss_a_blob(db: &Scratch) -> (Desk, Gateway, Joined) {
     let [a, b] = cluster(db, NEVER).await;
     let gateway = b.gateway().await;
@@ -132,8 +132,8 @@ async fn while_nodes_are_heard<T>(desk: &Desk, work: impl Future<Output = T>) ->
     }
 }
 
-/// Has a standby take over between two of a coordinator's rounds, once `meanwhile` has done to
-/// the primary what the standby will lack.
+/// Has a standby take over between two of a coordinator's reconcile passes, once `meanwhile` has
+/// done to the primary what the standby will lack.
 async fn fail_over<T>(meanwhile: impl AsyncFnOnce(Desk, &Gateway) -> T) -> (Postgres, Desk, T) {
     let db = Scratch::postgres();
     let Scratch::Postgres(old) = &db else { unreachable!() };
@@ -141,7 +141,7 @@ async fn fail_over<T>(meanwhile: impl AsyncFnOnce(Desk, &Gateway) -> T) -> (Post
     let (gateway, new) = (b.gateway().await, old.standby());
     db.execute("ALTER SYSTEM SET synchronous_standby_names = '*'");
     db.execute("SELECT pg_reload_conf()");
-    let a = Desk::open_at(Postgres::url_of(&[old.folder(), new.folder()]), NEVER).await;
+    let a = Desk::open_at(Postgres::url_of(&[old.dir(), new.dir()]), NEVER).await;
     nodes_return(&a).await;
     assert_eq!(a.ask(&Lookup(BLOB)).await, None);
 

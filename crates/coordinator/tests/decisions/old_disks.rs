@@ -13,17 +13,17 @@ on_both_databases!(a_restart_counts_against_f_only_if_the_disk_has_gone_back);
 async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch) {
     let [desk, _] = cluster(db, NEVER).await;
     let Fleet { cluster, code, .. } = desk.fleet().await;
-    let folder =
-        |commit_number| Some(HighWaterMark { cluster, code, epoch: Epoch(1), commit_number });
-    let mut joined = desk.join(0, folder(CommitNumber(0))).await.unwrap();
+    let dir = |commit_number| Some(HighWaterMark { cluster, code, epoch: Epoch(1), commit_number });
+    let mut joined = desk.join(0, dir(CommitNumber(0))).await.unwrap();
 
-    // A heartbeat's tick counts from the next census, and nothing shows when that has been.
+    // A heartbeat's high-water mark counts from the next liveness update, and nothing shows when
+    // that has happened.
     eventually(async || {
         desk.heartbeat(joined).await.unwrap();
         sleep(Duration::from_secs(2)).await;
-        desk.join(0, folder(joined.commit_number)).await.unwrap();
+        desk.join(0, dir(joined.commit_number)).await.unwrap();
         assert_eq!(desk.fleet().await.margin(), 2);
-        joined = desk.join(0, folder(CommitNumber(0))).await.unwrap();
+        joined = desk.join(0, dir(CommitNumber(0))).await.unwrap();
         desk.fleet().await.margin() == 1
     })
     .await;

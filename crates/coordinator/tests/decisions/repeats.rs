@@ -30,7 +30,7 @@ async fn a_late_copy_of_an_upload_restores_no_hold(db: &Scratch) {
     assert!(holds.is_empty() && grace_left_seconds.is_some());
 }
 
-/// Gives one order and then another, and checks that a copy of the first changes nothing.
+/// Gives one command and then another, and checks that a copy of the first changes nothing.
 async fn overrule<E: Edit>([a, b]: &[Desk; 2], first: E, second: E) {
     let first = Idempotent::new(first);
     a.ask(&first).await.unwrap();

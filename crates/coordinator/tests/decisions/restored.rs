@@ -31,7 +31,7 @@ async fn move_on(db: &Scratch, desk: &Desk) -> Joined {
     desk.join(0, None).await.unwrap()
 }
 
-/// Gives a new coordinator of a restored ledger that has ticked more than it has lost.
+/// Gives a new coordinator of a restored ledger that has made more commits since than it lost.
 async fn restore_and_restart(db: &Scratch) -> (Desk, Joined) {
     let [desk, _] = cluster(db, NEVER).await;
     let seen = move_on(db, &desk).await;

@@ -97,10 +97,10 @@ impl Desk {
         Desk { coordinator, peer, _running: stop.drop_guard() }
     }
 
-    /// It makes no rounds until it is run again, and keeps its memory and its connections.
+    /// Stops its reconcile loop until it is run again. It keeps its memory and its connections.
     pub async fn pause(self) -> Arc<Coordinator> {
         drop(self._running);
-        // Its last round may be under way.
+        // Its last pass may be under way.
         sleep(Duration::from_millis(500)).await;
         self.coordinator
     }

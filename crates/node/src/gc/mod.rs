@@ -1,8 +1,8 @@
 //! Garbage collection: giving back the space of dropped stripes and of released slices.
 //!
-//! Only the ledger's word condemns a sliver (rules 2, 4 and 6), and it is deleted only if the
-//! ledger still says so after the cluster's delay. That is the time that operators have to notice
-//! a ledger that has gone back. Nothing is written down, so a restart begins the wait again.
+//! Only the ledger condemns a sliver (rules 2, 4 and 6), and it is deleted only if the ledger still
+//! says so after the cluster's delay. That is the time that operators have to notice a ledger that
+//! has been rolled back. Nothing is persisted, so a restart begins the wait again.
 
 mod queue;
 

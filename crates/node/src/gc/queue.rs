@@ -1,4 +1,4 @@
-//! The slivers that the ledger condemns, in the order in which it began to.
+//! The slivers that the ledger condemns, in the order in which they were first condemned.
 //!
 //! An old view would take as much memory as the live sets. This keeps only what old views
 //! condemned of what is on the disk, each sliver once.
@@ -30,9 +30,9 @@ struct Batch {
     slivers: Slivers,
 }
 
-/// Whether slivers that were condemned at `since` have waited long enough, if a view that was
-/// asked for at `asked` condemns them too. It is not the present time that counts: a node that
-/// has lost the ledger, perhaps because it is being rebuilt, must not act on its last view.
+/// Whether slivers that were condemned at `since` have waited long enough, if a view that was asked
+/// for at `asked` condemns them too. It is not the present time that counts: a node that has lost
+/// the ledger, perhaps because it is being recovered, must not act on its last view.
 pub fn is_due(since: Instant, asked: Instant, delay: Duration) -> bool {
     asked.checked_duration_since(since).is_some_and(|waited| waited >= delay)
 }

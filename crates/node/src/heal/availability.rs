@@ -1,4 +1,4 @@
-//! Which peers have what, of the stripes that a pass is about.
+//! The availability map: which peers have which of the stripes that a pass is repairing.
 
 use std::{
     collections::BTreeSet,
@@ -22,10 +22,11 @@ use super::{
 };
 use crate::{Node, helper_schedule::HelperSchedule};
 
-/// A survey is answered from memory, so when none has come in for this long the rest won't.
+/// Inventory queries are answered from memory, so when no answer has come for this long the rest
+/// won't come.
 const QUERY_LULL: Duration = Duration::from_secs(4);
 
-/// How often a wait looks whether it has reason to go on.
+/// How often a wait checks whether it still has reason to go on.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 pub struct AvailabilityMap {
@@ -58,7 +59,8 @@ pub enum PeerHealth {
 }
 
 impl Source {
-    /// What to tell it is lost. It remembers, and the list is half of a call, so only once.
+    /// The list of lost shards to send it, only once: it remembers the list, which is half of a
+    /// request.
     pub fn news_of(&self, lost: &Runs) -> Runs {
         if self.told.swap(true, Relaxed) { Runs::default() } else { lost.clone() }
     }
@@ -218,7 +220,7 @@ impl AvailabilityMap {
         self.roster.healable
     }
 
-    /// The wanted stripes that more than `survivable` shards have lost, and of which there is
+    /// The missing stripes that more than `survivable` shards have lost, and of which there is
     /// nothing left to copy. A node that ought to have answered, and hasn't, may have anything.
     pub fn lost(&self, mut missing: MissingSet, survivable: usize) -> Lost {
         let is_unknown = |node| self.roster.readable.contains(&node) && !self.has_answered(node);
@@ -364,7 +366,7 @@ mod tests {
             ("a new holder hasn't reported", |availability| {
                 availability.roster.assignments[3].previous_holders.push(NodeId(9))
             }),
-            ("its own keeper would be released", |availability| {
+            ("its own previous holder would be released", |availability| {
                 availability.roster.assignments[0].previous_holders.push(NodeId(9))
             }),
             ("the holders are another epoch's", |availability| {

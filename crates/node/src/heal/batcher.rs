@@ -1,4 +1,4 @@
-//! Takes all that a node has to ask of a helper there in one call, at the helper's turn.
+//! Batches all of a node's requests to a helper into one RPC, sent in that helper's time slot.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -13,7 +13,7 @@ use crate::helper_schedule::HelperSchedule;
 type Answer<C> = Result<(<C as Call>::Reply, Bytes), Error>;
 type Bag<C> = Vec<(C, oneshot::Sender<Answer<C>>)>;
 
-/// The calls of one kind that are waiting for their helpers' turns.
+/// The calls of one kind that are waiting for their helpers' time slots.
 pub struct Batcher<C: Call>(Arc<Mutex<HashMap<NodeId, Bag<C>>>>);
 
 impl<C: Call> Default for Batcher<C> {
@@ -45,8 +45,8 @@ impl<C: Call> Batcher<C> {
     }
 }
 
-/// The bag is no larger than one call may be, since a node has only so many batches and bytes in
-/// flight. A caller whose sender is dropped here learns that there is no answer.
+/// The batch fits in one RPC, since a node has only so many batches and bytes in flight. A caller
+/// whose sender is dropped here learns that there is no answer.
 async fn deliver<C: Call>(peer: &Peer, bag: Bag<C>) {
     let (calls, callers): (Vec<_>, Vec<_>) = bag.into_iter().unzip();
     let Ok((answers, mut body)) = peer.exchange(&Many(calls), vec![]).await else { return };

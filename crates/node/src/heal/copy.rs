@@ -14,11 +14,12 @@ use super::{
     scheduler::Turn,
 };
 
-/// One batch can be paid for, one read, one sent and one synced, all at once.
+/// One batch can be waiting for the rate limit, one read, one sent and one synced, all at once.
 const PIPELINE: usize = 4;
 
-/// A batch is paid for at both ends in turn, so at a low rate even one stripe's slivers are cut
-/// up. But not finer than this, since each batch is rounded up to a block on the disk.
+/// A batch is charged to the repair rate at both ends in turn, so at a low rate even one stripe's
+/// slivers are cut up. But not finer than this, since each batch is rounded up to a block on the
+/// disk.
 const LEAST_BYTES: usize = 128 << 10;
 
 impl Pass<'_> {
@@ -40,7 +41,8 @@ impl Pass<'_> {
     }
 
     async fn copy_batch(&self, peer: &Peer, fetch: Fetch, turn: Turn<'_>) -> Result<(), RpcError> {
-        // Or each volume would pay for a batch to learn what another has found out.
+        // Otherwise each volume would spend repair rate on a batch, only to find the same peer
+        // down.
         if peer.is_down() {
             return Err(RpcError::unavailable("the node that it was copying from has gone"));
         }
@@ -56,7 +58,7 @@ impl Pass<'_> {
     }
 }
 
-/// What is wanted of these stripes on one axis, in batches of at least `least` bytes.
+/// What is missing of these stripes on one axis, in batches of at least `least` bytes.
 fn fetches(
     code: Code,
     axis: Axis,

@@ -20,11 +20,11 @@ const LOST_NAMED: usize = 8;
 pub struct Findings(Mutex<BTreeMap<Volume, Found>>);
 
 struct Found {
-    /// What the next two were found in. A switch brings other keepers.
+    /// The epoch that the next two fields are for. A switch changes the previous holders.
     epoch: Epoch,
     lost: Lost,
     excused: Excused,
-    /// Stripes that no keeper offered, when they were last asked.
+    /// Stripes that no previous holder offered, when they were last asked.
     no_copy: StripeSet,
     lag: Lag,
 }
@@ -33,17 +33,18 @@ struct Found {
 #[derive(Default)]
 pub struct Lost {
     pub stripes: StripeSet,
-    /// The keepers that were among those to say so.
+    /// The previous holders that were among those to say so.
     pub asked: BTreeSet<NodeId>,
 }
 
-/// What a full node doesn't owe, since n − f of this epoch's holders have it.
+/// Stripes that a full node needn't fetch, since n − f of this epoch's holders have them.
 ///
-/// Such a stripe is as safe as one that was certified in this epoch without the node. If the node
-/// owed it, a change could wait for space that only the change's end releases.
+/// Such a stripe is as safe as one that was certified in this epoch without the node. If it were
+/// required of the node, a change could wait for space that only the change's end releases.
 #[derive(Default)]
 pub struct Excused {
-    /// Those that have no keepers, whose copies would be released on the node's word.
+    /// Its shards that have no previous holders, whose copies would be released when this node
+    /// reported ready.
     pub shards: ShardSet,
     pub stripes: StripeSet,
 }

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::background;
 
-/// How long to wait for n − f secondaries if too few shards have a living holder to rebuild them.
+/// How long to wait for n − f secondaries if too few shards have a live holder to rebuild them.
 const TIMEOUT: Duration = Duration::from_secs(4);
 
 /// And how long if there are enough holders, but they aren't getting there.

@@ -23,7 +23,7 @@ pub struct Job {
     rebuild: Rebuild,
     /// What one helping shard gives: a symbol for each target.
     share_len: usize,
-    /// Sources that have answered, by their place in the atlas.
+    /// Sources that have answered, by their place in the availability map.
     answered: Vec<usize>,
 }
 
@@ -71,7 +71,7 @@ impl Batch<'_> {
         (asks.bytes > 0).then_some(asks)
     }
 
-    /// A helper that lets the batch down is left out of the next plan.
+    /// A helper that fails is left out of the next plan.
     pub async fn gather(&mut self, asks: Asks, mut reservation: Reservation<'_>) {
         let (node, availability) = (self.pass.node, self.availability);
         let schedule = self.pass.schedule(availability);

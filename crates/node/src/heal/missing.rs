@@ -43,7 +43,7 @@ impl MissingSet {
         both
     }
 
-    /// Removes and returns what is wanted of a sliver, but for these stripes.
+    /// Removes and returns what is missing of a sliver, except for these stripes.
     pub fn take_all_but(&mut self, axis: Axis, shard: Shard, but: &StripeSet) -> StripeSet {
         let wanted = self.0.remove(&(axis, shard)).unwrap_or_default();
         self.add(axis, shard, &wanted & but);
@@ -72,7 +72,7 @@ impl MissingSet {
         self.on(axis).fold(StripeSet::new(), |all, (_, some)| all | some)
     }
 
-    /// The shards that want this stripe's sliver, in order.
+    /// The shards that are missing this stripe's sliver, in order.
     pub fn shards_of(&self, axis: Axis, number: u32) -> Vec<Shard> {
         self.on(axis)
             .filter(|(_, wanted)| wanted.contains(number))

@@ -1,4 +1,5 @@
-//! One try at all that a volume lacks: a survey of the peers, and then batches.
+//! One attempt to repair all that a volume is missing: an inventory query of the peers, and then
+//! batches.
 
 use std::{
     collections::BTreeSet,
@@ -29,11 +30,11 @@ use crate::{Node, helper_schedule::HelperSchedule};
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
 
-/// Where a survey is slow, everything is. A pass then lasts as long as this many of them, or the
-/// network would carry nothing else.
+/// If an inventory query is slow, so is everything else. A pass then lasts as long as this many
+/// queries, or the network would carry nothing but queries.
 pub const QUERIES_A_PASS: u32 = 8;
 
-/// A peer that says it has slivers and for this long doesn't give them is done without.
+/// A peer that says it has slivers, and doesn't deliver them for this long, is no longer used.
 const COPY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Nodes that are handing their shards over are spared, since their successors can give the same
@@ -49,7 +50,8 @@ pub struct Pass<'a> {
     pub code: Code,
     repair: &'a Repair,
     pub volume: Volume,
-    /// How long earlier passes have got nowhere with this volume, beyond what congestion explains.
+    /// How long earlier passes have made no progress on this volume, beyond what congestion
+    /// explains.
     pub stalled: Duration,
     ends: Mutex<Instant>,
     /// Something has failed, so the plan may be wrong.
@@ -108,7 +110,7 @@ impl<'a> Pass<'a> {
         Ok(())
     }
 
-    /// Gets what the keepers didn't offer, of `all` that the pass is for.
+    /// Gets what the previous holders didn't offer, of `all` that the pass is for.
     async fn ask_everyone(
         &self,
         mut availability: AvailabilityMap,
@@ -122,7 +124,8 @@ impl<'a> Pass<'a> {
         availability
             .query_inventory(self.node, availability.everyone(), self.schedule(&availability))
             .await;
-        // Those that were only slow to reach are back by now, and a keeper may be among them.
+        // Those that were only slow to reach are back by now, and a previous holder may be among
+        // them.
         availability
             .query_inventory(self.node, availability.reachable(self.node), HelperSchedule::AT_ONCE)
             .await;
@@ -146,7 +149,8 @@ impl<'a> Pass<'a> {
         } else {
             availability.take_copies(&mut missing)
         };
-        // Also if a keeper has not answered, since it may not be asked again for a long time.
+        // Also if a previous holder has not answered, since it may not be asked again for a long
+        // time.
         findings.note_no_copy(self.repair.epoch, self.volume, missing.stripes());
         let rebuild = join_all(Axis::BOTH.map(|axis| self.rebuild(&availability, &missing, axis)));
         tokio::join!(self.copy_all(copies), rebuild);
@@ -206,8 +210,8 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Does one batch of work, which is to pay the repair rate while it has its turn. One whose
-    /// plan has gone wrong by then pays nothing.
+    /// Runs one batch, which must reserve its bytes from the repair rate while it has its turn. One
+    /// whose plan has gone wrong by then reserves nothing.
     pub async fn batch<F>(&self, axis: Axis, bytes: usize, work: impl FnOnce(Turn<'a>) -> F)
     where
         F: Future<Output = Result<(), RpcError>>,
@@ -222,7 +226,7 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Pays the repair rate for bytes that are about to be asked for.
+    /// Reserves bytes from the repair rate, before they are requested.
     pub async fn reserve(&self, bytes: usize) -> Reservation<'a> {
         self.node.healing.scheduler.reserve(bytes, &self.node.receiving).await
     }

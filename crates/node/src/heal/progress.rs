@@ -1,7 +1,7 @@
-//! Whether healing is getting anywhere, which decides when it turns to dearer ways.
+//! Whether healing is making progress, which decides when it falls back to costlier methods.
 //!
-//! Only the slivers that have been wanted longest count. A node that keeps missing uploads has
-//! something easy to mend in every pass, and would otherwise never notice that the rest is stuck.
+//! Only the slivers that have been missing longest count. A node that keeps missing uploads has
+//! something easy to repair in every pass, and would otherwise never notice that the rest is stuck.
 
 use std::time::Duration;
 

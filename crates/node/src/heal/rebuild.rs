@@ -22,8 +22,8 @@ use crate::background;
 /// Batches in flight for each axis of each volume, so that helpers always have one waiting.
 const PIPELINE: usize = 3;
 
-/// A call and its answer cost about 150 bytes, which this many bytes of symbols make 4%. With more,
-/// a batch for a thousand helpers would be too large for three to be on order.
+/// An RPC's request and response cost about 150 bytes, which this many bytes of symbols make 4%.
+/// With more, a batch for a thousand helpers would be too large for three to be reserved at once.
 const BYTES_PER_HELPER: usize = 3600;
 
 /// The most that a batch asks any helper to read.
@@ -97,7 +97,8 @@ impl Pass<'_> {
                 batch.jobs.push(Job::new(code, axis, stripe, targets));
             }
         }
-        // Only the first plan waits for a turn. The rest are small, and finish what is paid for.
+        // Only the first plan waits for a turn. The rest are small, and finish what is already
+        // reserved.
         let mut turn = Some(turn);
         for recalls in 0.. {
             while let Some(asks) = batch.plan() {

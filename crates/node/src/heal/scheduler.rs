@@ -1,9 +1,9 @@
 //! The order in which a node's batches spend its repair rate.
 //!
 //! They go in laps, with one batch for each volume and axis in a lap, and the lowest volume first.
-//! So every rebuilder asks for the same things at about the same time, helpers answer as they
-//! read, and batches finish one after another. In order of arrival, each rebuilder would begin
-//! somewhere else, and none could finish a batch until its helpers had read them all.
+//! So every rebuilder asks for the same things at about the same time, helpers answer as they read,
+//! and batches finish one after another. If they went in order of arrival, each rebuilder would
+//! begin somewhere else, and none could finish a batch until its helpers had read them all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,9 +15,9 @@ use crate::throttle::{LARGEST_BATCH, Throttle};
 /// Slivers and symbols that are being fetched, decoded or written at any one time.
 const BYTES_IN_HAND: usize = 64 << 20;
 
-/// Of those, the ones that are paid for and have yet to arrive. Peers that have been slow can
-/// deliver them all at once, so this is how far a node can get ahead of its rate. With three
-/// batches, one can be paid for and one read while one is sent.
+/// Of those, the ones that are reserved from the repair rate and have yet to arrive. Peers that
+/// have been slow can deliver them all at once, so this is how far a node can get ahead of its
+/// rate. With three batches, one can be reserved and one read while one is sent.
 pub const BYTES_RESERVED: usize = 3 * LARGEST_BATCH;
 
 pub type Lane = (Volume, Axis);
@@ -37,7 +37,8 @@ struct Line {
     next_laps: BTreeMap<Lane, u64>,
 }
 
-/// A place in the line, and then the right to pay. The next batch waits until it is dropped.
+/// A place in the queue, and then the right to reserve bytes. The next batch waits until it is
+/// dropped.
 pub struct Turn<'a> {
     line: &'a watch::Sender<Line>,
     place: (u64, Lane),
@@ -53,7 +54,8 @@ impl Default for RepairScheduler {
     }
 }
 
-/// Bytes that are paid for. They count as on their way until they arrive, or this is dropped.
+/// Bytes reserved from the repair rate. They count as in flight until they arrive, or this is
+/// dropped.
 #[must_use]
 pub struct Reservation<'a>(SemaphorePermit<'a>);
 

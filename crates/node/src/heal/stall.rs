@@ -1,4 +1,4 @@
-//! Whether this node's repairs are getting nowhere. The coordinators judge for how long.
+//! Whether this node's repairs have stalled. The coordinators time the stall.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},

@@ -1,4 +1,4 @@
-//! The symbols that a helper keeps for rebuilders who have yet to ask.
+//! The symbols that a helper caches for rebuilders who have yet to ask.
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
@@ -29,7 +29,7 @@ pub type Locked = tokio::sync::OwnedMutexGuard<Option<Scan>>;
 #[derive(Default)]
 pub struct Scans {
     kept: Mutex<Kept>,
-    /// Held from a read until it is paid for, if one read is enough to fill the repair rate.
+    /// Held from a read until it is charged, if one read is enough to fill the repair rate.
     pub(super) unpaid: tokio::sync::Mutex<()>,
 }
 

@@ -76,7 +76,8 @@ impl Node {
         while !unread.is_empty() {
             let ids: Vec<_> = unread.iter().map(|(id, _)| *id).collect();
             let (store, from, axis) = (self.store.clone(), call.from.clone(), call.axis);
-            // At a low rate it is waking for a read that costs, so they are few and take turns.
+            // At a low rate the main cost of a read is the wakeup, so reads are few and run one at
+            // a time.
             let enough = self.reading.step_bytes();
             let _turn =
                 if enough < LARGEST_BATCH { Some(self.scans.unpaid.lock().await) } else { None };
@@ -88,8 +89,9 @@ impl Node {
                 self.scans.charge(*id, axis, scan.as_ref().map_or(0, Scan::bytes));
                 **slot = scan;
             }
-            // Paid for afterwards, since only the disk knew the stripes' sizes. Calls come once in
-            // a period, so that long's budget is saved up for them, and they needn't wait.
+            // Charged to the repair rate afterwards, since only the disk knew the stripes' sizes.
+            // RPCs come once in a period, so a period's budget may be saved up, and they needn't
+            // wait.
             let schedule =
                 HelperSchedule::new(code.shards() / call.from.len().max(1), self.reading.rate());
             self.reading.take_saved(bytes, schedule.period()).await;

@@ -43,7 +43,7 @@ pub async fn start_coordinator(
     vec![address]
 }
 
-/// What a node needs to run, in a folder and a failure domain of its own.
+/// What a node needs to run, in a directory and a failure domain of its own.
 pub async fn place_node(
     dir: &Path,
     name: String,

@@ -12,7 +12,7 @@ use crate::{
     },
 };
 
-/// The ledger's considered no, which is as certain as a yes (rule 5).
+/// An error that the ledger decided on, so it is as certain as a success (rule 5).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CatalogError {
     #[error("no such blob has been certified")]
@@ -43,14 +43,14 @@ pub enum CatalogError {
 
 pub type Answer<T> = Result<T, CatalogError>;
 
-/// A change to the catalog, or an operator's order. It travels only inside an [`Idempotent`].
+/// A change to the catalog, or an operator's command. It travels only inside an [`Idempotent`].
 pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
     const KIND: u8;
     type Outcome: Serialize + DeserializeOwned + Send + Sync + 'static;
 }
 
-/// An edit whose repeats get the first one's answer. Carried out again, a put or a delete might
-/// undo a later write, or fail the condition that it had itself made false.
+/// An idempotent edit: its retries get the first attempt's answer. Carried out again, a put or a
+/// delete might undo a later write, or fail the condition that it had itself made false.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Idempotent<E>(pub IdempotencyKey, pub E);
 
@@ -104,8 +104,8 @@ calls! {
     88: GetMultipart => Answer<(Multipart, Vec<Part>)>, Control;
 }
 
-/// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a
-/// blob comes to be wanted is this one transaction, so none can race with its deletion.
+/// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a blob
+/// gets a reference is this one transaction, so none can race with its deletion.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitBlob {
     pub id: ContentId,
@@ -121,7 +121,7 @@ pub struct Source {
     /// Each is owned by one of these two. What else they own is dropped.
     pub upload: UploadId,
     pub multipart: Option<MultipartId>,
-    /// One of them that has yet to be certified. That it is done here spares an editor a sync.
+    /// One of them that has yet to be certified. Certifying it here saves the editor an fsync.
     pub last: Certify,
     pub duplicate: Duplicate,
 }
@@ -176,7 +176,8 @@ impl Expect {
 pub struct CommittedBlob {
     pub moment: Moment,
     pub created: bool,
-    /// For an upload that is kept by a hold, unless this is a repeat and the blob has gone since.
+    /// For an upload that is referenced by a hold, unless this is a retry and the blob has gone
+    /// since.
     pub certificate: Option<Certificate>,
 }
 

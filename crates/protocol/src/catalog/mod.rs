@@ -1,4 +1,4 @@
-//! What keeps blobs and finds them: holds, names in buckets, and uploads that come in parts.
+//! What refers to blobs: holds, names in buckets, and uploads that come in parts.
 
 mod calls;
 mod records;

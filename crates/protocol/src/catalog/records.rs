@@ -30,7 +30,7 @@ pub struct Object {
     pub size: u64,
     pub etag: String,
     pub checksum: Option<Checksum>,
-    /// By the clock of the gateway that wrote it. It orders nothing.
+    /// By the clock of the gateway that wrote it. It is never used for ordering.
     pub modified: SystemTime,
     /// The upload that it came from, by which a repeated completion is recognised.
     pub multipart: Option<MultipartId>,
@@ -94,7 +94,7 @@ pub struct Part {
     pub stripes: Vec<CertifiedStripe>,
 }
 
-/// How long things are kept that nobody seems to want, in the ledger's time.
+/// How long unreferenced and abandoned things are kept, in the ledger's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Retention {
     /// From a blob's losing its last hold or name to its deletion.
@@ -121,7 +121,7 @@ impl Default for Retention {
     }
 }
 
-/// A blob, and what keeps it.
+/// A blob, and its references.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BlobReferences {
     pub id: ContentId,
@@ -130,7 +130,7 @@ pub struct BlobReferences {
     pub holds: Vec<String>,
     /// Its names, as `BUCKET/KEY`; at most 100.
     pub names: Vec<String>,
-    /// If nothing keeps it, how long it can still be read and restored.
+    /// If nothing refers to it, how long it can still be read and restored.
     pub grace_left_seconds: Option<u64>,
 }
 

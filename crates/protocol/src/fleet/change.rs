@@ -40,7 +40,7 @@ pub struct Change {
     pub rebuild_bytes: u64,
 }
 
-/// A node's word on its slices, from what is durably on its disk (rule 3).
+/// A node's report on its slices, from what is durably on its disk (rule 3).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Readiness {
     pub epoch: Epoch,
@@ -53,12 +53,12 @@ pub struct Readiness {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Loss {
     pub slice: Slice,
-    /// The keepers that have said, in this epoch, that they don't have those slivers either. Any
-    /// other may be alone in having them.
+    /// The previous holders that have said, in this epoch, that they don't have those slivers
+    /// either. Any other may have the only copy.
     pub asked: Vec<NodeId>,
 }
 
-/// Each node's newest word, and the run of it that gave that.
+/// Each node's newest readiness report, and the incarnation that sent it.
 pub type Reports = BTreeMap<NodeId, (Incarnation, Readiness)>;
 
 impl Readiness {
@@ -167,8 +167,8 @@ impl Fleet {
         for names in [&mut forecast.joining, &mut forecast.leaving] {
             names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
         }
-        // The fullest node is read once to copy or to help rebuild, and once more if a second
-        // wave of crashes needs another scan. The rest is slack.
+        // The fullest node is read once to copy or to help rebuild, and once more if a second wave
+        // of crashes needs another scan. The rest is a safety margin.
         let fullest = before.iter().chain(&after).flatten().max().copied().unwrap_or(0);
         let scan = fullest as f64 / self.settings.repair_rate as f64;
         forecast.bound_seconds = self.fixed_time().as_secs_f64() + 2.8 * scan;
@@ -176,7 +176,7 @@ impl Fleet {
     }
 
     /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and
-    /// for healing to survey, wait for helpers' turns and report.
+    /// for healing to query inventories, wait for helpers' time slots and report.
     fn fixed_time(&self) -> Duration {
         self.settings.dead_after + Duration::from_millis(9500)
     }
@@ -219,31 +219,33 @@ impl Fleet {
 
     /// Takes in nodes' words on their slices.
     pub fn report(&mut self, reports: &Reports) {
-        let words = self.current_words(reports);
+        let current = self.current_reports(reports);
         for (volume, assignments) in (0..).map(Volume).zip(&mut self.committee) {
             for (shard, assignment) in (0..).map(Shard).zip(assignments) {
-                let Some(word) = words[assignment.holder.index()] else { continue };
+                let Some(report) = current[assignment.holder.index()] else { continue };
                 let slice = Slice { volume, shard };
-                assignment.contents = match (word.unready.binary_search(&slice), word.loss(slice)) {
-                    (Err(_), _) => Contents::Complete,
-                    (Ok(_), Some(_)) => Contents::AllButLost,
-                    (Ok(_), None) if assignment.contents == Contents::Arriving => {
-                        Contents::Arriving
-                    }
-                    (Ok(_), None) => Contents::Lacking,
-                };
+                assignment.contents =
+                    match (report.unready.binary_search(&slice), report.loss(slice)) {
+                        (Err(_), _) => Contents::Complete,
+                        (Ok(_), Some(_)) => Contents::AllButLost,
+                        (Ok(_), None) if assignment.contents == Contents::Arriving => {
+                            Contents::Arriving
+                        }
+                        (Ok(_), None) => Contents::Lacking,
+                    };
             }
         }
     }
 
-    /// Rule 4 for slices that lack a lost stripe: each keeper goes once it has been asked for it.
-    /// But "I don't have it" proves nothing from a node whose real disk may only be unmounted.
+    /// Rule 4 for slices that lack a lost stripe: each previous holder goes once it has been asked
+    /// for it. But "I don't have it" proves nothing from a node whose real disk may only be
+    /// unmounted.
     pub fn release_despite_losses(&mut self, reports: &Reports) {
         if self.change().is_some() {
             return;
         }
-        for (holder, word) in (0..).map(NodeId).zip(self.current_words(reports)) {
-            for Loss { slice, asked } in word.iter().flat_map(|word| &word.lost) {
+        for (holder, report) in (0..).map(NodeId).zip(self.current_reports(reports)) {
+            for Loss { slice, asked } in report.iter().flat_map(|report| &report.lost) {
                 let assignments = self.committee.get_mut(slice.volume.index());
                 let assignment =
                     assignments.and_then(|assignments| assignments.get_mut(slice.shard.index()));
@@ -259,11 +261,11 @@ impl Fleet {
         }
     }
 
-    /// By [`NodeId`], without those that are about another epoch or from an earlier run.
-    fn current_words<'a>(&self, reports: &'a Reports) -> Vec<Option<&'a Readiness>> {
+    /// By [`NodeId`], without those that are about another epoch or from an earlier incarnation.
+    fn current_reports<'a>(&self, reports: &'a Reports) -> Vec<Option<&'a Readiness>> {
         let current = self.nodes().map(|(node, member)| {
-            let (run, word) = reports.get(&node)?;
-            ((*run, word.epoch) == (member.incarnation, self.epoch)).then_some(word)
+            let (run, report) = reports.get(&node)?;
+            ((*run, report.epoch) == (member.incarnation, self.epoch)).then_some(report)
         });
         current.collect()
     }
@@ -306,7 +308,7 @@ impl Fleet {
     /// successor is ready and has not failed, once no change is running (rule 4).
     pub fn settle(&mut self, now: Duration) {
         self.dismiss_mark_replicas(now);
-        // A leaver must not be called safe to unplug while uploads need it as a witness.
+        // A leaver must not be called safe to unplug while uploads need it as a mark replica.
         if self.blocker(now).is_some() || !self.outgoing.is_empty() {
             return;
         }
@@ -320,7 +322,7 @@ impl Fleet {
         }
     }
 
-    /// Holders that are not ready keep their seats, and count against f until they are.
+    /// Holders that are not ready keep their assignments, and count against f until they are.
     fn finish(&mut self, now: Duration) {
         let mut unready = vec![];
         for assignment in

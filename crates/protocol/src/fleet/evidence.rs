@@ -47,7 +47,7 @@ pub struct DiskCondition {
 /// Something that one coordinator has seen of one node.
 #[derive(Clone, Debug)]
 pub enum Observation {
-    /// `high_water` is the newest tick on the node's disk.
+    /// `high_water` is the commit number of the high-water mark on the node's disk.
     Heartbeat {
         condition: Condition,
         high_water: CommitNumber,
@@ -169,8 +169,8 @@ impl Evidence {
         self.of(node).is_some_and(|record| record.failed_probes.is_some())
     }
 
-    /// Whether a node's word on its slices counts: only once it has been called in this epoch.
-    /// One that can only call out heals as well as any, and is of no use to a reader.
+    /// Whether a node's readiness report counts: only once it has been probed in this epoch. One
+    /// that can only call out heals as well as any, and is of no use to a reader.
     pub fn was_probed(&self, node: NodeId, run: Incarnation, epoch: Epoch) -> bool {
         self.of(node).is_some_and(|it| it.incarnation == Some(run) && it.probed_in >= Some(epoch))
     }

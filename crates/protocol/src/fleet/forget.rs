@@ -1,7 +1,7 @@
 //! Forgetting nodes that are long gone, so that the fleet's record doesn't grow for ever.
 //!
-//! A new node takes such a one's number, and goes on counting its incarnations. So the old node's
-//! heartbeats are refused, should it have been merely frozen, and it stops.
+//! A new node takes a forgotten node's number, and goes on counting its incarnations. So the old
+//! node's heartbeats are refused, should it have been merely frozen, and it stops.
 
 use std::time::Duration;
 
@@ -37,8 +37,8 @@ impl Fleet {
         }
     }
 
-    /// Whether a folder that last saw this tick may be a forgotten node's. Let in, it would pass
-    /// for a new node, and be given slices although it was retired.
+    /// Whether a data directory that last saw this commit number may be a forgotten node's. If
+    /// admitted, it would pass for a new node, and be given slices although it was retired.
     pub fn has_forgotten(&self, name: &str, seen: CommitNumber) -> bool {
         seen < self.find(name).map_or(self.forgot, |node| self.member(node).since)
     }

@@ -22,7 +22,7 @@ pub enum Fault {
     Unreachable,
     ReadErrors,
     WriteErrors,
-    /// Its repairs get nowhere, though the other nodes have all that it needs.
+    /// Its repairs make no progress, though the other nodes have all that it needs.
     Stalled,
     /// Coordinators can call it, but no gateway can.
     CutOffFromGateways,
@@ -101,7 +101,7 @@ impl Member {
         self.fault() == Some(Fault::Silent)
     }
 
-    /// What it holds can be counted on. Readers and repairs try any living node all the same.
+    /// What it holds can be counted on. Readers and repairs try any live node all the same.
     pub fn is_readable(&self) -> bool {
         matches!(self.fault(), None | Some(Fault::WriteErrors | Fault::Stalled | Fault::Full))
     }

@@ -1,12 +1,13 @@
-//! Maintenance. A resting node may go away without being replaced: plans leave it what it has, give
-//! it nothing more, and its silence starts no change. While it is away it counts against f like any other.
+//! A node in maintenance may go away without being replaced: plans leave it what it has, give it
+//! nothing more, and its silence starts no change. While it is away it counts against f like any
+//! other.
 
 use std::time::Duration;
 
 use super::{Evidence, Fleet, Member};
 use crate::RpcError;
 
-/// So that a rest which everybody has forgotten doesn't hide a dead node for long.
+/// So that maintenance which everybody has forgotten doesn't hide a dead node for long.
 const LONGEST: Duration = Duration::from_secs(24 * 3600);
 
 impl Member {
@@ -16,8 +17,8 @@ impl Member {
 }
 
 impl Fleet {
-    /// Lets nodes rest for this long from now, or ends their rest if that is zero. All of them or
-    /// none, and none if their absence would take the fleet beyond f.
+    /// Puts nodes in maintenance for this long from now, or ends it if that is zero. It applies to
+    /// all of them or none, and to none if their absence would take the fleet beyond f.
     pub fn set_maintenance(
         &mut self,
         names: &[String],

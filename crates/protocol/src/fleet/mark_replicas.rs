@@ -1,10 +1,11 @@
-//! Who notices a restored ledger (rule 6).
+//! Which nodes store the high-water mark, and so detect a restored ledger (rule 6).
 //!
-//! The holders of more than 2f shards note a blob's tick before it has a certificate, and a new
-//! coordinator hears from all but 2f. So it hears from one of them, however slowly they return.
+//! The holders of more than 2f shards store a blob's commit number as their high-water mark before
+//! the blob has a certificate, and a new coordinator hears from the holders of all but 2f. So it
+//! hears from one of them, however slowly they return.
 //!
 //! That count holds within one committee, and a backup from before a switch waits for the old one.
-//! So the old one is asked too, until enough of it have noted the switch itself.
+//! So the old one is asked too, until enough of its nodes have stored the switch's commit number.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::Fleet;
 use crate::{CommitNumber, NodeId};
 
-/// Witnesses, with how many shards each counts for.
+/// Mark replicas (nodes that store the high-water mark), with how many shards each counts for.
 pub type ReplicaSet = BTreeMap<NodeId, usize>;
 
 /// A committee that has been replaced, and may not know it yet.
@@ -25,7 +26,7 @@ pub struct Outgoing {
     replica_set: ReplicaSet,
     switched: CommitNumber,
     switched_at: Duration,
-    /// Those of the panel that have that tick on their disks, or a later one.
+    /// The replicas that have that commit number on their disks, or a later one.
     informed: BTreeSet<NodeId>,
 }
 
@@ -34,7 +35,7 @@ fn shards_of(replica_set: &ReplicaSet, like: impl Fn(NodeId) -> bool) -> usize {
 }
 
 impl Fleet {
-    /// Whom a gateway asks. It needs enough of every panel.
+    /// Where a gateway replicates the high-water mark. It needs a quorum of every replica set.
     pub fn mark_replicas(&self) -> Vec<ReplicaSet> {
         let outgoing = self.outgoing.iter().map(|outgoing| outgoing.replica_set.clone());
         let replica_sets = Vec::from_iter(outgoing.chain([self.replica_set()]));
@@ -63,19 +64,20 @@ impl Fleet {
         shards_of(replica_set, |node| !self.member(node).is_dead())
     }
 
-    /// The shards whose holders must note a tick.
+    /// How many shards' holders must store a high-water mark.
     pub fn mark_quorum(&self) -> usize {
         2 * self.code.tolerance() + 1
     }
 
-    /// Keeps the committee on as witnesses, since the transaction with this tick replaces it.
+    /// Keeps the committee on as mark replicas, since the transaction with this commit number
+    /// replaces it.
     pub fn retain_mark_replicas(&mut self, switched: CommitNumber, now: Duration) {
         let (replica_set, informed) = (self.replica_set(), BTreeSet::new());
         self.outgoing.push(Outgoing { replica_set, switched, switched_at: now, informed });
         self.dismiss_mark_replicas(now);
     }
 
-    /// Takes in the newest tick that each of these nodes has on its disk.
+    /// Records the high-water mark that each of these nodes has on its disk.
     pub fn note_marks(&mut self, commit_numbers: &BTreeMap<NodeId, CommitNumber>) {
         for Outgoing { replica_set, switched, informed, .. } in &mut self.outgoing {
             let knows = |node: &&NodeId| {
@@ -93,7 +95,7 @@ impl Fleet {
         each.copied().collect()
     }
 
-    /// Lets go of each old committee that would give away a backup from its time. One that can't
+    /// Drops each old committee once it would detect a backup from its own epoch. One that can't
     /// has lost far more than f shards, and uploads must not wait for it.
     pub(super) fn dismiss_mark_replicas(&mut self, now: Duration) {
         let (needed, mut outgoing) = (self.mark_quorum(), std::mem::take(&mut self.outgoing));
@@ -106,8 +108,8 @@ impl Fleet {
     }
 
     /// Whether a new coordinator has heard enough. With fewer than n − 2f shards nothing could be
-    /// read or healed in any case. Of the living it waits for all but f, which leaves room for
-    /// witnesses that have lost their disks.
+    /// read or healed in any case. Of the live nodes' shards it waits for all but f, which allows
+    /// for mark replicas that have lost their disks.
     pub fn enough_marks_heard(&self, heard: impl Fn(NodeId) -> bool) -> bool {
         let replica_set = self.replica_set();
         let awaited = shards_of(&replica_set, |node| !heard(node) && !self.member(node).is_dead());

@@ -47,7 +47,7 @@ pub struct Fleet {
     pub committee: Vec<Vec<Assignment>>,
     /// The most recent changes, oldest first. Only the last can be running.
     pub changes: Vec<Change>,
-    /// Earlier committees that are still needed as witnesses. Each stays for seconds.
+    /// Earlier committees that are still needed as mark replicas. Each stays for seconds.
     pub outgoing: Vec<Outgoing>,
 }
 
@@ -57,7 +57,8 @@ pub struct Settings {
     pub repair_rate: u64,
     /// The silence after which a node counts as gone.
     pub dead_after: Duration,
-    /// How long a node keeps what the ledger has condemned, in case the ledger has gone back.
+    /// How long a node keeps what the ledger has condemned, in case the ledger has been rolled
+    /// back.
     pub delete_after: Duration,
     /// How often changes start by themselves, if they do.
     pub auto_epoch: Option<Duration>,
@@ -84,7 +85,8 @@ pub struct Profile {
 pub struct Member {
     pub profile: Profile,
     pub incarnation: Incarnation,
-    /// A folder that has not seen this tick is that of a forgotten node, whatever its name.
+    /// A data directory that has not seen this commit number is that of a forgotten node, whatever
+    /// its name.
     pub since: CommitNumber,
     /// The operator's intent.
     pub leaving: bool,
@@ -107,7 +109,7 @@ pub struct Assignment {
     pub previous_holders: Vec<NodeId>,
 }
 
-/// Whether a seat's holder has every stripe of earlier epochs.
+/// Whether an assignment's holder has every stripe of earlier epochs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Contents {
     /// It had, but has yet to say so again after a switch or a restart.
@@ -116,7 +118,7 @@ pub enum Contents {
     Complete,
     /// Some were lost or missed, by this holder or one before it. That counts against f.
     Lacking,
-    /// It is new to the seat, and for all that is known the keepers have what it lacks.
+    /// It was newly assigned, and as far as is known the previous holders have what it lacks.
     Arriving,
     /// It has all but some stripes that are lost beyond f. No change waits for those.
     AllButLost,
@@ -145,8 +147,8 @@ impl Assignment {
         };
     }
 
-    /// A failure is handed on with the seat, and only the new holder's healing ends it. Should the
-    /// old one return, it would lack what was written while it was away.
+    /// A failure carries over to the new holder, and only its healing ends it. Should the old
+    /// holder return, it would lack what was written while it was away.
     fn hand_to(&mut self, holder: NodeId, since: Epoch, from: &Member) {
         let failed = self.is_lacking() || from.has_failed();
         self.contents = if failed { Contents::Lacking } else { Contents::Arriving };
@@ -155,13 +157,13 @@ impl Assignment {
         (self.holder, self.since) = (holder, since);
     }
 
-    /// The nodes whose failure is the shard's. Until a new holder has everything, each keeper may
-    /// be alone in having what was written in its tenure.
+    /// The nodes whose failure is the shard's. Until a new holder has everything, each previous
+    /// holder may have the only copy of what was written in its tenure.
     fn relies_on(&self) -> impl Iterator<Item = NodeId> {
         self.nodes().filter(|&node| node == self.holder || self.contents == Contents::Arriving)
     }
 
-    /// The holder, and then the keepers from the most recent.
+    /// The holder, and then the previous holders, most recent first.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         [self.holder].into_iter().chain(self.previous_holders.iter().rev().copied())
     }
@@ -187,8 +189,8 @@ pub struct NodeAssignments {
 
 impl NodeAssignments {
     /// Whether a node may drop a slice, given the latest epoch in which it has acknowledged
-    /// anything. These duties end only the tenures that began before them: in a later epoch the
-    /// slice may have come back (rule 4).
+    /// anything. These assignments end only the tenures that began before them: in a later epoch
+    /// the slice may have come back (rule 4).
     pub fn releases(&self, slice: Slice, acknowledged: Epoch) -> bool {
         acknowledged <= self.epoch
             && self.held.binary_search(&slice).is_err()
@@ -249,12 +251,12 @@ impl Fleet {
         (0..self.committee.len() as u16).map(Volume)
     }
 
-    /// A volume's seats; none if there is no such volume.
+    /// A volume's assignments; none if there is no such volume.
     pub fn assignments(&self, volume: Volume) -> &[Assignment] {
         self.committee.get(volume.index()).map_or(&[], Vec::as_slice)
     }
 
-    /// Every node's duties, by [`NodeId`].
+    /// Every node's assignments, by [`NodeId`].
     pub fn node_assignments(&self) -> Vec<NodeAssignments> {
         let mut all = vec![
             NodeAssignments { epoch: self.epoch, ..NodeAssignments::default() };
@@ -308,8 +310,8 @@ impl Fleet {
 
     /// A node has joined with an empty or an old disk, so there is no need to wait for its report.
     ///
-    /// It stays a keeper all the same. Its disk may merely have failed to mount, and when it came
-    /// back with that, it would drop the copies that it was no longer told to keep.
+    /// It stays a previous holder all the same. Its disk may merely have failed to mount, and when
+    /// it came back with that, it would drop the copies that it was no longer told to keep.
     pub fn note_lost_disk(&mut self, node: NodeId) {
         for assignment in self.committee.iter_mut().flatten() {
             if assignment.relies_on().any(|other| other == node) {

@@ -36,8 +36,8 @@ impl Fleet {
         volumes.fold(0.0, f64::max)
     }
 
-    /// Plans the next change by the capacities that the nodes declare, since those don't waver.
-    /// If that would leave a node past the mark, or waiting for a slice that it has no room for,
+    /// Plans the next change by the capacities that the nodes declare, since those don't waver. If
+    /// that would leave a node past the fill limit, or waiting for a slice that it has no room for,
     /// it goes by the disks' measured sizes instead, where it can.
     pub fn plan_to_fit(&self, usage: &Usage, now: Duration) -> Result<Plan, Unplannable> {
         let plan = self.plan(&usage.slice_bytes, now)?;

@@ -422,10 +422,13 @@ fn a_new_coordinator_waits_until_it_must_have_heard_the_high_water_mark() {
     kill(&mut fleet, 6..10);
     assert!(fleet.enough_marks_heard(|node| node.0 < 6), "the dead are not waited for");
     kill(&mut fleet, [5]);
-    assert!(!fleet.enough_marks_heard(|node| node.0 < 5), "unless they may be all the witnesses");
+    assert!(
+        !fleet.enough_marks_heard(|node| node.0 < 5),
+        "unless they may be all the mark replicas"
+    );
 }
 
-/// Replaces nodes as a coordinator would, in a transaction with this tick.
+/// Replaces nodes as a coordinator would, in a transaction with this commit number.
 fn replace(fleet: &mut Fleet, leavers: Range<usize>, commit_number: u64) {
     for node in leavers {
         add(fleet, &format!("n{}", fleet.members.len()));

@@ -127,7 +127,7 @@ impl Greedy<'_> {
                 },
             ));
         }
-        // Slices that must move anyway have the first claim on a keeper's room.
+        // Slices that must move anyway have the first claim on a previous holder's room.
         copies.sort_by_cached_key(|&(volume, shard, from, _)| {
             (self.must_give(from) == 0, volume, shard)
         });

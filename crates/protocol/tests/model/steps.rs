@@ -170,7 +170,7 @@ impl Scenario {
             }
             Step::Liveness => world.update_liveness(),
             Step::Settle => {
-                // Whatever an early round may do, a late one may too.
+                // Whatever an early reconcile pass may do, a late one may too.
                 world.settle(LATE);
                 if self.lapses(Lapse::ReleasesBeforeFinish) {
                     let assignments = world.fleet_mut().committee[0].iter_mut();

@@ -67,11 +67,12 @@ impl HeartbeatResponse {
     }
 }
 
-/// The one node whose orders, reports and deletions can all be held up for any length of time.
+/// The one node whose heartbeat responses, reports and deletions can all be held up for any length
+/// of time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Laggard {
     pub node: NodeId,
-    /// `None` from a start until its first orders.
+    /// `None` from a start until its first heartbeat response.
     pub response: Option<HeartbeatResponse>,
     pub acknowledged: Epoch,
     /// It has decided to delete, and hasn't yet.

@@ -1,4 +1,4 @@
-//! A made-up fleet, and measures of its plans that owe nothing to the planner's own arithmetic.
+//! A made-up fleet, and measures of its plans that are independent of the planner's own arithmetic.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -59,7 +59,7 @@ fn a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended() {
     }
     let refused = cluster.request(Method::DELETE, "/v1/tokens/nobody").send().unwrap();
     let id = refused.headers()["x-request-id"].to_str().unwrap();
-    logged(&["an order failed", id, "token revoke nobody", "why="]);
+    logged(&["a command failed", id, "token revoke nobody", "why="]);
     assert!(!cluster.log("coordinator-0").contains(token.trim()));
 }
 

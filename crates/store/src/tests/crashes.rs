@@ -18,8 +18,8 @@ const ACTIONS: usize = 40;
 /// About what `ACTIONS` take. It varies with how the writer's chores fall between them.
 const STEPS: u64 = 500;
 
-/// Runs `trial` with a fresh disk for every seed and step. A trial says how many steps its
-/// first life took, and the sweep goes on past the longest. A failure names the seed and step.
+/// Runs `trial` with a fresh disk for every seed and step. A trial says how many steps its first
+/// life took, and the search goes on past the longest. A failure names the seed and step.
 fn at_every_step(trial: fn(&MemoryDisk, &mut Model, u64) -> u64) {
     thread::scope(|scope| {
         for seed in 0..SEEDS {

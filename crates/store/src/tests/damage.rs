@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// A store without a thread. Its writer takes turns only while a call waits, so the same calls
-/// always leave the same folder.
+/// always leave the same files.
 struct Stepped(Store, RefCell<Writer>);
 
 impl Stepped {
@@ -56,7 +56,8 @@ impl Driven for Stepped {
     }
 }
 
-/// A folder with something of everything: checkpoints, and puts and removals before and after.
+/// A data directory with something of everything: checkpoints, and puts and removals before and
+/// after.
 static USED: LazyLock<(MemoryDisk, Model)> = LazyLock::new(|| {
     let (disk, mut model) = (MemoryDisk::new(1), Model::new(1));
     let store = Stepped::open(&disk, TINY);
@@ -310,7 +311,8 @@ fn a_record_inside_a_sliver_is_not_replayed() {
     assert!(reads(&open(&disk).unwrap(), victim, Purpose::Scrub));
 }
 
-/// Whatever is in the folder, the store opens or says why not, and then does all that it does.
+/// Whatever is in the data directory, the store opens or says why not, and then does all that it
+/// does.
 fn assert_survives(disk: &MemoryDisk) {
     let Ok(store) = open(disk) else { return };
     store.scrub(20_000).for_each(drop);

@@ -105,7 +105,7 @@ enum Promise {
 #[derive(Clone)]
 struct Model {
     promises: BTreeMap<Key, Promise>,
-    /// The newest tick that was recorded, and the newest that we tried to record.
+    /// The newest commit number that was recorded, and the newest that we tried to record.
     commit_numbers: (u64, u64),
     rng: SmallRng,
 }
@@ -200,7 +200,7 @@ impl Model {
         let commit_number = store.high_water_mark().map_or(0, |seen| seen.commit_number.0);
         assert!(
             (self.commit_numbers.0..=self.commit_numbers.1).contains(&commit_number),
-            "tick {commit_number} of {:?}",
+            "commit number {commit_number} of {:?}",
             self.commit_numbers
         );
     }

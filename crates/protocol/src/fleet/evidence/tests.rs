@@ -297,7 +297,7 @@ fn a_fleet_that_hears_nobody_stays_as_it_is() {
 }
 
 #[test]
-fn a_word_on_slices_counts_only_after_a_probe_of_this_run_in_this_epoch() {
+fn a_readiness_report_counts_only_after_a_probe_of_this_run_in_this_epoch() {
     let Watch { fleet, evidence, .. } = Watch::new();
     let probed = |run, epoch| evidence.was_probed(NodeId(0), Incarnation(run), epoch);
     assert!(probed(0, fleet.epoch) && !probed(1, fleet.epoch) && !probed(0, fleet.epoch.next()));
