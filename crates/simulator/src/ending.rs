@@ -78,11 +78,14 @@ async fn replace_the_sick(cluster: &Cluster, operator: &Operator) {
     eventually(HEALS, WITHIN, async || {
         operator.await_finish().await;
         let fleet = cluster.fleet().ok_or("the console has no view")?;
+        // On a short schedule the next begins as soon as one has finished.
+        let latest = if fleet.settings.auto_epoch.is_some() { 2 } else { 1 };
+        let has_finished = fleet.changes.iter().rev().take(latest).any(|it| it.finished.is_some());
         let is_sick = |name: &str| cluster.server(name).is_none_or(|it| it.is_beyond_repair());
         let mut needed = fleet.members.iter().zip(fleet.shares());
         let trouble = match needed.find(|(it, share)| share.held > 0 && is_sick(&it.profile.name)) {
             Some((member, _)) => format!("{} still holds shards", member.profile.name),
-            None if fleet.change().is_some() => "a change doesn't finish".into(),
+            None if !has_finished => "a change doesn't finish".into(),
             None => return Ok(()),
         };
         operator.replace(0).await;

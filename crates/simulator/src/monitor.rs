@@ -61,7 +61,7 @@ impl Monitor {
 
     /// The newest status, if it was asked for after this moment.
     pub fn status_after(&self, moment: Moment) -> Option<Rc<Status>> {
-        self.latest.borrow().clone().filter(|(asked, _)| *asked >= moment).map(|(_, it)| it)
+        self.latest.borrow().clone().filter(|(asked, _)| *asked > moment).map(|(_, it)| it)
     }
 
     /// Records the period that is still open.

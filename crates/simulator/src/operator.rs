@@ -131,7 +131,7 @@ impl Operator {
         .await;
         self.cluster.record(Event::Advanced { from: began, to: now() });
         self.cluster.activity.notify_waiters();
-        self.status(began).await;
+        self.status(now()).await;
     }
 
     /// Waits until some time after its bound, so that the judge sees a change that is late.

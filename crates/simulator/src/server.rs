@@ -64,8 +64,8 @@ pub struct Server {
     /// It runs while each stop has had its start.
     stops: Cell<usize>,
     faults: RefCell<BTreeMap<Kind, Fault>>,
-    restarted_at: Cell<Moment>,
-    healed_at: Cell<Moment>,
+    /// When each kind of fault was last healed.
+    ended: RefCell<BTreeMap<Kind, Moment>>,
     /// Its disk may have lost bytes, so its store may lose slivers at any later time.
     damaged: Cell<bool>,
 }
@@ -90,8 +90,8 @@ struct Handles {
 impl Server {
     /// It has yet to be started.
     pub fn new(machine: Arc<Machine>, program: Program) -> Rc<Server> {
-        let (process, handles, faults, restarted_at, damaged, will_return) = Default::default();
-        let (stops, healed_at) = (Cell::new(1), Cell::new(Moment::NEG_INFINITY));
+        let (process, handles, faults, ended, damaged, will_return) = Default::default();
+        let stops = Cell::new(1);
         Rc::new(Server {
             machine,
             will_return,
@@ -100,8 +100,7 @@ impl Server {
             handles,
             stops,
             faults,
-            restarted_at,
-            healed_at,
+            ended,
             damaged,
         })
     }
@@ -135,24 +134,16 @@ impl Server {
         self.faults.borrow().keys().copied().any(like)
     }
 
-    /// By the fault that `status` should notice first. A previous holder is only read from, so it
-    /// needs no disk that takes writes.
-    pub fn disabled(&self, scenario: &Scenario, is_holder: bool) -> Option<Disabled> {
+    /// By the fault that `status` should notice first.
+    pub fn disabled(&self, scenario: &Scenario) -> Option<Disabled> {
         let faults = self.faults.borrow();
-        let disabling = faults
-            .iter()
-            .filter(|(kind, _)| kind.disables() && (is_holder || **kind != Kind::NoWrites));
+        let disabling = faults.iter().filter(|(kind, _)| kind.disables());
         let each = disabling.map(|(&kind, &Fault { since, .. })| {
-            // Probes and a node's own checks begin anew with each process, and after a silence.
-            let from = if kind.is_silent() || kind == Kind::CrashLoop {
-                since
-            } else {
-                if faults.contains_key(&Kind::CrashLoop) {
-                    now()
-                } else {
-                    since.max(self.restarted_at.get())
-                }
-            };
+            let ended = self.ended.borrow();
+            let hidden_until =
+                ended.iter().filter(|(other, _)| other.hides(kind)).map(|(_, at)| *at);
+            let is_hidden = faults.keys().any(|other| other.hides(kind));
+            let from = if is_hidden { now() } else { hidden_until.fold(since, f64::max) };
             Disabled { since, noticed_by: from + scenario.time_to_notice(kind) }
         });
         each.min_by(|a, b| a.noticed_by.total_cmp(&b.noticed_by))
@@ -164,7 +155,8 @@ impl Server {
 
     /// Whether it has a fault that can get in its way, or has had one since this moment.
     pub fn was_impaired_after(&self, moment: Moment) -> bool {
-        self.has_fault(|kind| kind != Kind::Clock) || self.healed_at.get() > moment
+        self.has_fault(|kind| kind != Kind::Clock)
+            || self.ended.borrow().iter().any(|(kind, at)| *kind != Kind::Clock && *at > moment)
     }
 
     pub fn note_fault(&self, kind: Kind, for_good: bool) {
@@ -173,12 +165,7 @@ impl Server {
 
     pub fn note_healed(&self, kind: Kind) {
         self.faults.borrow_mut().remove(&kind);
-        if kind.restarts() || kind.is_silent() {
-            self.restarted_at.set(now());
-        }
-        if kind != Kind::Clock {
-            self.healed_at.set(now());
-        }
+        self.ended.borrow_mut().insert(kind, now());
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -98,6 +98,20 @@ impl Kind {
         matches!(self, Kill | PowerCut | Restart | CrashLoop | Overstay | Wipe | Rollback)
     }
 
+    /// Whether the evidence of another fault of the same node has to be gathered anew after this.
+    /// What is known of a process is forgotten with it, a silent node isn't probed, and a node that
+    /// is slow to join can't be seen to restart often.
+    pub fn hides(self, other: Kind) -> bool {
+        use Kind::*;
+        match other {
+            _ if other == self || other.is_silent() => false,
+            CrashLoop => {
+                matches!(self, Freeze | PowerCut | Wipe | Rollback | SlowDisk | Partition | OneWay)
+            }
+            _ => self.is_silent() || self.restarts(),
+        }
+    }
+
     /// Whether a node may lack slivers for an unknown time after this has ended.
     pub fn lingers(self) -> bool {
         self == Kind::Rot

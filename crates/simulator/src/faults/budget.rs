@@ -39,7 +39,10 @@ fn count(
         |member: &Member| cluster.server(&member.profile.name).is_some_and(|it| like(member, &it));
     let alike: Vec<_> = fleet.members.iter().map(is_alike).collect();
     let counts = |assignment: &&Assignment| {
-        let is_needed = |node: &NodeId| *node == assignment.holder || !assignment.is_ready();
+        // Until an old committee has heard of the switch, uploads need it as a witness.
+        let is_needed = |node: &NodeId| {
+            *node == assignment.holder || !assignment.is_ready() || !fleet.outgoing.is_empty()
+        };
         or(assignment) || assignment.nodes().filter(is_needed).any(|node| alike[node.index()])
     };
     fleet
@@ -63,6 +66,10 @@ impl Losses {
 
     pub fn includes(&self, node: &Server) -> bool {
         self.0.borrow().contains_key(node.name())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.borrow().is_empty()
     }
 
     pub fn forget_old(&self, cluster: &Cluster) {

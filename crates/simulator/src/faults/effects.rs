@@ -139,7 +139,8 @@ impl Faults {
         let names = |servers: Vec<Rc<Server>>| {
             Vec::from_iter(servers.iter().map(|it| it.name().to_string()))
         };
-        let one_node = one_of(&names(self.cluster.all(Role::Node)));
+        let nodes = names(self.cluster.all(Role::Node));
+        let (first_node, one_node) = (nodes[0].clone(), one_of(&nodes));
         let mut some = self.cluster.servers();
         match random() {
             true => some.retain(|_| random()),
@@ -156,7 +157,8 @@ impl Faults {
         });
         let is_peer = move |other: &str| match kind {
             Kind::BadLink => other == one_node,
-            Kind::Split => other.starts_with('n') && other != one_node,
+            // Every coordinator still hears the same one.
+            Kind::Split => other.starts_with('n') && other != first_node,
             _ => !is_partial || some.iter().any(|it| it == other),
         };
         let _cut = self.cut(move |route| {

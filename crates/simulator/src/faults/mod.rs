@@ -140,6 +140,9 @@ impl Faults {
         let also_failed = |node: &Server| {
             node.name() == victim.name() || effects::destroys(kind) && self.losses.includes(node)
         };
+        if effects::destroys(kind) && !self.can_count_losses() {
+            return;
+        }
         self.losses.forget_old(&self.cluster);
         let is_within_f = role != Role::Node
             || kind == Kind::Clock
@@ -154,6 +157,14 @@ impl Faults {
         let may_last = role == Role::Node && kind.disables() && is_within_f;
         let time = (!(may_last && random_bool(mix.lasting))).then(|| self.draw_time());
         self.begin(victim, kind, time);
+    }
+
+    /// A restored ledger may not say who holds what. Even then, one node alone is within f.
+    fn can_count_losses(&self) -> bool {
+        let cluster = &self.cluster;
+        let is_known = cluster.fleet().is_some() && !cluster.ledger.is_restored();
+        let is_losing = |node: &Rc<Server>| node.has_fault(effects::destroys);
+        is_known || self.losses.is_empty() && !cluster.all(Role::Node).iter().any(is_losing)
     }
 
     /// Half the time, a node that is at one end of a handoff.
@@ -185,16 +196,14 @@ impl Faults {
         let this = self.clone();
         group.tasks.spawn_local(async move {
             let (cluster, name) = (&this.cluster, String::from(victim.name()));
+            // A node's disk may fail while the crash is being aimed, so the fault dates from before.
+            let aimed = now();
             effects::aim(&victim, kind).await;
+            let at = if victim.role() == Role::Node { aimed } else { now() };
             tracing::info!("fault: {kind} on {name} for {time:?}");
             report::count(|counts| counts.faults += 1);
             victim.note_fault(kind, time.is_none());
-            cluster.record(Event::Fault {
-                at: now(),
-                name: name.clone(),
-                role: victim.role(),
-                kind,
-            });
+            cluster.record(Event::Fault { at, name: name.clone(), role: victim.role(), kind });
             this.inflict(&victim, kind, term).await;
             if effects::destroys(kind) {
                 this.losses.note(cluster, &victim);

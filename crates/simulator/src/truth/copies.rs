@@ -98,6 +98,7 @@ impl Copies {
                 .unwrap_or((node.name().into(), Disk::default()));
             let slivers = slivers_in(&store);
             for &key in slivers.difference(&before.slivers) {
+                tracing::trace!("{name} has {key}");
                 self.holders.entry(key).or_default().push(name.clone());
                 if fleet.as_ref().is_some_and(|fleet| is_holder(fleet, key.slice, &name)) {
                     self.destroyed.remove(&key);
@@ -119,6 +120,7 @@ impl Copies {
     }
 
     fn drop_copy(&mut self, key: Key, node: &str, by_fault: bool) {
+        tracing::trace!(by_fault, "{node} no longer has {key}");
         let holders = self.holders.entry(key).or_default();
         holders.retain(|holder| **holder != *node);
         if holders.is_empty() {

@@ -67,9 +67,7 @@ impl Margin {
                     .assignments(stripe.volume)
                     .get(shard.index())
                     .map(|assignment| &*fleet.member(assignment.holder).profile.name);
-                let causes = holders.map(|node| {
-                    cluster.server(node)?.disabled(&cluster.scenario, holder == Some(node))
-                });
+                let causes = holders.map(|node| cluster.server(node)?.disabled(&cluster.scenario));
                 let causes = causes.collect::<Option<Vec<_>>>()?.into_iter();
                 let cause = causes.max_by(|a, b| a.noticed_by.total_cmp(&b.noticed_by));
                 let is_disturbed = || {

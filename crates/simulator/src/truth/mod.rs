@@ -24,7 +24,13 @@ pub struct Truth {
     code: Code,
     copies: RefCell<Copies>,
     margin: RefCell<Margin>,
-    watched: RefCell<BTreeMap<ContentId, Vec<CertifiedStripe>>>,
+    watched: RefCell<BTreeMap<ContentId, Watched>>,
+}
+
+struct Watched {
+    stripes: Vec<CertifiedStripe>,
+    /// The slivers that its certificate vouches for, on each shard that it names.
+    axes: &'static [Axis],
 }
 
 impl Truth {
@@ -39,8 +45,11 @@ impl Truth {
     }
 
     /// From now on none of this blob's stripes may be deleted.
-    pub fn watch(&self, certificate: &Certificate) {
-        self.watched.borrow_mut().insert(certificate.id, certificate.stripes.clone());
+    /// A rebuilt ledger names the shards on which it found a primary sliver.
+    pub fn watch(&self, certificate: &Certificate, is_rebuilt: bool) {
+        let axes = if is_rebuilt { &[Axis::Primary] } else { &Axis::BOTH[..] };
+        let stripes = certificate.stripes.clone();
+        self.watched.borrow_mut().insert(certificate.id, Watched { stripes, axes });
     }
 
     /// An editor is about to do something that may rightly drop its stripes.
@@ -88,7 +97,9 @@ impl Truth {
         let store_of = |assignment: &Assignment| {
             cluster.server(&fleet.member(assignment.holder).profile.name)?.store()
         };
-        for CertifiedStripe { stripe, .. } in self.watched.borrow().values().flatten() {
+        for CertifiedStripe { stripe, .. } in
+            self.watched.borrow().values().flat_map(|blob| &blob.stripes)
+        {
             let holders: Option<Vec<_>> =
                 fleet.assignments(stripe.id.volume).iter().map(store_of).collect();
             if let Err(how) =
@@ -108,16 +119,16 @@ impl Truth {
 
     fn update_margin(&self, cluster: &Cluster) {
         let watched = self.watched.borrow();
-        let stripes = watched.values().flatten().map(|it| it.stripe.id);
+        let stripes = watched.values().flat_map(|blob| &blob.stripes).map(|it| it.stripe.id);
         self.margin.borrow_mut().update(cluster, &self.copies.borrow(), stripes);
     }
 
-    /// Each shard that a certificate names has both its slivers somewhere, unless a fault took them.
+    /// Each shard that a certificate names has its slivers somewhere, unless a fault took them.
     fn require_copies(&self, check: &str) {
         let copies = self.copies.borrow();
-        for (blob, stripes) in self.watched.borrow().iter() {
+        for (blob, Watched { stripes, axes }) in self.watched.borrow().iter() {
             for CertifiedStripe { stripe, shards, .. } in stripes {
-                let keys = |shard| Axis::BOTH.map(|axis| Key::new(stripe.id, shard, axis));
+                let keys = |shard| axes.iter().map(move |&axis| Key::new(stripe.id, shard, axis));
                 if let Some(key) = shards.iter().flat_map(keys).find(|key| copies.is_lost(*key)) {
                     fail(check, format!("no disk has {key} of blob {blob}"));
                 }

@@ -194,7 +194,7 @@ impl Blob {
 
     fn watch(&self, holder: u32, certificate: Certificate) {
         if self.sure_holders.borrow().contains(&holder) && Arc::strong_count(&self.uploads) == 1 {
-            self.cluster.truth.watch(&certificate);
+            self.cluster.truth.watch(&certificate, self.predates_recovery());
         }
         self.stripes.replace(certificate.stripes);
     }

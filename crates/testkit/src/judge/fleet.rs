@@ -131,21 +131,17 @@ fn had_command(run: &Run, after: Moment, before: Moment) -> bool {
 /// Whether a node was disabled throughout these moments, and for long enough before them to show.
 fn is_known_sick(run: &Run, name: &str, notice: f64, from: Moment, to: Moment) -> bool {
     let faults = run.faults_of(name);
-    // What is known of a process is forgotten when another takes its place, and the silent
-    // aren't probed.
-    let restarted = faults.iter().any(|it| {
-        (it.kind.restarts() || it.kind.is_silent()) && it.from <= to && it.to >= from - notice
-    });
+    let is_recent = |it: &&Fault| it.from <= to && it.to >= from - notice;
     // A node is probed by the coordinator that it calls.
-    let restarted = restarted
-        || run
-            .while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock)
-            .overlap(from - notice, to);
-    let mut disabling = faults.iter().filter(|it| it.kind.disables() && it.to >= to);
-    let is_known = |it: &Fault| {
-        it.from + notice <= from
-            && (!restarted || it.kind.is_silent() || it.kind == Kind::CrashLoop)
+    let coordinators = run.while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock);
+    let is_hidden = |kind: Kind| {
+        faults.iter().filter(is_recent).any(|other| other.kind.hides(kind))
+            || !kind.is_silent()
+                && kind != Kind::CrashLoop
+                && coordinators.overlap(from - notice, to)
     };
+    let mut disabling = faults.iter().filter(|it| it.kind.disables() && it.to >= to);
+    let is_known = |it: &Fault| it.from + notice <= from && !is_hidden(it.kind);
     // Silence is counted anew after an outage.
     disabling.any(is_known) && !run.excused.overlap(from - notice, to)
 }

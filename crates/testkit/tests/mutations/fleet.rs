@@ -164,6 +164,7 @@ fn a_sick_node_that_is_given_shards() {
         |kind| [sick("n0", kind, 10.0, 30.0), sick("n0", Kind::Restart, 17.0, 17.1)].concat();
     assert_eq!(assigned(4, restarted(Kind::Uncallable)), []);
     assert_eq!(assigned(4, restarted(Kind::Freeze)), [SickNodesGo]);
+    assert_eq!(assigned(4, restarted(Kind::CrashLoop)), [SickNodesGo]);
     let beside_full = |count| {
         let full = (1..=count).flat_map(|i| sick(&format!("n{i}"), Kind::FullDisk, 1.0, 2.0));
         full.chain(sick("n0", Kind::Uncallable, 10.0, 30.0)).collect()
