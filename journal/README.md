@@ -62,3 +62,29 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [fuzzing](fuzzing.md): hostile input, late calls and hung disks.
 - [local-clusters](local-clusters.md): many clusters, and large ones, on one machine.
 - [real-machines](real-machines.md): what broke under power cuts, silent peers and a real network.
+
+## Old words
+
+The older pages use words that the code has since dropped for the standard ones.
+
+| then | now | then | now |
+| --- | --- | --- | --- |
+| tick | commit number | stock; sweep | live set; garbage collection |
+| witness | high-water mark, or a node that stores it | wants, owed | missing set |
+| panel | replica set | atlas; survey | availability map; inventory query |
+| trust | rollback check | salvage; across | full decode; degraded read |
+| census | liveness | rota; a helper's moment | schedule; time slot |
+| rounds; mirror | reconcile loop; ledger cache | courier; intake | batcher; repair scheduler |
+| dialogue; fact | statement batch; prefetched read | repute | peer health |
+| `Once`; receipt | idempotent request; idempotency key | on order | reserved |
+| `Keep` | commit a blob | pace; slack | congestion control; timeout allowance |
+| keeper (of a blob); standing | reference; a blob's references | patience | timeout, deadline |
+| keeper (of a slice) | previous holder | refusal; denial | RPC error; catalog error |
+| seat; duties | assignment; a node's assignments | setback | retry reason |
+| orders (to a node) | heartbeat response | room | memory permit |
+| order (an operator's) | command | crew; parcel | thread pool; the body of a `Put` |
+| standing (of a node) | local state | twin; fate | duplicate; dedup decision |
+| rest | maintenance; the scrubber's pause | folder | directory, data directory |
+| outlook; hindrance | ETA; blocker | stocktake | inventory scan |
+| charter; upkeep | cluster parameters; settings | clerks; blow | catalog workload; fault |
+| rebuild (the ledger) | ledger recovery | act; doctor | scenario; mutation test |

@@ -28,7 +28,7 @@ pub enum Until {
 pub struct Holdings {
     stripes: StripeSet,
     answers: BTreeMap<NodeId, Vec<Holding>>,
-    /// Shards whose holder, or one of whose keepers, has the primary of every stripe.
+    /// Shards whose holder, or one of whose previous holders, has the primary of every stripe.
     whole: BTreeSet<Shard>,
 }
 

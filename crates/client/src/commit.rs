@@ -1,4 +1,4 @@
-//! Reading and editing the catalog, and having a blob kept once its stripes are saved.
+//! Reading and editing the catalog, and committing a blob once its stripes are saved.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ impl Client {
         Ok(self.call(question).await??)
     }
 
-    /// Has an edit carried out once, however many tries that takes.
+    /// Sends an edit with an idempotency key, so that retries of it take effect only once.
     pub async fn edit<E: Edit>(&self, edit: E) -> Result<E::Outcome> {
         Ok(self.call_with_retries(&Idempotent::new(edit)).await??)
     }
@@ -31,10 +31,10 @@ impl Client {
     /// Gives a blob a hold or a name, on which the editor can rely from then on.
     pub async fn commit_blob(&self, commit_blob: CommitBlob) -> Result<CommittedBlob> {
         let id = commit_blob.id;
-        let kept = self.edit(commit_blob).await?;
+        let committed = self.edit(commit_blob).await?;
         self.found.forget(id);
-        self.replicate_mark(kept.moment).await?;
-        Ok(kept)
+        self.replicate_mark(committed.moment).await?;
+        Ok(committed)
     }
 
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
@@ -47,8 +47,8 @@ impl Client {
     }
 }
 
-/// A blob whose stripes are all on the nodes. Nothing is promised until it is kept, and dropping
-/// this abandons it.
+/// A blob whose stripes are all on the nodes. Nothing is promised until it is committed, and
+/// dropping this abandons it.
 pub struct Staged {
     pub id: ContentId,
     pub size: u64,
@@ -57,7 +57,8 @@ pub struct Staged {
     pub(crate) multipart: Option<MultipartId>,
     /// All but the last stripe, which are certified.
     pub(crate) earlier: Vec<StripeId>,
-    /// The last is certified in the transaction that keeps the blob, and may have to be sent again.
+    /// The last is certified in the transaction that commits the blob, and may have to be sent
+    /// again.
     pub(crate) last: Delivery,
     pub(crate) quorum: Certify,
     pub(crate) _permit: Option<MemoryPermit>,
@@ -86,7 +87,7 @@ impl Staged {
                         "a part was sent again meanwhile",
                     ));
                 }
-                kept => return kept,
+                outcome => return outcome,
             }
             self.quorum = self.last.reach_quorum().await?;
         }
@@ -108,7 +109,7 @@ impl Staged {
         Ok(())
     }
 
-    /// Keeps it by a hold in a token's name. Gives its certificate, and whether it is new.
+    /// Commits it with a hold in a token's name. Returns its certificate, and whether it is new.
     pub async fn hold(self, holder: String) -> Result<(Certificate, bool)> {
         let CommittedBlob { certificate, created, .. } =
             self.commit_blob(Reference::Hold(holder)).await?;

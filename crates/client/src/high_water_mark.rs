@@ -1,6 +1,7 @@
-//! Having nodes witness what the ledger has recorded, before an editor is told (rule 6).
+//! Replicating the ledger's high-water mark to nodes, before an editor is answered (rule 6).
 //!
-//! Until then only the ledger knows, and a backup from just before could pass for it.
+//! Until then only the ledger knows of a commit, and a restore of a backup from just before it
+//! would go unnoticed.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::SeqCst},
@@ -24,10 +25,10 @@ use crate::{
 /// More nodes are asked each time that those already asked have been silent for this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(15);
 
-/// With nobody left to ask, or behind a round that has nobody.
+/// The timeout when no node is left to ask, and when queued behind a round that is in that state.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
-/// One round of calls is under way at a time, and the next serves all who came meanwhile.
+/// One round of RPCs is in flight at a time, and the next serves all callers who came meanwhile.
 #[derive(Default)]
 pub struct MarkReplicator {
     wanted: AtomicU64,
@@ -37,13 +38,13 @@ pub struct MarkReplicator {
 #[derive(Default)]
 struct Rounds {
     reached: CommitNumber,
-    /// Worked out once for each view, and this is that view's tick.
+    /// The commit number of the view from which `replica_sets` was computed.
     view: CommitNumber,
     replica_sets: Vec<ReplicaSet>,
 }
 
 impl Client {
-    /// Returns once no ledger that lacks this tick can go unnoticed.
+    /// Returns once any ledger that lacks this commit is sure to be noticed.
     pub(crate) async fn replicate_mark(
         &self,
         Moment { commit_number, epoch }: Moment,
@@ -57,7 +58,7 @@ impl Client {
             self.make_round(&mut rounds, CommitNumber(wanted.load(SeqCst))).await?;
         }
         drop(rounds);
-        // They came too late if the ledger has been restored already.
+        // The high-water mark was stored too late if the ledger has been restored already.
         self.call_with_retries(&Attest(commit_number)).await
     }
 
@@ -141,5 +142,5 @@ impl Client {
 }
 
 fn too_few() -> Error {
-    Error::unavailable(Cause::Nodes, "too few nodes can witness the ledger")
+    Error::unavailable(Cause::Nodes, "too few nodes can store the high-water mark")
 }

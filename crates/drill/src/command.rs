@@ -143,7 +143,7 @@ impl Args {
     fn isolate(&self, seed: u64) -> Result<Outcome> {
         let started = Instant::now();
         let dir = tempfile::Builder::new().prefix(&format!("drill-{seed}-")).tempdir_in(&self.dir);
-        let dir = dir.with_context(|| format!("can't make a folder in {:?}", self.dir))?;
+        let dir = dir.with_context(|| format!("can't make a directory in {:?}", self.dir))?;
         let mut inner = namespaces();
         inner.arg(std::env::current_exe()?).args(self.flags(seed)).args(["--inside", "--dir"]);
         let output = inner.arg(dir.path()).stdin(Stdio::null()).output()?;
@@ -168,7 +168,7 @@ impl Args {
         // The namespace's first process is the shell. Faults must never reach the host's rules.
         ensure!(std::os::unix::process::parent_id() == 1, "--inside is for the drill's own use");
         // faketime names its shared memory by pid, and pids repeat from one namespace to the next.
-        // The drill's folder may be in /dev/shm, so it is put back afterwards.
+        // The drill's directory may be in /dev/shm, so it is put back afterwards.
         let setup = r#"ip link set lo up && cd "$0" && mount -t tmpfs drill /dev/shm &&
             mkdir -p "$0" && mount --no-canonicalize --bind . "$0""#;
         programs::run(Command::new("sh").args(["-c", setup]).arg(std::path::absolute(&self.dir)?))?;

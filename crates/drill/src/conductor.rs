@@ -37,7 +37,7 @@ const FLEET_REPAIR_RATE: u64 = 80_000_000;
 const CALM: Duration = Duration::from_secs(2);
 /// How long the cluster has to notice that a node is disabled.
 const NOTICE: Duration = Duration::from_secs(15);
-/// A clerk gives up on a write after this, so that some are abandoned while they run.
+/// The catalog workload's timeout: short, so that some writes are abandoned while they run.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(3);
 /// The one whose links go bad.
 const POORLY_LINKED: Target = (Role::Gateway, 0);
@@ -98,7 +98,7 @@ struct Conductor<'a> {
     schedule: Schedule,
     run: &'a Run,
     faults: Faults,
-    /// A process has one fault at a time. Each blow waits until the one before it has hung up.
+    /// A process has one fault at a time. Each fault waits until the one before it has hung up.
     turns: Mutex<BTreeMap<Target, mpsc::Receiver<()>>>,
     /// The faults that were left in place, and since when.
     lasting: Mutex<BTreeMap<Target, (Injected, Instant)>>,
@@ -303,5 +303,7 @@ fn is_spare(status: &Status, number: usize) -> bool {
 }
 
 fn join(dealing: Dealing) -> Result<()> {
-    dealing.into_iter().try_for_each(|thread| thread.join().expect("a blow doesn't panic"))
+    dealing
+        .into_iter()
+        .try_for_each(|thread| thread.join().expect("a fault's thread doesn't panic"))
 }

@@ -64,7 +64,7 @@ impl Run {
         run.until("a status", |status| status.epoch > 0).map(|()| run)
     }
 
-    /// Sets editors and clerks to work. A clerk gives up on a write after `timeout`.
+    /// Starts the editors and the catalog workload. `timeout` is for the latter's writes.
     pub fn start_load(&self, workload: Workload, timeout: Option<Duration>) {
         let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
         let editors = Editors::new(self.clients.clone());
@@ -76,7 +76,7 @@ impl Run {
         *self.load.lock() = Some(Load { stop, tasks, catalog_workload });
     }
 
-    /// Waits for what is under way, and has the clerks check and drop all that they have kept.
+    /// Waits for what is under way, and has the catalog workload check and drop all its references.
     pub fn stop_load(&self) {
         let Some(Load { stop, tasks, catalog_workload }) = self.load.lock().take() else { return };
         stop.cancel();

@@ -127,7 +127,8 @@ fn names_a_real_address(kind: u8, head: &[u8]) -> bool {
         && postcard::from_bytes(head).is_ok_and(|join: Join| join.profile.address.contains(':'))
 }
 
-/// A mutated edit that kept its seed's receipt would be taken for a repeat, and never carried out.
+/// A mutated edit that kept its seed's idempotency key would be taken for a retry, and never
+/// carried out.
 fn with_its_own_key(kind: u8, head: &[u8]) -> Vec<u8> {
     let mut hasher = DefaultHasher::new();
     (kind, head).hash(&mut hasher);

@@ -1,4 +1,4 @@
-// One blob: its health, what keeps it, and its certificate.
+// One blob: its health, its references, and its certificate.
 
 import { get } from "./api.js";
 import { $, count, few, make, number, show, size, time } from "./page.js";
@@ -28,8 +28,8 @@ function describe(certificate, { shards, needed, stripes }, references) {
       `The worst is complete on ${number(complete)} of ${number(shards)} shards `,
       `and can be read from ${number(readable)}; it takes ${number(needed)}.`),
     make("p.quiet", referrers.length
-      ? `Kept by ${few(referrers, 5)}.`
-      : `Nothing keeps it: it will be deleted in ${time(references.grace_left_seconds)}.`),
+      ? `Referenced by ${few(referrers, 5)}.`
+      : `Nothing refers to it: it will be deleted in ${time(references.grace_left_seconds)}.`),
     make("details", make("summary", "Certificate"), make("pre", JSON.stringify(certificate, null, 2))),
   ];
 }

@@ -102,7 +102,7 @@ pub async fn set_repair_rate(
 /// Have the nodes check all that they hold
 #[utoipa::path(post, path = "/v1/fsck", responses((status = 200, body = Fsck)))]
 pub async fn fsck(State(gateway): Via, admin: Admin) -> Answer<Fsck> {
-    // The one order that a gateway carries out itself.
+    // The one command that a gateway carries out itself.
     tracing::info!(by = admin.0.name, "fsck began");
     let found = gateway.client.fsck().await?;
     tracing::info!(found.blobs, found.degraded, found.unreadable, "fsck ended");

@@ -30,7 +30,7 @@ impl Admin {
         OnBehalf(Operator { token: self.0.name, request }, call)
     }
 
-    /// The same, for an order that is to be carried out once.
+    /// The same, with an idempotency key, for a command that must take effect only once.
     pub fn command<E: Edit>(self, command: E) -> OnBehalf<Idempotent<E>> {
         self.sign(Idempotent::new(command))
     }

@@ -1,4 +1,4 @@
-//! What keeps blobs: holds, their dropping, and the grace in which that can be undone.
+//! Blobs' references: holds, dropping them, and the grace period in which that can be undone.
 
 use axum::{
     Json,
@@ -45,7 +45,7 @@ impl Whose {
 /// Only an admin may drop another token's hold.
 #[utoipa::path(
     delete, path = "/v1/blobs/{id}", params(("id" = ContentId, Path), Whose),
-    responses((status = 200, body = BlobReferences, description = "What still keeps the blob")),
+    responses((status = 200, body = BlobReferences, description = "The references that remain")),
 )]
 pub async fn drop_hold(
     State(gateway): Via,
@@ -80,7 +80,7 @@ pub async fn hold(
     Ok(Json(gateway.client.ask(&GetReferences(id)).await?))
 }
 
-/// See what keeps a blob
+/// See a blob's references
 #[utoipa::path(
     get, path = "/v1/blobs/{id}/references", params(("id" = ContentId, Path)),
     responses((status = 200, body = BlobReferences)),
@@ -120,7 +120,7 @@ pub async fn list(
     Ok(Json(gateway.client.ask(&ListBlobs { holder, after }).await?))
 }
 
-/// See how long unwanted blobs and unfinished uploads are kept
+/// See how long unreferenced blobs and unfinished uploads are kept
 #[utoipa::path(get, path = "/v1/retention", responses((status = 200, body = Retention)))]
 pub async fn retention(State(gateway): Via, _: Reader) -> Answer<Retention> {
     Ok(Json(gateway.client.ask(&GetRetention).await?))

@@ -126,7 +126,7 @@ impl Port {
         tune(&socket).ok();
         match &self.tls {
             None => self.converse(&mut socket, ticket).await,
-            // Boxed, so that a plain connection's task doesn't keep room for TLS.
+            // Boxed, so that a plain connection's task doesn't carry the memory for TLS.
             Some(tls) => {
                 Box::pin(async {
                     if let Ok(stream) = tls.accept(&mut socket).await {

@@ -35,7 +35,7 @@ async fn a_gateway_that_has_missed_a_switch_does_not_make_do_with_the_old_mark_r
 
     let frozen = freeze(&cluster.successors).await;
     let rpc_error = cluster.hold_again().await.expect_err("only retired nodes answer");
-    assert!(rpc_error.to_string().contains("can witness"), "{rpc_error}");
+    assert!(rpc_error.to_string().contains("can store the high-water mark"), "{rpc_error}");
 
     drop(frozen);
     cluster.gateway.refresh_view().await.unwrap();

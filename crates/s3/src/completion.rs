@@ -75,7 +75,8 @@ impl Archive {
         };
         match self.client.ask(&GetObject(target.name)).await {
             Ok((object, _)) if object.multipart == Some(target.id) => {
-                // The first try may have ended before the nodes had witnessed it (rule 6).
+                // The first try may have ended before the nodes had stored its high-water mark
+                // (rule 6).
                 self.client.certificate(object.blob).await?;
                 Ok(object)
             }
@@ -107,7 +108,7 @@ impl Archive {
             fail!(BadDigest, "the parts don't match the object's checksum");
         }
         let (name, expect) = (target.name.clone(), terms::expect(&headers)?);
-        self.foresee(&name, &expect).await?;
+        self.precheck(&name, &expect).await?;
 
         let staged = self.client.assemble(target.id, &parts, None).await?;
         let md5s: Vec<u8> = parts.iter().filter_map(|part| part.md5).flatten().collect();

@@ -21,7 +21,7 @@ impl Archive {
         let (name, expect) = (terms::name(&input.bucket, &input.key)?, terms::expect(&headers)?);
         let attributes = terms::attributes(&headers, input.metadata)?;
         let mut incoming = Incoming::sent(input.body, &headers, trailing_headers)?;
-        self.foresee(&name, &expect).await?;
+        self.precheck(&name, &expect).await?;
 
         let mut upload = self.client.upload().await?;
         while let Some(bytes) = upload.wait_for(incoming.next()).await?? {
@@ -47,7 +47,7 @@ impl Archive {
     }
 
     /// Refuses a write that would be refused at its end, before the work is done.
-    pub async fn foresee(&self, name: &Name, expect: &Expect) -> Result<()> {
+    pub async fn precheck(&self, name: &Name, expect: &Expect) -> Result<()> {
         if let Expect::Anything = expect {
             return Ok(self.client.ask(&GetBucket(name.bucket.clone())).await?);
         }

@@ -23,7 +23,7 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
-    /// Show blobs' sizes, and the holds and S3 names that keep them
+    /// Show blobs' sizes, and the holds and S3 names that refer to them
     Stat(Blobs),
     /// Drop your hold on blobs. One with no hold and no name is deleted after a grace period
     Rm {
@@ -34,7 +34,7 @@ pub enum Command {
     },
     /// Hold blobs again, which ends their grace period
     Restore(Blobs),
-    /// Show or change how long unwanted blobs and unfinished uploads are kept
+    /// Show or change how long unreferenced blobs and unfinished uploads are kept
     Retention {
         /// From a blob's losing its last hold or name to its deletion
         #[arg(long, value_name = "TIME")]
@@ -131,7 +131,7 @@ fn describe(
     let holds = holds.iter().map(|holder| format!("\n  held by {holder}"));
     let names = names.iter().map(|name| format!("\n  named s3://{name}"));
     let outcome = grace_left_seconds.map(|left| {
-        format!("\n  nothing keeps it: it is deleted in {}, unless it is restored", time(left))
+        format!("\n  nothing refers to it: it is deleted in {}, unless it is restored", time(left))
     });
     format!(
         "{id}  {}{}",

@@ -31,8 +31,8 @@ pub struct Rebuild {
     /// Every node that has data. One that is left out can't join until it is emptied
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     nodes: Vec<String>,
-    /// In place of those three, a local cluster's folder. The cluster is restarted
-    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["ledger", "secret_file", "nodes"])]
+    /// In place of those three, a local cluster's directory. The cluster is restarted
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["ledger", "secret_file", "nodes"])]
     dir: Option<PathBuf>,
     /// Delete the stripes of which too little is left to read
     #[arg(long)]

@@ -184,7 +184,7 @@ impl Drop for Cluster {
     }
 }
 
-/// A drill wants a core, and at its busiest two.
+/// A drill needs a core, and at its busiest two.
 fn parallel() -> usize {
     std::thread::available_parallelism().unwrap().get().div_ceil(2)
 }

@@ -99,8 +99,8 @@ async fn fsck(cluster: &Cluster) -> Result<Fsck, String> {
     cluster.ask(async |client| client.fsck().await).await
 }
 
-/// The ledger must list only the stripes of the blobs that are kept, and each working node must
-/// have exactly its own shards of those.
+/// The ledger must list only the stripes of the blobs that have references, and each working node
+/// must have exactly its own shards of those.
 async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Fleet>, String> {
     let fleet = cluster.ask(async |client| client.refresh_view().await).await?.fleet;
     let mut live = BTreeSet::new();
@@ -108,8 +108,8 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
         let numbers = cluster.ask(async move |client| client.call(&GetLive(volume)).await).await?;
         live.extend(numbers.iter().map(|number| StripeId { volume, number }));
     }
-    // A rebuild keeps for good whatever it can read, also what a failed upload has left on so few
-    // shards that the next fault loses it.
+    // Ledger recovery keeps for good whatever it can read, also what a failed upload has left on so
+    // few shards that the next fault loses it.
     let is_rebuilt = cluster.ledger.was_restored_after(0.0);
     let is_hopeless = |stripe| is_rebuilt && !cluster.truth.can_decode(stripe);
     if !is_rebuilt {
@@ -119,9 +119,7 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
             wanted.extend(blob.stripes.iter().map(|it| it.stripe.id));
         }
         if let Some(stripe) = live.symmetric_difference(&wanted).next() {
-            return Err(format!(
-                "the ledger and the blobs that are kept differ in stripe {stripe}"
-            ));
+            return Err(format!("the ledger and the referenced blobs differ in stripe {stripe}"));
         }
     }
     for node in cluster.all(Role::Node).iter().filter(|node| !node.is_beyond_repair()) {

@@ -166,7 +166,7 @@ impl Monitor {
             members.filter(|(_, share)| share.held > 0).map(|(it, _)| &it.profile.name).collect();
         let mut nodes: Vec<_> =
             status.nodes.iter().map(|it| describe(it, holders.contains(&it.name))).collect();
-        // A rebuilt ledger has forgotten some.
+        // A recovered ledger has forgotten some.
         let listed: BTreeSet<_> = status.nodes.iter().map(|it| &it.name).collect();
         let forgotten = known.values().filter(|it| !listed.contains(&it.name));
         nodes.extend(forgotten.map(|it| history::Node {

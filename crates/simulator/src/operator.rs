@@ -23,7 +23,7 @@ use crate::{
     world::{now, seconds},
 };
 
-/// Faults overlap without end, but a cluster that takes no order for so many seconds is stuck.
+/// Faults overlap without end, but a cluster that takes no command for so many seconds is stuck.
 const STUCK_AFTER: f64 = 600.0;
 
 pub struct Operator {
@@ -84,7 +84,7 @@ impl Operator {
         let undone = self.cluster.ask(async move |client| client.command(command).await).await;
         faults.offer(node, Kind::Partition);
         self.advance().await;
-        // After a refusal the order may yet take effect, so the node stays plugged in for good.
+        // After an error the command may yet take effect, so the node stays plugged in for good.
         node.will_return.set(undone.is_err());
     }
 
@@ -112,7 +112,7 @@ impl Operator {
         timeout(Duration::from_secs(5), joining).await.ok();
         let names: Vec<_> = leavers.iter().map(|node| node.name().into()).collect();
         if !names.is_empty() {
-            // A refusal is made up for in the next round.
+            // A failure is made up for in the next round.
             let command = Retire { names, undo: false };
             let outcome = cluster.ask(async move |client| client.command(command).await).await;
             outcome.inspect_err(|why| tracing::info!("can't retire nodes: {why}")).ok();

@@ -43,11 +43,12 @@ static COUNTS: Mutex<Option<Counts>> = Mutex::new(None);
 pub fn begin(seed: u64, json: bool) {
     RUN.set((seed, json)).expect("a process runs one simulation");
     fs::remove_dir_all(scratch()).ok();
-    fs::create_dir_all(scratch()).expect("a folder for the ledger");
+    fs::create_dir_all(scratch()).expect("a directory for the ledger");
     std::panic::set_hook(Box::new(|panic| fail("nothing panics", panic.to_string())));
 }
 
-/// A folder that goes with the run. It is in memory if it can be, since SQLite syncs each commit.
+/// A directory that goes with the run. It is in memory if it can be, since SQLite syncs each
+/// commit.
 pub fn scratch() -> PathBuf {
     let memory = Path::new("/dev/shm");
     let parent = if memory.is_dir() { memory.into() } else { std::env::temp_dir() };

@@ -71,7 +71,7 @@ fn setup(scenario: &Scenario) -> Setup {
 
 async fn set_grace(cluster: &Cluster) {
     let grace_seconds = Some(cluster.scenario.grace_seconds);
-    eventually("a new cluster takes orders", 60.0, async || {
+    eventually("a new cluster takes commands", 60.0, async || {
         let change = ChangeRetention { grace_seconds, abandon_seconds: None };
         cluster.ask(async move |client| client.edit(change).await).await
     })

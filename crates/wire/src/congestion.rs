@@ -166,7 +166,7 @@ mod tests {
         join_all(controllers.iter().map(|congestion| call_fleet(congestion, queue))).await;
 
         assert!(began.elapsed() < EACH * 20_000 * 3 / 2, "{:?}", began.elapsed());
-        // With no pace the last would wait for 40 s.
+        // Without congestion control the last would wait for 40 s.
         let longest = *lags.lock()[10_000..].iter().max().unwrap();
         assert!(longest < 3 * LATE, "{longest:?}");
     }

@@ -45,10 +45,10 @@ impl Router {
         };
         let panicked = |_| Err(RpcError::Unavailable("the call's handler panicked".into()));
         let outcome = AssertUnwindSafe(handle).catch_unwind().await.unwrap_or_else(panicked);
-        // A refusal is encoded alike whatever the reply would have been. One too long to send is
-        // replaced by the complaint about that.
+        // An RPC error is encoded the same way whatever the reply's type. One that is too long to
+        // send is replaced by the error that says so.
         let refuse = |rpc_error| Outgoing::new(&Err::<(), RpcError>(rpc_error), Vec::new());
-        outcome.or_else(refuse).or_else(refuse).expect("a short refusal fits in a frame")
+        outcome.or_else(refuse).or_else(refuse).expect("a short RPC error fits in a frame")
     }
 }
 

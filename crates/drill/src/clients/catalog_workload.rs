@@ -1,5 +1,5 @@
-//! The clerks: they name, copy, hold and delete blobs with no grace period, and do what else is
-//! too rare or too slow for a benchmark.
+//! The catalog workload: its workers name, copy, hold and delete blobs with no grace period, and do
+//! whatever else is too rare or too slow for a benchmark.
 //!
 //! They try each write only once, so a history has many whose effect is unknown.
 
@@ -55,7 +55,7 @@ pub struct CatalogWorkload {
     editors: Arc<Editors>,
     seed: u64,
     began: Moment,
-    /// After this a clerk gives up on a write, not knowing whether it will yet take effect.
+    /// After this a worker gives up on a write, not knowing whether it will yet take effect.
     timeout: Option<Duration>,
     /// Every name that was written, and the blob that a read of it last found.
     names: Mutex<BTreeMap<String, Option<Blob>>>,
@@ -64,7 +64,7 @@ pub struct CatalogWorkload {
     revived: Mutex<Vec<Blob>>,
 }
 
-/// Sets the grace period to nothing, and makes the bucket and the tokens that clerks use.
+/// Sets the grace period to nothing, and makes the bucket and the tokens that the workers use.
 pub async fn prepare(clients: &Clients, operator: &Operator) -> Result<()> {
     operator.command(&["retention", "--grace", "0s"])?;
     for (name, role) in WRITERS.map(|name| (name, "write")).into_iter().chain([(READER, "read")]) {
@@ -163,7 +163,7 @@ impl CatalogWorkload {
                     conditions.choose(dice).cloned().flatten().unwrap_or(Condition::Anything);
                 self.write(Request::PutName { name, blob, condition }).await;
             }
-            // This leaves the copy as all that keeps the blob.
+            // This leaves the copy as the blob's only reference.
             70..90 => {
                 let source = self.name(&format!("source-{}", blob.id));
                 if self.write(put_name(&source, &blob)).await {
@@ -182,7 +182,7 @@ impl CatalogWorkload {
         }
     }
 
-    /// Wants the same bytes as another clerk, who may just be deleting them.
+    /// Uploads the same bytes as another worker, who may just be deleting them.
     async fn reference_and_drop(&self, generation: u64, dice: &mut Dice) {
         let blob = self.blob(&mut crate::dice(self.seed, "kept and dropped", generation), 100);
         let name =

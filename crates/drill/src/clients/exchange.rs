@@ -57,7 +57,7 @@ impl Catalog {
         known.unwrap_or(Blob { id: format!("whatever has the ETag {etag}"), size })
     }
 
-    /// The usual way to make a request. Orders and `Other` have none.
+    /// The usual way to make a request. Operators' commands and `Other` have none.
     pub fn wire(&self, request: &Request) -> Wire {
         let id = request.blob().map_or("", |blob| &blob.id);
         let of_blob = |method, rest| Wire::native(method, &format!("/v1/blobs/{id}{rest}"));

@@ -33,7 +33,7 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// Flips up to so many bits, in files of at least this size. It leaves zeros alone, since most are
-/// only room that is set aside. Returns the names of the files that were hit.
+/// only preallocated space. Returns the names of the files that were hit.
 pub fn rot(dir: &Path, mut flips: usize, least: u64, dice: &mut Dice) -> Result<BTreeSet<String>> {
     let open = |entry: fs::DirEntry| {
         let file = File::options().read(true).write(true).open(entry.path()).ok()?;
@@ -91,7 +91,7 @@ impl SmallDisk {
         Ok(SmallDisk(dir.into()))
     }
 
-    /// A stopped node's folder becomes one, as big as the file system that it was on.
+    /// A stopped node's directory becomes one, as big as the file system that it was on.
     pub fn replace(dir: &Path, aside: &Path) -> Result<SmallDisk> {
         copy(dir, aside)?;
         let disk = SmallDisk::mount(dir, capacity(dir)?)?;

@@ -60,9 +60,9 @@ pub struct Faults {
     cluster: Arc<Cluster>,
     /// Where copies of disks are kept.
     attic: PathBuf,
-    /// The folders that have become file systems of their own, by node.
+    /// The directories that have become file systems of their own, by node.
     small_disks: Mutex<BTreeMap<String, SmallDisk>>,
-    /// For each node, the files that rot has hit since its folder was last empty.
+    /// For each node, the files that rot has hit since its directory was last empty.
     rotten: Mutex<BTreeMap<String, BTreeSet<String>>>,
 }
 
@@ -174,7 +174,7 @@ impl Faults {
         Ok(())
     }
 
-    /// Kills nodes, and empties their folders.
+    /// Kills nodes, and empties their directories.
     pub fn wipe(&self, names: &[String]) -> Result<()> {
         self.cluster.kill(names)?;
         for name in names {
@@ -193,8 +193,8 @@ impl Faults {
         Ok(())
     }
 
-    /// Rot can reach every copy of what a node needs to know its own folder. It may then refuse
-    /// to start, if it tells the operator what to do. No other refusal is put up with.
+    /// Rot can reach every copy of what a node needs to know its own directory. It may then refuse
+    /// to start, if it tells the operator what to do. Any other failure to start is an error.
     fn start(&self, name: &str, environment: &[(&str, &str)]) -> Result<()> {
         let names = &[name.to_owned()];
         let is_rotten = |file| self.rotten.lock().get(name).is_some_and(|it| it.contains(file));

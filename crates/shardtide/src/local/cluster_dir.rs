@@ -1,4 +1,4 @@
-//! A local cluster's folder.
+//! A local cluster's directory.
 //!
 //! ```text
 //! local.json        its shape, addresses and pids: all that these commands remember
@@ -80,7 +80,7 @@ struct State {
     processes: Vec<Process>,
 }
 
-/// Other commands on the same folder wait until this is dropped.
+/// Other commands on the same directory wait until this is dropped.
 pub struct ClusterDir {
     pub dir: PathBuf,
     pub token: String,

@@ -34,7 +34,7 @@ pub async fn launch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<S
     let spawned = spawned.await;
     // Even after a failure, or `local down` would miss what did start.
     if let Err(error) = cluster_dir.save() {
-        // No later command could find them, and they would keep their folders and their ports.
+        // No later command could find them, and they would keep their directories and their ports.
         for (_, child) in &mut children {
             child.kill().await?;
         }
@@ -47,11 +47,11 @@ pub async fn launch(cluster_dir: &mut ClusterDir, indices: &[usize]) -> Result<S
     Ok(Starting(children.into_iter().map(describe).collect()))
 }
 
-/// Each process with its name and its log. Waiting for them takes no lock on the folder.
+/// Each process with its name and its log. Waiting for them takes no lock on the directory.
 pub struct Starting(Vec<(String, PathBuf, Child)>);
 
 impl Starting {
-    /// Waits until each is ready or has ended, or patience has.
+    /// Waits until each is ready or has ended, or the timeout has passed.
     pub async fn wait(self, timeout: Duration) -> Result<Launched> {
         let give_up = Instant::now() + timeout;
         let mut launched = Launched::default();

@@ -30,12 +30,12 @@ use crate::{
 /// For thousands of processes to start on a busy machine.
 const TIMEOUT: Duration = Duration::from_secs(90);
 
-/// For a process to find fault with its folder or its port, when it has nobody to join.
+/// For a process to find fault with its directory or its port, when it has nobody to join.
 const GLANCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Start a cluster, or start again the one in the folder
+    /// Start a cluster, or start again the one in the directory
     Up {
         #[command(flatten)]
         place: Place,
@@ -51,7 +51,7 @@ pub enum Command {
         place: Place,
         count: usize,
     },
-    /// Start stopped processes again, on whatever is now in their folders
+    /// Start stopped processes again, on whatever is now in their data directories
     Start {
         #[command(flatten)]
         place: Place,
@@ -67,8 +67,8 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Place {
-    /// The cluster's folder
-    #[arg(long, value_name = "FOLDER")]
+    /// The cluster's directory
+    #[arg(long, value_name = "DIR")]
     dir: PathBuf,
 }
 
@@ -83,7 +83,7 @@ pub struct Shape {
     /// Put the nodes in failure domains of this many [default: each in its own]
     #[arg(long, value_name = "COUNT")]
     rack_size: Option<NonZero<usize>>,
-    /// postgres://USER@HOST/DATABASE [default: SQLite, in the folder]
+    /// postgres://USER@HOST/DATABASE [default: SQLite, in the directory]
     #[arg(long, value_name = "URL")]
     ledger: Option<String>,
     #[command(flatten)]
@@ -171,7 +171,7 @@ async fn start(dir: &Path, names: &[String]) -> Result<()> {
     drop(cluster_dir);
     let first = first.wait(LEDGER_TIMEOUT).await?;
 
-    // Only by joining does a node learn that its folder is another cluster's.
+    // Only by joining does a node learn that its directory is another cluster's.
     let joinable = tokio::time::timeout(GLANCE, coordinators.ask(&GetStatus, GLANCE)).await;
     let time_limit = if matches!(joinable, Ok(Ok(_))) { LEDGER_TIMEOUT } else { GLANCE };
     let rest = rest.wait(time_limit).await?;

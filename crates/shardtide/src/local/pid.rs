@@ -31,7 +31,7 @@ impl Pid {
         let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
         let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-        // A zombie holds its folder and its port until its last thread has gone.
+        // A zombie holds its directory and its port until its last thread has gone.
         let ended = state == "Z" && threads == "1";
         Some((Pid { number, birth: format!("{}/{started}", boot.trim()) }, !ended))
     }

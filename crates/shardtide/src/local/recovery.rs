@@ -1,4 +1,4 @@
-//! The steps of a ledger's rebuild that an operator takes by hand on a real fleet.
+//! The steps of ledger recovery that an operator takes by hand on a real fleet.
 
 use std::{fs, path::Path, time::Duration};
 

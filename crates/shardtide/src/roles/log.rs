@@ -111,9 +111,9 @@ mod tests {
         tokio::spawn(report_drops());
 
         flood();
-        tracing::info!("an order");
+        tracing::info!("a command");
         (0..5000).for_each(|_| tracing::debug!("a detail"));
-        assert_eq!(["a flood", "an order", "a detail"].map(count), [1000, 1, 5000]);
+        assert_eq!(["a flood", "a command", "a detail"].map(count), [1000, 1, 5000]);
 
         sleep(Duration::from_secs(25)).await;
         assert_eq!(["dropped", "lines=4000 from=shardtide::roles::log::tests:"].map(count), [1, 1]);

@@ -25,7 +25,7 @@ const SPARE_DISK_THREADS: usize = 3;
 pub enum Command {
     /// Make a new cluster's join secret, which each of its processes needs
     Secret { file: PathBuf },
-    /// Run a storage node, on one data folder
+    /// Run a storage node, on one data directory
     Node(Node),
     /// Run a coordinator, which stands between the cluster and its ledger
     Coordinator(Coordinator),
@@ -46,9 +46,9 @@ impl Command {
 
 #[derive(clap::Args)]
 pub struct Node {
-    #[arg(long, value_name = "FOLDER")]
+    #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// Refuse to start unless a file system is mounted on the data folder
+    /// Refuse to start unless a file system is mounted on the data directory
     #[arg(long)]
     require_mount: bool,
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]

@@ -29,7 +29,7 @@ pub async fn download_rest(
     loop {
         let before = download.received.count();
         match api.attempt(async |gateway| download.resume(gateway).await).await {
-            // Patience runs out only while nothing arrives.
+            // The retry deadline starts again whenever bytes have arrived.
             Err(error) if may_pass(&error) && download.received.count() > before => {}
             outcome => break outcome?,
         }

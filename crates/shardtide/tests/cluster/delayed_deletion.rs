@@ -32,7 +32,7 @@ fn warns(cluster: &Cluster, words: &str) -> bool {
 }
 
 /// The rows are put back by hand, under a coordinator that saw none of what they lack. The ledger
-/// then passes every tick that could give it away before any node is heard.
+/// then passes every commit number that could give it away before any node is heard.
 #[test]
 fn a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob() {
     let db = Scratch::postgres();
@@ -104,7 +104,7 @@ fn deleted_blobs_and_aborted_uploads_raise_no_alarm() {
     assert!(!warns(&cluster, "gone back"));
 }
 
-/// A ledger that is being rebuilt gives no views, and the last that it gave may be the wrong one.
+/// A ledger that is being recovered gives no views, and the last that it gave may be the wrong one.
 #[test]
 fn a_node_that_hears_no_more_of_the_ledger_deletes_nothing() {
     let cluster = Cluster::up(&format!("{SMALL} --delete-after 15s"));

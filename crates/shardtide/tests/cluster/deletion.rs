@@ -1,4 +1,4 @@
-//! Holds, names and the grace period: a blob goes when nobody wants it, and never before.
+//! Holds, names and the grace period: a blob goes when nothing refers to it, and never before.
 
 use std::{thread, time::Duration};
 
@@ -63,7 +63,7 @@ fn a_blob_goes_once_nothing_keeps_it(ledger: Ledger) {
     assert_eq!(certificate.send().unwrap().status(), 410);
     cluster.run(&format!("rm {}", Blob::random(5).id)).fails(3, "certified");
     assert_eq!((cluster.status().blobs, cluster.status().bytes), (0, 0));
-    eventually("the nodes have swept", || stored_bytes(&cluster) == 0);
+    eventually("the nodes have collected the garbage", || stored_bytes(&cluster) == 0);
     eventually("the space is back", || cluster.disk_bytes(&all) + 2 * 40_000_000 < on_disk);
 
     cluster.put(&blob);
@@ -139,5 +139,5 @@ fn an_abandoned_upload_outlives_its_gateway_and_then_expires() {
 
     cluster.run("retention --abandon-after 1s").ok();
     eventually("the upload has expired", || uploads() == 0);
-    eventually("the nodes have swept", || stored_bytes(&cluster) == 0);
+    eventually("the nodes have collected the garbage", || stored_bytes(&cluster) == 0);
 }

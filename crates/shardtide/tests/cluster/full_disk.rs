@@ -1,4 +1,5 @@
-//! A machine whose one disk fills to the last byte, with the folders, the ledger and the logs on it.
+//! A machine whose one disk fills to the last byte, with the directories, the ledger and the logs
+//! on it.
 
 use std::{
     fs::{self, File},
@@ -49,13 +50,13 @@ impl Machine {
         fs::remove_file(self.cluster.path("cluster/ballast")).unwrap();
     }
 
-    /// Whether or not the cluster's folder knows of them.
+    /// Whether or not the cluster's directory knows of them.
     fn processes(&self) -> usize {
         let commands = fs::read_dir("/proc")
             .unwrap()
             .map(|entry| -> io::Result<_> { fs::read_to_string(entry?.path().join("cmdline")) });
-        let folder = self.mount_point.path().to_str().unwrap();
-        commands.flatten().filter(|command| command.contains(folder)).count()
+        let directory = self.mount_point.path().to_str().unwrap();
+        commands.flatten().filter(|command| command.contains(directory)).count()
     }
 }
 
@@ -123,7 +124,7 @@ fn on_a_full_disk_a_process_starts_or_says_why_not_and_is_never_lost_track_of() 
     eventually("fsck is clean", || cluster.fsck().degraded == 0);
 }
 
-/// Its log is on another disk than its folder, as it often is.
+/// Its log is on another disk than its directory, as it often is.
 #[test]
 fn a_process_whose_log_is_full_runs_and_exits_as_any_other() {
     let cluster = Cluster::up(SMALL);
@@ -141,5 +142,5 @@ fn a_process_whose_log_is_full_runs_and_exits_as_any_other() {
     cluster.kill(&nodes(1..2));
     let blob = Blob::random(100_000);
     eventually("it is saved", || cluster.try_put(&blob).is_ok_and(|got| got.status().is_success()));
-    assert_eq!(command(&names[2]).status().unwrap().code(), Some(1), "its folder is in use");
+    assert_eq!(command(&names[2]).status().unwrap().code(), Some(1), "its directory is in use");
 }

@@ -264,7 +264,8 @@ fn the_data_outlives_every_original_node() {
     cluster.read_back(&blobs);
 }
 
-/// No node is in both committees, so for a moment each has to witness, and one lacks f shards.
+/// No node is in both committees, so for a moment each has to store the high-water mark, and one
+/// lacks f shards.
 #[test]
 fn a_whole_fleet_is_replaced_at_once_and_nothing_is_refused() {
     let cluster = Cluster::up("--coordinators 2");

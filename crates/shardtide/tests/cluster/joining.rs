@@ -24,21 +24,22 @@ fn the_unit_starts_no_node_whose_disk_is_not_mounted() {
     let start = start.replace("/srv/shardtide/", "disk-").replace("%H", "host").replace("%i", "1");
     let start = start.replace("0.0.0.0", "127.0.0.1");
 
-    let folder = cluster.path("disk-1");
+    let directory = cluster.path("disk-1");
     cluster.run(&start).fails(1, "whether a disk is mounted on disk-1");
-    fs::create_dir(&folder).unwrap();
+    fs::create_dir(&directory).unwrap();
     // As systemd does for `ReadWritePaths`.
-    Ran::of(Command::new("mount").arg("--bind").args([&folder, &folder])).ok();
+    Ran::of(Command::new("mount").arg("--bind").args([&directory, &directory])).ok();
     cluster.run(&start).fails(1, "no disk is mounted on disk-1");
-    Ran::of(Command::new("umount").arg(&folder)).ok();
-    assert!(files(&folder).is_empty() && cluster.status().nodes.len() == 4);
+    Ran::of(Command::new("umount").arg(&directory)).ok();
+    assert!(files(&directory).is_empty() && cluster.status().nodes.len() == 4);
 
-    let _disk = SmallDisk::mount(&folder, 1 << 20).unwrap();
+    let _disk = SmallDisk::mount(&directory, 1 << 20).unwrap();
     let _node = Running::of(&mut cluster.command(&start));
     eventually("it has joined", || cluster.status().nodes.len() == 5);
 }
 
-/// Starts another process as node-0, with a folder, a log and ports of its own. Gives its address.
+/// Starts another process as node-0, with a directory, a log and ports of its own. Gives its
+/// address.
 fn start_duplicate(cluster: &Cluster, flags: &str) -> (Running, String) {
     let host = cluster.node("node-0").host().to_owned();
     let args = format!(
@@ -75,21 +76,21 @@ fn a_newcomer_does_not_turn_out_a_living_node_of_its_name() {
 }
 
 #[test]
-fn a_wiped_node_joins_without_waiting_to_be_dead_and_so_does_its_old_folder() {
+fn a_wiped_node_joins_without_waiting_to_be_dead_and_so_does_its_old_directory() {
     let cluster = Cluster::unstarted();
     cluster.local(&format!("up --detach --dead-after 10m {SMALL}")).ok();
-    let (blobs, folder) = (cluster.fill(), cluster.path("original"));
-    cluster.snapshot("node-0", &folder);
+    let (blobs, directory) = (cluster.fill(), cluster.path("original"));
+    cluster.snapshot("node-0", &directory);
     cluster.wipe(&nodes(0..1));
     cluster.start(&nodes(0..1));
     cluster.await_healed(&blobs);
-    cluster.swap_disk("node-0", &folder);
+    cluster.swap_disk("node-0", &directory);
     cluster.start(&nodes(0..1));
     cluster.await_healed(&blobs);
 }
 
 #[test]
-fn an_empty_folder_gets_the_name_of_a_dead_node_and_gives_it_back() {
+fn an_empty_directory_gets_the_name_of_a_dead_node_and_gives_it_back() {
     let cluster = Cluster::up(SMALL);
     let blobs = Vec::from_iter((0..20).map(|_| Blob::random(3_000_000)));
     blobs.iter().for_each(|blob| drop(cluster.put(blob)));
@@ -104,7 +105,7 @@ fn an_empty_folder_gets_the_name_of_a_dead_node_and_gives_it_back() {
     cluster.start(&nodes(0..1));
     eventually("it is turned out", || duplicate.0.try_wait().unwrap().is_some());
 
-    // As systemd would. Its folder is no longer new.
+    // As systemd would. Its directory is no longer new.
     let _again = start_duplicate(&cluster, "");
     await_refusal(&cluster);
     assert_eq!(cluster.node("node-0").address, original);

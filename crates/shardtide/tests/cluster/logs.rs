@@ -1,4 +1,4 @@
-//! What the logs say of repairs and of operators' orders.
+//! What the logs say of repairs and of operators' commands.
 
 use std::time::Instant;
 

@@ -199,7 +199,7 @@ fn an_upload_that_outlasts_a_loss_is_not_certified() {
     outlast(&cluster, &nodes(0..20), || empty(&cluster, 8));
 }
 
-/// Their keepers are sound, but never had the upload.
+/// Their previous holders are sound, but never had the upload.
 #[test]
 fn an_upload_that_outlasts_the_loss_of_new_holders_is_not_certified() {
     let cluster = Cluster::up("");

@@ -33,7 +33,8 @@ fn up(ledger: Ledger) -> (Scratch, Cluster) {
 }
 
 /// Takes a backup, then saves blobs and moves slices that the backup knows nothing of. The nodes
-/// that take them over had no duties at the backup, so to believe it is to delete all they have.
+/// that take them over had no assignments at the backup, so believing it would delete all that they
+/// have.
 fn outlive_a_backup(db: &Scratch, cluster: &Cluster) -> Vec<Blob> {
     let mut blobs = vec![Blob::random(500_000)];
     cluster.put(&blobs[0]);
@@ -52,7 +53,7 @@ fn outlive_a_backup(db: &Scratch, cluster: &Cluster) -> Vec<Blob> {
     blobs
 }
 
-/// Watches a restored ledger for longer than a sweep or a node's death takes.
+/// Watches a restored ledger for longer than garbage collection or a node's death takes.
 fn refuses_and_deletes_nothing(cluster: &Cluster, newest: &Blob, stored: u64) {
     let refuses = || {
         let response = cluster.request(Method::GET, &format!("{}/certificate", newest.path()));
@@ -68,8 +69,8 @@ fn refuses_and_deletes_nothing(cluster: &Cluster, newest: &Blob, stored: u64) {
     assert!(cluster.disk_bytes(&nodes(2..22)) > stored / 100 * 99);
 }
 
-/// For tests that kill the nodes before they have settled. Folders that have been swept still take
-/// 1.5 MB, so the blob has to be well over that.
+/// For tests that kill the nodes before they have settled. A data directory still takes 1.5 MB
+/// after garbage collection, so the blob has to be well over that.
 fn least_stored(blob: &Blob) -> u64 {
     assert!(blob.len > 3_000_000);
     blob.len as u64
@@ -129,12 +130,13 @@ fn a_ledger_restored_while_everything_is_down_is_noticed(ledger: Ledger) {
     drop(starting);
 }
 
-/// It took writes in an epoch that it never heard of from the ledger, so it is no witness.
+/// It took writes in an epoch that it never heard of from the ledger, so its high-water mark can't
+/// reveal the restore.
 #[test]
 fn a_successor_that_returns_before_any_mark_replica_deletes_nothing() {
     let (db, cluster) = up(Ledger::Sqlite);
     let successor = cluster.replace(&nodes(0..1));
-    let (folder, unaware) = (cluster.process(&successor[0]).data_dir, cluster.path("unaware"));
+    let (directory, unaware) = (cluster.process(&successor[0]).data_dir, cluster.path("unaware"));
     cluster.snapshot(&successor[0], &unaware);
     db.back_up();
     cluster.change();
@@ -145,7 +147,7 @@ fn a_successor_that_returns_before_any_mark_replica_deletes_nothing() {
     cluster.kill(&cluster.names());
     db.restore();
     for name in ["identity-0", "identity-1"] {
-        fs::copy(unaware.join(name), folder.join(name)).unwrap();
+        fs::copy(unaware.join(name), directory.join(name)).unwrap();
     }
     cluster.start(&["coordinator-0".into(), successor[0].clone()]);
     sleep(DEAD_AFTER);
@@ -159,7 +161,7 @@ fn a_coordinator_that_slept_through_a_restore_has_nothing_deleted() {
     let db = Scratch::postgres();
     let cluster = Cluster::up(&format!("--coordinators 2 --ledger {}", db.url()));
     let (sleeper, successor) = (["coordinator-1".into()], cluster.replace(&nodes(0..1)));
-    let (folder, unaware) = (cluster.process(&successor[0]).data_dir, cluster.path("unaware"));
+    let (directory, unaware) = (cluster.process(&successor[0]).data_dir, cluster.path("unaware"));
     cluster.freeze(&sleeper);
     // Its callers leave it, so that it wakes to no heartbeat that gives the backup away.
     sleep(DEAD_AFTER);
@@ -174,7 +176,7 @@ fn a_coordinator_that_slept_through_a_restore_has_nothing_deleted() {
     cluster.kill(&Vec::from_iter(cluster.names().into_iter().filter(|name| *name != sleeper[0])));
     db.restore();
     for name in ["identity-0", "identity-1"] {
-        fs::copy(unaware.join(name), folder.join(name)).unwrap();
+        fs::copy(unaware.join(name), directory.join(name)).unwrap();
     }
     cluster.thaw(&sleeper);
     cluster.start(&["gateway-0".into(), successor[0].clone()]);
@@ -183,7 +185,8 @@ fn a_coordinator_that_slept_through_a_restore_has_nothing_deleted() {
     assert_eq!(cluster.get(&blobs[5]).status(), 503);
 }
 
-/// It wakes to a busy gateway, whose calls would take the ledger past the ticks that were lost.
+/// It wakes to a busy gateway, whose calls would take the ledger past the commit numbers that were
+/// lost.
 #[test]
 fn a_coordinator_that_slept_through_a_restore_under_load_denies_nothing() {
     let db = Scratch::postgres();
@@ -270,7 +273,7 @@ fn nothing_is_certified_that_only_a_new_committee_has_heard_of() {
     cluster.operate("epoch advance").ok();
     let refusal = cluster.request(Method::PUT, "/v1/blobs").body(blob.bytes()).send().unwrap();
     assert_eq!(refusal.status(), 503);
-    assert!(refusal.text().unwrap().contains("can witness"));
+    assert!(refusal.text().unwrap().contains("can store the high-water mark"));
     let waiting_for = || cluster.status().change.expect("it can't have finished").waiting_for;
     eventually("it says whom it needs", || waiting_for().ends_with("to hear of the change"));
 
@@ -295,7 +298,9 @@ fn a_repeated_completion_waits_for_the_high_water_mark_too() {
     // Through the second gateway, which is rclone's.
     let again = format!("{complete} --endpoint-url $RCLONE_S3_ENDPOINT");
     cluster.kill(&nodes(0..20));
-    assert!(shell(&cluster, &format!("{again} 2>&1 || true")).contains("can witness"));
+    assert!(
+        shell(&cluster, &format!("{again} 2>&1 || true")).contains("can store the high-water mark")
+    );
     cluster.start(&nodes(0..20));
     shell(&cluster, &again);
 }

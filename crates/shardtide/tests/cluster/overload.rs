@@ -52,7 +52,7 @@ impl SmallGateway {
 #[test]
 fn a_few_clients_flat_out_are_slowed_and_never_refused() {
     let cluster = Cluster::up("");
-    // It has room to save one of these blobs at a time.
+    // It has the memory to save one of these blobs at a time.
     let _gateway = SmallGateway::start(&cluster, 64);
     let work = || {
         for blob in [5_000_000; 3].map(Blob::random) {

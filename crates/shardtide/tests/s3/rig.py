@@ -1,4 +1,4 @@
-"""What the S3 tests share. They run against the local cluster in the folder $CLUSTER."""
+"""What the S3 tests share. They run against the local cluster in the directory $CLUSTER."""
 
 import base64
 import hashlib

@@ -32,7 +32,7 @@ class Floods(Case):
         self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": [{"Key": "a"}]})
         self.assertEqual(self.keys(), [])
 
-        # The default memory has room for seven at most.
+        # The default memory is enough for seven at most.
         statuses = [connection.sock.recv(12)[-3:] for connection in connections]
         self.assertEqual(set(statuses), {b"100", b"503"})
         self.assertLessEqual(statuses.count(b"100"), 7)

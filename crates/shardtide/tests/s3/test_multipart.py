@@ -99,8 +99,8 @@ class Multipart(Case):
         self.assertNotIn("ContentEncoding", s3.head_object(**self.at("a")))
 
     def start_https_gateway(self):
-        folder = self.enterContext(tempfile.TemporaryDirectory())
-        key, certificate = f"{folder}/key.pem", f"{folder}/certificate.pem"
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        key, certificate = f"{directory}/key.pem", f"{directory}/certificate.pem"
         request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
         subprocess.run([*request.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True)
         with socket.create_server(("127.0.0.1", 0)) as free:

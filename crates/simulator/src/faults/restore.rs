@@ -1,4 +1,4 @@
-//! Putting back an old backup of the ledger at any moment, and rebuilding it as `docs/ledger.md`
+//! Putting back an old backup of the ledger at any moment, and recovering it as `docs/ledger.md`
 //! says to.
 
 use std::{rc::Rc, time::Duration};
@@ -61,7 +61,7 @@ impl Faults {
             everybody.into_iter().partition(|server| server.role() == Role::Node);
         nodes.iter().for_each(|node| node.start(cluster));
         let process = Machine::new(&cluster.world, "rebuild").start_process();
-        eventually("a restored ledger can be rebuilt", 10.0, async || {
+        eventually("a restored ledger can be recovered", 10.0, async || {
             let config = recovery::Config {
                 ledger: cluster.ledger.url(),
                 nodes: cluster.all(Role::Node).iter().map(|it| address_of(it.name())).collect(),
@@ -73,9 +73,10 @@ impl Faults {
         })
         .await;
         process.kill();
-        // The rebuilt ledger has no lease for the garbage on an old disk, which would stay for good.
+        // The recovered ledger has no lease for the garbage on an old disk, which would stay for
+        // good.
         self.snapshots.take();
-        tracing::info!("healed: the ledger is rebuilt");
+        tracing::info!("healed: the ledger is recovered");
         cluster.record(Event::Recovered { backup: backup.taken, at: now() });
         cluster.ledger.note_rebuilt();
         others.iter().for_each(|server| server.start(cluster));

@@ -88,7 +88,7 @@ impl Blob {
         self.was_released.get()
     }
 
-    /// A rebuilt ledger holds every blob for good, and has forgotten those that were deleted.
+    /// A recovered ledger holds every blob for good, and has forgotten those that were deleted.
     pub fn predates_recovery(&self) -> bool {
         self.cluster.ledger.was_restored_after(self.born)
     }

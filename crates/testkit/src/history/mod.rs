@@ -46,7 +46,7 @@ pub enum Event {
         to: Moment,
         conditions: Conditions,
     },
-    /// The ledger was rebuilt, and may have forgotten the names and holds written since `backup`.
+    /// The ledger was recovered, and may have forgotten the names and holds written since `backup`.
     Recovered {
         backup: Moment,
         at: Moment,

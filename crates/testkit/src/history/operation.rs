@@ -45,7 +45,8 @@ pub struct Blob {
     pub size: u64,
 }
 
-/// A `holder` is a token's name, and a `name` is an S3 bucket and key. Either keeps a blob.
+/// A `holder` is a token's name, and a `name` is an S3 bucket and key. Either is a reference to a
+/// blob.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
@@ -112,7 +113,7 @@ pub enum Request {
     ListName {
         name: String,
     },
-    /// An operator's order, such as a new repair rate, or that a token exists or doesn't.
+    /// An operator's command, such as a new repair rate, or that a token exists or doesn't.
     Set {
         setting: String,
         value: String,
@@ -295,7 +296,7 @@ impl Request {
         }
     }
 
-    /// Whether this changes what keeps a blob.
+    /// Whether this changes a blob's references.
     pub fn is_write(&self) -> bool {
         use Request::*;
         self.saves().is_some()

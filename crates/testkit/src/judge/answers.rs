@@ -25,7 +25,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
             } else if life.certified < *began {
                 // Once it may have been deleted, `models` says whether 410 is right.
                 let gone = outcome == Outcome::Gone && *ended < life.released;
-                let forgotten = *ended >= life.released && was_rebuilt_before(run, *ended);
+                let forgotten = *ended >= life.released && was_recovered_before(run, *ended);
                 let denied = outcome == Outcome::NotFound && !forgotten;
                 expect(Promise::NoFalseNotFound, !gone && !denied);
             } else if outcome == Outcome::Gone {
@@ -78,8 +78,8 @@ fn is_first_offered_in(spans: &Spans, offered: f64, ended: f64) -> bool {
     offered <= ended && spans.contain(offered, ended)
 }
 
-/// A rebuilt ledger may not know that a deleted blob ever was.
-fn was_rebuilt_before(run: &Run, moment: f64) -> bool {
+/// A recovered ledger may not know that a deleted blob ever was.
+fn was_recovered_before(run: &Run, moment: f64) -> bool {
     run.recoveries().any(|(_, at)| at <= moment)
 }
 
@@ -124,7 +124,7 @@ fn check_body(run: &Run, call: &Call, mut expect: impl FnMut(Promise, bool)) {
             let named = certificate.blob == *blob && (!is_upload || saved.as_ref() == Some(blob));
             expect(Promise::CertificatesVerify, named && certificate.stripe_bytes == blob.size);
             let quorum = run.setup.shards - run.setup.tolerate;
-            // A rebuilt ledger lists the shards that it found, until the blob is uploaded again.
+            // A recovered ledger lists the shards that it found, until the blob is uploaded again.
             let found = |(_, at)| run.life(&blob.id).offered <= at && at <= call.attempt.ended;
             if is_upload || !run.recoveries().any(found) {
                 expect(Promise::SavedOnlyWithAQuorum, certificate.fewest_shards >= quorum);

@@ -54,10 +54,12 @@ impl fmt::Display for Promise {
             Promise::SavedOnlyWithAQuorum => "a blob is saved only with a quorum of shards",
             Promise::RestoredLedgerRefuses => "a ledger that has gone back takes no write",
             Promise::NamesAreLinearizable => "a name is as it was last written",
-            Promise::OnlyUnkeptBlobsGo => "a blob stays while it is kept, and for the grace period",
+            Promise::OnlyUnkeptBlobsGo => {
+                "a blob stays while it is referenced, and for the grace period"
+            }
             Promise::DroppedBlobsGo => "a blob that nothing keeps comes to answer 410",
             Promise::PartsAreKept => "an upload lists the parts that it was sent",
-            Promise::CommandsTakeEffectOnce => "an operator's order takes effect once",
+            Promise::CommandsTakeEffectOnce => "an operator's command takes effect once",
             Promise::CertificatesVerify => "certificates name their blob, and verify",
             Promise::ReadableAtEnd => "every certified blob is readable at the end",
             Promise::OnlyRetryableErrors => "every refusal is deserved, or 503 with Retry-After",

@@ -156,7 +156,7 @@ fn blobs_that_go_while_they_are_kept() {
         // A late copy of a call that was answered.
         vec![hold(), drop(), (4, 5, kept_by(&["ann"]))],
         vec![hold(), drop(), (4, 5, held()), (6, 7, kept_by(&[]))],
-        // A copy that is all that keeps it, and one of a source that had gone.
+        // A copy that is its only reference, and one of a source that had gone.
         vec![(0, 1, wrote("x")), (2, 3, copied()), (4, 5, deleted("n")), (8, 9, gone())],
         vec![(0, 1, wrote("x")), (2, 3, deleted("n")), (4, 5, copied())],
         vec![(0, 1, wrote("x")), (2, 9, copied()), (3, 4, deleted("n")), (5, 6, gone())],

@@ -71,7 +71,7 @@ impl Cluster {
         self.driver.thaw(self.alive(names)).unwrap();
     }
 
-    /// Kills nodes and empties their folders.
+    /// Kills nodes and empties their directories.
     pub fn wipe(&self, names: &[String]) {
         self.faults.wipe(self.alive(names)).unwrap();
     }
@@ -85,14 +85,14 @@ impl Cluster {
         self.faults.heal(fault).unwrap();
     }
 
-    /// Copies a node's folder as it is at one instant.
+    /// Copies a node's directory as it is at one instant.
     pub fn snapshot(&self, name: &str, to: &Path) {
         self.freeze(&[name.into()]);
         disk::copy(&self.process(name).data_dir, to).unwrap();
         self.thaw(&[name.into()]);
     }
 
-    /// Kills a node and puts another folder in the place of its own.
+    /// Kills a node and puts another directory in the place of its own.
     pub fn swap_disk(&self, name: &str, from: &Path) {
         self.wipe(&[name.into()]);
         fs::rename(from, self.process(name).data_dir).unwrap();

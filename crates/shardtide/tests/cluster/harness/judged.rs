@@ -55,7 +55,8 @@ impl Judged {
         Judged { run: Run::begin(cluster.driver.clone(), setup).unwrap(), cluster }
     }
 
-    /// Sets the drill's editors and clerks to work, and returns once they have saved a large blob.
+    /// Starts the drill's editors and catalog workload, and returns once they have saved a large
+    /// blob.
     pub fn start_load(&self) {
         let workload = Workload {
             seed: rand::random(),
@@ -109,7 +110,7 @@ impl Judged {
             .map(|it| self.save(rand::random_range(it)))
     }
 
-    /// Every blob that is kept must be readable now.
+    /// Every blob that has a reference must be readable now.
     pub fn read_all(&self) {
         self.audit(self.run.clients.kept().iter().map(read));
     }

@@ -1,4 +1,4 @@
-//! What the processes count and log, and what their folders take up.
+//! What the processes count and log, and what their directories take up.
 
 use std::{fs, os::unix::fs::MetadataExt};
 
@@ -40,7 +40,7 @@ impl Cluster {
         assert!(found, "no line has {words:?}:\n{log}");
     }
 
-    /// The blocks that these processes' folders take up.
+    /// The blocks that these processes' directories take up.
     pub fn disk_bytes(&self, names: &[String]) -> u64 {
         let files = names.iter().flat_map(|name| files(&self.process(name).data_dir));
         files.filter_map(|file| file.metadata().ok()).map(|file| 512 * file.blocks()).sum()

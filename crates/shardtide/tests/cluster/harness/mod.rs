@@ -94,7 +94,7 @@ impl Cluster {
         cluster
     }
 
-    /// Only the folder.
+    /// Only the directory.
     pub fn unstarted() -> Cluster {
         let root = TempDir::with_prefix("shardtide-test-").unwrap();
         let (program, dir) = (env!("CARGO_BIN_EXE_shardtide").into(), root.path().join("cluster"));

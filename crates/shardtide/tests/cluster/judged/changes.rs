@@ -1,4 +1,4 @@
-//! Changes that meet failures, under the load of editors and clerks.
+//! Changes that meet failures, under the load of editors and the catalog workload.
 
 use std::{
     collections::BTreeMap,
@@ -88,7 +88,7 @@ fn nobody_can_call_two_nodes_during_a_change() {
     cluster.judge();
 }
 
-/// Only leavers can witness the switch, and f of their shards fail as it is made.
+/// Only leavers can store the switch's high-water mark, and f of their shards fail as it is made.
 #[test]
 fn the_whole_fleet_is_replaced() {
     let cluster = Judged::up("");

@@ -1,4 +1,5 @@
-//! Requests that might harm one another: twins, copies, late calls, names that no database takes.
+//! Requests that might harm one another: duplicates, copies, late calls, names that no database
+//! takes.
 
 use std::{
     slice::from_ref,
@@ -137,7 +138,7 @@ fn a_nul_in_a_name_harms_nobody() {
     cluster.judge();
 }
 
-/// Carries out an operator's order, and returns whether that succeeded.
+/// Carries out an operator's command, and returns whether that succeeded.
 fn command(cluster: &Judged, setting: &str, value: Value, wire: Wire) -> bool {
     let request = Request::Set { setting: setting.into(), value: value.to_string() };
     cluster.ask(Ask::once(request).sent_as(wire)).is_success()

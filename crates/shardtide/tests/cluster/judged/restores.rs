@@ -55,7 +55,7 @@ impl Restore {
 
     /// The ledger forgets what `forgotten` does. That is given the nodes in the order in which they
     /// will return, and says whether a client was told of anything. Clients then `ask` until the
-    /// ledger is rebuilt.
+    /// ledger is recovered.
     fn forget(
         &self,
         stopping: Stopping,

@@ -1,4 +1,5 @@
-//! A blob: it lives while a hold or a name keeps it and for the grace period after, and may then go.
+//! A blob: it lives while a hold or a name refers to it and for the grace period after, and may
+//! then go.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +14,7 @@ pub struct BlobModel {
 pub struct State {
     life: Life,
     references: BTreeSet<String>,
-    /// The earliest that it can have lost its last keeper.
+    /// The earliest that it can have lost its last reference.
     unkept_since: Micros,
     /// The copies that have found their source and not yet written their name.
     copying: BTreeSet<CopyId>,
