@@ -99,7 +99,9 @@ impl SmallDisk {
     }
 
     pub fn resize(&self, bytes: u64) -> Result<()> {
-        run(Command::new("mount").arg(format!("-oremount,size={bytes}")).arg(&self.0)).map(drop)
+        // The old options name the owner as the host knows them, which a user's namespace refuses.
+        let options = ["--options-mode=ignore", &format!("-oremount,size={bytes}")];
+        run(Command::new("mount").args(options).arg(&self.0)).map(drop)
     }
 
     /// Shrinks to what it holds, so that the next write finds no room.
