@@ -39,7 +39,8 @@ fn count(
         |member: &Member| cluster.server(&member.profile.name).is_some_and(|it| like(member, &it));
     let alike: Vec<_> = fleet.members.iter().map(is_alike).collect();
     let counts = |assignment: &&Assignment| {
-        // Until an old committee has heard of the switch, uploads need it as a witness.
+        // Until an old committee has heard of the switch, uploads need it to store the high-water
+        // mark.
         let is_needed = |node: &NodeId| {
             *node == assignment.holder || !assignment.is_ready() || !fleet.outgoing.is_empty()
         };

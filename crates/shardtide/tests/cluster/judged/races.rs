@@ -47,7 +47,7 @@ fn duplicates_meet_a_change() {
         cluster.must(Request::Certificate { blob: blob.clone() });
         pause(0.6);
     };
-    let by_name = || (cluster.must(put_name(&format!("{BUCKET}/twin"), &long)), pause(0.6)).1;
+    let by_name = || (cluster.must(put_name(&format!("{BUCKET}/same"), &long)), pause(0.6)).1;
     let slowly =
         || _ = cluster.ask(Ask { pauses: rand::random_range(2.0..8.0), ..Ask::once(read(&long)) });
     cluster.gently(|| {
