@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Promise, Verdict, run::Run};
+use super::{Promise, Verdict, run::Run, spans::Spans};
 use crate::{
     fault::{Kind, Role},
     history::{self, Event, Moment, Node, NodeState, Sample},
@@ -27,18 +27,22 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
     for (epoch, change) in &changes {
         let took = run.excused.seconds_outside(change.began.1, change.still);
         let bound = change.bound.unwrap_or(0.0);
-        // The bound takes disks and links that keep up. A change may lose the time for which one
-        // didn't, and as much again in timeouts. It gives up at twice the bound.
-        let lost: f64 = slowed.between(change.began.0, change.still).map(|(a, b)| b - a).sum();
-        let limit = bound + (2.0 * lost).min(bound + 1.0);
+        let limit = limit(&slowed, bound, change.began.0, change.still);
         verdict.expect(Promise::ChangeWithinBound, took <= limit, || {
             format!("the change to epoch {epoch} still ran after {took:.1} s of {bound:.1}")
         });
     }
     if let Some(notice) = run.setup.notice {
-        check_successors(run, &changes, notice, verdict);
+        check_successors(run, &changes, &slowed, notice, verdict);
     }
     check_retirements(run, verdict);
+}
+
+/// The bound takes disks and links that keep up. A change may lose the time for which one didn't,
+/// and as much again in timeouts. It gives up at twice the bound.
+fn limit(slowed: &Spans, bound: f64, from: Moment, to: Moment) -> f64 {
+    let lost: f64 = slowed.between(from, to).map(|(a, b)| b - a).sum();
+    bound + (2.0 * lost).min(bound + 1.0)
 }
 
 /// By epoch. The plan's bound counts if there is one, and otherwise that of `status`.
@@ -76,6 +80,7 @@ fn changes(run: &Run, verdict: &mut Verdict) -> BTreeMap<u64, Change> {
 fn check_successors(
     run: &Run,
     changes: &BTreeMap<u64, Change>,
+    slowed: &Spans,
     notice: f64,
     verdict: &mut Verdict,
 ) {
@@ -95,7 +100,9 @@ fn check_successors(
             let ends = faults.map(|it| if it.kind.lingers() { Moment::INFINITY } else { it.to });
             let well_since = ends.fold(Moment::NEG_INFINITY, f64::max) + notice;
             let waited = run.excused.seconds_outside(well_since.max(change.began.1), sample.asked);
-            let overdue = change.bound.is_some_and(|bound| waited > bound);
+            let overdue = change
+                .bound
+                .is_some_and(|bound| waited > limit(slowed, bound, change.began.0, sample.asked));
             // Nodes that no coordinator could hear may count as failed.
             let disturbed = run.excused.overlap(change.began.0 - notice, sample.answered);
             let passed_over = !sample.changing && well_since < change.began.0 && !disturbed;

@@ -73,6 +73,13 @@ fn a_change_that_is_called_finished_though_a_healthy_successor_is_not_ready() {
     // Once it is well again, it has the bound.
     assert_eq!(finished(49.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), []);
     assert_eq!(finished(51.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), [SuccessorsReady]);
+    // A helper's bad link adds twice the time that it lasted.
+    let slowed =
+        || [sick("n0", Kind::Kill, 21.0, 25.0), sick("n1", Kind::OneWay, 31.0, 33.0)].concat();
+    assert_eq!(
+        (finished(53.0, 1, slowed()), finished(55.0, 1, slowed())),
+        (vec![], vec![SuccessorsReady])
+    );
 }
 
 #[test]
