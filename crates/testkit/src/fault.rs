@@ -108,7 +108,7 @@ impl Kind {
             CrashLoop => {
                 matches!(self, Freeze | PowerCut | Wipe | Rollback | SlowDisk | Partition | OneWay)
             }
-            _ => self.is_silent() || self.restarts(),
+            _ => self.is_silent() || self.restarts() || matches!(self, Partition | OneWay),
         }
     }
 

@@ -47,6 +47,8 @@ pub struct Blob {
     sent_parts: Cell<bool>,
     /// Each upload that is under way has a clone, also one whose editor has stopped waiting.
     uploads: Arc<()>,
+    /// The newest holder, if no upload was under way when its request began.
+    undisturbed: Cell<Option<u32>>,
     /// As its newest certificate has them.
     stripes: RefCell<Vec<CertifiedStripe>>,
 }
@@ -60,7 +62,7 @@ impl Blob {
         let part_len = bytes.len().div_ceil(random_range(1..=3));
         let parts = (1..).zip(bytes.chunks(part_len).map(|part| bytes.slice_ref(part)));
         let parts = if in_parts { parts.collect() } else { BTreeMap::new() };
-        let (holders, sure_holders, was_released, sent_parts, uploads, stripes) =
+        let (holders, sure_holders, was_released, sent_parts, uploads, undisturbed, stripes) =
             Default::default();
         let (cluster, content) = (cluster.clone(), Arc::new(Content { id, bytes, parts }));
         Rc::new(Blob {
@@ -72,6 +74,7 @@ impl Blob {
             was_released,
             sent_parts,
             uploads,
+            undisturbed,
             stripes,
         })
     }
@@ -189,11 +192,20 @@ impl Blob {
 
     fn new_holder(&self) -> (u32, String) {
         let number = self.holders.replace(self.holders.get() + 1);
+        self.undisturbed.set(self.is_idle().then_some(number));
         (number, name_of(number))
     }
 
+    fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.uploads) == 1
+    }
+
+    /// A certificate may be out of date if another upload has overlapped its request.
     fn watch(&self, holder: u32, certificate: Certificate) {
-        if self.sure_holders.borrow().contains(&holder) && Arc::strong_count(&self.uploads) == 1 {
+        if self.sure_holders.borrow().contains(&holder)
+            && self.undisturbed.get() == Some(holder)
+            && self.is_idle()
+        {
             self.cluster.truth.watch(&certificate, self.predates_recovery());
         }
         self.stripes.replace(certificate.stripes);
