@@ -81,6 +81,9 @@ The same check found a loss that 0.1 had too. Six of ten disks gave I/O errors f
 Each error had been taken for a bad sector, and 32 of 33 blobs were gone for good. An error now counts as damage only if it comes again after the disk has given
 back its identity file. Never forgetting on an error would be simpler, but then a bad sector would never be repaired.
 
+Such a disk then went on offering all that its index listed. Its successor paid the repair rate for copies that never came, and took 30.6 s where replacing a
+dead node took 7.7, which could pass the bound. A node whose reads fail now refuses its peers' repair RPCs. Editors' reads still try it.
+
 ## Not built
 
 A budget for rot. A dead head loses 5% of a disk, the spot check gives a disk three tries, and so such a disk is healed again and again and never replaced.

@@ -17,12 +17,11 @@ use crate::{
 };
 
 impl Node {
-    /// As soon as a repair is overdue here, a healing peer had better use other nodes.
     async fn query_inventory(
         self: Arc<Self>,
         call: InventoryQuery,
     ) -> Result<Vec<Holding>, RpcError> {
-        self.repairs.check()?;
+        self.check_can_serve_repairs()?;
         self.holdings(call)
     }
 

@@ -9,11 +9,11 @@ use client::Client;
 use futures::future::join_all;
 use node::Node;
 use protocol::{
-    Axis, ContentId, Shard,
+    Axis, ContentId, Many, Shard, StripeId,
     fleet::Fault,
     report::{Fsck, NodeState, Status},
     to_coordinator::{GetStatus, PlanEpoch, Retire},
-    to_node::{Fetch, FetchForDecode},
+    to_node::{Fetch, FetchForDecode, Handoff, InventoryQuery},
 };
 use rig::{ADVANCE, SECRET, await_retirement, await_status, place_node, start_coordinator};
 use store::{Cache, Disk, File, OsDisk};
@@ -355,6 +355,24 @@ async fn a_change_that_has_moved_nothing_by_its_bound_says_that_it_is_late_and_t
     drop(hung);
     await_retirement(client, 1).await;
     await_status(client, |status| status.margin_shards == 1 && status.warnings.is_empty()).await;
+}
+
+/// Its index says that it has them all, and a successor that believed that would pay for each.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_node_whose_reads_fail_offers_no_slivers_for_repair() {
+    let fail = |mut fails: Locked| {
+        *fails = true;
+        None
+    };
+    with_a_sick_leaver(Io::Sector, fail, async |client| {
+        await_status(client, |status| status.nodes[LEAVER].fault == Some(Fault::ReadErrors)).await;
+        let (leaver, fetch) = reads_of(client, LEAVER, 1).await;
+        let StripeId { volume, number } = fetch.wanted[0].0.id;
+        let query = Many(vec![InventoryQuery { volume, stripes: [number].into() }]);
+        assert!(leaver.call(&query).await.unwrap()[0].is_err());
+        assert!(leaver.call(&Handoff(fetch)).await.is_err());
+    })
+    .await;
 }
 
 /// As when an enclosure is reset. Every disk gives the error of a bad sector, for every read.
