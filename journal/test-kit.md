@@ -53,6 +53,9 @@ driver and injector for real processes, and the clients. The cluster tests' harn
 - **Each scenario has its own new cluster, and is played once.** The old runs played them in a random order on one archive, which grew to gigabytes, on four shapes of
   cluster and three ledgers. These use ten nodes and mostly SQLite. The drill and the simulator vary the shape and the order, but not with these scenarios.
 - The scenarios' load has ten clerks and 13 editors' requests a second, for nineteen clients. Waits for healing are 60 or 120 s, for 90.
+- Three scenarios that ran under load now run without it: the metered repair, the wiped nodes that count against f, and the silent uploads.
+- After a loss, parts and the verdict on them may take 60 or 120 s, for 15. Retired nodes are wiped after a change has finished, and not while it runs.
+- No driver records a period without a quorum. Only `failures::as_nodes_*` checks that uploads are then refused.
 
 ## Where each check went
 

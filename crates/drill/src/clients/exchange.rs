@@ -171,6 +171,10 @@ impl Catalog {
                     reply.answer.outcome = Outcome::Unavailable;
                 }
                 Some(_) if status == 200 => reply.answer.outcome = Outcome::Failed,
+                Some("NoSuchKey") => {}
+                _ if status == 404 && matches!(request, Request::ReadName { .. }) => {
+                    reply.answer.outcome = Outcome::Failed;
+                }
                 _ => {}
             }
             match reply.answer.outcome {

@@ -210,7 +210,10 @@ fn the_alerts_fire_when_they_should_and_on_metrics_that_exist() {
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for metric in words.filter(|word| word.starts_with("shardtide_")) {
         // One that has a series for each sick node has none now, and only its type is given.
-        let forms = [format!("\n# TYPE {metric} gauge"), format!("\n{metric}{{")];
+        let forms = match metric {
+            "shardtide_node_fault_seconds" => vec![format!("\n# TYPE {metric} gauge")],
+            _ => vec![format!("\n{metric} "), format!("\n{metric}{{")],
+        };
         let served = forms.iter().any(|form| pages.contains(form));
         assert!(served, "nothing serves {metric}");
     }

@@ -94,8 +94,11 @@ fn is_deserved(run: &Run, call: &Call) -> bool {
             Spans::from_iter(skewed).overlap(call.attempt.began, call.attempt.ended)
         }
         (outcome, Other { deserves, .. }) => deserves.contains(&outcome),
-        (Invalid, Upload { manner, .. }) => !manner.should_save() || *manner == Manner::Parts,
-        (NotFound, Upload { manner, .. }) => *manner == Manner::Parts,
+        (Invalid | NotFound, Upload { manner: Manner::Parts, .. }) => true,
+        (Invalid, Upload { manner, .. }) => {
+            let http = &call.attempt.answer.http;
+            !manner.should_save() && http.as_ref().is_none_or(|http| http.status == 400)
+        }
         (NotFound | Unmet, PutName { .. }) => true,
         (NotFound, ListParts { .. } | Abort { .. } | CopyName { .. } | ReadName { .. }) => true,
         (NotFound | Gone, request) => is_lookup(request),

@@ -144,8 +144,7 @@ fn check_retirements(run: &Run, verdict: &mut Verdict) {
                     true => before.epoch == sample.epoch,
                     false => {
                         before.epoch + 1 == sample.epoch
-                            && left_in >= before.epoch
-                            && was_holder != Some(false)
+                            && was_holder.unwrap_or(left_in >= before.epoch)
                     }
                 };
                 let early = held > 0 && sample.changing && needed;

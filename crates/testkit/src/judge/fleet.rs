@@ -78,6 +78,7 @@ fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     let coordinators = run.while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock);
     let lengths = faults.map(|it| match it.to {
         _ if it.kind.lingers() => f64::INFINITY,
+        _ if it.kind == Kind::Clock => 0.0,
         // A change moves shards off a disk that has no room for them, however new that is.
         end if end >= from && it.kind == Kind::FullDisk => f64::INFINITY,
         // A node that starts waits for a silent coordinator before it tries another.

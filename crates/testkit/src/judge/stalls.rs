@@ -100,6 +100,6 @@ fn check_puts_of_names(run: &Run, max_stall: f64, verdict: &mut Verdict) {
             _ => put.due,
         };
         check(since, ended);
-        failing = Some((if put.last().answer.is_retryable() { since } else { ended }, ended));
+        failing = Some((if put.succeeded() { ended } else { since }, ended));
     }
 }

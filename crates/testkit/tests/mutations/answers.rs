@@ -86,6 +86,12 @@ fn blobs_from_nowhere_and_doors_that_should_be_shut() {
     for manner in [Manner::Misnamed, Manner::Cut { chunked: true }] {
         assert_eq!(broken_by_answer(upload_as("b", manner), saved("b")), [NothingInvented]);
         assert_eq!(broken_by_answer(upload_as("b", manner), refusal(Invalid)), []);
+        let refused_with = |status| {
+            let answer = with_http(refusal(Invalid), |it| (it.status, it.s3) = (status, true));
+            broken_by_answer(upload_as("b", manner), answer)
+        };
+        assert_eq!(refused_with(400), []);
+        assert_eq!(refused_with(409), [OnlyRetryableErrors]);
     }
     let revoked = Request::Other { what: "a revoked token".into(), deserves: vec![Forbidden] };
     assert_eq!(broken_by_answer(revoked.clone(), refusal(Forbidden)), []);

@@ -97,6 +97,11 @@ fn a_node_that_retires_too_soon() {
         |seen| broken_by_samples(&[retiring.clone(), seen, retired(3, true, 0)], vec![]);
     assert_eq!(left_over(sample(2.0, 2, false, &[])), []);
     assert_eq!(left_over(sample(2.0, 3, true, &[])), [RetiredCanBeWiped]);
+    let seen_as = |is_holder| {
+        let node = Node { is_holder: Some(is_holder), ..node("n0", Retiring, 4, 0) };
+        left_over(sample(2.0, 2, false, &[node]))
+    };
+    assert_eq!((seen_as(false), seen_as(true)), (vec![], vec![RetiredCanBeWiped]));
 }
 
 #[test]
@@ -148,6 +153,7 @@ fn a_healthy_node_that_is_replaced() {
         sick("n0", Kind::Freeze, 17.5, 18.0),
         sick("n0", Kind::Freeze, 2.0, 9.0),
         sick("n1", Kind::Freeze, 15.0, 18.0),
+        sick("n0", Kind::Clock, 2.0, 30.0),
         fault("g", Role::Gateway, Kind::BadLink, 2.0, 30.0),
         no_ledger(2.0, 19.0),
         vec![advance.clone()],

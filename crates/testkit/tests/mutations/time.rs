@@ -68,6 +68,11 @@ fn some_puts_of_names_must_work() {
     let gap = [(1.0, Done), (9.0, Unavailable), (17.0, Done)];
     assert_eq!(with_puts(&gap, fault("g", Role::Gateway, Kind::Kill, 2.0, 16.0)), [BoundedStalls]);
     assert_eq!(with_puts(&gap, fault("g", Role::Gateway, Kind::Freeze, 2.0, 16.0)), []);
+
+    // A put whose condition isn't met shows nothing about saving.
+    let condition = Condition::Nothing;
+    let put = Request::PutName { name: "n".into(), blob: blob("a"), condition };
+    assert_eq!(with_puts(&gap, vec![once(10.0, 10.0, put, refusal(Unmet))]), [BoundedStalls]);
 }
 
 #[test]

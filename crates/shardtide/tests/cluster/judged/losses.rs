@@ -8,7 +8,9 @@ use drill::clients::{
 };
 use protocol::report::NodeState;
 use reqwest::Method;
-use testkit::history::{Blob, Body, Conditions, Effort, Manner, Outcome, Request, Span};
+use testkit::history::{
+    Blob, Body, Conditions, Effort, Manner, Outcome, Request, Span, operations,
+};
 
 use crate::harness::{Judged, eventually, wait_for};
 
@@ -95,6 +97,10 @@ fn masters_come_back(loss: Loss) {
     cluster.come_clean();
     cluster.recover();
     cluster.audit(blobs.iter().map(read));
+    let events = cluster.driver.recorder.events();
+    for name in operations(&events).filter(|it| it.succeeded()).filter_map(|it| it.request.name()) {
+        cluster.must(Request::ReadName { name: name.into() });
+    }
     cluster.judge();
 }
 
@@ -218,6 +224,7 @@ fn s3_parts_are_asked_for_again_though_no_node_is_dead_any_more() {
 fn only_a_command_to_trust_the_ledger_lets_uploads_work_again() {
     let cluster = Judged::up("");
     cluster.masters();
+    cluster.start_load();
     let (away, coordinators) =
         (cluster.victims::<5>(), ["coordinator-0", "coordinator-1"].map(String::from));
     cluster.replace(&away);

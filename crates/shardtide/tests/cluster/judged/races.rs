@@ -82,6 +82,7 @@ fn duplicates_meet_a_change() {
 #[test]
 fn the_copy_of_an_object_onto_itself_undoes_no_put() {
     let (cluster, copied) = (Judged::up(""), AtomicBool::new(false));
+    cluster.start_load();
     for round in 0..6 {
         let name = format!("{BUCKET}/itself-{round}");
         let wire = Wire::s3(Method::PUT, &name, &[]).header("x-amz-copy-source", &name);
@@ -160,7 +161,7 @@ fn calls_that_arrive_late_undo_nothing() {
     // On SQLite a frozen coordinator may hold the lock.
     let db = ledger::testing::Postgres::start();
     let cluster = &Judged::up(&format!("--ledger {}", db.url()));
-    cluster.save(1000);
+    cluster.start_load();
     let number = |setting, method: Method, path, field: &str, base: u64| {
         for value in [base + rand::random_range(1..1000), base] {
             command(
@@ -238,6 +239,7 @@ fn a_revoked_token_and_its_s3_key_stop_working_everywhere() {
         return;
     }
     let cluster = Judged::up("");
+    cluster.start_load();
     let path = format!("/v1/blobs/{}", cluster.save(1000).id);
     for coordinator in cluster.listing().names(Role::Coordinator) {
         let name = format!("leaver-of-{coordinator}");
@@ -326,6 +328,7 @@ fn delete_in_a_batch(cluster: &Judged, names: &[String]) {
 #[test]
 fn a_listing_in_pages_skips_and_repeats_no_name() {
     let cluster = Judged::up("");
+    cluster.start_load();
     let names: Vec<_> = (0..60).map(|number| format!("{BUCKET}/pages/{number}")).collect();
     names.iter().for_each(|name| _ = cluster.must(put_name(name, &cluster.blob(2000))));
     cluster.replace(&cluster.victims::<1>());

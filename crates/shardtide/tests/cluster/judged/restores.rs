@@ -129,6 +129,11 @@ impl Restore {
     fn save(&self, blob: &Blob) -> bool {
         self.cluster.once(upload(blob, Manner::Plain)).is_success()
     }
+
+    /// If this were refused, the restored ledger would be free to take writes.
+    fn must_save(&self, blob: &Blob) -> bool {
+        self.cluster.must(upload(blob, Manner::Plain)).is_success()
+    }
 }
 
 /// The nodes and the gateways never stop. This once went unnoticed, and the blob was erased.
@@ -157,7 +162,7 @@ fn the_backup_lacks_one_blob(stopping: Stopping) {
     pause(3.0);
     let save = |nodes: &[String]| {
         (stopping == Stopping::Everyone).then(|| cluster.freeze(&nodes[..2]));
-        cluster.must(upload(&blob, Manner::Plain)).is_success()
+        restore.must_save(&blob)
     };
     restore.forget(stopping, save, &|| _ = cluster.once(read(&blob)));
     cluster.judge();
@@ -183,7 +188,8 @@ fn the_ledger_is_lost_under_load(ledger: Ledger) {
     thread::scope(|scope| {
         (0..8).for_each(|_| _ = scope.spawn(upload_until_refused));
         pause(2.0);
-        restore.forget(stopping, |_| restore.save(&cluster.blob(3000)), &read_the_newest);
+        let save = |_: &[String]| restore.must_save(&cluster.blob(3000));
+        restore.forget(stopping, save, &read_the_newest);
     });
     cluster.judge();
 }
@@ -192,7 +198,7 @@ fn nothing_stops_for_a_restore(ledger: Ledger) {
     let restore = Restore::up(ledger);
     let (cluster, blobs) = (&restore.cluster, [(); 10].map(|()| restore.cluster.blob(100_000)));
     let ask = || _ = cluster.once(read(&blobs[rand::random_range(0..10)]));
-    let save = |_: &[String]| blobs.iter().all(|blob| restore.save(blob));
+    let save = |_: &[String]| blobs.iter().all(|blob| restore.must_save(blob));
     cluster.meanwhile(&[&ask, &ask], || restore.forget(Stopping::Nobody, save, &ask));
     cluster.judge();
 }
@@ -200,7 +206,7 @@ fn nothing_stops_for_a_restore(ledger: Ledger) {
 /// A copy makes a name and no certificate.
 #[test]
 fn the_backup_lacks_a_name() {
-    a_name_is_forgotten(|_, _| ());
+    assert!(a_name_is_forgotten(|_, _| ()), "the backup lacked nothing");
 }
 
 /// The name may be refused, but not given and then denied.
@@ -209,20 +215,24 @@ fn only_the_nodes_that_never_return_could_hear_of_a_name() {
     a_name_is_forgotten(|cluster, nodes| cluster.freeze(&nodes[..nodes.len() - 2]));
 }
 
-fn a_name_is_forgotten(before: fn(&Judged, &[String])) {
+/// Returns whether the name was given.
+fn a_name_is_forgotten(before: fn(&Judged, &[String])) -> bool {
     let restore = Restore::up(Ledger::Sqlite);
     let (cluster, blob) = (&restore.cluster, restore.cluster.blob(9000));
     let (source, name) = (format!("{BUCKET}/source"), format!("{BUCKET}/copy"));
     cluster.must(put_name(&source, &blob));
     pause(3.0);
+    let mut named = false;
     let copy = |nodes: &[String]| {
         before(cluster, nodes);
-        cluster.once(Request::CopyName { source, name: name.clone(), blob }).is_success()
+        named = cluster.once(Request::CopyName { source, name: name.clone(), blob }).is_success();
+        named
     };
     restore.forget(Stopping::Everyone, copy, &|| {
         _ = cluster.once(Request::ReadName { name: name.clone() })
     });
     cluster.judge();
+    named
 }
 
 /// By the backup, the blob's grace period is about to end.
@@ -262,9 +272,11 @@ fn the_backup_lacks_a_switch() {
                 // Within dead-after: once they count as dead, the documents promise nothing.
                 sleep(Duration::from_millis(800));
                 (!saved.is_finished()).then(|| cluster.thaw(&old));
-                saved.join().unwrap()
+                saved.join().unwrap();
             })
-        })
+        });
+        // The backup lacks the switch, whether or not the blob was saved.
+        true
     };
     restore.forget(Stopping::Everyone, switch, &|| _ = cluster.once(read(&blob)));
     eventually("the old nodes are retired", || cluster.in_state(NodeState::Retiring).is_empty());
