@@ -55,6 +55,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 **Checking it**
 
 - [model-check](model-check.md): searching the interleavings of the epoch's state machine.
+- [simulation](simulation.md): the whole cluster in virtual time, what it found, and how soon it finds planted bugs.
 - [drills](drills.md): every run of faults under load, and what it found.
 - [independent-check](independent-check.md): the promises, checked by a program that was written without reading the code.
 - [test-kit](test-kit.md): one driver and one judge in place of three and two, and where each old check went.

@@ -170,7 +170,8 @@ impl Scenario {
             },
             load: Load { requests_per_second: 1.0, largest_blob: 200_000, blobs_kept: 20 },
             changes: Changes {
-                count: weeks,
+                // The first committee is a change too.
+                count: weeks + 1,
                 replaced: (nodes * 8).div_ceil(100),
                 crashes: (nodes * 30).div_ceil(2000),
                 superseding: 0.0,
