@@ -42,14 +42,15 @@ It also showed these, which stay:
 - After a recovery, garbage on a disk that is then rolled back has no lease, and is never collected.
 - A recovered certificate names the shards that have a primary sliver, whether or not they have the secondary.
 - An operator's change during a partition replaces the nodes that are cut off. One that starts by itself doesn't.
-- A helper that is known to fail its reads is still asked first in each pass, which costs a rebuild seconds.
+- A disk fault shows for half of dead-after beyond its end, so one that lasts a little under half can get its node replaced (seed 3070 on abd20a5).
 
 ## False alarms
 
 Most failures were the checks' own. The judge was written for drills, whose faults don't overlap. Each of these is now allowed for in it, and no further:
 
 - A recovery loses uploads in parts, recovers certificates with fewer shards, and forgets holders that had nothing yet.
-- A restart or a silence hides a node's other faults, whose evidence is gathered anew. Four restarts are a crash loop, however short each is.
+- A read may be cut when its blob's grace period ends.
+- A restart, a partition or a hang hides a node's other faults, whose evidence is gathered anew. Four restarts are a crash loop, however short each is.
 - A disk that is full at a switch loses its shards. A sick node stays if the others have no room.
 - A slow disk or a partial partition may make a change late, up to twice its bound.
 - `status` doesn't tell a holder from a previous one, so the simulator's samples do.
@@ -60,6 +61,31 @@ The simulator's own were in counting f. An old committee counts until it has hea
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.
 
-TABLE
+| bug | seeds, as it was written | on abd20a5 | first found by |
+| --- | --- | --- | --- |
+| rule 1: the last epoch's acknowledgements certify a stripe, from whichever nodes | 1 | 1 | a retired node is not needed |
+| rule 2: a sliver that isn't live is garbage, though its lease is open | 1 | 1 | the last copy of a certified shard is never deleted |
+| rule 2: the ledger certifies under a closed lease | 85 | 255 | the last copy of a certified shard is never deleted |
+| rule 3: a slice that has moved stays ready | 1 | 1 | a retired node is not needed |
+| rule 3: a report from an earlier epoch makes a slice ready | 4 | 22 | a retired node is not needed |
+| rule 4: old copies go at the finish, though their successor has failed | 2 | 2 | a retired node is not needed |
+| rule 4: old copies go before the change has finished | 1 | 1 | a retired node can be wiped |
+| rule 4: a release also ends a tenure that began after it | 103 | 103 | the last copy of a certified shard is never deleted |
+| rule 5: a coordinator denies a blob without proving that its ledger is the real one | 16 | 203 | a ledger that has gone back takes no write |
+| rule 6: a ledger that is behind the nodes' high-water mark goes on as if it weren't | 1 | 4 | the last copy of a certified shard is never deleted |
+| rule 7: slivers aren't checked when they come off a disk | 4 | not run | every sliver has the right bytes |
+| rule 7: a failed sync is tried again, and believed | 45 | not run | the last copy of a certified shard is never deleted |
+| an upload is answered before nodes have stored its high-water mark (journal/independent-check.md) | 33 | not run | the last copy of a certified shard is never deleted |
+| a holder that lacks its stripes doesn't count against f (35f07ed) | 1 | not run | status claims no more margin than the disks have |
+| a node that has missed uploads doesn't count against f (0.1) | 82 | not run | status claims no more margin than the disks have |
+| a node that can't be called passes for a healthy one (0.1) | 2 | not run | a sick node gets no shards in a later change |
+| a disk that refuses reads doesn't count against f (0.1) | 2 | not run | status claims no more margin than the disks have |
+| a node in a crash loop is never dead (0.1) | 2 | not run | status claims no more margin than the disks have |
+| a node whose disk takes no writes is given shards again (0.1) | 59 | not run | a sick node gets no shards in a later change |
+| healthy nodes are replaced as a partition heals (0.1) | 174 | not run | no healthy node is replaced |
+
+The renewal loop is planted too, and the first two seeds of its own case both find it. The release that ends a later tenure was missed in 100 seeds, until the
+operator learned to bring a retired node back while it is cut off from the coordinators. The sliver check at the end of a run was added for rule 7.
+The counts vary widely from one commit to the next, so the fixed hundred seeds are a smoke test, and a release needs thousands.
 
 SQLite has no deposed primary, so rule 5's bug is found only through a restore. The failover tests have the rest of that rule.

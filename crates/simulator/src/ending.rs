@@ -125,7 +125,16 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
     for node in cluster.all(Role::Node).iter().filter(|node| !node.is_beyond_repair()) {
         let (name, store) = (node.name(), node.store().ok_or("a node hasn't started")?);
         let (held, due) = (slivers_in(&store), slivers_due(&fleet, &live, name));
-        let is_excused = |key: &Key| due.contains(key) && is_hopeless(key.stripe());
+        // A previous holder may be kept on for the sake of such a stripe, with all its slice.
+        let is_kept_on = |Key { slice, .. }: &Key| {
+            let previous = &fleet.assignments(slice.volume)[slice.shard.index()].previous_holders;
+            fleet.find(name).is_some_and(|node| previous.contains(&node))
+                && live.iter().any(|&it| it.volume == slice.volume && is_hopeless(it))
+        };
+        let is_excused = |key: &Key| {
+            due.contains(key) && is_hopeless(key.stripe())
+                || is_kept_on(key) && live.contains(&key.stripe())
+        };
         if let Some(key) = held.symmetric_difference(&due).find(|key| !is_excused(key)) {
             let how = if held.contains(key) { "still has" } else { "lacks" };
             return Err(format!("{name} {how} {key}"));

@@ -104,7 +104,11 @@ impl Kind {
     pub fn hides(self, other: Kind) -> bool {
         use Kind::*;
         match other {
-            _ if other == self || other.is_silent() => false,
+            _ if other == self => false,
+            // A heartbeat that was held up arrives when the partition heals.
+            _ if other.is_silent() => matches!(self, Partition | OneWay),
+            // A disk that hangs gives no error.
+            NoReads | NoWrites if self == SlowDisk => true,
             CrashLoop => {
                 matches!(self, Freeze | PowerCut | Wipe | Rollback | SlowDisk | Partition | OneWay)
             }

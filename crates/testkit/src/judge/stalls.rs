@@ -70,8 +70,18 @@ fn lost_a_race(run: &Run, read: &Call) -> bool {
         }
         _ => false,
     };
+    // A release deletes the blob when the grace period ends, and nodes hear of that within 2 s.
+    let takes_effect_late = |write: &Call| {
+        let (from, to) =
+            (write.attempt.began + run.setup.grace, write.attempt.ended + run.setup.grace + 2.0);
+        matches!(write.request, Request::Release { .. })
+            && from <= read.attempt.ended
+            && read.attempt.began <= to
+    };
     (says_so || answer.outcome == Outcome::Done)
-        && run.calls().any(|it| it.request.is_write() && it.overlaps(read) && is_rival(&it))
+        && run.calls().any(|it| {
+            it.request.is_write() && (it.overlaps(read) || takes_effect_late(&it)) && is_rival(&it)
+        })
 }
 
 /// Puts that are tried only once can't stall. But if clients keep making them, some must work.
