@@ -84,6 +84,9 @@ back its identity file. Never forgetting on an error would be simpler, but then 
 Such a disk then went on offering all that its index listed. Its successor paid the repair rate for copies that never came, and took 30.6 s where replacing a
 dead node took 7.7, which could pass the bound. A node whose reads fail now refuses its peers' repair RPCs. Editors' reads still try it.
 
+A judged test on a starved machine showed a node unready just after its predecessor had been released. Reports had no order, so one that a slow coordinator had held could
+undo a later one, in either direction. That is from reading, and the history fits it. Each report now has a version, which rises only when its contents change.
+
 ## Not built
 
 A budget for rot. A dead head loses 5% of a disk, the spot check gives a disk three tries, and so such a disk is healed again and again and never replaced.

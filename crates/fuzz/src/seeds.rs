@@ -110,6 +110,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         commit_number,
         following: vec![VOLUME],
         readiness: Readiness {
+            version: 1,
             epoch,
             unready: vec![slice],
             lost: vec![Loss { slice, asked: vec![NodeId(0)] }],

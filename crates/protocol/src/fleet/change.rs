@@ -43,6 +43,9 @@ pub struct Change {
 /// A node's report on its slices, from what is durably on its disk (rule 3).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Readiness {
+    /// Rises whenever the rest changes. Reports travel through several coordinators, and an older
+    /// one may reach the ledger last.
+    pub version: u32,
     pub epoch: Epoch,
     /// Held slices that lack a stripe certified before the epoch began. In order.
     pub unready: Vec<Slice>,
@@ -62,6 +65,13 @@ pub struct Loss {
 pub type Reports = BTreeMap<NodeId, (Incarnation, Readiness)>;
 
 impl Readiness {
+    /// Numbers this report, given the node's previous one.
+    pub fn following(mut self, previous: &Readiness) -> Readiness {
+        self.version = previous.version;
+        self.version += u32::from(self != *previous);
+        self
+    }
+
     fn loss(&self, slice: Slice) -> Option<&Loss> {
         self.lost.binary_search_by_key(&slice, |loss| loss.slice).ok().map(|at| &self.lost[at])
     }
@@ -220,6 +230,9 @@ impl Fleet {
     /// Takes in nodes' words on their slices.
     pub fn report(&mut self, reports: &Reports) {
         let current = self.current_reports(reports);
+        for (member, report) in self.members.iter_mut().zip(&current) {
+            member.report_version = report.map_or(member.report_version, |it| it.version);
+        }
         for (volume, assignments) in (0..).map(Volume).zip(&mut self.committee) {
             for (shard, assignment) in (0..).map(Shard).zip(assignments) {
                 let Some(report) = current[assignment.holder.index()] else { continue };
@@ -261,11 +274,12 @@ impl Fleet {
         }
     }
 
-    /// By [`NodeId`], without those that are about another epoch or from an earlier incarnation.
+    /// By [`NodeId`], without those that are out of date, or about another epoch or incarnation.
     fn current_reports<'a>(&self, reports: &'a Reports) -> Vec<Option<&'a Readiness>> {
         let current = self.nodes().map(|(node, member)| {
             let (run, report) = reports.get(&node)?;
-            ((*run, report.epoch) == (member.incarnation, self.epoch)).then_some(report)
+            let is_current = (*run, report.epoch) == (member.incarnation, self.epoch);
+            (is_current && report.version >= member.report_version).then_some(report)
         });
         current.collect()
     }

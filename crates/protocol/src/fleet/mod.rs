@@ -95,6 +95,8 @@ pub struct Member {
     pub diagnosis: Option<Diagnosis>,
     /// It has come back without what it held. The real disk may yet turn up.
     pub lost_a_disk: bool,
+    /// Of the newest [`Readiness`] that this incarnation has reported.
+    pub report_version: u32,
 }
 
 /// Who has one slice.
@@ -297,6 +299,7 @@ impl Fleet {
             maintenance_until,
             diagnosis,
             lost_a_disk,
+            report_version: 0,
         };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,

@@ -45,7 +45,7 @@ fn changing() -> Fleet {
 
 fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
     for node in nodes.into_iter().map(NodeId) {
-        let readiness = Readiness { epoch: fleet.epoch, unready: vec![], lost: vec![] };
+        let readiness = Readiness { version: 0, epoch: fleet.epoch, unready: vec![], lost: vec![] };
         fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
     }
     fleet.settle(NOW);
@@ -54,7 +54,7 @@ fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
 fn unready(fleet: &mut Fleet, node: u32) {
     let node = NodeId(node);
     let unready = fleet.node_assignments().swap_remove(node.index()).held;
-    let readiness = Readiness { epoch: fleet.epoch, unready, lost: vec![] };
+    let readiness = Readiness { version: 0, epoch: fleet.epoch, unready, lost: vec![] };
     fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
 }
 
@@ -168,7 +168,7 @@ fn a_change_steps_past_a_lost_stripe_and_releases_only_previous_holders_that_wer
             (0..).map(NodeId).zip(fleet.node_assignments())
         {
             let lost = held.iter().map(|&slice| Loss { slice, asked: vec![NodeId(10)] }).collect();
-            let readiness = Readiness { epoch, unready: held, lost };
+            let readiness = Readiness { version: 0, epoch, unready: held, lost };
             let reports = [(node, (Incarnation(0), readiness))].into();
             fleet.report(&reports);
             fleet.release_despite_losses(&reports);
@@ -250,7 +250,8 @@ fn reports_from_an_earlier_epoch_or_run_count_for_nothing() {
     let mut fleet = changing();
     let before = fleet.clone();
     let report = |epoch| {
-        let readiness = Readiness { epoch: Epoch(epoch), unready: vec![], lost: vec![] };
+        let readiness =
+            Readiness { version: 0, epoch: Epoch(epoch), unready: vec![], lost: vec![] };
         [(NodeId(10), (Incarnation(0), readiness))].into()
     };
     fleet.report(&report(1));
@@ -260,6 +261,20 @@ fn reports_from_an_earlier_epoch_or_run_count_for_nothing() {
     let before = fleet.clone();
     fleet.report(&report(2));
     assert_eq!(fleet, before);
+}
+
+#[test]
+fn a_report_that_a_slow_coordinator_has_held_undoes_no_later_one() {
+    let mut fleet = changing();
+    let (epoch, held) = (fleet.epoch, fleet.node_assignments().swap_remove(10).held);
+    let had_all = Readiness { epoch, ..Readiness::default() }.following(&Readiness::default());
+    let found_rot = Readiness { unready: held, ..had_all.clone() }.following(&had_all);
+    assert_eq!(found_rot.clone().following(&found_rot), found_rot);
+    for report in [found_rot, had_all] {
+        fleet.report(&[(NodeId(10), (Incarnation(0), report))].into());
+    }
+    ready(&mut fleet, 1..10);
+    assert_eq!(state(&fleet, 0), NodeState::Retiring);
 }
 
 #[test]

@@ -180,7 +180,8 @@ impl World {
         let lacks = response.required && !self.stored[node.index()];
         let unready = lacks || self.lags(node) && self.laggard.dropping;
         let unready = if unready { response.assignments.held.clone() } else { vec![] };
-        let readiness = Readiness { epoch: response.assignments.epoch, unready, lost: vec![] };
+        let readiness =
+            Readiness { epoch: response.assignments.epoch, unready, ..Readiness::default() };
         (self.fleet.member(node).incarnation, readiness)
     }
 
