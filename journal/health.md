@@ -33,7 +33,7 @@ one gateway that can't be told from the gateway's own bad link.
 **A leaky bucket, or streaks?** The review proposed one counter for each node, which fills during any fault and drains at a quarter of that rate. It catches
 intermittent faults with one rule. But late heartbeats would fill it on a saturated machine, and a node back from an hour's outage would stay replaceable for
 four times dead-after. We kept plain streaks, which an operator can read off a table. Only restarts and disk errors need a memory: a restart counts for three
-times dead-after, and a disk error for half of it.
+times dead-after, and a disk that has failed on and off for dead-after counts as failing in between.
 
 **Missed uploads as `unready`?** That flag exists, and would have been one line. But at 260,000 slivers a second and one miss in 10,000, about 100 slices
 always lack something. Uploads would be back in what a change waits for, and the fleet's 750 KB would be rewritten, and sent to every gateway, in every round.
@@ -86,6 +86,9 @@ dead node took 7.7, which could pass the bound. A node whose reads fail now refu
 
 A judged test on a starved machine showed a node unready just after its predecessor had been released. Reports had no order, so one that a slow coordinator had held could
 undo a later one, in either direction. That is from reading, and the history fits it. Each report now has a version, which rises only when its contents change.
+
+At first every disk error counted for half of dead-after. The simulator showed what that adds up to: a disk that failed for 1.43 s, with dead-after at 3 s, was shown
+as failing for 3.1 s, and replaced. A short fault now ends with the first success.
 
 ## Not built
 

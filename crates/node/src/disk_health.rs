@@ -36,26 +36,47 @@ struct State {
     full_at: Option<Instant>,
 }
 
-/// When one kind of I/O last worked, and last failed.
+/// When one kind of I/O last worked, and its latest streak of failures.
 #[derive(Default)]
 struct Outcomes {
     worked: Option<Instant>,
-    failed: Option<Instant>,
+    /// The first and the last. Half of dead-after without one ends a streak.
+    failed: Option<(Instant, Instant)>,
 }
 
 impl Outcomes {
-    fn note(&mut self, worked: bool) {
-        *(if worked { &mut self.worked } else { &mut self.failed }) = Some(Instant::now());
+    fn note(&mut self, worked: bool, dead_after: Duration) {
+        let now = Instant::now();
+        if worked {
+            self.worked = Some(now);
+        } else {
+            let streak = self.failed.filter(|&(_, last)| now < last + dead_after / 2);
+            self.failed = Some((streak.map_or(now, |(first, _)| first), now));
+        }
     }
 
-    /// From a failure until the next success, and for half of dead-after at least. So a disk that
-    /// fails now and then is failing throughout, and one failure alone gets no node replaced.
+    /// From a failure until the next success. Once a streak has lasted dead-after, successes no
+    /// longer interrupt it, so a disk that fails only now and then is replaced too.
     fn is_failing(&self, dead_after: Duration) -> bool {
-        self.failed.is_some_and(|at| self.worked <= Some(at) || at.elapsed() < dead_after / 2)
+        self.failed.is_some_and(|(first, last)| {
+            self.worked <= Some(last)
+                || last >= first + dead_after && last.elapsed() < dead_after / 2
+        })
     }
 
     fn needs_check(&self, every: Duration) -> bool {
-        self.worked <= self.failed || self.worked.is_some_and(|at| at.elapsed() >= every)
+        let failed = self.failed.map(|(_, last)| last);
+        self.worked <= failed || self.worked.is_some_and(|at| at.elapsed() >= every)
+    }
+}
+
+impl State {
+    fn note_read(&mut self, worked: bool) {
+        self.reads.note(worked, self.dead_after);
+    }
+
+    fn note_write(&mut self, worked: bool) {
+        self.writes.note(worked, self.dead_after);
     }
 }
 
@@ -73,7 +94,7 @@ impl DiskHealth {
     pub fn condition(&self) -> DiskCondition {
         let (mut state, read_errors) = (self.state.lock(), self.store.stats().read_errors);
         if std::mem::replace(&mut state.read_errors, read_errors) != read_errors {
-            state.reads.note(false);
+            state.note_read(false);
         }
         DiskCondition {
             reads_fail: state.reads.is_failing(state.dead_after) || self.reads_hang(),
@@ -97,16 +118,16 @@ impl DiskHealth {
     fn note_write<T>(&self, outcome: &Result<T, store::Error>) {
         let mut state = self.state.lock();
         match outcome {
-            Ok(_) => state.writes.note(true),
+            Ok(_) => state.note_write(true),
             Err(store::Error::Full) => {
                 state.full_at = Some(Instant::now());
-                state.writes.note(true);
+                state.note_write(true);
             }
             Err(error @ (store::Error::Disk(_) | store::Error::Stopped)) => {
                 if !state.writes.is_failing(state.dead_after) {
                     tracing::error!("a write failed: {error}");
                 }
-                state.writes.note(false);
+                state.note_write(false);
             }
             Err(_) => {} // The caller's fault.
         }
@@ -128,9 +149,9 @@ impl DiskHealth {
             if reads {
                 let store = self.store.clone();
                 let worked = background::run(move || store.check_reads()).await;
-                self.state.lock().reads.note(worked);
+                self.state.lock().note_read(worked);
             }
-            sleep((every / 4).mul_f64(rand::random_range(0.5..1.0))).await;
+            sleep((every / 8).mul_f64(rand::random_range(0.5..1.0))).await;
         }
     }
 }
@@ -144,20 +165,22 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn time_alone_ends_no_failure() {
         let mut writes = Outcomes::default();
-        writes.note(false);
+        writes.note(false, DEAD_AFTER);
         sleep(100 * DEAD_AFTER).await;
         assert!(writes.is_failing(DEAD_AFTER));
-        writes.note(true);
+        writes.note(true, DEAD_AFTER);
         assert!(!writes.is_failing(DEAD_AFTER));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_failure_counts_for_half_of_dead_after_whatever_works_meanwhile() {
+    async fn successes_end_a_streak_of_failures_only_until_it_has_lasted_dead_after() {
         let mut writes = Outcomes::default();
-        writes.note(false);
-        sleep(DEAD_AFTER / 4).await;
-        writes.note(true);
-        assert!(writes.is_failing(DEAD_AFTER));
+        for quarters in 0..8 {
+            writes.note(false, DEAD_AFTER);
+            sleep(DEAD_AFTER / 4).await;
+            writes.note(true, DEAD_AFTER);
+            assert_eq!(writes.is_failing(DEAD_AFTER), quarters >= 4);
+        }
         sleep(DEAD_AFTER / 4).await;
         assert!(!writes.is_failing(DEAD_AFTER));
     }
