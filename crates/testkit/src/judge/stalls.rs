@@ -87,7 +87,8 @@ fn lost_a_race(run: &Run, read: &Call) -> bool {
 /// Puts that are tried only once can't stall. But if clients keep making them, some must work.
 fn check_puts_of_names(run: &Run, max_stall: f64, verdict: &mut Verdict) {
     let is_put = |op: &&Operation| {
-        matches!(op.request, Request::PutName { .. }) && op.effort == Effort::Once
+        matches!(op.request, Request::PutName { .. })
+            && (op.effort == Effort::Once || op.succeeded())
     };
     let mut puts: Vec<_> = history::operations(run.events).filter(is_put).collect();
     puts.sort_by(|a, b| a.last().ended.total_cmp(&b.last().ended));
@@ -109,7 +110,10 @@ fn check_puts_of_names(run: &Run, max_stall: f64, verdict: &mut Verdict) {
             Some((since, latest)) if put.due - latest <= max_stall => since,
             _ => put.due,
         };
-        check(since, ended);
+        // One that was retried has been judged already. Here it only shows that puts work.
+        if put.effort == Effort::Once {
+            check(since, ended);
+        }
         failing = Some((if put.succeeded() { ended } else { since }, ended));
     }
 }

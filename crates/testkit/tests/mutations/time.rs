@@ -69,6 +69,9 @@ fn some_puts_of_names_must_work() {
     assert_eq!(with_puts(&gap, fault("g", Role::Gateway, Kind::Kill, 2.0, 16.0)), [BoundedStalls]);
     assert_eq!(with_puts(&gap, fault("g", Role::Gateway, Kind::Freeze, 2.0, 16.0)), []);
 
+    let retried = op(Effort::Retried, put_name("n", "a"), vec![attempt(8.0, 8.0, refusal(Done))]);
+    assert_eq!(with_puts(&gap, vec![retried]), []);
+
     // A put whose condition isn't met shows nothing about saving.
     let condition = Condition::Nothing;
     let put = Request::PutName { name: "n".into(), blob: blob("a"), condition };
