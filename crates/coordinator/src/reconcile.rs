@@ -61,6 +61,11 @@ impl Reconciler {
     pub fn hear(&mut self, heartbeat: Heartbeat) {
         let Heartbeat { node, incarnation, high_water, readiness, condition, vitals, .. } =
             heartbeat;
+        // A change may finish on this report, and `status` must then be able to say what is lost.
+        let known = self.liveness.vitals.get(node.index());
+        if !vitals.lost.is_empty() && known.is_none_or(|known| known.lost.is_empty()) {
+            self.liveness_due = Instant::now();
+        }
         self.commits_on_disk.insert(node, high_water);
         self.seen.note(node, incarnation, Observation::Heartbeat { condition, high_water });
         self.seen.note_vitals(node, vitals);

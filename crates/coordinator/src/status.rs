@@ -30,12 +30,12 @@ fn vitals<'a>(liveness: &'a Liveness) -> impl Fn(NodeId) -> Option<&'a Vitals> {
 
 impl Coordinator {
     pub(crate) async fn status(self: Arc<Self>, _: GetStatus) -> Result<Status, RpcError> {
-        let liveness = self.liveness();
         let look = |cache: &LedgerCache| {
+            let liveness = self.liveness();
             let status = status(cache, &liveness, self.progress(cache, &liveness));
-            (status, cache.view().clone(), space::usage(cache, &liveness), cache.now())
+            (status, cache.view().clone(), space::usage(cache, &liveness), cache.now(), liveness)
         };
-        let (mut status, view, usage, now) = self.current(look).await?;
+        let (mut status, view, usage, now, liveness) = self.current(look).await?;
         status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
         status.warnings.extend(self.rehearsal.lock().await.warning(view, usage, now).await);
         self.name_lost_stripes(&liveness, &mut status).await;
