@@ -1,8 +1,6 @@
 //! A disk that stops answering, or fails every read, under a node that goes on beating. No signal
 //! can do that to a process, so this cluster runs in one.
 
-mod rig;
-
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use client::Client;
@@ -15,7 +13,6 @@ use protocol::{
     to_coordinator::{GetStatus, PlanEpoch, Retire},
     to_node::{Fetch, FetchForDecode, Handoff, InventoryQuery},
 };
-use rig::{ADVANCE, SECRET, await_retirement, await_status, place_node, start_coordinator};
 use store::{Cache, Disk, File, OsDisk};
 use tempfile::TempDir;
 use tokio::{
@@ -24,6 +21,8 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use wire::{Network, Peer};
+
+use crate::rig::{ADVANCE, SECRET, await_retirement, await_status, place_node, start_coordinator};
 
 static BLOB: [u8; 100_000] = [7; _];
 /// The first node to join.

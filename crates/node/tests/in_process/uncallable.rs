@@ -1,7 +1,5 @@
 //! Nodes that can call out, but can't be called.
 
-mod rig;
-
 use std::{sync::Arc, time::Duration};
 
 use client::Client;
@@ -11,7 +9,6 @@ use protocol::{
     report::NodeState,
     to_coordinator::{PlanEpoch, Retire},
 };
-use rig::{ADVANCE, SECRET, await_retirement, await_status, place_node, start_coordinator};
 use tempfile::TempDir;
 use tokio::{
     io::copy_bidirectional,
@@ -20,6 +17,8 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use wire::Network;
+
+use crate::rig::{ADVANCE, SECRET, await_retirement, await_status, place_node, start_coordinator};
 
 struct Cluster {
     dir: TempDir,

@@ -1,8 +1,5 @@
 //! A successor that sends its heartbeats and passes its probes, but whose repairs get nowhere.
 
-#[expect(dead_code, reason = "nobody retires here")]
-mod rig;
-
 use std::{sync::Arc, time::Duration};
 
 use client::Client;
@@ -12,10 +9,11 @@ use protocol::{
     fleet::Fault,
     to_coordinator::{GetStatus, Heartbeat, Join, PlanEpoch, Retire},
 };
-use rig::{ADVANCE, SECRET, await_status, place_node, start_coordinator};
 use tokio::{net::TcpListener, time::sleep};
 use tokio_util::sync::CancellationToken;
 use wire::{Network, Peer, Router};
+
+use crate::rig::{ADVANCE, SECRET, await_status, place_node, start_coordinator};
 
 fn network() -> Network {
     Network::new(&SECRET.into())

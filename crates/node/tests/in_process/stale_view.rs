@@ -2,8 +2,6 @@
 //! can't be kept from refreshing its view, so this cluster runs in one process, and its gateway
 //! learns of a change only when it asks.
 
-mod rig;
-
 use std::{
     sync::{Arc, mpsc},
     thread,
@@ -17,7 +15,6 @@ use protocol::{
     catalog::{CommitBlob, Reference},
     to_coordinator::Retire,
 };
-use rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
 use tempfile::TempDir;
 use tokio::{
     runtime::{Builder, Handle},
@@ -25,6 +22,8 @@ use tokio::{
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::Network;
+
+use crate::rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
 
 /// A backup from just before the hold would wait for the new committee, not for those who left.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

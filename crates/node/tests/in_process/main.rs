@@ -1,0 +1,7 @@
+//! Real nodes and a real coordinator in one process, for faults that no signal can deal.
+
+mod hung_disk;
+mod rig;
+mod stale_view;
+mod stalled;
+mod uncallable;
