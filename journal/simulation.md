@@ -35,6 +35,7 @@ eight changes peaked at 2.6 GB and not 3.9. It is no leak, and weekly changes wo
 | A gateway whose view had no committee yet renewed its session in a loop with no pause, each time with a transaction. With no latency that stopped the clock. | It waits for the view. | `a_gateway_that_has_not_heard_of_the_first_committee_waits_for_it` |
 | A heartbeat that found two coordinators cut off for a moment then waited 3 s for the third, though the first two were back. The node counted as dead, and was replaced. | A slow server's answer is still taken while the next is tried. | `a_late_answer_ends_the_wait_for_the_last_server` |
 | A successor said that no previous holder had a stripe only if all of them had answered its first query. Otherwise `status` overstated the margin until the next pass, which can be 30 s away. | It reports whatever nobody has offered. | `a_successor_counts_against_f_for_what_nobody_offers_though_its_predecessor_is_silent` |
+| A disk fault showed for half of dead-after beyond its end, so one of a little under half got its node replaced. | A short fault ends with its first success. | `successes_end_a_streak_of_failures_only_until_it_has_lasted_dead_after` |
 
 It also showed these, which stay:
 
@@ -42,20 +43,19 @@ It also showed these, which stay:
 - After a recovery, garbage on a disk that is then rolled back has no lease, and is never collected.
 - A recovered certificate names the shards that have a primary sliver, whether or not they have the secondary.
 - An operator's change during a partition replaces the nodes that are cut off. One that starts by itself doesn't.
-- A disk fault shows for half of dead-after beyond its end, so one that lasts a little under half can get its node replaced (seed 3070 on abd20a5).
 
 ## False alarms
 
 Most failures were the checks' own. The judge was written for drills, whose faults don't overlap. Each of these is now allowed for in it, and no further:
 
 - A recovery loses uploads in parts, recovers certificates with fewer shards, and forgets holders that had nothing yet.
-- A read may be cut when its blob's grace period ends.
+- A read may be cut when its blob's grace period ends, or if a gateway began it from its cache after that.
 - A restart, a partition or a hang hides a node's other faults, whose evidence is gathered anew. Four restarts are a crash loop, however short each is.
 - A disk that is full at a switch loses its shards. A sick node stays if the others have no room.
 - A slow disk or a partial partition may make a change late, up to twice its bound.
 - `status` doesn't tell a holder from a previous one, so the simulator's samples do.
 
-The simulator's own were in counting f. An old committee counts until it has heard of the switch, and a restored ledger can't say who holds what.
+The simulator's own were in counting f. Its faults keep within f at each moment, and a change's bound holds only if all since its start are within f. An old committee counts until it has heard of the switch, and a restored ledger can't say who holds what.
 
 ## Planted bugs
 

@@ -14,7 +14,7 @@ use protocol::{
     to_coordinator::GetStatus,
 };
 use testkit::{
-    fault::Role,
+    fault::{Kind, Role},
     history::{self, Conditions, Event, Moment, Sample},
 };
 use tokio::time::sleep;
@@ -94,13 +94,29 @@ impl Monitor {
         let lately = now() - RECOVERY;
         let has_no_coordinator =
             cluster.all(Role::Coordinator).iter().all(|it| it.was_impaired_after(lately));
-        if is_beyond_f || has_no_coordinator || cluster.ledger.was_away_after(lately) {
+        if is_beyond_f
+            || self.has_outlasted_f()
+            || has_no_coordinator
+            || cluster.ledger.was_away_after(lately)
+        {
             Some(Conditions::Degraded)
         } else {
-            let is_gentle =
-                !cluster.scenario.faults.every_role && cluster.data_lost_at.get().is_none();
+            let is_gentle = !cluster.scenario.faults.every_role && cluster.data_lost_at.get().is_none()
+// Full disks may rightly have uploads refused, until the coordinators hear that they aren't.
+&& !cluster.all(Role::Node).iter().any(|node| node.had_after(Kind::FullDisk, lately));
             is_gentle.then_some(Conditions::Gentle)
         }
+    }
+
+    /// Whether a change is near its bound, and over f shards have failed since it began. Faults are
+    /// dealt to keep within f at each moment, but for the bound, coming back undoes no failure.
+    fn has_outlasted_f(&self) -> bool {
+        let Some((asked, status)) = self.latest.borrow().clone() else { return false };
+        let Some(change) = &status.change else { return false };
+        let began = asked - change.elapsed_seconds;
+        now() + 1.0 > began + change.bound_seconds
+            && failed_shards(&self.cluster, |node| node.was_impaired_after(began))
+                > self.cluster.scenario.code.tolerance()
     }
 
     fn enter(&self, next: Option<Conditions>) {

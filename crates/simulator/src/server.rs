@@ -159,6 +159,10 @@ impl Server {
             || self.ended.borrow().iter().any(|(kind, at)| *kind != Kind::Clock && *at > moment)
     }
 
+    pub fn had_after(&self, kind: Kind, moment: Moment) -> bool {
+        self.has_fault(|other| other == kind) || self.ended.borrow().get(&kind) > Some(&moment)
+    }
+
     pub fn note_fault(&self, kind: Kind, for_good: bool) {
         self.faults.borrow_mut().insert(kind, Fault { since: now(), for_good });
     }

@@ -75,9 +75,9 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
 /// Beyond f, or with no ledger, a node that is replaced must still have had a fault of its own.
 fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     let faults = run.faults_of(&node.name).iter().filter(|it| it.from <= to);
-    let coordinators = run.while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock);
+    let is_unanswering = |kind| !matches!(kind, Kind::Clock | Kind::Kill | Kind::Restart);
+    let coordinators = run.while_any(|it| it.role == Role::Coordinator && is_unanswering(it.kind));
     let lengths = faults.map(|it| match it.to {
-        _ if it.kind.lingers() => f64::INFINITY,
         _ if it.kind == Kind::Clock => 0.0,
         // A change moves shards off a disk that has no room for them, however new that is.
         end if end >= from && it.kind == Kind::FullDisk => f64::INFINITY,

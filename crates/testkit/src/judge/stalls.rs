@@ -62,7 +62,8 @@ fn lost_a_race(run: &Run, read: &Call) -> bool {
     let is_rival = |write: &Call| match read.request {
         Request::ReadName { name } => write.request.name() == Some(name),
         Request::Read { blob, .. } | Request::Head { blob } | Request::Certificate { blob }
-            if run.life(&blob.id).released.is_finite() =>
+            if run.life(&blob.id).released.is_finite()
+                || read.attempt.began <= run.life(&blob.id).certified =>
         {
             let names_it =
                 |name| run.names()[name].iter().any(|it| it.request.blob() == Some(blob));
@@ -78,10 +79,19 @@ fn lost_a_race(run: &Run, read: &Call) -> bool {
             && from <= read.attempt.ended
             && read.attempt.began <= to
     };
-    (says_so || answer.outcome == Outcome::Done)
-        && run.calls().any(|it| {
-            it.request.is_write() && (it.overlaps(read) || takes_effect_late(&it)) && is_rival(&it)
-        })
+    // A gateway may begin to serve a deleted blob from its cache. The next try says that it is gone.
+    let says_gone = |next: &Call| {
+        next.outcome() == Outcome::Gone
+            && next.request == read.request
+            && (0.0..1.0).contains(&(next.attempt.began - read.attempt.ended))
+    };
+    answer.cut && run.calls().any(|it| says_gone(&it))
+        || (says_so || answer.outcome == Outcome::Done)
+            && run.calls().any(|it| {
+                it.request.is_write()
+                    && (it.overlaps(read) || takes_effect_late(&it))
+                    && is_rival(&it)
+            })
 }
 
 /// Puts that are tried only once can't stall. But if clients keep making them, some must work.
