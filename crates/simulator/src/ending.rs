@@ -111,7 +111,7 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
     // Ledger recovery keeps for good whatever it can read, also what a failed upload has left on so
     // few shards that the next fault loses it.
     let is_rebuilt = cluster.ledger.was_restored_after(0.0);
-    let is_hopeless = |stripe| is_rebuilt && !cluster.truth.can_decode(stripe);
+    let is_hopeless = |stripe| is_rebuilt && !cluster.truth.can_decode(cluster, stripe);
     if !is_rebuilt {
         let mut wanted = BTreeSet::new();
         for id in kept.iter().map(|blob| blob.id()) {

@@ -90,7 +90,13 @@ impl Monitor {
 
     fn conditions(&self) -> Option<Conditions> {
         let cluster = &*self.cluster;
-        let is_beyond_f = failed_shards(cluster, |_| false) > cluster.scenario.code.tolerance();
+        let failed = failed_shards(cluster, |_| false);
+        // To a gateway with a bad link one more node has failed, which may hold f shards.
+        let has_bad_link = cluster
+            .all(Role::Gateway)
+            .iter()
+            .any(|it| it.had_after(Kind::BadLink, now() - RECOVERY));
+        let is_beyond_f = failed > if has_bad_link { 0 } else { cluster.scenario.code.tolerance() };
         let lately = now() - RECOVERY;
         let has_no_coordinator =
             cluster.all(Role::Coordinator).iter().all(|it| it.was_impaired_after(lately));

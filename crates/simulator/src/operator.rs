@@ -54,7 +54,9 @@ impl Operator {
             let leavers = self.replace(replaced).await;
             if unattended {
                 let epoch = self.status(0.0).await.epoch;
-                self.await_status(|status| status.epoch != epoch).await;
+                // If none can be planned, the next round adds nodes.
+                let next = self.await_status(|status| status.epoch != epoch);
+                timeout(Duration::from_secs(120), next).await.ok();
                 continue;
             }
             let returning = leavers.first().filter(|_| random_bool(undoing));

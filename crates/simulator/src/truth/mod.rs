@@ -110,11 +110,13 @@ impl Truth {
         }
     }
 
-    /// Whether n − 2f of a stripe's primary slivers are left, on any disks.
-    pub fn can_decode(&self, stripe: StripeId) -> bool {
+    /// Whether n − 2f of a stripe's primary slivers are left, on nodes that aren't gone for good.
+    pub fn can_decode(&self, cluster: &Cluster, stripe: StripeId) -> bool {
         let (copies, shards) = (self.copies.borrow(), (0..self.code.shards() as u16).map(Shard));
         let keys = shards.map(|shard| Key::new(stripe, shard, Axis::Primary));
-        keys.filter(|key| !copies.holders(*key).is_empty()).count() >= self.code.rows()
+        let will_work = |name: &str| cluster.server(name).is_some_and(|it| !it.is_beyond_repair());
+        keys.filter(|key| copies.holders(*key).iter().any(|name| will_work(name))).count()
+            >= self.code.rows()
     }
 
     fn update_margin(&self, cluster: &Cluster) {

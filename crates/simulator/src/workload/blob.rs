@@ -97,7 +97,10 @@ impl Blob {
     }
 
     pub fn is_lost(&self) -> bool {
-        self.stripes.borrow().iter().any(|it| !self.cluster.truth.can_decode(it.stripe.id))
+        self.stripes
+            .borrow()
+            .iter()
+            .any(|it| !self.cluster.truth.can_decode(&self.cluster, it.stripe.id))
     }
 
     pub async fn upload(&self, manner: Manner) {
