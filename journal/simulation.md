@@ -28,6 +28,15 @@ A third of a seed's time was on SQLite's threads, much of it in waking another c
 A change's rebuilds open them to many helpers, each stays for 60 s, and changes follow each other every 14 virtual seconds. With 10 s in place of 60,
 eight changes peaked at 2.6 GB and not 3.9. It is no leak, and weekly changes would not meet it. The slow part was not traced.
 
+## The longest run
+
+On eeca871, seeds 0 to 5,499 ran 207,070 epochs with faults, not counting the four seeds that failed. That took 10 minutes on 26 cores.
+
+| seed | why |
+| --- | --- |
+| 1690, 2984, 3244 | The simulator's own faults, mended in the next commit: it didn't count a gateway's bad link against f, its operator waited for a change that couldn't be planned, and it counted slivers on a node that was gone for good. |
+| 2009 | **Open.** After two ledger recoveries a healthy holder stays unready, for stripes that too few nodes have to repair. They seem to be failed uploads that a recovery kept, as below. |
+
 ## Bugs that it found
 
 | bug | fix | test |
@@ -42,6 +51,7 @@ It also showed these, which stay:
 - A ledger recovery keeps whatever it can read, even a failed upload's stripe on exactly n − 2f shards. The next fault loses that, and it stays lost in `status`.
 - After a recovery, garbage on a disk that is then rolled back has no lease, and is never collected.
 - A recovered certificate names the shards that have a primary sliver, whether or not they have the secondary.
+- A gateway whose lookup takes over 20 ms serves a deleted blob from its cache, however long ago that was deleted.
 - An operator's change during a partition replaces the nodes that are cut off. One that starts by itself doesn't.
 
 ## False alarms
@@ -73,19 +83,20 @@ The simulator's own were in counting f. Its faults keep within f at each moment,
 | rule 4: a release also ends a tenure that began after it | 103 | 103 | the last copy of a certified shard is never deleted |
 | rule 5: a coordinator denies a blob without proving that its ledger is the real one | 16 | 203 | a ledger that has gone back takes no write |
 | rule 6: a ledger that is behind the nodes' high-water mark goes on as if it weren't | 1 | 4 | the last copy of a certified shard is never deleted |
-| rule 7: slivers aren't checked when they come off a disk | 4 | not run | every sliver has the right bytes |
-| rule 7: a failed sync is tried again, and believed | 45 | not run | the last copy of a certified shard is never deleted |
-| an upload is answered before nodes have stored its high-water mark (journal/independent-check.md) | 33 | not run | the last copy of a certified shard is never deleted |
-| a holder that lacks its stripes doesn't count against f (35f07ed) | 1 | not run | status claims no more margin than the disks have |
-| a node that has missed uploads doesn't count against f (0.1) | 82 | not run | status claims no more margin than the disks have |
-| a node that can't be called passes for a healthy one (0.1) | 2 | not run | a sick node gets no shards in a later change |
-| a disk that refuses reads doesn't count against f (0.1) | 2 | not run | status claims no more margin than the disks have |
-| a node in a crash loop is never dead (0.1) | 2 | not run | status claims no more margin than the disks have |
-| a node whose disk takes no writes is given shards again (0.1) | 59 | not run | a sick node gets no shards in a later change |
-| healthy nodes are replaced as a partition heals (0.1) | 174 | not run | no healthy node is replaced |
+| rule 7: slivers aren't checked when they come off a disk | 4 | 2 | every sliver has the right bytes |
+| rule 7: a failed sync is tried again, and believed | 45 | 1 | the last copy of a certified shard is never deleted |
+| an upload is answered before nodes have stored its high-water mark (journal/independent-check.md) | 33 | 33 | the last copy of a certified shard is never deleted |
+| a holder that lacks its stripes doesn't count against f (35f07ed) | 1 | 1 | status claims no more margin than the disks have |
+| a node that has missed uploads doesn't count against f (0.1) | 82 | missed in 500 | status claims no more margin than the disks have |
+| a node that can't be called passes for a healthy one (0.1) | 2 | 2 | a sick node gets no shards in a later change |
+| a disk that refuses reads doesn't count against f (0.1) | 2 | 1 | status claims no more margin than the disks have |
+| a node in a crash loop is never dead (0.1) | 2 | 2 | status claims no more margin than the disks have |
+| a node whose disk takes no writes is given shards again (0.1) | 59 | 8 | a sick node gets no shards in a later change |
+| healthy nodes are replaced as a partition heals (0.1) | 174 | 174 | no healthy node is replaced |
 
 The renewal loop is planted too, and the first two seeds of its own case both find it. The release that ends a later tenure was missed in 100 seeds, until the
 operator learned to bring a retired node back while it is cut off from the coordinators. The sliver check at the end of a run was added for rule 7.
-The counts vary widely from one commit to the next, so the fixed hundred seeds are a smoke test, and a release needs thousands.
+The missed uploads show only if repair is slow for 10 s while nothing else lowers the margin, and 500 seeds had no such moment on one commit.
+`a_node_that_has_missed_uploads_counts_against_f_until_it_has_caught_up` tests that directly. The counts vary widely from one commit to the next, so the fixed hundred seeds are a smoke test, and a release needs thousands.
 
 SQLite has no deposed primary, so rule 5's bug is found only through a restore. The failover tests have the rest of that rule.
