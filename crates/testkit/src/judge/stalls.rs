@@ -114,14 +114,17 @@ fn check_puts_of_names(run: &Run, max_stall: f64, verdict: &mut Verdict) {
     };
     // The stretch since the last success, while puts followed each other with no long gap.
     let mut failing: Option<(Moment, Moment)> = None;
-    for put in puts {
+    for put in &puts {
         let ended = put.last().ended;
         let since = match failing {
             Some((since, latest)) if put.due - latest <= max_stall => since,
             _ => put.due,
         };
-        // One that was retried has been judged already. Here it only shows that puts work.
-        if put.effort == Effort::Once {
+        // One that was retried has been judged already, but not the single tries before its end.
+        let was_trying = |it: &&Operation| {
+            it.effort == Effort::Once && it.due < ended && since < it.last().ended
+        };
+        if put.effort == Effort::Once || puts.iter().any(was_trying) {
             check(since, ended);
         }
         failing = Some((if put.succeeded() { ended } else { since }, ended));

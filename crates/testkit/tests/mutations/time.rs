@@ -71,6 +71,10 @@ fn some_puts_of_names_must_work() {
 
     let retried = op(Effort::Retried, put_name("n", "a"), vec![attempt(8.0, 8.0, refusal(Done))]);
     assert_eq!(with_puts(&gap, vec![retried]), []);
+    // A retried put takes only 8 s, but ends 17 s in which names were tried and none was put.
+    let late = op(Effort::Retried, put_name("n", "a"), vec![attempt(10.0, 18.0, refusal(Done))]);
+    let gap_to_the_end = [(1.0, Done), (9.0, Unavailable), (18.5, Done)];
+    assert_eq!(with_puts(&gap_to_the_end, vec![late]), [BoundedStalls]);
 
     // A put whose condition isn't met shows nothing about saving.
     let condition = Condition::Nothing;
