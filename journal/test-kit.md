@@ -53,9 +53,10 @@ driver and injector for real processes, and the clients. The cluster tests' harn
 - **Each scenario has its own new cluster, and is played once.** The old runs played them in a random order on one archive, which grew to gigabytes, on four shapes of
   cluster and three ledgers. These use ten nodes and mostly SQLite. The drill and the simulator vary the shape and the order, but not with these scenarios.
 - The scenarios' load has ten clerks and 13 editors' requests a second, for nineteen clients. Waits for healing are 60 or 120 s, for 90.
-- Three scenarios that ran under load now run without it: the metered repair, the wiped nodes that count against f, and the silent uploads.
-- After a loss, parts and the verdict on them may take 60 or 120 s, for 15. Retired nodes are wiped after a change has finished, and not while it runs.
-- No driver records a period without a quorum. Only `failures::as_nodes_*` checks that uploads are then refused.
+- The rolling restart takes three of the ten nodes, for all of them. Nodes that count against f after a wipe are always two, for one or two.
+- A frozen `put` and a silent upload have a loss of their own, and don't share it with the parts. They are judged by assertions, and are not in the history.
+- Uploads with no quorum are tried beside a trickle of others, and not under the full load. The judge can't tell when an S3 upload's parts were sent.
+- A node that lacks a lost stripe stays unready, and `successors-ready` has no excuse for that. A scenario that leaves one lost past the bound must call that time degraded.
 
 ## Where each check went
 
@@ -94,16 +95,16 @@ A forgery of a check that became an assertion has gone. Tests without a folder b
 | `leavers_crash`, `a_long_handoff_loses_its_leavers`, `successors_fail`, `nodes_go_deaf`, `the_whole_fleet_is_replaced`, `everything_is_killed`, `leavers_return_empty`, `the_fleet_doubles`, `racks_are_too_few`, `uploads_fall_silent`, `repair_is_metered` | `changes` |
 | `disks_go_back`, `disks_rot`, `files_are_wrecked`, `ranges_meet_failures`, `ranges_meet_2f`, `fsck_is_taken_at_its_word`, `uploads_follow_a_deletion`, `indexes_are_lost`, `wiped_nodes_count`, `reads_hang`, `everything_rots` | `disks` |
 | `twins_meet_a_change`, `objects_are_copied_onto_themselves`, `names_hold_nuls`, `calls_arrive_late`, `a_token_is_revoked`, `listings_come_in_pages`, `uploads_expire` | `races` |
-| the three `lost_*`, `parts_go_with_the_dead`, `parts_go_and_are_superseded`, `the_ledger_has_to_be_trusted` | `losses`. A frozen `put` and a silent upload no longer share the loss with the parts: `lost_bytes` has each, without a change that supersedes |
+| the three `lost_*`, `parts_go_with_the_dead`, `parts_go_and_are_superseded`, `the_ledger_has_to_be_trusted` | `losses`. The frozen `put` and the silent upload are in `uploads_that_sleep_through_a_loss_*` |
 | `the_ledger_loses_a_moment`, `_a_name`, `_a_hold`, `_a_switch`, `the_gateways_forget_it_too`, `everyone_forgets_it`, `few_nodes_hear_of_a_name`, `the_ledger_is_lost_under_load`, `nothing_stops_for_a_restore` | `restores` |
-| `everything_restarts_in_turn` | `coordinators_and_nodes_restart_in_turn`; gateways only in `housekeeping::three_rolling_restarts_*`, without S3 |
-| `the_ledger_is_away` | `what_a_gateway_has_looked_up_*` on SQLite; `failover` on Patroni. A crash of a lone PostgreSQL has no cluster test |
+| `everything_restarts_in_turn` | the test of that name |
+| `the_ledger_is_away` | `what_a_gateway_has_looked_up_*` on SQLite and on a lone PostgreSQL that crashes; `failover` on Patroni |
 | `the_front_fails`, `a_gateway_oversleeps` | the drill, and its `stale` fault |
-| `others_crash_next`, `more_than_f_die`, `a_change_sticks` | were already `healing::f_shards_miss_a_write_*`, `failures::as_nodes_*`, `handoff::a_stuck_change_*`, with less load |
+| `others_crash_next`, `more_than_f_die`, `a_change_sticks` | were already `healing::f_shards_miss_a_write_*`, `failures::as_nodes_*`, `handoff::a_stuck_change_*`, with less load. `nothing_is_saved_while_over_f_shards_are_away` puts the second before the judge |
 | `the_ledger_goes_back`, `successors_return_first`, `a_coordinator_sleeps_through_a_restore` | were already in `lost_ledger`, the last only on PostgreSQL |
 | `a_standby_lacks_a_blob` | was already the coordinator's `a_standby_that_lacks_the_last_blob_is_noticed`, without real nodes |
 | `parts_go_with_wiped_disks`, `the_disk_fills`, `a_port_is_taken`, `transfers_resume` | were already in `lost_bytes`, `full_disk`, `operating`, `resuming` |
-| `healing_is_congested` | was already `congestion`, whose queue overflows, but which loses no packets at random |
+| `healing_is_congested` | `wiped_nodes_heal_through_a_narrow_network_that_loses_packets`; also `congestion`, whose queue overflows |
 
 ## The port finds what the checker found
 
@@ -113,7 +114,7 @@ Each bug of [the independent check](independent-check.md) was put back, one at a
 | --- | --- | --- |
 | an upload is answered before any node has witnessed it | all three `the_backup_lacks_one_blob_*` | `no-false-not-found`, `restored-ledger-refuses`; with only the coordinators stopped, the blob was erased, as it first was |
 | a rebuild forgets who was retired | `the_backup_lacks_one_blob_and_the_gateways_forget_it_too` | its assertion |
-| a new coordinator refuses calls | `coordinators_and_nodes_restart_in_turn` | `nothing-refused`, 13 of 108 |
+| a new coordinator refuses calls | `everything_restarts_in_turn` | `nothing-refused`, 13 of 108 |
 | a scrub reads files that have been deleted | `a_clean_fsck_is_true_however_files_were_wrecked` | `readable-at-end`, for 2 blobs of 10 MB. The port had had only small ones, which outlast such a loss |
 | a node writes to a deleted log | `what_nodes_acknowledge_after_their_files_were_deleted_*` | `readable-at-end`, 12 blobs |
 | a node that returns empty counts as sound at first | `wiped_nodes_count_against_f_*` | maintenance was granted |

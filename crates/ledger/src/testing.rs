@@ -137,6 +137,14 @@ impl Postgres {
         server
     }
 
+    /// Crashes the server, runs `work`, and returns once the server has recovered from its log.
+    pub fn while_crashed(&self, work: impl FnOnce()) {
+        self.run("pg_ctl", &["stop", "--mode=immediate"]);
+        work();
+        // Unlike `start`, this uses the options of the last run.
+        self.run("pg_ctl", &["restart", "--wait", "--log=log"]);
+    }
+
     pub fn promote(&self) {
         self.run("pg_ctl", &["promote", "--wait"]);
     }

@@ -13,7 +13,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -71,6 +71,7 @@ struct Gateway {
     url: String,
     s3_url: String,
     waiting: AtomicUsize,
+    drained: AtomicBool,
 }
 
 /// A request, and how to go about it.
@@ -166,7 +167,13 @@ impl Clients {
         };
         let gateway = |url: &String| {
             let url = url.trim_end_matches('/').to_owned();
-            Gateway { name: url.clone(), url, s3_url: String::new(), waiting: 0.into() }
+            Gateway {
+                name: url.clone(),
+                url,
+                s3_url: String::new(),
+                waiting: 0.into(),
+                drained: false.into(),
+            }
         };
         Ok(Clients {
             catalog: Catalog::default(),
@@ -191,6 +198,11 @@ impl Clients {
 
     pub fn add_holder(&self, name: &str, token: &str, s3: Option<S3>) {
         self.tokens.lock().insert(name.into(), (token.into(), s3));
+    }
+
+    /// As a load balancer would, sends a drained gateway no new request that another can take.
+    pub fn set_drained(&self, gateway: usize, drained: bool) {
+        self.gateways[gateway].drained.store(drained, Relaxed);
     }
 
     /// Performs one operation, and records it. Returns the last attempt's reply.
@@ -316,7 +328,8 @@ impl Clients {
     /// The least busy of `count` gateways from `first` on. A frozen one soon stops being chosen.
     fn least_busy(&self, first: usize, count: usize) -> usize {
         let candidates = (first..first + count).map(|at| at % self.gateways.len());
-        candidates.min_by_key(|&at| self.gateways[at].waiting.load(Relaxed)).unwrap_or(0)
+        let busyness = |it: &Gateway| (it.drained.load(Relaxed), it.waiting.load(Relaxed));
+        candidates.min_by_key(|&at| busyness(&self.gateways[at])).unwrap_or(0)
     }
 
     async fn attempt(&self, ask: &Ask, wire: &Wire, via: &Gateway) -> Reply {

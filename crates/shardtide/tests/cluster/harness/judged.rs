@@ -1,8 +1,8 @@
 //! A cluster whose clients record all that they send and get, for the drill's judge.
 
 use std::{
-    fs, ops::Deref, sync::atomic::AtomicBool, sync::atomic::Ordering::Relaxed, thread,
-    time::Duration,
+    collections::BTreeSet, fs, ops::Deref, sync::atomic::AtomicBool,
+    sync::atomic::Ordering::Relaxed, thread, time::Duration,
 };
 
 use drill::{
@@ -16,12 +16,14 @@ use testkit::{
     judge::Verdict,
 };
 
-use super::{Cluster, DEAD_AFTER, Over, eventually, pause};
+use super::{Cluster, DEAD_AFTER, Over, eventually, pause, within};
 
 /// The longest that a request may take, with all its retries.
-const MAX_STALL: Duration = Duration::from_secs(10);
+pub const MAX_STALL: Duration = Duration::from_secs(10);
 /// How long `status` may take to notice that a node is disabled.
 const NOTICE: Duration = Duration::from_secs(20);
+/// How long a change is waited for. The judge holds it to its bound.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Each node has 4 shards, so two hold exactly f, and it takes five to lose anything.
 const TEN_NODES: &str = "--nodes 10 --shards 40 --tolerate 8";
@@ -131,12 +133,19 @@ impl Judged {
         self.status().nodes.into_iter().filter(|it| it.state == state).map(|it| it.name).collect()
     }
 
-    /// Runs `work` during a change. Then wipes the nodes that it has retired.
+    /// Runs `work` during a change. From then on a node is wiped as soon as it shows as retired.
     pub fn during_a_change<T>(&self, work: impl FnOnce() -> T) -> T {
         let epoch = self.run.advance(&[]).unwrap();
         let result = work();
-        self.run.until("the change to finish", |it| it.epoch >= epoch && !it.changing).unwrap();
-        self.faults.wipe(&self.in_state(NodeState::Retired)).unwrap();
+        let mut wiped = BTreeSet::new();
+        within(CHANGE_TIMEOUT, "the change finishes", || {
+            let status = self.status();
+            let retired = status.nodes.into_iter().filter(|it| it.state == NodeState::Retired);
+            let names = retired.map(|it| it.name).filter(|name| wiped.insert(name.clone()));
+            self.faults.wipe(&Vec::from_iter(names)).unwrap();
+            (!status.changing).then_some(())
+        });
+        self.run.until("it is on record", |it| it.epoch >= epoch && !it.changing).unwrap();
         result
     }
 

@@ -29,12 +29,12 @@ pub use drill::{
 };
 pub use editor::{Blob, Over, assert_try_later, cut_upload};
 pub use faults::{Fault, dice, isolated, signal};
-pub use judged::Judged;
+pub use judged::{Judged, MAX_STALL};
 use ledger::testing::Postgres;
 pub use ledger_servers::{Server, Servers, psql};
 use parking_lot::{Condvar, Mutex};
 use tempfile::TempDir;
-pub use waiting::{FOREVER, eventually, pause, wait_for};
+pub use waiting::{FOREVER, eventually, pause, wait_for, within};
 use walkdir::WalkDir;
 
 pub const DEAD_AFTER: Duration = Duration::from_secs(3);

@@ -9,13 +9,19 @@ use std::{
 pub const FOREVER: Duration = Duration::from_secs(120);
 
 #[track_caller]
-pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+pub fn wait_for<T>(what: &str, look: impl FnMut() -> Option<T>) -> T {
+    within(FOREVER, what, look)
+}
+
+/// For what is broken if it takes longer.
+#[track_caller]
+pub fn within<T>(limit: Duration, what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();
     loop {
         if let Some(found) = look() {
             return found;
         }
-        assert!(began.elapsed() < FOREVER, "it never happened: {what}");
+        assert!(began.elapsed() < limit, "it never happened in {limit:?}: {what}");
         thread::sleep(Duration::from_millis(200));
     }
 }

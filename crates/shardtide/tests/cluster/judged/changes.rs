@@ -13,6 +13,7 @@ use drill::{
     clients::{Ask, read, upload},
     now,
 };
+use ledger::testing::Postgres;
 use parking_lot::{Mutex, RwLock};
 use protocol::report::NodeState;
 use rand::seq::SliceRandom;
@@ -22,7 +23,9 @@ use testkit::{
     history::{Conditions, Manner},
 };
 
-use crate::harness::{Blob, Judged, Running, eventually, isolated, pause};
+use crate::harness::{Blob, Cluster, Judged, Ledger, Running, eventually, isolated, pause};
+
+on_both_ledgers!(what_a_gateway_has_looked_up_stays_readable_while_the_ledger_is_away);
 
 #[test]
 fn leavers_crash_at_the_switch_and_deep_into_a_long_handoff() {
@@ -103,7 +106,7 @@ fn the_whole_fleet_is_replaced() {
 
 /// A new coordinator once refused calls until it had heard from the nodes.
 #[test]
-fn coordinators_and_nodes_restart_in_turn() {
+fn everything_restarts_in_turn() {
     let cluster = Judged::up("");
     let restart = |name: &String| {
         cluster.terminate(from_ref(name));
@@ -120,6 +123,13 @@ fn coordinators_and_nodes_restart_in_turn() {
             eventually("it is ready", || cluster.node(&name).unready_slices == 0);
             cluster.operate(&format!("maintenance {name} --end")).ok();
             cluster.await_full_margin();
+        }
+        for (gateway, name) in cluster.listing().names(Role::Gateway).iter().enumerate() {
+            cluster.run.clients.set_drained(gateway, true);
+            sleep(Duration::from_secs(1));
+            restart(name);
+            cluster.use_gateway(gateway);
+            cluster.run.clients.set_drained(gateway, false);
         }
     });
     cluster.judge();
@@ -146,9 +156,11 @@ fn everything_is_killed_twice_in_one_change() {
     cluster.judge();
 }
 
-#[test]
-fn what_a_gateway_has_looked_up_stays_readable_while_the_ledger_is_away() {
-    let cluster = Judged::up("");
+/// PostgreSQL crashes, with no standby. SQLite is away when the coordinators are.
+fn what_a_gateway_has_looked_up_stays_readable_while_the_ledger_is_away(ledger: Ledger) {
+    let db = matches!(ledger, Ledger::Postgres).then(Postgres::start);
+    let cluster =
+        Judged::up(&db.as_ref().map_or(String::new(), |db| format!("--ledger {}", db.url())));
     let (blobs, coordinators) = (cluster.masters(), cluster.listing().names(Role::Coordinator));
     let read_through_one = || {
         for blob in &blobs {
@@ -159,10 +171,17 @@ fn what_a_gateway_has_looked_up_stays_readable_while_the_ledger_is_away() {
     cluster.replace(&cluster.victims::<1>());
     cluster.during_a_change(|| {
         read_through_one();
-        cluster.kill(&coordinators);
-        sleep(Duration::from_secs(5));
-        read_through_one();
-        cluster.start(&coordinators);
+        let read_later = || {
+            sleep(Duration::from_secs(5));
+            read_through_one();
+        };
+        if let Some(db) = &db {
+            cluster.run.period(Conditions::Degraded, || db.while_crashed(read_later));
+        } else {
+            cluster.kill(&coordinators);
+            read_later();
+            cluster.start(&coordinators);
+        }
     });
     cluster.judge();
 }
@@ -204,6 +223,36 @@ fn while_the_fleet_doubles_as_many_nodes_can_fail_as_status_says() {
     cluster.judge();
 }
 
+/// Up to 2f shards fail. What is there can be read, but no new blob has a quorum.
+#[test]
+fn nothing_is_saved_while_over_f_shards_are_away() {
+    let cluster = Judged::up("");
+    cluster.masters();
+    let save = |size| _ = cluster.once(upload(&cluster.blob(size), Manner::Plain));
+    for (count, fail) in [(4, Cluster::kill as fn(&Cluster, &[String])), (3, Cluster::freeze)] {
+        let away = &cluster.victims::<4>()[..count];
+        let fail_and_return = || {
+            fail(&cluster, away);
+            cluster.run.period(Conditions::NoQuorum, || {
+                thread::scope(|scope| {
+                    scope.spawn(|| save(1000));
+                    scope.spawn(|| save(3 << 20));
+                    cluster.read_all();
+                })
+            });
+            cluster.driver.kill(away).unwrap();
+            cluster.start(away);
+            cluster.await_full_margin();
+        };
+        let trickle = || (save(100_000), pause(0.5)).1;
+        cluster
+            .run
+            .period(Conditions::Degraded, || cluster.meanwhile(&[&trickle], fail_and_return));
+        cluster.recover();
+    }
+    cluster.judge();
+}
+
 #[test]
 fn once_there_are_enough_racks_any_can_die() {
     let cluster = Judged::up("--rack-size 3");
@@ -225,7 +274,7 @@ fn once_there_are_enough_racks_any_can_die() {
 }
 
 /// Together they have sent more than the gateway's memory. It has fewer than 32 clients, so it may
-/// be slow but may not refuse.
+/// be slow but may not refuse. The usual load goes through the other gateways.
 #[test]
 fn silent_uploads_keep_nobody_out_and_end_well_after_a_change() {
     let (cluster, small) = (Judged::up(""), ["gateway-0".to_owned()]);
@@ -233,6 +282,8 @@ fn silent_uploads_keep_nobody_out_and_end_well_after_a_change() {
     let flags = "gateway --config cluster/config/gateway-0.toml --memory 200MB";
     let _gateway = Running::of(cluster.command(flags).stdout(Stdio::null()).stderr(Stdio::null()));
     cluster.use_gateway(0);
+    cluster.run.clients.set_drained(0, true);
+    cluster.start_load();
     let blobs = [(); 28].map(|()| Blob::random(rand::random_range(1 << 20..20 << 20)));
     let (old, resume) = (cluster.save(17 << 20), RwLock::new(()));
     let fall_silent = |blob: &Blob| {
@@ -278,6 +329,7 @@ fn between_any_two_readings_repair_keeps_to_its_rate() {
 
     let cluster = Judged::up("");
     (0..12).for_each(|_| _ = cluster.save(32 << 20));
+    cluster.start_load();
     let leavers = cluster.victims::<3>();
     cluster.replace(&leavers);
     let mut nodes = cluster.listing().names(Role::Node);

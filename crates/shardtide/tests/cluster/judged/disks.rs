@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
     path::PathBuf,
+    process::Command,
     slice::from_ref,
     thread::{self, sleep},
     time::Duration,
@@ -11,7 +12,10 @@ use std::{
 
 use drill::{
     clients::{read, upload},
-    faults::disk::{READS, Tracer},
+    faults::{
+        disk::{READS, Tracer},
+        network::Firewall,
+    },
 };
 use rand::seq::SliceRandom;
 use testkit::{
@@ -19,7 +23,7 @@ use testkit::{
     history::{Blob, Conditions, Manner, Request, Span},
 };
 
-use crate::harness::{Judged, Running, dice, eventually, files, pause};
+use crate::harness::{Judged, Ran, Running, dice, eventually, files, isolated, pause, within};
 
 #[derive(Clone, Copy)]
 enum Wreck {
@@ -152,6 +156,20 @@ fn a_leaver_and_a_helper_rot_and_then_others_lose_files() {
 }
 
 #[test]
+fn a_leaver_and_a_helper_lose_index_files() {
+    let cluster = indexed_cluster();
+    cluster.gently(|| {
+        let [leaver, stayer] = cluster.victims();
+        for name in [&leaver, &stayer] {
+            wreck(&cluster, name, "index", WRECKS[rand::random_range(0..3)]);
+        }
+        cluster.replace(&[leaver]);
+        cluster.during_a_change(|| ());
+    });
+    cluster.judge();
+}
+
+#[test]
 fn ranges_are_exact_through_a_change_with_f_shards_harmed_and_then_with_2f() {
     let cluster = Judged::up("");
     let blobs = cluster.masters();
@@ -241,19 +259,48 @@ fn a_lost_index_costs_no_space() {
     cluster.judge();
 }
 
-/// They heal slowly, and restart meanwhile. With the one that asks for maintenance they are three.
+fn stored(cluster: &Judged, names: &[String]) -> Vec<u64> {
+    names.iter().map(|name| cluster.gauge(name, "stored_bytes", "")).collect()
+}
+
+/// The least that each of ten nodes stores of these blobs, if they stay: its part, twice over.
+fn share_of(cluster: &Judged, blobs: &[Blob]) -> u64 {
+    let kept = cluster.run.clients.kept();
+    2 * blobs.iter().filter(|blob| kept.contains(blob)).map(|blob| blob.size).sum::<u64>() / 10
+}
+
+/// With no load, they must end with exactly what they had.
 #[test]
 fn wiped_nodes_count_against_f_from_the_moment_that_they_return() {
     let cluster = Judged::up("");
     cluster.masters();
     cluster.come_clean();
     let [wiped @ .., other] = cluster.victims::<3>();
-    let stored = || wiped.each_ref().map(|name| cluster.gauge(name, "stored_bytes", ""));
-    let (whole, maintenance) = (stored(), format!("maintenance {other} --for 1m"));
+    let whole = stored(&cluster, &wiped);
+    assert_eq!(heal_slowly(&cluster, &wiped, &other), whole);
+    cluster.judge();
+}
+
+#[test]
+fn wiped_nodes_count_against_f_under_load() {
+    let cluster = Judged::up("");
+    cluster.masters();
+    cluster.start_load();
+    let ([wiped @ .., other], blobs) = (cluster.victims::<3>(), cluster.run.clients.kept());
+    let healed = heal_slowly(&cluster, &wiped, &other);
+    let share = share_of(&cluster, &blobs);
+    assert!(healed.iter().all(|&bytes| bytes >= share), "{healed:?} of {share}");
+    cluster.judge();
+}
+
+/// Two nodes are wiped, and restart as they heal. With the one that asks for maintenance they are
+/// three. Returns what they store when the margin is back.
+fn heal_slowly(cluster: &Judged, wiped: &[String], other: &str) -> Vec<u64> {
+    let maintenance = format!("maintenance {other} --for 1m");
     cluster.with_repair_taking(300, || {
-        cluster.wipe(&wiped);
+        cluster.wipe(wiped);
         for _ in 0..2 {
-            restart(&cluster, &wiped);
+            restart(cluster, wiped);
             for _ in 0..8 {
                 assert_ne!(cluster.run(&maintenance).code, 0);
                 assert!(cluster.status().margin_shards <= 0);
@@ -262,8 +309,36 @@ fn wiped_nodes_count_against_f_from_the_moment_that_they_return() {
         }
     });
     cluster.await_full_margin();
-    assert_eq!(stored(), whole);
+    let healed = stored(cluster, wiped);
     cluster.operate(&maintenance).ok();
+    healed
+}
+
+/// The repair rate is far above what the network carries, and the clients share its one queue.
+#[test]
+fn wiped_nodes_heal_through_a_narrow_network_that_loses_packets() {
+    if !isolated() {
+        return;
+    }
+    let cluster = Judged::up("");
+    let tc = |args: &str| Ran::of(Command::new("tc").args(args.split(' '))).ok();
+    (0..4).for_each(|_| _ = cluster.masters());
+    cluster.start_load();
+    let (wiped, blobs) = (cluster.victims::<2>(), cluster.run.clients.kept());
+    cluster.operate("repair-rate 1GB").ok();
+    cluster.run.period(Conditions::Degraded, || {
+        tc("qdisc add dev lo root tbf rate 200mbit burst 256k latency 200ms");
+        let _loss = Firewall::dropping("input", &["numgen random mod 100 < 1".into()]).unwrap();
+        cluster.wipe(&wiped);
+        cluster.start(&wiped);
+        pause(5.0);
+        within(Duration::from_secs(180), "they are healed", || {
+            let (status, share) = (cluster.status(), share_of(&cluster, &blobs));
+            let are_full = stored(&cluster, &wiped).iter().all(|&bytes| bytes >= share);
+            (are_full && status.margin_shards == status.tolerate as i64).then_some(())
+        });
+        tc("qdisc del dev lo root");
+    });
     cluster.judge();
 }
 

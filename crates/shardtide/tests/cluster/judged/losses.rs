@@ -1,18 +1,30 @@
 //! More than 2f shards are lost. Masters must come back when they are uploaded again, and uploads
 //! that were under way must not be certified.
 
-use std::fs;
+use std::{
+    fs,
+    io::{self, Write},
+    process::Stdio,
+    thread,
+    time::{Duration, Instant},
+};
 
 use drill::clients::{
     Ask, PARTS, Reply, Wire, catalog_workload::BUCKET, part, put_name, read, upload,
 };
-use protocol::report::NodeState;
+use nix::{sys::signal::Signal, unistd::Pid};
+use protocol::{catalog::SavedPart, report::NodeState};
 use reqwest::Method;
 use testkit::history::{
     Blob, Body, Conditions, Effort, Manner, Outcome, Request, Span, operations,
 };
 
-use crate::harness::{Judged, eventually, wait_for};
+use crate::harness::{
+    self, Judged, MAX_STALL, Running, assert_try_later, eventually, signal, within,
+};
+
+/// Once uploads work again, how long a part, or the verdict on an upload's parts, may be put off.
+const PUT_OFF: Duration = Duration::from_secs(15);
 
 /// How the cluster learns that the nodes' data has gone.
 #[derive(Clone, Copy, PartialEq)]
@@ -151,7 +163,7 @@ fn parts_are_asked_for_again(loss: Loss) {
             (lost.len() == 3).then(|| cluster.must(Request::Abort { blob: blob.clone() }));
         } else {
             let verdict =
-                wait_for("a verdict", || Some(complete()).filter(|it| !it.is_retryable()));
+                within(PUT_OFF, "a verdict", || Some(complete()).filter(|it| !it.is_retryable()));
             assert_eq!(verdict.http.unwrap().status, 409);
             assert_eq!(list().body, Body::Parts(kept.iter().map(|&it| (it, 5 << 20)).collect()));
         }
@@ -186,11 +198,14 @@ fn s3_parts_are_asked_for_again(loss: Loss) {
         let wire = Wire::s3(Method::PUT, &name, &[("partNumber", &number.to_string()), id]);
         let send =
             || Some(ask(wire.clone().bytes(parts[number - 1].clone()))).filter(Reply::is_success);
-        let etag = wait_for("a part is saved", send).header("etag").unwrap();
+        let etag = within(PUT_OFF, "a part is saved", send).header("etag").unwrap();
         format!("<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>")
     };
     let first = send(1);
-    cluster.run.period(Conditions::DataLost, || lose_five_nodes(&cluster, loss));
+    cluster.run.period(Conditions::DataLost, || {
+        lose_five_nodes(&cluster, loss);
+        cluster.save(1000);
+    });
     let body = format!("<CompleteMultipartUpload>{first}{}</CompleteMultipartUpload>", send(2));
     let complete = Wire::s3(Method::POST, &name, &[id]).bytes(body);
     let list = || ask(Wire::s3(Method::GET, &name, &[id]));
@@ -200,7 +215,7 @@ fn s3_parts_are_asked_for_again(loss: Loss) {
         }
     } else {
         let verdict = || Some(ask(complete.clone())).filter(|it| !it.answer.is_retryable());
-        assert_eq!(wait_for("a verdict", verdict).element("Code"), Some("InvalidPart"));
+        assert_eq!(within(PUT_OFF, "a verdict", verdict).element("Code"), Some("InvalidPart"));
         assert_eq!(list().element("PartNumber"), Some("2"));
     }
     send(1);
@@ -217,6 +232,88 @@ fn s3_parts_that_went_with_the_dead_are_put_off_until_they_are_sent_again() {
 #[test]
 fn s3_parts_are_asked_for_again_though_no_node_is_dead_any_more() {
     s3_parts_are_asked_for_again(Loss::ReplacedAndEmptied);
+}
+
+/// Starts `put`, and freezes it once it has saved some of its parts.
+fn freeze_a_put(cluster: &Judged, master: &harness::Blob) -> (Running, Pid) {
+    fs::write(cluster.path("master"), master.bytes()).unwrap();
+    let put = Running::of(cluster.command("put master").stdout(Stdio::piped()));
+    let (pid, path) = (Pid::from_raw(put.0.id() as i32), format!("/v1/uploads/{}", master.id));
+    // It runs only in short steps, so that it can't finish between two looks.
+    eventually("a part is saved", || {
+        signal(&[pid], Signal::SIGCONT);
+        thread::sleep(Duration::from_millis(20));
+        signal(&[pid], Signal::SIGSTOP);
+        let listed = cluster.request(Method::GET, &path).send().unwrap();
+        listed.json::<Vec<SavedPart>>().is_ok_and(|parts| !parts.is_empty())
+    });
+    assert_eq!(cluster.get(master).status(), 404);
+    (put, pid)
+}
+
+/// A `put` is frozen and a plain upload is silent, each after some stripes were saved.
+fn uploads_sleep_through(loss: Loss) {
+    let cluster = Judged::up("");
+    let [master, slow] = [200 << 20, 48 << 20].map(harness::Blob::random);
+    let (body, mut editor) = io::pipe().unwrap();
+    let silent = cluster.request(Method::PUT, "/v1/blobs").body(reqwest::blocking::Body::new(body));
+    let (mut put, pid) = freeze_a_put(&cluster, &master);
+    let written = || cluster.count("node", "sliver_written_bytes", "upload");
+    let (before, bytes) = (written(), slow.bytes());
+    let (early, late) = bytes.split_at(slow.len - 1);
+    let silent = thread::spawn(|| silent.send().unwrap());
+    editor.write_all(early).unwrap();
+    eventually("a stripe is saved", || written() > before + (32 << 20));
+
+    cluster.run.period(Conditions::DataLost, || {
+        lose_five_nodes(&cluster, loss);
+        cluster.save(1000);
+    });
+    editor.write_all(late).unwrap();
+    drop(editor);
+    assert_try_later(silent.join().unwrap());
+
+    signal(&[pid], Signal::SIGCONT);
+    let trickle = || {
+        let began = Instant::now();
+        cluster.save(100_000);
+        assert!(began.elapsed() <= MAX_STALL);
+        harness::pause(0.5);
+    };
+    let mut stdout = put.0.stdout.take().unwrap();
+    let mut await_put =
+        || cluster.meanwhile(&[&trickle], || io::read_to_string(&mut stdout).unwrap());
+    // Successors can't be ready while they lack parts that are with the dead. Uploads still work.
+    let mut id = if loss == Loss::Replaced {
+        assert!(cluster.status().margin_shards < 0);
+        cluster.run.period(Conditions::Degraded, await_put)
+    } else {
+        await_put()
+    };
+    let code = put.0.wait().unwrap().code();
+    // The dead may yet return, so it may be put off until it is told to begin again.
+    if loss == Loss::Replaced && code == Some(75) {
+        let abort = || cluster.request(Method::DELETE, &format!("/v1/uploads/{}", master.id));
+        within(PUT_OFF, "an abort", || abort().send().unwrap().error_for_status().ok());
+        id = cluster.run("put master").ok();
+    } else {
+        assert_eq!(code, Some(0));
+    }
+    assert_eq!(id.trim(), master.id);
+    cluster.put(&slow);
+    cluster.read_back(&[master, slow]);
+    cluster.run.audit().unwrap();
+    cluster.judge_as_it_is();
+}
+
+#[test]
+fn uploads_that_sleep_through_a_loss_are_not_certified_while_the_dead_are_away() {
+    uploads_sleep_through(Loss::Replaced);
+}
+
+#[test]
+fn uploads_that_sleep_through_a_loss_are_not_certified_though_no_node_is_dead_any_more() {
+    uploads_sleep_through(Loss::ReplacedAndEmptied);
 }
 
 /// With over 2f shards away and the coordinators restarted, nobody can vouch for the ledger.

@@ -41,6 +41,8 @@ struct Restore {
     db: Scratch,
     /// From before any backup.
     old: Blob,
+    /// How long the restored ledger is left as it is, once the nodes have returned.
+    unrecovered: Duration,
 }
 
 impl Restore {
@@ -50,7 +52,7 @@ impl Restore {
             Ledger::Postgres => Scratch::postgres(),
         };
         let cluster = Judged::up(&format!("--ledger {}", db.url()));
-        Restore { old: cluster.save(1000), cluster, db }
+        Restore { old: cluster.save(1000), cluster, db, unrecovered: DEAD_AFTER.mul_f64(1.5) }
     }
 
     /// The ledger forgets what `forgotten` does. That is given the nodes in the order in which they
@@ -62,7 +64,7 @@ impl Restore {
         forgotten: impl FnOnce(&[String]) -> bool,
         ask: &(dyn Fn() + Sync),
     ) {
-        let Restore { cluster, db, old } = self;
+        let Restore { cluster, db, old, .. } = self;
         let (listing, retired) = (cluster.listing(), cluster.in_state(NodeState::Retired));
         let mut nodes =
             [NodeState::Active, NodeState::Retiring].map(|it| cluster.in_state(it)).concat();
@@ -104,7 +106,7 @@ impl Restore {
                     cluster.start(from_ref(name));
                 }
             }
-            sleep(DEAD_AFTER.mul_f64(1.5));
+            sleep(self.unrecovered);
         };
         cluster.run.period(conditions, || cluster.meanwhile(&[ask, ask, ask, &save, &edit], wait));
 
@@ -205,18 +207,25 @@ fn nothing_stops_for_a_restore(ledger: Ledger) {
 
 /// A copy makes a name and no certificate.
 #[test]
-fn the_backup_lacks_a_name() {
-    assert!(a_name_is_forgotten(|_, _| ()), "the backup lacked nothing");
+fn the_backup_lacks_a_name_and_everyone_stops() {
+    assert!(a_name_is_forgotten(Stopping::Everyone, |_, _| ()), "the backup lacked nothing");
+}
+
+#[test]
+fn the_backup_lacks_a_name_and_the_nodes_never_stop() {
+    assert!(a_name_is_forgotten(Stopping::Front, |_, _| ()), "the backup lacked nothing");
 }
 
 /// The name may be refused, but not given and then denied.
 #[test]
 fn only_the_nodes_that_never_return_could_hear_of_a_name() {
-    a_name_is_forgotten(|cluster, nodes| cluster.freeze(&nodes[..nodes.len() - 2]));
+    a_name_is_forgotten(Stopping::Everyone, |cluster, nodes| {
+        cluster.freeze(&nodes[..nodes.len() - 2])
+    });
 }
 
 /// Returns whether the name was given.
-fn a_name_is_forgotten(before: fn(&Judged, &[String])) -> bool {
+fn a_name_is_forgotten(stopping: Stopping, before: fn(&Judged, &[String])) -> bool {
     let restore = Restore::up(Ledger::Sqlite);
     let (cluster, blob) = (&restore.cluster, restore.cluster.blob(9000));
     let (source, name) = (format!("{BUCKET}/source"), format!("{BUCKET}/copy"));
@@ -228,17 +237,24 @@ fn a_name_is_forgotten(before: fn(&Judged, &[String])) -> bool {
         named = cluster.once(Request::CopyName { source, name: name.clone(), blob }).is_success();
         named
     };
-    restore.forget(Stopping::Everyone, copy, &|| {
-        _ = cluster.once(Request::ReadName { name: name.clone() })
-    });
+    restore.forget(stopping, copy, &|| _ = cluster.once(Request::ReadName { name: name.clone() }));
     cluster.judge();
     named
 }
 
-/// By the backup, the blob's grace period is about to end.
 #[test]
-fn the_backup_lacks_a_hold() {
-    let restore = Restore::up(Ledger::Sqlite);
+fn the_backup_lacks_a_hold_and_everyone_stops() {
+    the_backup_lacks_a_hold(Stopping::Everyone);
+}
+
+#[test]
+fn the_backup_lacks_a_hold_and_the_nodes_never_stop() {
+    the_backup_lacks_a_hold(Stopping::Front);
+}
+
+/// By the backup, the blob's grace period is about to end.
+fn the_backup_lacks_a_hold(stopping: Stopping) {
+    let restore = Restore { unrecovered: Duration::from_secs(12), ..Restore::up(Ledger::Sqlite) };
     let cluster = &restore.cluster;
     cluster.operate("retention --grace 8s").ok();
     let blob = cluster.save(100_000);
@@ -248,7 +264,7 @@ fn the_backup_lacks_a_hold() {
     };
     let ask =
         || _ = [Request::References { blob: blob.clone() }, read(&blob)].map(|it| cluster.once(it));
-    restore.forget(Stopping::Everyone, hold, &ask);
+    restore.forget(stopping, hold, &ask);
     cluster.audit([read(&blob)]);
     cluster.judge();
 }
