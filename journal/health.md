@@ -93,3 +93,14 @@ as failing for 3.1 s, and replaced. A short fault now ends with the first succes
 ## Not built
 
 A budget for rot. A dead head loses 5% of a disk, the spot check gives a disk three tries, and so such a disk is healed again and again and never replaced.
+
+## Measured
+
+| | |
+| --- | --- |
+| the outside workloads with gray failures and with false alarms, and six earlier ones (eeca871, once each, on an idle machine) | no violation or warning |
+| 2,000 nodes: the coordinators' CPU, b2838ed and 2e64036, timed alternately | 32 and 35 s before, 42 and 43 s after. A third pair, on a disturbed machine, had 45 and 55 |
+| the same runs: upload p99 in the change, on 130 to 230 uploads each | 250, 310 and 1,829 ms before; 283, 343 and 771 ms after. The last of each was disturbed |
+| an independent black-box check of 41 promises (eeca871: 32,390 requests, 369 faults, 136 changes) | all held but one, whose check predated the rule for nodes that have lost a disk. A second reviewer replaced it, and that passed |
+
+The probes and the larger liveness record are the likely cost in CPU. It was not profiled.

@@ -54,9 +54,12 @@ It also showed these, which stay:
 - A gateway whose lookup takes over 20 ms serves a deleted blob from its cache, however long ago that was deleted.
 - An operator's change during a partition replaces the nodes that are cut off. One that starts by itself doesn't.
 
+On 072cac9, seeds 0 to 5,519 ran 207,884 epochs with faults on twelve VMs of eight cores, in under three minutes. Only 2009 failed.
+Two seeds gave the same traces on each of those VMs as on a machine of 32 cores.
+
 ## False alarms
 
-Most failures were the checks' own. The judge was written for drills, whose faults don't overlap. Each of these is now allowed for in it, and no further:
+Most failures were the checks' own. The judge was written for drills, whose faults don't overlap. Each of these is now allowed for in it:
 
 - A recovery loses uploads in parts, recovers certificates with fewer shards, and forgets holders that had nothing yet.
 - A read may be cut when its blob's grace period ends, or if a gateway began it from its cache after that.
@@ -66,6 +69,21 @@ Most failures were the checks' own. The judge was written for drills, whose faul
 - `status` doesn't tell a holder from a previous one, so the simulator's samples do.
 
 The simulator's own were in counting f. Its faults keep within f at each moment, and a change's bound holds only if all since its start are within f. An old committee counts until it has heard of the switch, and a restored ledger can't say who holds what.
+
+An independent review found that these allowances go further than they must. They are yet to be narrowed, so a clean run proves that much less.
+
+| where | what it excuses | what it should |
+| --- | --- | --- |
+| `testkit/src/judge/stalls.rs` | a cut read of a blob that was deleted however long ago | nothing, once a gateway's cache keeps to a second |
+| `simulator/src/monitor.rs` | any refusal, while any disk is full | uploads, while full or failed nodes hold over f |
+| `simulator/src/monitor.rs` | the whole cluster, for a gateway's bad link and one failed shard | that gateway's requests, by the shards that it can't reach |
+| `simulator/src/operator.rs` | a scheduled change that never starts | one that can't be planned |
+| `testkit/src/fault.rs` | a dead node that isn't counted, for as long as it is also partitioned | a heartbeat that arrives as the partition heals |
+| `simulator/src/ending.rs` | after a recovery, any previous holder that is kept | one that is away, or has lost a disk |
+| `testkit/src/judge/changes.rs` | a late change, for any node's partition | a partial one, and that is a miss of the product |
+| `simulator/src/faults/budget.rs` | timing, when the old and the new committee's failures together pass f | when either's do |
+
+The planted bugs were last run before most of those were made.
 
 ## Planted bugs
 
