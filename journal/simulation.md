@@ -57,6 +57,9 @@ It also showed these, which stay:
 On 072cac9, seeds 0 to 5,519 ran 207,884 epochs with faults on twelve VMs of eight cores, in under three minutes. Only 2009 failed.
 Two seeds gave the same traces on each of those VMs as on a machine of 32 cores.
 
+**The year failed on 306d1f9,** with `--weeks 53`. After 42 minutes, at 743.6 virtual seconds, virtual time stood still for 30 s of real time, which the
+simulator takes for a hang. At about 14 s a change that is near the end of the run, so the final checks may merely be slow at that size. That is not confirmed.
+
 ## False alarms
 
 Most failures were the checks' own. The judge was written for drills, whose faults don't overlap. Each of these is now allowed for in it:
