@@ -133,13 +133,15 @@ fn had_command(run: &Run, after: Moment, before: Moment) -> bool {
 fn is_known_sick(run: &Run, name: &str, notice: f64, from: Moment, to: Moment) -> bool {
     let faults = run.faults_of(name);
     let is_recent = |it: &&Fault| it.from <= to && it.to >= from - notice;
-    // A node is probed by the coordinator that it calls.
-    let coordinators = run.while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock);
+    // A node is probed by the coordinator that it calls. This goes through every fault of the run,
+    // so it is not for each healthy node of each sample.
+    let coordinators =
+        || run.while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock);
     let is_hidden = |kind: Kind| {
         faults.iter().filter(is_recent).any(|other| other.kind.hides(kind))
             || !kind.is_silent()
                 && kind != Kind::CrashLoop
-                && coordinators.overlap(from - notice, to)
+                && coordinators().overlap(from - notice, to)
     };
     let mut disabling = faults.iter().filter(|it| it.kind.disables() && it.to >= to);
     let is_known = |it: &Fault| it.from + notice <= from && !is_hidden(it.kind);
