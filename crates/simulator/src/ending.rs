@@ -108,11 +108,10 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
         let numbers = cluster.ask(async move |client| client.call(&GetLive(volume)).await).await?;
         live.extend(numbers.iter().map(|number| StripeId { volume, number }));
     }
-    // Ledger recovery keeps for good whatever it can read, also what a failed upload has left on so
-    // few shards that the next fault loses it.
-    let is_rebuilt = cluster.ledger.was_restored_after(0.0);
-    let is_hopeless = |stripe| is_rebuilt && !cluster.truth.can_decode(cluster, stripe);
-    if !is_rebuilt {
+    let is_hopeless =
+        |stripe| cluster.truth.is_fragile(stripe) && !cluster.truth.can_decode(cluster, stripe);
+    // Ledger recovery keeps for good whatever it can read.
+    if !cluster.ledger.was_restored_after(0.0) {
         let mut wanted = BTreeSet::new();
         for id in kept.iter().map(|blob| blob.id()) {
             let blob = cluster.ask(async move |client| client.find(id).await).await?;

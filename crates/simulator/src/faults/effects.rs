@@ -62,7 +62,7 @@ impl Faults {
             Kind::Restart => self.keep_down(victim, sleep(Duration::from_millis(20))).await,
             Kind::PowerCut => {
                 // Unlike a process that dies, it tells none of its peers.
-                let silence = self.cut(move |route| route.from == name || route.to == name);
+                let silence = self.cut(victim, |_| true);
                 let outage = async {
                     machine.disk.state().cut_power();
                     term.over().await;
@@ -161,7 +161,7 @@ impl Faults {
             Kind::Split => other.starts_with('n') && other != first_node,
             _ => !is_partial || some.iter().any(|it| it == other),
         };
-        let _cut = self.cut(move |route| {
+        let _cut = self.cut(victim, move |route| {
             let sent = route.from == name && is_peer(route.to);
             let received = route.to == name && is_peer(route.from);
             match kind {
@@ -179,8 +179,8 @@ impl Faults {
         }
     }
 
-    fn cut(&self, blocks: impl Fn(&Route) -> bool + Send + 'static) -> Cut {
-        self.cluster.world.network.cut(blocks)
+    fn cut(&self, victim: &Server, blocks: impl Fn(&Route) -> bool + Send + 'static) -> Cut {
+        self.cluster.world.network.cut(victim.name(), blocks)
     }
 
     async fn keep_down<T>(&self, victim: &Rc<Server>, meanwhile: impl Future<Output = T>) -> T {

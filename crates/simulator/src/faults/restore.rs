@@ -73,6 +73,7 @@ impl Faults {
         })
         .await;
         process.kill();
+        cluster.truth.note_recovery(cluster);
         // The recovered ledger has no lease for the garbage on an old disk, which would stay for
         // good.
         self.snapshots.take();

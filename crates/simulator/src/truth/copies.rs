@@ -23,10 +23,13 @@ pub struct Key {
     pub number: u32,
 }
 
+type Holders = Vec<Rc<str>>;
+
 #[derive(Default)]
 pub struct Copies {
     disks: BTreeMap<Rc<str>, Disk>,
-    holders: BTreeMap<Key, Vec<Rc<str>>>,
+    /// By shard. A check goes through whole stripes, many times a second.
+    holders: BTreeMap<(StripeId, Axis), Vec<Holders>>,
     /// A fault took a copy of these, and the shard's holder has not got another since. The other
     /// copies may rightly have been released on the strength of the one that was taken.
     destroyed: BTreeSet<Key>,
@@ -75,12 +78,24 @@ pub fn slivers_in(store: &Store) -> BTreeSet<Key> {
 
 impl Copies {
     pub fn holders(&self, key: Key) -> &[Rc<str>] {
-        self.holders.get(&key).map_or(&[], Vec::as_slice)
+        let shards = self.holders.get(&(key.stripe(), key.axis));
+        shards.and_then(|it| it.get(key.slice.shard.index())).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those of which any disk has a primary sliver.
+    pub fn stripes(&self) -> impl Iterator<Item = StripeId> {
+        self.holders.keys().filter(|(_, axis)| *axis == Axis::Primary).map(|(stripe, _)| *stripe)
+    }
+
+    /// How many of a stripe's primary slivers are on a node like this.
+    pub fn primaries_on(&self, stripe: StripeId, like: impl Fn(&str) -> bool) -> usize {
+        let shards = self.holders.get(&(stripe, Axis::Primary)).into_iter().flatten();
+        shards.filter(|holders| holders.iter().any(|name| like(name))).count()
     }
 
     /// Whether it is on no disk, and no fault is to blame.
     pub fn is_lost(&self, key: Key) -> bool {
-        !self.holders.contains_key(&key) && !self.destroyed.contains(&key)
+        self.holders(key).is_empty() && !self.destroyed.contains(&key)
     }
 
     /// Returns whether any disk has changed.
@@ -99,7 +114,7 @@ impl Copies {
             let slivers = slivers_in(&store);
             for &key in slivers.difference(&before.slivers) {
                 tracing::trace!("{name} has {key}");
-                self.holders.entry(key).or_default().push(name.clone());
+                self.holders_mut(key).push(name.clone());
                 if fleet.as_ref().is_some_and(|fleet| is_holder(fleet, key.slice, &name)) {
                     self.destroyed.remove(&key);
                 }
@@ -121,12 +136,17 @@ impl Copies {
 
     fn drop_copy(&mut self, key: Key, node: &str, by_fault: bool) {
         tracing::trace!(by_fault, "{node} no longer has {key}");
-        let holders = self.holders.entry(key).or_default();
-        holders.retain(|holder| **holder != *node);
-        if holders.is_empty() {
-            self.holders.remove(&key);
+        self.holders_mut(key).retain(|holder| **holder != *node);
+        if self.holders[&(key.stripe(), key.axis)].iter().all(Vec::is_empty) {
+            self.holders.remove(&(key.stripe(), key.axis));
         }
         self.destroyed.extend(by_fault.then_some(key));
+    }
+
+    fn holders_mut(&mut self, key: Key) -> &mut Holders {
+        let shards = self.holders.entry((key.stripe(), key.axis)).or_default();
+        shards.resize(shards.len().max(key.slice.shard.index() + 1), vec![]);
+        &mut shards[key.slice.shard.index()]
     }
 }
 

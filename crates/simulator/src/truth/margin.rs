@@ -59,16 +59,20 @@ impl Margin {
     ) {
         let Some(fleet) = cluster.fleet() else { return };
         let mut before = std::mem::take(&mut self.missing);
+        let servers = cluster.servers();
+        let disabled =
+            servers.iter().filter_map(|it| Some((it.name(), it.disabled(&cluster.scenario)?)));
+        let disabled = BTreeMap::from_iter(disabled);
         for stripe in stripes {
             let mut before = before.remove(&stripe).unwrap_or_default();
             let absence = |shard: Shard| {
                 let holders = copies.holders(Key::new(stripe, shard, Axis::Primary)).iter();
+                let causes = holders.map(|node| disabled.get(&**node).copied());
+                let causes = causes.collect::<Option<Vec<_>>>()?.into_iter();
                 let holder = fleet
                     .assignments(stripe.volume)
                     .get(shard.index())
                     .map(|assignment| &*fleet.member(assignment.holder).profile.name);
-                let causes = holders.map(|node| cluster.server(node)?.disabled(&cluster.scenario));
-                let causes = causes.collect::<Option<Vec<_>>>()?.into_iter();
                 let cause = causes.max_by(|a, b| a.noticed_by.total_cmp(&b.noticed_by));
                 let is_disturbed = || {
                     cause.is_none()

@@ -7,10 +7,13 @@ mod contents;
 mod copies;
 mod margin;
 
-use std::{cell::RefCell, collections::BTreeMap};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use protocol::{
-    Axis, Certificate, CertifiedStripe, Code, ContentId, Shard, StripeId,
+    Axis, Certificate, CertifiedStripe, Code, ContentId, StripeId, Volume,
     fleet::{Assignment, Fleet},
     report::Status,
 };
@@ -25,6 +28,10 @@ pub struct Truth {
     copies: RefCell<Copies>,
     margin: RefCell<Margin>,
     watched: RefCell<BTreeMap<ContentId, Watched>>,
+    /// Stripes that a ledger recovery found on under n − f shards, and that haven't been on so many
+    /// since. It can't tell a failed upload or a half-finished deletion from a blob that needs
+    /// repair, so it keeps them, and faults that are within f may then lose them.
+    fragile: RefCell<BTreeSet<StripeId>>,
 }
 
 struct Watched {
@@ -41,6 +48,7 @@ impl Truth {
             margin,
             copies: RefCell::default(),
             watched: RefCell::default(),
+            fragile: RefCell::default(),
         }
     }
 
@@ -62,7 +70,27 @@ impl Truth {
         if self.copies.borrow_mut().update(cluster) {
             self.require_copies("the last copy of a certified shard is never deleted");
             self.update_margin(cluster);
+            self.fragile.borrow_mut().retain(|&stripe| self.lacks_a_quorum(stripe));
         }
+    }
+
+    /// To be called when the ledger has been recovered from what is on the disks.
+    pub fn note_recovery(&self, cluster: &Cluster) {
+        self.check_disks(cluster);
+        let copies = self.copies.borrow();
+        self.fragile.borrow_mut().extend(copies.stripes().filter(|&it| self.lacks_a_quorum(it)));
+    }
+
+    pub fn is_fragile(&self, stripe: StripeId) -> bool {
+        self.fragile.borrow().contains(&stripe)
+    }
+
+    pub fn has_fragile_stripe(&self, volume: Volume) -> bool {
+        self.fragile.borrow().iter().any(|stripe| stripe.volume == volume)
+    }
+
+    fn lacks_a_quorum(&self, stripe: StripeId) -> bool {
+        self.copies.borrow().primaries_on(stripe, |_| true) < self.code.columns()
     }
 
     /// To be called before a fault replaces all that is on a node's disk.
@@ -112,11 +140,8 @@ impl Truth {
 
     /// Whether n − 2f of a stripe's primary slivers are left, on nodes that aren't gone for good.
     pub fn can_decode(&self, cluster: &Cluster, stripe: StripeId) -> bool {
-        let (copies, shards) = (self.copies.borrow(), (0..self.code.shards() as u16).map(Shard));
-        let keys = shards.map(|shard| Key::new(stripe, shard, Axis::Primary));
         let will_work = |name: &str| cluster.server(name).is_some_and(|it| !it.is_beyond_repair());
-        keys.filter(|key| copies.holders(*key).iter().any(|name| will_work(name))).count()
-            >= self.code.rows()
+        self.copies.borrow().primaries_on(stripe, will_work) >= self.code.rows()
     }
 
     fn update_margin(&self, cluster: &Cluster) {

@@ -33,7 +33,8 @@ type Blocks = Box<dyn Fn(&Route) -> bool + Send>;
 #[derive(Default)]
 struct State {
     listeners: BTreeMap<String, Listener>,
-    cuts: BTreeMap<u64, Blocks>,
+    /// By the machine at one end. A year of crashes leaves thousands.
+    cuts: BTreeMap<String, BTreeMap<u64, Blocks>>,
     cuts_made: u64,
     /// Readers whose next packet is held up by a cut.
     held_up: Vec<Waker>,
@@ -55,19 +56,23 @@ pub struct Route<'a> {
 
 /// It heals when this is dropped.
 #[must_use]
-pub struct Cut(Network, u64);
+pub struct Cut {
+    network: Network,
+    machine: String,
+    number: u64,
+}
 
 impl Network {
     pub fn new(latency: Latency) -> Network {
         Network { latency, state: Arc::default() }
     }
 
-    /// Holds up the packets on these routes.
-    pub fn cut(&self, blocks: impl Fn(&Route) -> bool + Send + 'static) -> Cut {
+    /// Holds up the packets on these of a machine's routes.
+    pub fn cut(&self, machine: &str, blocks: impl Fn(&Route) -> bool + Send + 'static) -> Cut {
         let state = &mut *self.state.lock();
         state.cuts_made += 1;
-        state.cuts.insert(state.cuts_made, Box::new(blocks));
-        Cut(self.clone(), state.cuts_made)
+        state.cuts.entry(machine.into()).or_default().insert(state.cuts_made, Box::new(blocks));
+        Cut { network: self.clone(), machine: machine.into(), number: state.cuts_made }
     }
 
     pub fn listen(&self, machine: &Arc<Machine>, address: &str) -> wire::Listener {
@@ -111,14 +116,15 @@ impl Network {
 
 impl State {
     fn is_cut(&self, route: &Route) -> bool {
-        self.cuts.values().any(|blocks| blocks(route))
+        let ends = [route.from, route.to].into_iter().filter_map(|end| self.cuts.get(end));
+        ends.flat_map(BTreeMap::values).any(|blocks| blocks(route))
     }
 }
 
 impl Drop for Cut {
     fn drop(&mut self) {
-        let mut state = self.0.state.lock();
-        state.cuts.remove(&self.1);
+        let mut state = self.network.state.lock();
+        state.cuts.entry(self.machine.clone()).or_default().remove(&self.number);
         state.held_up.drain(..).for_each(Waker::wake);
     }
 }
