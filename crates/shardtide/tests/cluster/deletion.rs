@@ -6,7 +6,7 @@ use protocol::catalog::{BlobReferences, Listed};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, Ledger, eventually, nodes, shell};
+use crate::harness::{Blob, Cluster, Ledger, SMALL, eventually, nodes, shell};
 
 on_both_ledgers!(a_blob_goes_once_nothing_keeps_it, deleting_never_loses_what_was_promised);
 
@@ -69,6 +69,28 @@ fn a_blob_goes_once_nothing_keeps_it(ledger: Ledger) {
     cluster.put(&blob);
     cluster.read_back(std::slice::from_ref(&blob));
     cluster.await_healed(&[blob]);
+}
+
+#[test]
+fn a_slow_ledger_does_not_bring_a_deleted_blob_back() {
+    let cluster = Cluster::up(SMALL);
+    let blob = Blob::random(1000);
+    cluster.run("retention --grace 0s").ok();
+    cluster.put(&blob);
+    cluster.read_back(std::slice::from_ref(&blob));
+    cluster.run(&format!("rm {}", blob.id)).ok();
+    eventually("the blob is gone", || cluster.status().blobs == 0);
+    // For a second the gateway may answer from its cache.
+    thread::sleep(Duration::from_secs(1));
+
+    let coordinator = ["coordinator-0".into()];
+    cluster.freeze(&coordinator);
+    thread::scope(|scope| {
+        let head = scope.spawn(|| cluster.request(Method::HEAD, &blob.path()).send().unwrap());
+        thread::sleep(Duration::from_millis(200));
+        cluster.thaw(&coordinator);
+        assert_eq!(head.join().unwrap().status(), 410);
+    });
 }
 
 /// With no grace at all, editors put, read and drop the same few blobs while the fleet changes.
