@@ -21,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Client, Error, LEDGER_TIMEOUT, PAUSE, Result};
+use crate::{Client, Error, LEDGER_TIMEOUT, PAUSE, Result, SILENT_AFTER};
 
 /// The next lease is asked for when this few numbers are left, so that no upload waits for it.
 const RUNNING_OUT: u32 = 128;
@@ -124,6 +124,21 @@ impl Session {
                  for repair; an operator must add nodes or delete blobs"
             ),
         ))
+    }
+
+    /// The same, but asks the ledger before it refuses, so that uploads work as soon as `status`
+    /// shows room.
+    pub async fn confirm_room(&self) -> Result<()> {
+        // Twice, since the first answer may be to a renewal that was already under way.
+        for _ in 0..2 {
+            if self.check_room().is_ok() || self.check_renewed().is_err() {
+                break;
+            }
+            let renewed = self.renewed.notified();
+            self.renew_now.notify_one();
+            timeout(SILENT_AFTER, renewed).await.ok();
+        }
+        self.check_room()
     }
 
     pub fn begin_upload(&self) -> Claim {

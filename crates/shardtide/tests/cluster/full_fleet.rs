@@ -7,7 +7,7 @@ use reqwest::Method;
 use serde_json::Value;
 
 use crate::harness::{
-    Blob, Browser, Cluster, DEAD_AFTER, SmallDisk, eventually, isolated, nodes, wait_for,
+    Blob, Browser, Cluster, DEAD_AFTER, SMALL, SmallDisk, eventually, isolated, nodes, wait_for,
 };
 
 /// In the order in which they have to go.
@@ -100,6 +100,26 @@ fn uploads_stop_at_the_mark_with_room_to_replace_f_shards_and_go_on_after_deleti
     blobs.push(fleet.await_upload());
     assert!(cluster.node("node-5").condemned_bytes > 0);
     cluster.read_back(&blobs);
+}
+
+#[test]
+fn uploads_go_on_as_soon_as_status_shows_room() {
+    if !isolated() {
+        return;
+    }
+    let (cluster, all) = (Cluster::up(SMALL), nodes(0..4));
+    let fleet = Fleet { _disks: on_small_disks(&cluster, &all), cluster };
+    let cluster = &fleet.cluster;
+    for _ in 0..3 {
+        fleet.save(100_000);
+        fleet.crowd(&all, 100_000);
+        fleet.await_refusal();
+        for name in &all {
+            std::fs::remove_file(cluster.process(name).data_dir.join("ballast")).unwrap();
+        }
+        eventually("there is room", || cluster.status().fill < cluster.status().refuse_uploads_at);
+    }
+    fleet.save(100_000);
 }
 
 /// Four nodes each lack a stripe that they have no room for. That is more than f shards, and only
