@@ -173,6 +173,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn two_failures_far_apart_are_no_streak() {
+        let mut writes = Outcomes::default();
+        for _ in 0..2 {
+            writes.note(false, DEAD_AFTER);
+            sleep(DEAD_AFTER / 10).await;
+            writes.note(true, DEAD_AFTER);
+            assert!(!writes.is_failing(DEAD_AFTER));
+            sleep(DEAD_AFTER).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn successes_end_a_streak_of_failures_only_until_it_has_lasted_dead_after() {
         let mut writes = Outcomes::default();
         for quarters in 0..8 {

@@ -7,7 +7,7 @@ use protocol::{
     Axis, Shard, StripeId, catalog::DropHolds, fleet::Fleet, report::Fsck, to_coordinator::GetLive,
 };
 use testkit::{
-    fault::Role,
+    fault::{Kind, Role},
     history::{Conditions, Effort, Event},
 };
 use tokio::time::sleep;
@@ -124,10 +124,13 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
     for node in cluster.all(Role::Node).iter().filter(|node| !node.is_beyond_repair()) {
         let (name, store) = (node.name(), node.store().ok_or("a node hasn't started")?);
         let (held, due) = (slivers_in(&store), slivers_due(&fleet, &live, name));
-        // A previous holder may be kept on for the sake of such a stripe, with all its slice.
+        // A previous holder that has lost a disk may find such a stripe again, so it is kept on,
+        // with all its slice.
+        let lost_a_disk = [Kind::Wipe, Kind::Rollback].iter().any(|&it| node.had_after(it, 0.0));
         let is_kept_on = |Key { slice, .. }: &Key| {
             let previous = &fleet.assignments(slice.volume)[slice.shard.index()].previous_holders;
-            fleet.find(name).is_some_and(|node| previous.contains(&node))
+            lost_a_disk
+                && fleet.find(name).is_some_and(|node| previous.contains(&node))
                 && live.iter().any(|&it| it.volume == slice.volume && is_hopeless(it))
         };
         let is_excused = |key: &Key| {

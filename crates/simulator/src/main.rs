@@ -6,7 +6,7 @@
 //! | [`world`] | machines, the network, the clock and entropy |
 //! | [`cluster`], [`server`], [`database`] | the processes that run on those |
 //! | [`scenario`], [`cases`] | what a seed draws |
-//! | [`workload`], [`operator`], [`faults`] | what is done to the cluster |
+//! | [`workload`], [`operator`], [`maintenance`], [`faults`] | what is done to the cluster |
 //! | [`monitor`], [`truth`], [`ending`] | what is seen of it, and the checks that only a simulator can make |
 //! | [`run`], [`batch`], [`report`] | one seed, many, and how each ended |
 
@@ -16,6 +16,7 @@ mod cluster;
 mod database;
 mod ending;
 mod faults;
+mod maintenance;
 mod monitor;
 mod operator;
 mod report;

@@ -5,6 +5,7 @@ use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
@@ -22,7 +23,8 @@ use tokio::time::sleep;
 use crate::{
     cluster::Cluster,
     faults::{RECOVERY, failed_shards},
-    report,
+    maintenance, report,
+    server::Server,
     world::now,
 };
 
@@ -33,6 +35,8 @@ pub struct Monitor {
     cluster: Rc<Cluster>,
     /// With the time at which it was asked for.
     latest: RefCell<Option<(Moment, Rc<Status>)>>,
+    /// At the last sample.
+    fleet: RefCell<Option<Arc<Fleet>>>,
     /// As the history last showed each.
     nodes: RefCell<BTreeMap<String, history::Node>>,
     /// The conditions that have held since this moment.
@@ -45,9 +49,9 @@ pub struct Monitor {
 
 impl Monitor {
     pub fn new(cluster: &Rc<Cluster>) -> Rc<Monitor> {
-        let (latest, nodes, period, blind_until, had_faults, epochs) = Default::default();
+        let (latest, fleet, nodes, period, blind_until, had_faults, epochs) = Default::default();
         let cluster = cluster.clone();
-        Rc::new(Monitor { cluster, latest, nodes, period, blind_until, had_faults, epochs })
+        Rc::new(Monitor { cluster, latest, fleet, nodes, period, blind_until, had_faults, epochs })
     }
 
     pub async fn run(self: Rc<Self>) {
@@ -84,33 +88,43 @@ impl Monitor {
                 self.had_faults.set(true);
             }
             self.enter(self.conditions());
+            self.note_bad_links(since);
             sleep(LOOK_EVERY).await;
         }
     }
 
     fn conditions(&self) -> Option<Conditions> {
-        let cluster = &*self.cluster;
-        let failed = failed_shards(cluster, |_| false);
-        // To a gateway with a bad link one more node has failed, which may hold f shards.
-        let has_bad_link = cluster
-            .all(Role::Gateway)
-            .iter()
-            .any(|it| it.had_after(Kind::BadLink, now() - RECOVERY));
-        let is_beyond_f = failed > if has_bad_link { 0 } else { cluster.scenario.code.tolerance() };
-        let lately = now() - RECOVERY;
+        let (cluster, lately) = (&*self.cluster, now() - RECOVERY);
         let has_no_coordinator =
             cluster.all(Role::Coordinator).iter().all(|it| it.was_impaired_after(lately));
-        if is_beyond_f
+        if self.is_beyond_f(|_| false)
             || self.has_outlasted_f()
             || has_no_coordinator
             || cluster.ledger.was_away_after(lately)
         {
             Some(Conditions::Degraded)
         } else {
-            let is_gentle = !cluster.scenario.faults.every_role && cluster.data_lost_at.get().is_none()
-// Full disks may rightly have uploads refused, until the coordinators hear that they aren't.
-&& !cluster.all(Role::Node).iter().any(|node| node.had_after(Kind::FullDisk, lately));
+            let is_gentle =
+                !cluster.scenario.faults.every_role && cluster.data_lost_at.get().is_none();
             is_gentle.then_some(Conditions::Gentle)
+        }
+    }
+
+    /// If these nodes are counted as failed too.
+    fn is_beyond_f(&self, also: impl Fn(&Server) -> bool) -> bool {
+        failed_shards(&self.cluster, also).in_one_committee > self.cluster.scenario.code.tolerance()
+    }
+
+    /// To a gateway with a bad link, one more node has failed.
+    fn note_bad_links(&self, from: Moment) {
+        let lately = now() - RECOVERY;
+        for gateway in self.cluster.all(Role::Gateway) {
+            if gateway.had_after(Kind::BadLink, lately)
+                && self.is_beyond_f(|node| gateway.had_bad_link(node, lately))
+            {
+                let gateway = gateway.name().into();
+                self.cluster.record(Event::OutOfReach { from, to: now(), gateway });
+            }
         }
     }
 
@@ -121,8 +135,7 @@ impl Monitor {
         let Some(change) = &status.change else { return false };
         let began = asked - change.elapsed_seconds;
         now() + 1.0 > began + change.bound_seconds
-            && failed_shards(&self.cluster, |node| node.was_impaired_after(began))
-                > self.cluster.scenario.code.tolerance()
+            && self.is_beyond_f(|node| node.was_impaired_after(began))
     }
 
     fn enter(&self, next: Option<Conditions>) {
@@ -161,6 +174,9 @@ impl Monitor {
             return;
         };
         cluster.record(Event::Status(self.sample(asked, &status, &fleet)));
+        if let Some(before) = self.fleet.replace(Some(fleet.clone())) {
+            maintenance::check(&before, &fleet);
+        }
         cluster.truth.check_disks(cluster);
         cluster.truth.check_margin(cluster, &status, asked, self.blind_until.get());
         for retired in status.nodes.iter().filter(|node| node.state == NodeState::Retired) {
@@ -198,6 +214,7 @@ impl Monitor {
         nodes.extend(forgotten.map(|it| history::Node {
             shards: 0,
             unready_slices: 0,
+            maintenance_seconds: None,
             is_holder: Some(false),
             ..it.clone()
         }));
@@ -233,6 +250,7 @@ fn describe(node: &NodeStatus, is_holder: bool) -> history::Node {
         shards: node.shards,
         unready_slices: node.unready_slices,
         leaving: node.leaving,
+        maintenance_seconds: node.maintenance_seconds,
         is_holder: Some(is_holder),
     }
 }

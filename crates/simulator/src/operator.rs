@@ -5,7 +5,7 @@ use std::{rc::Rc, time::Duration};
 use protocol::{
     Epoch,
     report::Status,
-    to_coordinator::{Advance, Retire},
+    to_coordinator::{Advance, PlanEpoch, Retire},
 };
 use rand::{random_bool, random_range, seq::SliceRandom};
 use testkit::{
@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     cluster::{Cluster, eventually},
     faults::Faults,
+    maintenance,
     monitor::Monitor,
     scenario::Changes,
     server::Server,
@@ -43,8 +44,16 @@ impl Operator {
     }
 
     pub async fn make_changes(&mut self, faults: &Rc<Faults>) {
-        let Changes { count, replaced, crashes, superseding, undoing, resizing, unattended } =
-            self.cluster.scenario.changes;
+        let Changes {
+            count,
+            replaced,
+            crashes,
+            superseding,
+            undoing,
+            resizing,
+            maintaining,
+            unattended,
+        } = self.cluster.scenario.changes;
         while self.monitor.epochs() < count {
             let usual = self.cluster.scenario.nodes;
             if random_bool(resizing) {
@@ -52,11 +61,11 @@ impl Operator {
             }
             let replaced = if crashes > 0 { replaced } else { random_range(0..=replaced) };
             let leavers = self.replace(replaced).await;
+            if random_bool(maintaining) {
+                maintenance::begin(&self.cluster, faults).await;
+            }
             if unattended {
-                let epoch = self.status(0.0).await.epoch;
-                // If none can be planned, the next round adds nodes.
-                let next = self.await_status(|status| status.epoch != epoch);
-                timeout(Duration::from_secs(120), next).await.ok();
+                self.await_scheduled_change(faults).await;
                 continue;
             }
             let returning = leavers.first().filter(|_| random_bool(undoing));
@@ -74,6 +83,27 @@ impl Operator {
                 self.bring_back(node, faults).await;
             }
         }
+    }
+
+    /// Faults can put it off. Once they pause it must start, unless it can't be planned. The next
+    /// round then adds nodes.
+    async fn await_scheduled_change(&self, faults: &Faults) {
+        let (cluster, epoch) = (&self.cluster, self.status(0.0).await.epoch);
+        let next = self.await_status(|status| status.epoch != epoch);
+        if timeout(Duration::from_secs(120), next).await.is_ok() {
+            return;
+        }
+        let _paused = faults.pause().await;
+        eventually("a scheduled change starts", 60.0, async || {
+            let status = self.status(now()).await;
+            let plan = cluster.ask(async |client| Ok(client.call(&PlanEpoch).await)).await?;
+            match plan {
+                _ if status.epoch != epoch => Ok(()),
+                Err(client::Error::Invalid(_)) => Ok(()),
+                _ => Err(format!("epoch {epoch} goes on, with warnings of {:?}", status.warnings)),
+            }
+        })
+        .await;
     }
 
     /// Gives a node slices again that it may just have been told to drop.

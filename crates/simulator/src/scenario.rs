@@ -48,6 +48,8 @@ pub struct Changes {
     pub superseding: f64,
     pub undoing: f64,
     pub resizing: f64,
+    /// The chance that a node goes into maintenance before a change.
+    pub maintaining: f64,
     /// The operator adds and retires nodes, but leaves the changes to the schedule.
     pub unattended: bool,
 }
@@ -128,6 +130,7 @@ impl Scenario {
                 superseding: one_of(&[0.0, 0.2, 0.6]),
                 undoing: one_of(&[0.0, 0.0, 0.4]),
                 resizing: one_of(&[0.0, 0.0, 0.1]),
+                maintaining: one_of(&[0.0, 0.0, 0.4]),
                 unattended,
             },
             faults: FaultMix {
@@ -177,6 +180,7 @@ impl Scenario {
                 superseding: 0.0,
                 undoing: 0.0,
                 resizing: 0.0,
+                maintaining: 0.0,
                 unattended: false,
             },
             faults: FaultMix::default(),

@@ -57,6 +57,8 @@ pub struct Server {
     pub machine: Arc<Machine>,
     /// The operator means to undo its retirement, so it is not to be unplugged.
     pub will_return: Cell<bool>,
+    /// The node that a gateway's latest bad link was to.
+    pub bad_link_to: RefCell<String>,
     program: Program,
     process: RefCell<Option<Arc<Process>>>,
     /// Set by each process, once it has opened them.
@@ -95,6 +97,7 @@ impl Server {
         Rc::new(Server {
             machine,
             will_return,
+            bad_link_to: RefCell::default(),
             program,
             process,
             handles,
@@ -141,7 +144,7 @@ impl Server {
         let each = disabling.map(|(&kind, &Fault { since, .. })| {
             let ended = self.ended.borrow();
             let hidden_until =
-                ended.iter().filter(|(other, _)| other.hides(kind)).map(|(_, at)| *at);
+                ended.iter().filter(|(other, _)| other.resets(kind)).map(|(_, at)| *at);
             let is_hidden = faults.keys().any(|other| other.hides(kind));
             let from = if is_hidden { now() } else { hidden_until.fold(since, f64::max) };
             Disabled { since, noticed_by: from + scenario.time_to_notice(kind) }
@@ -161,6 +164,11 @@ impl Server {
 
     pub fn had_after(&self, kind: Kind, moment: Moment) -> bool {
         self.has_fault(|other| other == kind) || self.ended.borrow().get(&kind) > Some(&moment)
+    }
+
+    /// Whether a gateway has had a bad link to this node since this moment.
+    pub fn had_bad_link(&self, node: &Server, moment: Moment) -> bool {
+        self.had_after(Kind::BadLink, moment) && *self.bad_link_to.borrow() == node.name()
     }
 
     pub fn note_fault(&self, kind: Kind, for_good: bool) {

@@ -85,8 +85,8 @@ pub struct State {
     pub bad_block: Option<(String, u64)>,
     /// Every step fails.
     pub fails_writes: bool,
-    /// Every read fails, with an error that doesn't mean damage.
-    pub fails_reads: bool,
+    /// Every read fails with this error.
+    pub fails_reads: Option<rustix::io::Errno>,
     /// No read can be served without waiting for the disk.
     pub is_cold: bool,
 }
@@ -170,7 +170,7 @@ impl MemoryDisk {
             room: usize::MAX,
             bad_block: None,
             fails_writes: false,
-            fails_reads: false,
+            fails_reads: None,
             is_cold: false,
         })))
     }
@@ -253,8 +253,8 @@ impl File for MemoryFile {
 
     fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<bytes::Bytes> {
         let mut state = self.disk.state();
-        if state.fails_reads {
-            return Err(io::ErrorKind::PermissionDenied.into());
+        if let Some(error) = state.fails_reads {
+            return Err(error.into());
         }
         if state.is_cold && cache == Cache::Only {
             return Err(io::ErrorKind::WouldBlock.into());

@@ -98,15 +98,19 @@ impl Kind {
         matches!(self, Kill | PowerCut | Restart | CrashLoop | Overstay | Wipe | Rollback)
     }
 
-    /// Whether the evidence of another fault of the same node has to be gathered anew after this.
+    /// Whether the evidence of another fault of the same node has to be gathered anew when this
+    /// ends. A heartbeat that a partition has held up arrives then, though its node has since died.
+    pub fn resets(self, other: Kind) -> bool {
+        self.hides(other) || other.is_silent() && matches!(self, Kind::Partition | Kind::OneWay)
+    }
+
+    /// Whether no evidence of another fault of the same node can be gathered while this lasts.
     /// What is known of a process is forgotten with it, a silent node isn't probed, and a node that
     /// is slow to join can't be seen to restart often.
     pub fn hides(self, other: Kind) -> bool {
         use Kind::*;
         match other {
-            _ if other == self => false,
-            // A heartbeat that was held up arrives when the partition heals.
-            _ if other.is_silent() => matches!(self, Partition | OneWay),
+            _ if other == self || other.is_silent() => false,
             // A disk that hangs gives no error.
             NoReads | NoWrites if self == SlowDisk => true,
             CrashLoop => {

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use protocol::{
     Epoch, NodeId,
-    fleet::{Assignment, Contents, Fleet, Member},
+    fleet::{Assignment, Contents, Fault, Fleet, Member},
 };
 
 use crate::{cluster::Cluster, server::Server, world::now};
@@ -13,45 +13,57 @@ use crate::{cluster::Cluster, server::Server, world::now};
 /// and one that has failed waits out its backoff.
 pub const RECOVERY: f64 = 2.5;
 
-/// In the worst volume: the shards of nodes that have or have just had a fault, those that are
-/// still being repaired, and those of any other nodes like this.
-pub fn failed_shards(cluster: &Cluster, also: impl Fn(&Server) -> bool) -> usize {
+/// How many shards have failed, each in its worst volume.
+#[derive(Clone, Copy, Default)]
+pub struct Failed {
+    /// In the new committee or in the old, whichever has more. The promises go by this.
+    pub in_one_committee: usize,
+    /// At either end of their handoff.
+    pub in_all: usize,
+}
+
+/// The shards of nodes that have or have just had a fault, those that are still being repaired,
+/// and those of any other nodes like this.
+pub fn failed_shards(cluster: &Cluster, also: impl Fn(&Server) -> bool) -> Failed {
     // A diagnosis outlasts its fault, by up to three times dead-after for a crash loop.
     let longest = RECOVERY + 3.0 * cluster.scenario.settings.dead_after.as_secs_f64();
     let has_failed = |member: &Member, node: &Server| {
         let counts_for = if member.has_failed() { longest } else { RECOVERY };
-        node.was_impaired_after(now() - counts_for) || also(node)
+        let is_cut_off = member.fault() == Some(Fault::CutOffFromGateways);
+        node.was_impaired_after(now() - counts_for) || is_cut_off || also(node)
     };
     count(cluster, has_failed, |assignment| assignment.contents == Contents::Lacking)
 }
 
 pub fn shards_with(cluster: &Cluster, like: impl Fn(&Server) -> bool) -> usize {
-    count(cluster, |_, node| like(node), |_| false)
+    count(cluster, |_, node| like(node), |_| false).in_all
 }
 
 fn count(
     cluster: &Cluster,
     like: impl Fn(&Member, &Server) -> bool,
     or: impl Fn(&Assignment) -> bool,
-) -> usize {
-    let Some(fleet) = cluster.fleet() else { return 0 };
+) -> Failed {
+    let Some(fleet) = cluster.fleet() else { return Failed::default() };
     let is_alike =
         |member: &Member| cluster.server(&member.profile.name).is_some_and(|it| like(member, &it));
     let alike: Vec<_> = fleet.members.iter().map(is_alike).collect();
-    let counts = |assignment: &&Assignment| {
+    let is_alike = |node: &NodeId| alike[node.index()];
+    let in_new = |it: &&Assignment| or(it) || is_alike(&it.holder);
+    let in_old = |it: &&Assignment| match &it.previous_holders[..] {
+        [] => in_new(it),
         // Until an old committee has heard of the switch, uploads need it to store the high-water
         // mark.
-        let is_needed = |node: &NodeId| {
-            *node == assignment.holder || !assignment.is_ready() || !fleet.outgoing.is_empty()
-        };
-        or(assignment) || assignment.nodes().filter(is_needed).any(|node| alike[node.index()])
+        _ if it.is_ready() && fleet.outgoing.is_empty() => false,
+        previous => or(it) || previous.iter().any(is_alike),
     };
-    fleet
-        .committee
-        .iter()
-        .map(|assignments| assignments.iter().filter(counts).count())
-        .max()
-        .unwrap_or(0)
+    let most = |counts: &dyn Fn(&&Assignment) -> bool| {
+        fleet.committee.iter().map(|volume| volume.iter().filter(counts).count()).max().unwrap_or(0)
+    };
+    Failed {
+        in_one_committee: most(&in_new).max(most(&in_old)),
+        in_all: most(&|it| in_new(it) || in_old(it)),
+    }
 }
 
 /// The nodes that have lost data, and the epoch in which they did. Coming back doesn't undo such a

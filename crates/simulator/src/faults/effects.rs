@@ -4,6 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use protocol::to_node::Scrub;
 use rand::{random, random_bool, random_range, seq::IndexedRandom};
+use rustix::io::Errno;
 use store::memory::MemoryDisk;
 use testkit::{
     fault::{Kind, Role},
@@ -118,9 +119,10 @@ impl Faults {
                 machine.disk.state().fails_writes = false;
             }
             Kind::NoReads => {
-                machine.disk.state().fails_reads = true;
+                // The first is also what a bad sector gives.
+                machine.disk.state().fails_reads = Some(one_of(&[Errno::IO, Errno::NXIO]));
                 term.over().await;
-                machine.disk.state().fails_reads = false;
+                machine.disk.state().fails_reads = None;
             }
             Kind::Clock => {
                 let error = one_of(&[3, 3600, 100_000_000]);
@@ -155,6 +157,16 @@ impl Faults {
                 && victim.role() == Role::Coordinator
                 && some.iter().any(|it| it == node.name())
         });
+        if kind == Kind::BadLink {
+            victim.bad_link_to.replace(one_node.clone());
+        } else if victim.role() == Role::Node && kind != Kind::Uncallable {
+            let is_cut = |it: &Rc<Server>| !is_partial || some.iter().any(|name| name == it.name());
+            let mut peers = self.cluster.all(Role::Node);
+            peers.retain(|it| it.name() != name);
+            if self.cluster.all(Role::Coordinator).iter().all(is_cut) || !peers.iter().any(is_cut) {
+                self.cluster.record(Event::NotPartial { at: now(), name: name.clone() });
+            }
+        }
         let is_peer = move |other: &str| match kind {
             Kind::BadLink => other == one_node,
             // Every coordinator still hears the same one.

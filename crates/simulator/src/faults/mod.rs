@@ -103,6 +103,13 @@ impl Faults {
         }
     }
 
+    /// Heals the faults that were to pass, and deals no more until this is dropped.
+    pub async fn pause(&self) -> impl Drop {
+        let turn = self.dealing.lock().await;
+        self.passing.heal().await;
+        turn
+    }
+
     pub fn crash_for_good(self: &Rc<Self>, node: Rc<Server>, after: Duration) {
         let this = self.clone();
         self.passing.tasks.spawn_local(async move {
@@ -146,7 +153,7 @@ impl Faults {
         self.losses.forget_old(&self.cluster);
         let is_within_f = role != Role::Node
             || kind == Kind::Clock
-            || failed_shards(&self.cluster, also_failed) <= self.tolerance();
+            || failed_shards(&self.cluster, also_failed).in_all <= self.tolerance();
         let may_exceed = if effects::destroys(kind) { mix.loses_data } else { mix.beyond_f };
         if !(is_within_f || may_exceed && random_bool(0.3)) {
             return;

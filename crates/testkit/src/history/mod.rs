@@ -40,6 +40,18 @@ pub enum Event {
         name: String,
         kind: Kind,
     },
+    /// The partition of a node that began at this time was not a partial one: the node reached no
+    /// coordinator, or every other node. A driver that can't tell leaves this out.
+    NotPartial {
+        at: Moment,
+        name: String,
+    },
+    /// For this long, more than f shards had failed or were behind this gateway's bad link.
+    OutOfReach {
+        from: Moment,
+        to: Moment,
+        gateway: String,
+    },
     /// For this long the driver kept the cluster in conditions that change what is promised.
     Period {
         from: Moment,
@@ -133,6 +145,8 @@ pub struct Node {
     pub unready_slices: usize,
     /// An operator has told it to retire.
     pub leaving: bool,
+    #[serde(default)]
+    pub maintenance_seconds: Option<u64>,
     /// Whether it is in this epoch's committee, if the driver can tell. `status` doesn't say.
     #[serde(default)]
     pub is_holder: Option<bool>,

@@ -21,9 +21,9 @@ struct Change {
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
     let changes = changes(run, verdict);
-    let slowed = run.while_any(|it| {
-        it.role == Role::Node && matches!(it.kind, Kind::SlowDisk | Kind::Partition | Kind::OneWay)
-    });
+    // That a partial partition can make a change late is a known miss (docs/guarantees.md).
+    let slowed =
+        run.while_any(|it| it.role == Role::Node && (it.kind == Kind::SlowDisk || it.is_partial));
     for (epoch, change) in &changes {
         let took = run.excused.seconds_outside(change.began.1, change.still);
         let bound = change.bound.unwrap_or(0.0);

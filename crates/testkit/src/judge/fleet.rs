@@ -17,6 +17,8 @@ struct Seen<'a> {
     node: &'a Node,
     /// The last sample in which it was certainly a holder, and not just a previous one.
     held: Option<&'a Sample>,
+    /// Its last maintenance had ended by then.
+    maintained_until: Moment,
 }
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
@@ -30,8 +32,13 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         }
         before = Some(sample);
         for node in &sample.nodes {
-            let seen = fleet.entry(&node.name).or_insert(Seen { node, held: None });
+            let new = Seen { node, held: None, maintained_until: Moment::NEG_INFINITY };
+            let seen = fleet.entry(&node.name).or_insert(new);
             seen.node = node;
+            seen.maintained_until = match node.maintenance_seconds {
+                Some(_) => Moment::INFINITY,
+                None => seen.maintained_until.min(sample.answered),
+            };
             // Its retirement may be undone, but that doesn't bring its shards back.
             seen.held.take_if(|_| node.leaving && node.is_holder == Some(false));
             if let Some(held) = seen.held.take_if(|_| node.shards == 0).filter(|_| !node.leaving) {
@@ -58,7 +65,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
             let is_new = seen.held.is_none_or(|held| held.epoch != sample.epoch);
             if seen.node.is_holder.unwrap_or(settled || seen.node.unready_slices > 0) {
                 seen.held = Some(sample);
-                if is_new && switched_after.is_finite() {
+                if is_new && switched_after.is_finite() && seen.maintained_until < switched_after {
                     let name = &seen.node.name;
                     let sick = is_known_sick(run, name, notice, switched_after, sample.answered);
                     verdict.expect(Promise::SickNodesGo, !(sick && has_room), || {
@@ -109,7 +116,8 @@ fn has_room(run: &Run, fleet: &BTreeMap<&str, Seen>, from: Moment, to: Moment) -
         |it: &Fault| if it.kind == Kind::FullDisk { 30.0 } else { 3.0 * run.setup.dead_after };
     let is_well =
         |name| run.faults_of(name).iter().all(|it| it.from > to || it.to + lingers(it) < from);
-    let staying = fleet.iter().filter(|(name, it)| !it.node.leaving && is_well(name));
+    let may_gain = |it: &Seen| !it.node.leaving && it.maintained_until < from;
+    let staying = fleet.iter().filter(|(name, it)| may_gain(it) && is_well(name));
     staying.take(run.setup.shards).count() * run.setup.tolerate >= run.setup.shards
 }
 
@@ -138,7 +146,8 @@ fn is_known_sick(run: &Run, name: &str, notice: f64, from: Moment, to: Moment) -
     let coordinators =
         || run.while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock);
     let is_hidden = |kind: Kind| {
-        faults.iter().filter(is_recent).any(|other| other.kind.hides(kind))
+        let mut others = faults.iter().filter(is_recent);
+        others.any(|other| other.kind.hides(kind) || other.to <= to && other.kind.resets(kind))
             || !kind.is_silent()
                 && kind != Kind::CrashLoop
                 && coordinators().overlap(from - notice, to)

@@ -29,6 +29,8 @@ pub struct Fault {
     pub from: Moment,
     /// Infinite if it was never healed.
     pub to: Moment,
+    /// A partition that may have left a node in touch with a coordinator, but not with its peers.
+    pub is_partial: bool,
 }
 
 /// One attempt, with what it asked.
@@ -133,6 +135,20 @@ impl<'a> Run<'a> {
         self.events.iter().filter_map(period).collect()
     }
 
+    /// When a gateway's bad link took it beyond f, though the cluster may have been within it.
+    pub fn out_of_reach(&self, name: &str) -> Spans {
+        let period = |event: &Event| match event {
+            Event::OutOfReach { from, to, gateway } if gateway == name => Some((*from, *to)),
+            _ => None,
+        };
+        let has_bad_link = self.faults_of(name).iter().any(|it| it.kind == Kind::BadLink);
+        if has_bad_link {
+            self.events.iter().filter_map(period).collect()
+        } else {
+            Spans::default()
+        }
+    }
+
     /// The time of each rebuild's backup, and its own.
     pub fn recoveries(&self) -> impl Iterator<Item = (Moment, Moment)> {
         self.recoveries.iter().copied()
@@ -215,7 +231,8 @@ fn faults(events: &[Event]) -> BTreeMap<&str, Vec<Fault>> {
     let mut faults = BTreeMap::<&str, Vec<Fault>>::new();
     for event in events {
         if let &Event::Fault { at, ref name, role, kind } = event {
-            let fault = Fault { role, kind, from: at, to: Moment::INFINITY };
+            let is_partial = matches!(kind, Kind::Partition | Kind::OneWay);
+            let fault = Fault { role, kind, from: at, to: Moment::INFINITY, is_partial };
             faults.entry(name).or_default().push(fault);
         }
     }
@@ -225,6 +242,10 @@ fn faults(events: &[Event]) -> BTreeMap<&str, Vec<Fault>> {
             for fault in theirs.filter(|it| it.kind == *kind && it.from <= *at) {
                 fault.to = fault.to.min(*at);
             }
+        }
+        if let Event::NotPartial { at, name } = event {
+            let theirs = faults.get_mut(&**name).into_iter().flatten();
+            theirs.filter(|it| it.from == *at).for_each(|fault| fault.is_partial = false);
         }
     }
     faults

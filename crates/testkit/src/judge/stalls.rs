@@ -50,6 +50,7 @@ fn stall(run: &Run, op: &Operation) -> f64 {
         let faults = run.faults_of(&attempt.gateway).iter();
         let faults = faults.filter(|it| !matches!(it.kind, Kind::Clock | Kind::BadLink));
         excused.extend(faults.map(|it| (it.from.max(attempt.began), it.to.min(until))));
+        excused.extend(run.out_of_reach(&attempt.gateway).between(attempt.began, until));
     }
     Spans::from_iter(excused).seconds_outside(due, end)
 }
@@ -79,19 +80,10 @@ fn lost_a_race(run: &Run, read: &Call) -> bool {
             && from <= read.attempt.ended
             && read.attempt.began <= to
     };
-    // A gateway may begin to serve a deleted blob from its cache. The next try says that it is gone.
-    let says_gone = |next: &Call| {
-        next.outcome() == Outcome::Gone
-            && next.request == read.request
-            && (0.0..1.0).contains(&(next.attempt.began - read.attempt.ended))
-    };
-    answer.cut && run.calls().any(|it| says_gone(&it))
-        || (says_so || answer.outcome == Outcome::Done)
-            && run.calls().any(|it| {
-                it.request.is_write()
-                    && (it.overlaps(read) || takes_effect_late(&it))
-                    && is_rival(&it)
-            })
+    (says_so || answer.outcome == Outcome::Done)
+        && run.calls().any(|it| {
+            it.request.is_write() && (it.overlaps(read) || takes_effect_late(&it)) && is_rival(&it)
+        })
 }
 
 /// Puts that are tried only once can't stall. But if clients keep making them, some must work.

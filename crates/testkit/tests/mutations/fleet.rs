@@ -6,7 +6,15 @@ use super::*;
 
 fn node(name: &str, state: NodeState, shards: usize, unready_slices: usize) -> Node {
     let leaving = matches!(state, Retiring | Retired);
-    Node { name: name.into(), state, shards, unready_slices, leaving, is_holder: None }
+    Node {
+        name: name.into(),
+        state,
+        shards,
+        unready_slices,
+        leaving,
+        maintenance_seconds: None,
+        is_holder: None,
+    }
 }
 
 /// It claims no margin, so that only the tests of the margin need think of it.
@@ -44,6 +52,10 @@ fn a_change_that_overruns() {
     assert_eq!(running_until(35.0, sick("n0", Kind::SlowDisk, 12.0, 15.0)), []);
     assert_eq!(running_until(37.0, sick("n0", Kind::SlowDisk, 12.0, 15.0)), [ChangeWithinBound]);
     assert_eq!(running_until(52.0, sick("n0", Kind::SlowDisk, 12.0, 40.0)), [ChangeWithinBound]);
+    let partition = || sick("n0", Kind::Partition, 12.0, 15.0);
+    assert_eq!(running_until(35.0, partition()), []);
+    let whole = vec![Event::NotPartial { at: 12.0, name: "n0".into() }];
+    assert_eq!(running_until(31.0, [partition(), whole].concat()), [ChangeWithinBound]);
     let planned = Event::Planned { epoch: 2, bound_seconds: 15.0 };
     assert_eq!(running_until(29.0, vec![planned]), [ChangeWithinBound]);
 }
@@ -127,6 +139,10 @@ fn a_margin_that_ignores_a_fault() {
         assert_eq!(claims(8, 2, sick("n0", kind, 16.0, 30.0)), []);
         assert_eq!(claims(8, 2, sick("n0", kind, 10.0, 19.0)), []);
     }
+    // Only the end of a partition can bring a dead node's last heartbeat.
+    let cut_off = |to| [sick("n0", Kill, 10.0, 30.0), sick("n0", Partition, 9.0, to)].concat();
+    assert_eq!(claims(8, 2, cut_off(18.0)), []);
+    assert_eq!(claims(8, 2, cut_off(25.0)), [MarginIsTrue]);
 }
 
 #[test]
@@ -186,6 +202,18 @@ fn a_sick_node_that_is_given_shards() {
         (assigned(4, beside_full(4)), assigned(4, beside_full(5))),
         (vec![SickNodesGo], vec![])
     );
+    let after_maintenance = |ended| {
+        let node = |maintenance_seconds| Node { maintenance_seconds, ..node("n0", Active, 4, 4) };
+        let mut samples = vec![
+            sample(9.0, 1, true, &[node(Some(9))]),
+            sample(ended, 1, true, &[node(None)]),
+            sample(19.0, 1, false, &[Node { unready_slices: 0, ..node(None) }]),
+            sample(20.0, 2, true, &[node(None)]),
+        ];
+        samples.sort_by(|a, b| a.asked.total_cmp(&b.asked));
+        broken_by_samples(&samples, sick("n0", Kind::Kill, 10.0, 30.0))
+    };
+    assert_eq!((after_maintenance(18.0), after_maintenance(19.0)), (vec![SickNodesGo], vec![]));
     // It only keeps its old copies.
     assert_eq!(assigned(0, sick("n0", Kind::Uncallable, 10.0, 30.0)), []);
 }

@@ -13,12 +13,15 @@ fn a_stall_is_excused_only_by_its_gateway_or_the_whole_ledger() {
             |faults: &[Vec<Event>]| broken_by([faults.concat(), vec![stall.clone()]].concat());
         let down = |name, role, kind| fault(name, role, kind, 10.0, 20.0);
         let killed = |name| down(name, Role::Coordinator, Kind::Kill);
+        let out_of_reach =
+            |name: &str| vec![Event::OutOfReach { from: 10.0, to: 20.0, gateway: name.into() }];
         for faults in [
             vec![],
             vec![down("n", Role::Node, Kind::Freeze)],
             vec![down("h", Role::Gateway, Kind::Freeze)],
             vec![down("g", Role::Gateway, Kind::Clock)],
             vec![down("g", Role::Gateway, Kind::BadLink)],
+            vec![down("h", Role::Gateway, Kind::BadLink), out_of_reach("h")],
             vec![fault("g", Role::Gateway, Kind::Freeze, 5.0, 14.0)],
             vec![killed("c")],
             vec![killed("c"), down("c", Role::Coordinator, Kind::Partition)],
@@ -26,6 +29,7 @@ fn a_stall_is_excused_only_by_its_gateway_or_the_whole_ledger() {
             assert_eq!(stalled(&faults), [BoundedStalls], "{faults:?}");
         }
         assert_eq!(stalled(&[down("g", Role::Gateway, Kind::Freeze)]), []);
+        assert_eq!(stalled(&[down("g", Role::Gateway, Kind::BadLink), out_of_reach("g")]), []);
         assert_eq!(stalled(&[killed("c"), killed("d")]), []);
         assert_eq!(stalled(&[down("c", Role::Coordinator, Kind::Freeze)]), []);
         assert_eq!(stalled(&[vec![period(10.0, 20.0, Conditions::Degraded)]]), []);
@@ -96,6 +100,20 @@ fn while_it_is_gentle_nothing_is_refused_or_slow_even_once() {
     assert_eq!(gently(once(3.0, 14.0, read("a"), whole("a"))), [BoundedStalls]);
     let nonsense = Request::Other { what: "a NUL".into(), deserves: vec![Invalid] };
     assert_eq!(gently(once(3.0, 4.0, nonsense, refusal(Unavailable))), [NothingRefused]);
+}
+
+#[test]
+fn a_read_may_be_cut_as_its_blob_is_deleted_but_not_long_after() {
+    let cut_at = |at: Moment| {
+        broken_by([
+            period(2.0, 30.0, Conditions::Gentle),
+            once(2.0, 3.0, upload("b"), saved("b")),
+            once(4.0, 5.0, release("b"), done()),
+            once(at, at + 0.1, read("b"), Answer { cut: true, ..bytes("b", 5, None) }),
+            once(at + 0.2, at + 0.3, read("b"), refusal(Gone)),
+        ])
+    };
+    assert_eq!((cut_at(7.0), cut_at(20.0)), (vec![], vec![NothingRefused]));
 }
 
 #[test]
