@@ -24,10 +24,11 @@ use crate::{
 };
 
 /// Begins a change. `epoch plan` shows the same plan without the switch.
-pub fn switch(txn: &mut Txn, plan: &Plan) -> Epoch {
+pub fn switch(txn: &mut Txn, plan: &Plan, evidence: &Evidence) -> Epoch {
     let (now, commit_number) = (txn.now(), txn.changes());
     let fleet = txn.fleet_mut();
     fleet.retain_mark_replicas(commit_number, now);
+    fleet.note_behind(|node, volume| evidence.is_behind(node, volume));
     fleet.switch(plan, now);
     fleet.epoch
 }
@@ -69,7 +70,7 @@ impl Coordinator {
                 _ => {
                     let plan =
                         txn.fleet().plan_to_fit(&usage, txn.now()).map_err(RpcError::invalid)?;
-                    Ok(switch(txn, &plan))
+                    Ok(switch(txn, &plan, &liveness.evidence))
                 }
             }
         });

@@ -221,7 +221,7 @@ fn change_if_due(txn: &mut Txn, evidence: &Evidence, usage: &Usage) -> Option<bo
     let trigger = fleet.trigger(evidence, now)?;
     let plan = fleet.plan_to_fit(usage, now).ok();
     let plan = plan.filter(|plan| fleet.is_worth_starting(trigger, plan, now));
-    let began = plan.map(|plan| operators::switch(txn, &plan));
+    let began = plan.map(|plan| operators::switch(txn, &plan, evidence));
     began.inspect(|epoch| tracing::info!(epoch = epoch.0, ?trigger, "starting a change"));
     Some(began.is_some())
 }

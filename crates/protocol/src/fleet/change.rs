@@ -18,6 +18,9 @@ const CHANGES_REMEMBERED: usize = 52;
 /// kept for uploads, and those are refused by then.
 const REPAIR_STRETCH: f64 = 97.0 / 90.0;
 
+/// Time for the reconcile loop to finish a change, and for every coordinator to hear of that.
+const TIME_TO_FINISH: Duration = Duration::from_secs(1);
+
 /// The next committee, and what it takes to get there.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
@@ -191,6 +194,16 @@ impl Fleet {
         self.settings.dead_after + Duration::from_millis(9500)
     }
 
+    /// To be called before a switch. A node says that it is behind only while it holds the volume,
+    /// and its successor would take seconds to find out, so the slices have to carry that over.
+    pub fn note_behind(&mut self, is_behind: impl Fn(NodeId, Volume) -> bool) {
+        for (volume, assignments) in (0..).map(Volume).zip(&mut self.committee) {
+            for assignment in assignments.iter_mut().filter(|it| is_behind(it.holder, volume)) {
+                assignment.contents = Contents::Lacking;
+            }
+        }
+    }
+
     /// Hands the slices to the planned committee, superseding any change that is running. From
     /// here on new stripes go to the new holders, so what has to move is a closed set.
     pub fn switch(&mut self, plan: &Plan, now: Duration) {
@@ -296,6 +309,10 @@ impl Fleet {
     /// its holder has failed, with at most f failed in any volume.
     pub fn blocker(&self, now: Duration) -> Option<Blocker> {
         let before_deadline = now < self.gives_up_at()?;
+        // A holder that has lost its disk may have begun again late. It has failed, so it may not
+        // take the change past its bound.
+        let is_due = now + TIME_TO_FINISH >= self.change()?.due;
+        let is_awaited = |node: &NodeId| !(is_due && self.member(*node).lost_a_disk);
         let mut healing = vec![];
         for volume in self.volumes() {
             let (mut failed, mut slow) = (vec![], vec![]);
@@ -311,7 +328,9 @@ impl Fleet {
                 let shards = failed.len();
                 return Some(Blocker::Failed { volume, shards, nodes: distinct(failed) });
             }
-            if before_deadline || failed.len() + slow.len() > self.code.tolerance() {
+            if before_deadline && slow.iter().any(is_awaited)
+                || failed.len() + slow.len() > self.code.tolerance()
+            {
                 healing.append(&mut slow);
             }
         }

@@ -134,6 +134,32 @@ fn a_change_waits_until_twice_its_bound_or_the_next_is_due_but_for_the_bound_at_
 }
 
 #[test]
+fn a_successor_that_has_lost_its_disk_is_waited_for_only_until_the_bound() {
+    let mut fleet = changing();
+    ready(&mut fleet, 1..10);
+    fleet.note_lost_disk(NodeId(10));
+    let due = fleet.change().unwrap().due;
+    fleet.settle(due - Duration::from_secs(2));
+    assert!(fleet.change().is_some());
+    fleet.settle(due);
+    assert_eq!(fleet.changes.last().unwrap().gave_up_on, ["n10"]);
+    assert_eq!(state(&fleet, 0), NodeState::Retiring);
+}
+
+#[test]
+fn what_a_leaver_was_behind_with_counts_against_f_until_its_successor_has_healed() {
+    let mut fleet = formed();
+    add(&mut fleet, "n10");
+    fleet.set_leaving(&["n0".into()], true).unwrap();
+    fleet.note_behind(|node, _| node == NodeId(0));
+    advance(&mut fleet);
+    unready(&mut fleet, 10);
+    assert_eq!(fleet.margin(), 2);
+    ready(&mut fleet, 1..11);
+    assert_eq!(fleet.margin(), 4);
+}
+
+#[test]
 fn a_holder_that_was_given_up_on_counts_against_f_and_its_predecessor_stays_until_it_is_ready() {
     let mut fleet = changing();
     ready(&mut fleet, 1..10);
@@ -202,6 +228,23 @@ fn nodes_in_maintenance_or_with_a_fault_are_given_nothing_when_the_fleet_shrinks
 
         fleet.set_leaving(&["n5".into()], true).unwrap();
         assert_eq!(fleet.plan(&[], NOW).unwrap_err(), crate::planner::Unplannable::TooFewTakers);
+    }
+}
+
+#[test]
+fn a_small_node_in_maintenance_is_not_emptied_where_it_would_otherwise_keep_a_slice() {
+    for (smaller, newcomers) in (4..16).flat_map(|it| (1..10).map(move |more| (it, more))) {
+        let mut fleet = formed();
+        fleet.members[0].profile.capacity /= smaller;
+        advance(&mut fleet);
+        ready(&mut fleet, 0..10);
+        (0..newcomers).for_each(|i| _ = add(&mut fleet, &format!("new{i}")));
+        let keeps_a_slice = |fleet: &Fleet| {
+            fleet.plan(&[], NOW).unwrap().holders.iter().flatten().any(|&it| it == NodeId(0))
+        };
+        let at_work = keeps_a_slice(&fleet);
+        set_maintenance(&mut fleet, &["n0"], NOW).unwrap();
+        assert!(keeps_a_slice(&fleet) || !at_work, "{smaller} times smaller, {newcomers} new");
     }
 }
 
