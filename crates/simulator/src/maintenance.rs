@@ -2,10 +2,7 @@
 
 use std::rc::Rc;
 
-use protocol::{
-    fleet::{Fault, Fleet},
-    to_coordinator::Maintain,
-};
+use protocol::{fleet::Fleet, to_coordinator::Maintain};
 use rand::random_range;
 use testkit::fault::{Kind, Role};
 
@@ -24,7 +21,7 @@ pub async fn begin(cluster: &Cluster, faults: &Rc<Faults>) {
 }
 
 /// Of the nodes that were in one maintenance from before a switch until after it.
-pub fn check(before: &Fleet, after: &Fleet) {
+pub fn check(cluster: &Cluster, before: &Fleet, after: &Fleet) {
     if before.epoch.next() != after.epoch {
         return;
     }
@@ -33,7 +30,10 @@ pub fn check(before: &Fleet, after: &Fleet) {
         if !was.is_in_maintenance() || was.maintenance_until != is.maintenance_until {
             continue;
         }
-        let may_go = [was, is].iter().any(|it| it.leaving || it.fault() == Some(Fault::Full));
+        // A plan goes by the size that a node last reported, which a full disk leaves near zero.
+        let node = cluster.server(&is.profile.name);
+        let may_go =
+            was.leaving || is.leaving || node.is_some_and(|it| it.had_after(Kind::FullDisk, 0.0));
         if has.held > had.held || has.held == 0 && had.held > 0 && !may_go {
             let (name, epoch) = (&is.profile.name, after.epoch);
             fail(

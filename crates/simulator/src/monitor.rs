@@ -175,7 +175,7 @@ impl Monitor {
         };
         cluster.record(Event::Status(self.sample(asked, &status, &fleet)));
         if let Some(before) = self.fleet.replace(Some(fleet.clone())) {
-            maintenance::check(&before, &fleet);
+            maintenance::check(cluster, &before, &fleet);
         }
         cluster.truth.check_disks(cluster);
         cluster.truth.check_margin(cluster, &status, asked, self.blind_until.get());

@@ -99,6 +99,10 @@ fn is_deserved(run: &Run, call: &Call) -> bool {
             let http = &call.attempt.answer.http;
             !manner.should_save() && http.as_ref().is_none_or(|http| http.status == 400)
         }
+        // A ledger that goes back forgets the upload that the part was being added to.
+        (NotFound, Part { .. }) => {
+            run.recoveries().any(|(_, at)| (call.attempt.began..=call.attempt.ended).contains(&at))
+        }
         (NotFound | Unmet, PutName { .. }) => true,
         (NotFound, ListParts { .. } | Abort { .. } | CopyName { .. } | ReadName { .. }) => true,
         (NotFound | Gone, request) => is_lookup(request),

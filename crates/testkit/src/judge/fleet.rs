@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use super::{
     Promise, Verdict,
     run::{Fault, Run},
+    spans::Spans,
 };
 use crate::{
     fault::{Kind, Role},
@@ -49,6 +50,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
                     run.recoveries().any(|(backup, at)| backup <= to && held.asked <= at);
                 let had_cause = forgotten
                     || had_failed(run, node, from, to)
+                    || was_unheard(run, node, from, to)
                     || had_crash_loop(run, node, from, to)
                     || may_have_been_cut_off(run, from, to)
                     || run.excused.overlap(from, to) && had_command(run, held.asked, to);
@@ -98,16 +100,31 @@ fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     lengths.sum::<f64>() >= run.setup.dead_after / 2.0
 }
 
+/// An outage of the coordinators that is too short to be noticed adds to the silence of a node whose
+/// own fault overlaps it. Heartbeats may add an eighth of dead-after at each end.
+fn was_unheard(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
+    let dead_after = run.setup.dead_after;
+    let own = run.faults_of(&node.name).iter().filter(|it| it.kind != Kind::Clock);
+    own.filter(|it| it.from <= to && it.to >= from).any(|own| {
+        let unnoticed =
+            run.no_coordinator.all().filter(|(began, ended)| ended - began < dead_after);
+        let silences = Spans::from_iter(unnoticed.chain([(own.from, own.to)]));
+        let mut silences = silences.all().filter(|it| it.0 <= own.from && own.to <= it.1);
+        silences.any(|(began, ended)| ended.min(to) - began >= 0.75 * dead_after)
+    })
+}
+
 /// Four restarts are a crash loop if each follows the last within three times dead-after, and it
-/// counts for as long again.
+/// counts for as long again. A node that starts during an outage is seen to only when that ends.
 fn had_crash_loop(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     let stable = 3.0 * run.setup.dead_after;
     let faults = || run.faults_of(&node.name).iter().filter(|it| it.from <= to);
-    let restarts = faults().filter(|it| it.to >= from - 4.0 * stable).map(|it| match it.kind {
+    let age = |it: &Fault| run.excused.seconds_outside(it.to.min(from), from);
+    let restarts = faults().filter(|it| age(it) <= 4.0 * stable).map(|it| match it.kind {
         Kind::CrashLoop => 4,
         kind => kind.restarts().into(),
     });
-    restarts.sum::<usize>() >= 4 && faults().any(|it| it.to >= from - stable)
+    restarts.sum::<usize>() >= 4 && faults().any(|it| age(it) <= stable)
 }
 
 /// Whether enough nodes are well to take f shards each. A disk goes on counting as full for 30 s.

@@ -13,6 +13,8 @@ pub struct Run<'a> {
     pub setup: Setup,
     /// When no cluster could have done better. The clocks of the promises about time stop then.
     pub excused: Spans,
+    /// When every coordinator had a fault.
+    pub no_coordinator: Spans,
     recoveries: Vec<(Moment, Moment)>,
     /// By process.
     faults: BTreeMap<&'a str, Vec<Fault>>,
@@ -69,6 +71,7 @@ impl<'a> Run<'a> {
             events,
             setup: events.iter().find_map(setup).unwrap_or_default(),
             excused: Spans::default(),
+            no_coordinator: Spans::default(),
             recoveries: events.iter().filter_map(recovery).collect(),
             faults: faults(events),
             blobs: BTreeMap::new(),
@@ -80,6 +83,7 @@ impl<'a> Run<'a> {
             }
         }
         run.blobs = run.lives();
+        run.no_coordinator = run.while_no_coordinator();
         run.excused = run.outages();
         run
     }
@@ -183,19 +187,22 @@ impl<'a> Run<'a> {
         blobs
     }
 
-    /// No node's fault is among them, unless the driver says that it went beyond f.
-    fn outages(&self) -> Spans {
+    fn while_no_coordinator(&self) -> Spans {
         let stops = |it: &&Fault| it.role == Role::Coordinator && it.kind != Kind::Clock;
         let each = self.faults.values().flat_map(|faults| {
             let down = Spans::from_iter(faults.iter().filter(stops).map(|it| (it.from, it.to)));
             down.all().collect::<Vec<_>>()
         });
-        let all_down = Spans::covered(each, self.setup.coordinators.max(1));
+        Spans::covered(each, self.setup.coordinators.max(1))
+    }
+
+    /// No node's fault is among them, unless the driver says that it went beyond f.
+    fn outages(&self) -> Spans {
         let locked = self.while_any(|it| {
             self.setup.ledger_locks && it.role == Role::Coordinator && it.kind == Kind::Freeze
         });
         let degraded = self.periods(|conditions| conditions != Conditions::Gentle);
-        all_down.all().chain(locked.all()).chain(degraded.all()).collect()
+        self.no_coordinator.all().chain(locked.all()).chain(degraded.all()).collect()
     }
 }
 

@@ -169,6 +169,15 @@ fn errors_that_are_not_retryable() {
 }
 
 #[test]
+fn a_part_loses_its_upload_only_to_a_ledger_that_goes_back_meanwhile() {
+    let restored_at = |at| {
+        let part = Request::Part { blob: blob("b"), number: 1, size: SIZE };
+        broken_by([once(2.0, 3.0, part, refusal(NotFound)), Event::Recovered { backup: 1.5, at }])
+    };
+    assert_eq!((restored_at(2.5), restored_at(1.8)), (vec![], vec![OnlyRetryableErrors]));
+}
+
+#[test]
 fn a_signature_is_too_old_only_for_a_gateway_whose_clock_is_wrong() {
     let refused = |name, until| {
         let put = once(5.0, 6.0, put_name("n", "a"), refusal(ClockSkew));

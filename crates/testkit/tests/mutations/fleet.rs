@@ -164,8 +164,16 @@ fn a_healthy_node_that_is_replaced() {
         |to| [partly(), fault("d", Role::Coordinator, Kind::Kill, 16.0, to)].concat();
     assert_eq!(replaced(Joining, and_no_other(19.0)), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::Freeze, 15.0, 18.0)), []);
+    let freeze = || sick("n0", Kind::Freeze, 17.5, 18.0);
+    assert_eq!(replaced(Joining, [no_ledger(16.4, 17.6), freeze()].concat()), []);
+    let early_restart = |at| sick("n0", Kind::Restart, 1.0 + f64::from(at), 1.1 + f64::from(at));
+    let early_restarts = || Vec::from_iter((0..4).flat_map(early_restart));
+    assert_eq!(replaced(Joining, [early_restarts(), no_ledger(4.0, 12.0)].concat()), []);
     for faults in [
         vec![],
+        early_restarts(),
+        [no_ledger(16.2, 17.4), freeze()].concat(),
+        [no_ledger(2.0, 17.6), freeze()].concat(),
         sick("n0", Kind::Freeze, 17.5, 18.0),
         sick("n0", Kind::Freeze, 2.0, 9.0),
         sick("n1", Kind::Freeze, 15.0, 18.0),
