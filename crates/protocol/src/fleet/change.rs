@@ -279,9 +279,9 @@ impl Fleet {
                     assignment.filter(|assignment| assignment.holder == holder)
                     && !self.members[holder.index()].has_failed()
                 {
-                    assignment
-                        .previous_holders
-                        .retain(|it| !asked.contains(it) || self.members[it.index()].lost_a_disk);
+                    assignment.previous_holders.retain(|it| {
+                        !asked.contains(it) || self.members[it.index()].lost_a_disk_in.is_some()
+                    });
                 }
             }
         }
@@ -309,10 +309,11 @@ impl Fleet {
     /// its holder has failed, with at most f failed in any volume.
     pub fn blocker(&self, now: Duration) -> Option<Blocker> {
         let before_deadline = now < self.gives_up_at()?;
-        // A holder that has lost its disk may have begun again late. It has failed, so it may not
-        // take the change past its bound.
+        // A holder that has lost its disk during the change has had to begin again. It has failed,
+        // so it may not take the change past its bound.
         let is_due = now + TIME_TO_FINISH >= self.change()?.due;
-        let is_awaited = |node: &NodeId| !(is_due && self.member(*node).lost_a_disk);
+        let is_awaited =
+            |node: &NodeId| !is_due || self.member(*node).lost_a_disk_in != Some(self.epoch);
         let mut healing = vec![];
         for volume in self.volumes() {
             let (mut failed, mut slow) = (vec![], vec![]);

@@ -30,7 +30,7 @@ impl Fleet {
                 since: commit_number,
                 leaving: false,
                 maintenance_until: None,
-                lost_a_disk: false,
+                lost_a_disk_in: None,
                 ..*member
             };
             self.forgot = commit_number;

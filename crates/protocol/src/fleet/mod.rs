@@ -93,8 +93,8 @@ pub struct Member {
     pub maintenance_until: Option<Duration>,
     /// What has been observed.
     pub diagnosis: Option<Diagnosis>,
-    /// It has come back without what it held. The real disk may yet turn up.
-    pub lost_a_disk: bool,
+    /// When it last came back without what it held. The real disk may yet turn up.
+    pub lost_a_disk_in: Option<Epoch>,
     /// Of the newest [`Readiness`] that this incarnation has reported.
     pub report_version: u32,
 }
@@ -290,7 +290,7 @@ impl Fleet {
         let since = earlier.map_or(self.forgot, |member| member.since);
         // A restart cures nothing but silence.
         let diagnosis = earlier.filter(|member| !member.is_dead()).and_then(|it| it.diagnosis);
-        let lost_a_disk = earlier.is_some_and(|member| member.lost_a_disk);
+        let lost_a_disk_in = earlier.and_then(|member| member.lost_a_disk_in);
         let member = Member {
             profile,
             incarnation,
@@ -298,7 +298,7 @@ impl Fleet {
             leaving,
             maintenance_until,
             diagnosis,
-            lost_a_disk,
+            lost_a_disk_in,
             report_version: 0,
         };
         match self.members.get_mut(node.index()) {
@@ -320,7 +320,9 @@ impl Fleet {
             if assignment.relies_on().any(|other| other == node) {
                 assignment.contents = Contents::Lacking;
             }
-            self.members[node.index()].lost_a_disk |= assignment.nodes().any(|other| other == node);
+            if assignment.nodes().any(|other| other == node) {
+                self.members[node.index()].lost_a_disk_in = Some(self.epoch);
+            }
         }
     }
 

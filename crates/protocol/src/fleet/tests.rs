@@ -144,6 +144,12 @@ fn a_successor_that_has_lost_its_disk_is_waited_for_only_until_the_bound() {
     fleet.settle(due);
     assert_eq!(fleet.changes.last().unwrap().gave_up_on, ["n10"]);
     assert_eq!(state(&fleet, 0), NodeState::Retiring);
+
+    // In the next change it is as any other.
+    advance(&mut fleet);
+    ready(&mut fleet, 1..10);
+    fleet.settle(fleet.change().unwrap().due);
+    assert!(fleet.change().is_some());
 }
 
 #[test]
@@ -228,23 +234,6 @@ fn nodes_in_maintenance_or_with_a_fault_are_given_nothing_when_the_fleet_shrinks
 
         fleet.set_leaving(&["n5".into()], true).unwrap();
         assert_eq!(fleet.plan(&[], NOW).unwrap_err(), crate::planner::Unplannable::TooFewTakers);
-    }
-}
-
-#[test]
-fn a_small_node_in_maintenance_is_not_emptied_where_it_would_otherwise_keep_a_slice() {
-    for (smaller, newcomers) in (4..16).flat_map(|it| (1..10).map(move |more| (it, more))) {
-        let mut fleet = formed();
-        fleet.members[0].profile.capacity /= smaller;
-        advance(&mut fleet);
-        ready(&mut fleet, 0..10);
-        (0..newcomers).for_each(|i| _ = add(&mut fleet, &format!("new{i}")));
-        let keeps_a_slice = |fleet: &Fleet| {
-            fleet.plan(&[], NOW).unwrap().holders.iter().flatten().any(|&it| it == NodeId(0))
-        };
-        let at_work = keeps_a_slice(&fleet);
-        set_maintenance(&mut fleet, &["n0"], NOW).unwrap();
-        assert!(keeps_a_slice(&fleet) || !at_work, "{smaller} times smaller, {newcomers} new");
     }
 }
 

@@ -58,14 +58,11 @@ impl Table {
                     [node.shards, node.ceiling].map(|it| it * volumes.len() as f64);
                 let leeway = f64::max(share * LEEWAY, 1.0);
                 let (mut least, most) = (ceil(share - leeway), floor(ceiling + leeway));
-                let is_holder = holders.remove(&node.id);
-                if !is_holder && growing {
+                if !holders.remove(&node.id) && growing {
                     least = least.max(floor(share * NEWCOMER_FILL));
                 }
                 let (may_get, may_keep) = (ceil(node.ceiling), node.may_keep);
-                // One that may not gain can't be brought up to its share, but isn't emptied either.
-                let (may_get, least) =
-                    if node.may_gain { (may_get, least) } else { (0, least.min(is_holder.into())) };
+                let (may_get, least) = if node.may_gain { (may_get, least) } else { (0, 0) };
                 Node { id: node.id, domain, may_get, may_keep, share, least, most }
             }));
         }
