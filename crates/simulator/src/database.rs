@@ -67,6 +67,8 @@ impl Database {
 
     /// SQLite's `.restore`, which is atomic, so coordinators may be left running.
     pub async fn restore(&self, snapshot: &Snapshot) {
+        // Whatever was stopped for this is away already, while it waits for the lock.
+        self.away_until.set(self.away_until.get().max(now()));
         while !copy_all(&snapshot.copy, &mut self.open()) {
             sleep(Duration::from_millis(3)).await;
         }

@@ -13,6 +13,7 @@ use protocol::{
     fleet::{Contents, Fleet},
     report::{NodeState, NodeStatus, Status},
     to_coordinator::GetStatus,
+    to_node::Put,
 };
 use testkit::{
     fault::{Kind, Role},
@@ -42,6 +43,7 @@ pub struct Monitor {
     /// The conditions that have held since this moment.
     period: Cell<(Moment, Option<Conditions>)>,
     blind_until: Cell<Moment>,
+    puts_hang_until: Cell<Moment>,
     /// Whether any process has had a fault in this epoch.
     had_faults: Cell<bool>,
     epochs: Cell<u64>,
@@ -49,9 +51,20 @@ pub struct Monitor {
 
 impl Monitor {
     pub fn new(cluster: &Rc<Cluster>) -> Rc<Monitor> {
-        let (latest, fleet, nodes, period, blind_until, had_faults, epochs) = Default::default();
+        let (latest, fleet, nodes, period, blind_until, puts_hang_until, had_faults, epochs) =
+            Default::default();
         let cluster = cluster.clone();
-        Rc::new(Monitor { cluster, latest, fleet, nodes, period, blind_until, had_faults, epochs })
+        Rc::new(Monitor {
+            cluster,
+            latest,
+            fleet,
+            nodes,
+            period,
+            blind_until,
+            puts_hang_until,
+            had_faults,
+            epochs,
+        })
     }
 
     pub async fn run(self: Rc<Self>) {
@@ -97,7 +110,7 @@ impl Monitor {
         let (cluster, lately) = (&*self.cluster, now() - RECOVERY);
         let has_no_coordinator =
             cluster.all(Role::Coordinator).iter().all(|it| it.was_impaired_after(lately));
-        if self.is_beyond_f(|_| false)
+        if self.is_or_lingers_beyond_f()
             || self.has_outlasted_f()
             || has_no_coordinator
             || cluster.ledger.was_away_after(lately)
@@ -108,6 +121,18 @@ impl Monitor {
                 !cluster.scenario.faults.every_role && cluster.data_lost_at.get().is_none();
             is_gentle.then_some(Conditions::Gentle)
         }
+    }
+
+    /// An upload that needed a hung disk, because others had failed, waits for it until its timeout
+    /// even if those come back.
+    fn is_or_lingers_beyond_f(&self) -> bool {
+        let is_beyond_f = self.is_beyond_f(|_| false);
+        if !self.cluster.all(Role::Node).iter().any(|it| it.machine.condition().disk_hangs) {
+            self.puts_hang_until.set(0.0);
+        } else if is_beyond_f {
+            self.puts_hang_until.set(now() + Put::WITHIN.as_secs_f64());
+        }
+        is_beyond_f || now() < self.puts_hang_until.get()
     }
 
     /// If these nodes are counted as failed too.
@@ -141,10 +166,11 @@ impl Monitor {
     fn enter(&self, next: Option<Conditions>) {
         let (from, current) = self.period.get();
         if current != next {
-            // The change came at some time since the last look, and that time is not gentle.
+            // The change came at some time since the last look, or in its very millisecond, and
+            // that time is not gentle.
             let was_gentle = current == Some(Conditions::Gentle);
             let at = if was_gentle || current.is_none() {
-                now() - LOOK_EVERY.as_secs_f64()
+                now() - LOOK_EVERY.as_secs_f64() - 0.001
             } else {
                 now()
             };

@@ -67,6 +67,8 @@ pub struct FaultMix {
     pub lasting: f64,
     /// How often the ledger is restored from a backup.
     pub restores: usize,
+    /// Whether a node is wiped the moment that the ledger has been recovered.
+    pub wipes_after_recovery: bool,
 }
 
 const KINDS: [Kind; 19] = {
@@ -142,6 +144,7 @@ impl Scenario {
                 lasting: one_of(&[0.0, 0.0, 0.3]),
                 // A rebuild would give up the blobs that are lost.
                 restores: if loses_data { 0 } else { one_of(&[0, 0, 0, 1, 2]) },
+                wipes_after_recovery: false,
             },
         }
     }

@@ -48,3 +48,8 @@ fn a_seed_has_the_same_trace_twice_and_with_its_log_and_on_one_core() {
 fn a_gateway_that_has_not_heard_of_the_first_committee_waits_for_it() {
     simulate(&["0..8", "--case", "instant-calls"]);
 }
+
+#[test]
+fn a_stripe_that_a_recovery_kept_on_too_few_shards_can_be_lost_and_holds_nothing_up() {
+    simulate(&["0..16", "--case", "fragile-stripes"]);
+}

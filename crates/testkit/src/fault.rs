@@ -113,6 +113,8 @@ impl Kind {
             _ if other == self || other.is_silent() => false,
             // A disk that hangs gives no error.
             NoReads | NoWrites if self == SlowDisk => true,
+            // Nor does a node join at all from a disk that fails.
+            CrashLoop if matches!(self, NoReads | NoWrites) => true,
             CrashLoop => {
                 matches!(self, Freeze | PowerCut | Wipe | Rollback | SlowDisk | Partition | OneWay)
             }

@@ -52,6 +52,8 @@ fn count(
     let in_new = |it: &&Assignment| or(it) || is_alike(&it.holder);
     let in_old = |it: &&Assignment| match &it.previous_holders[..] {
         [] => in_new(it),
+        // It has held the slice since before the last switch.
+        _ if it.since < fleet.epoch && is_alike(&it.holder) => true,
         // Until an old committee has heard of the switch, uploads need it to store the high-water
         // mark.
         _ if it.is_ready() && fleet.outgoing.is_empty() => false,

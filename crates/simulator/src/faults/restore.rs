@@ -5,7 +5,7 @@ use std::{rc::Rc, time::Duration};
 
 use rand::{random, random_range};
 use testkit::{
-    fault::Role,
+    fault::{Kind, Role},
     history::{Conditions, Event},
 };
 use tokio::time::sleep;
@@ -81,5 +81,8 @@ impl Faults {
         cluster.record(Event::Recovered { backup: backup.taken, at: now() });
         cluster.ledger.note_rebuilt();
         others.iter().for_each(|server| server.start(cluster));
+        if cluster.scenario.faults.wipes_after_recovery {
+            self.begin(one_of(&nodes), Kind::Wipe, Some(Duration::ZERO));
+        }
     }
 }

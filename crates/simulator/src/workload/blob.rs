@@ -228,7 +228,12 @@ impl Blob {
                     let under_way = request.saves().map(|_| self.uploads.clone());
                     let call = calls::make(client, self.content.clone(), request.clone());
                     let call = process.spawn(call.inspect(|_| drop(under_way)));
-                    timeout(ANSWER_WITHIN, call).await.ok().and_then(Result::ok).unwrap_or_default()
+                    let reply = timeout(ANSWER_WITHIN, call).await;
+                    // The gateway carries on with it, so it may overlap the next try.
+                    if reply.is_err() && request.saves().is_some() {
+                        self.undisturbed.set(None);
+                    }
+                    reply.ok().and_then(Result::ok).unwrap_or_default()
                 }
             };
             let (gateway, answer) = (gateway.name().into(), reply.0.clone());

@@ -139,6 +139,9 @@ fn a_margin_that_ignores_a_fault() {
         assert_eq!(claims(8, 2, sick("n0", kind, 16.0, 30.0)), []);
         assert_eq!(claims(8, 2, sick("n0", kind, 10.0, 19.0)), []);
     }
+    let looping = |kind| [sick("n0", CrashLoop, 10.0, 30.0), sick("n0", kind, 11.0, 18.0)].concat();
+    assert_eq!(claims(8, 2, looping(NoReads)), []);
+    assert_eq!(claims(8, 2, looping(Rot)), [MarginIsTrue]);
     // Only the end of a partition can bring a dead node's last heartbeat.
     let cut_off = |to| [sick("n0", Kill, 10.0, 30.0), sick("n0", Partition, 9.0, to)].concat();
     assert_eq!(claims(8, 2, cut_off(18.0)), []);
