@@ -1,7 +1,5 @@
 //! The last resort: fetching a whole stripe to get a primary sliver of it.
 
-use std::time::Duration;
-
 use futures::future::try_join_all;
 use protocol::{
     Axis, Purpose, RpcError, Shard, ShardSet, Stripe, Tree,
@@ -9,33 +7,18 @@ use protocol::{
 };
 use store::Sliver;
 
-use super::{
-    availability::AvailabilityMap,
-    pass::{Pass, QUERIES_A_PASS},
-};
+use super::{availability::AvailabilityMap, pass::Pass};
 use crate::background;
 
-/// How long to wait for n − f secondaries if too few shards have a live holder to rebuild them.
-const TIMEOUT: Duration = Duration::from_secs(4);
-
-/// And how long if there are enough holders, but they aren't getting there.
-const LONG_TIMEOUT: Duration = Duration::from_secs(30);
-
 impl Pass<'_> {
-    pub(super) async fn decode_if_hopeless(
+    pub(super) async fn full_decode(
         &self,
         availability: &AvailabilityMap,
         stripe: Stripe,
         targets: &[Shard],
     ) -> Result<(), RpcError> {
         let (code, axis) = (self.code, Axis::Primary);
-        let timeout = if availability.healable_shards() >= code.columns() {
-            // Congestion hides helpers, and whole stripes are the last thing that it needs.
-            LONG_TIMEOUT.max(QUERIES_A_PASS * availability.queried_in())
-        } else {
-            TIMEOUT
-        };
-        if self.stalled < timeout || self.is_over() {
+        if self.is_over() {
             return Ok(());
         }
         let layout = stripe.layout(code);

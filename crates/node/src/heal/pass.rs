@@ -24,22 +24,12 @@ use super::{
     log::Repair,
     missing::MissingSet,
     scheduler::{Reservation, Turn},
+    strategy::{self, Actions, QUERIES_A_PASS, State},
 };
 use crate::{Node, helper_schedule::HelperSchedule};
 
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
-
-/// If an inventory query is slow, so is everything else. A pass then lasts as long as this many
-/// queries, or the network would carry nothing but queries.
-pub const QUERIES_A_PASS: u32 = 8;
-
-/// A peer that says it has slivers, and doesn't deliver them for this long, is no longer used.
-const COPY_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Nodes that are handing their shards over are spared, since their successors can give the same
-/// symbols from a repair rate that is otherwise idle. But not for longer than this.
-const SPARE_BUSY_FOR: Duration = Duration::from_secs(2);
 
 /// Stripes looked up in the ledger at a time.
 const PAGE: usize = 2048;
@@ -52,7 +42,7 @@ pub struct Pass<'a> {
     pub volume: Volume,
     /// How long earlier passes have made no progress on this volume, beyond what congestion
     /// explains.
-    pub stalled: Duration,
+    stalled: Duration,
     ends: Mutex<Instant>,
     /// Something has failed, so the plan may be wrong.
     upset: AtomicBool,
@@ -96,7 +86,7 @@ impl<'a> Pass<'a> {
                 missing.stripes(),
             );
         }
-        if self.stalled > COPY_TIMEOUT {
+        if self.actions(&availability).doubt_copies {
             // Copying still gets its try, in case it is rebuilding that can't be done.
             for (peer, has) in std::mem::take(&mut copies) {
                 self.copy(peer, &has).await;
@@ -144,7 +134,7 @@ impl<'a> Pass<'a> {
             .then(|| availability.excused(self.code, self.repair.epoch));
         findings.note_excused(self.repair.epoch, self.volume, excused.unwrap_or_default());
 
-        let copies = if self.stalled > COPY_TIMEOUT {
+        let copies = if self.actions(&availability).doubt_copies {
             vec![]
         } else {
             availability.take_copies(&mut missing)
@@ -160,8 +150,12 @@ impl<'a> Pass<'a> {
         join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has))).await;
     }
 
-    pub fn may_ask_the_busy(&self) -> bool {
-        self.stalled >= SPARE_BUSY_FOR
+    pub fn actions(&self, availability: &AvailabilityMap) -> Actions {
+        strategy::next(State {
+            stalled: self.stalled,
+            queried_in: availability.queried_in(),
+            too_few_helpers: availability.healable_shards() < self.code.columns(),
+        })
     }
 
     pub fn schedule(&self, availability: &AvailabilityMap) -> HelperSchedule {

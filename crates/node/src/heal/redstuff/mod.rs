@@ -3,6 +3,8 @@
 //! A secondary takes symbols from n − 2f primaries, and a primary from n − f secondaries. When
 //! too few secondaries are left, a pass rebuilds only secondaries, and the next finds enough.
 
+mod gather;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -10,9 +12,9 @@ use futures::{StreamExt, stream};
 use protocol::{Axis, Purpose, RpcError, Runs, Shard, ShardSet, Stripe};
 use store::Sliver;
 
+use self::gather::{Batch, Job, decode};
 use super::{
     availability::AvailabilityMap,
-    gather::{Batch, Job, decode},
     missing::MissingSet,
     pass::{Pass, batches},
     scheduler::Turn,
@@ -116,9 +118,9 @@ impl Pass<'_> {
         let (done, short): (Vec<_>, Vec<_>) = batch.jobs.into_iter().partition(Job::is_done);
         slivers.extend(background::run(move || decode(code, axis, done)).await?);
         self.write(slivers, Purpose::Rebuild).await?;
-        if axis == Axis::Primary {
+        if axis == Axis::Primary && self.actions(availability).full_decode {
             for Job { stripe, targets, .. } in short {
-                self.decode_if_hopeless(availability, stripe, &targets).await?;
+                self.full_decode(availability, stripe, &targets).await?;
             }
         }
         Ok(())

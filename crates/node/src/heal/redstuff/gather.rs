@@ -9,7 +9,7 @@ use protocol::{
 use redstuff::Rebuild;
 use store::Sliver;
 
-use super::{
+use crate::heal::{
     availability::{AvailabilityMap, PeerHealth},
     pass::Pass,
     scheduler::Reservation,
@@ -107,8 +107,8 @@ impl Batch<'_> {
         let (code, axis, stripe) = (self.pass.code, self.axis.other(), &job.stripe);
         let (mut helpers, mut covered) = (vec![], ShardSet::default());
         let mut missing = job.rebuild.missing();
-        let mut sources =
-            self.availability.having(axis, stripe.id.number, self.pass.may_ask_the_busy());
+        let ask_leavers = self.pass.actions(self.availability).ask_leavers;
+        let mut sources = self.availability.having(axis, stripe.id.number, ask_leavers);
         while missing > 0 {
             let Some((place, source)) = sources.next() else { return vec![] };
             let (mut giving, mut useful) = (0, 0);
