@@ -101,7 +101,8 @@ impl OperatorCommand for Idempotent<Maintain> {
 
 impl OperatorCommand for Idempotent<SetRepairRate> {
     fn describe(&self) -> String {
-        format!("repair-rate {}", self.1.bytes_per_second)
+        let rate = self.1.bytes_per_second.map_or("auto".into(), |bytes| bytes.to_string());
+        format!("repair-rate {rate}")
     }
 }
 

@@ -51,7 +51,7 @@ impl EtaEstimator {
             };
         }
         let load = Load::of(fleet, self.slivers_per_slice, vitals);
-        let seconds = load.busiest * self.sliver_bytes / fleet.settings.repair_rate as f64;
+        let seconds = load.busiest * self.sliver_bytes / fleet.repair_rate() as f64;
         Left {
             to_copy: (load.to_copy * self.sliver_bytes) as u64,
             to_rebuild: (load.to_rebuild * self.sliver_bytes) as u64,
@@ -152,7 +152,7 @@ impl ObservedRate {
         let dead = previous_holders
             .filter(|&&previous_holder| !fleet.member(previous_holder).is_readable())
             .count();
-        let (circumstances, now) = ((fleet.settings.repair_rate, dead), now.as_secs_f64());
+        let (circumstances, now) = ((fleet.repair_rate(), dead), now.as_secs_f64());
         if circumstances != self.circumstances || seconds > self.first.1 {
             *self = ObservedRate {
                 circumstances,
@@ -195,7 +195,7 @@ mod tests {
     /// Ten nodes of four shards each, just after node 0 was replaced by node 10 and node 11.
     fn changing() -> Fleet {
         let settings = Settings {
-            repair_rate: 1,
+            repair_rate: Some(1),
             dead_after: Duration::ZERO,
             delete_after: Duration::ZERO,
             auto_epoch: None,

@@ -143,7 +143,7 @@ impl Coordinator {
             live_sets: live_sets.collect(),
             assignments,
             rollback_checked: rollback_check.covers(cache.instance()),
-            repair_rate: view.fleet.settings.repair_rate,
+            repair_rate: view.fleet.repair_rate(),
             heartbeat: view.fleet.settings.heartbeat(),
             delete_after: view.fleet.settings.delete_after,
             dead_after: view.fleet.settings.dead_after,

@@ -159,7 +159,7 @@ fn maintain(txn: &mut Txn, command: Maintain, evidence: &Evidence) -> Result<(),
 }
 
 fn set_repair_rate(txn: &mut Txn, command: SetRepairRate) -> Result<(), RpcError> {
-    if command.bytes_per_second == 0 {
+    if command.bytes_per_second == Some(0) {
         return Err(RpcError::invalid("with a repair rate of 0 nothing would ever heal"));
     }
     let now = txn.now();

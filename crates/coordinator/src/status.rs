@@ -157,7 +157,7 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
         refuse_uploads_at: Fleet::REFUSE_UPLOADS_AT,
         cluster: fleet.cluster,
         public_keys: fleet.keys.clone(),
-        repair_rate: fleet.settings.repair_rate,
+        repair_rate: fleet.repair_rate(),
         change,
         next_change_seconds: fleet
             .next_scheduled_change()

@@ -164,7 +164,7 @@ async fn found(dir: &TempDir) -> (Peer, Peer) {
         ledger: format!("sqlite://{}/ledger", dir.path().display()),
         code: Code::new(4, 1).unwrap(),
         settings: Settings {
-            repair_rate: 1 << 40,
+            repair_rate: Some(1 << 40),
             dead_after: Duration::from_secs(3600),
             delete_after: Duration::ZERO,
             auto_epoch: None,

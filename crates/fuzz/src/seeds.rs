@@ -158,7 +158,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             ),
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
-        edit(SetRepairRate { bytes_per_second: 1 << 40 }),
+        edit(SetRepairRate { bytes_per_second: Some(1 << 40) }),
         edit(GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
         edit(RevokeToken(name())),
         spell(b'c', GetLive(VOLUME)),

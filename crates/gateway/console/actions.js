@@ -36,7 +36,9 @@ async function preview() {
     ["Slices to move", number(plan.moved_slices)],
     ["To copy", size(plan.move_bytes)],
     ["To rebuild", size(plan.rebuild_bytes)],
+    ["Repair rate", `${size(plan.repair_rate)}/s a node`],
     ["Takes at most", time(plan.bound_seconds)],
+    ...plan.warning ? [["Warning", plan.warning]] : [],
   ];
   show("forecast", make("table", facts.map((fact) => row("td", fact))));
   show("start", changing ? "Supersede the running change" : "Start the change");

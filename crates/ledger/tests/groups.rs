@@ -145,7 +145,7 @@ async fn answers(
     prefetches: Vec<Prefetch>,
 ) -> Vec<String> {
     let settings = Settings {
-        repair_rate: 1,
+        repair_rate: Some(1),
         dead_after: Duration::MAX,
         delete_after: Duration::ZERO,
         auto_epoch: None,

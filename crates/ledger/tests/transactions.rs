@@ -30,8 +30,12 @@ on_both_databases!(
 
 async fn try_open(url: &str) -> Result<Ledger, Error> {
     let dead_after = Duration::from_secs(10);
-    let settings =
-        Settings { repair_rate: 1, dead_after, delete_after: Duration::ZERO, auto_epoch: None };
+    let settings = Settings {
+        repair_rate: Some(1),
+        dead_after,
+        delete_after: Duration::ZERO,
+        auto_epoch: None,
+    };
     let fleet = Fleet::new(ClusterId(rand::random()), Code::new(10, 2).unwrap(), settings);
     Ledger::open(url, fleet).await
 }

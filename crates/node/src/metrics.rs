@@ -67,6 +67,7 @@ impl Node {
         Vitals {
             stored_bytes: stats.stored_bytes,
             space: self.gc.space(),
+            disk_rate: None,
             forgotten_stripes,
             missing: readiness.unready.iter().copied().zip(missing).collect(),
             lost: self.healing.findings.some_lost(),

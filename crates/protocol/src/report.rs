@@ -165,7 +165,14 @@ pub struct Forecast {
     pub move_bytes: u64,
     /// To be rebuilt, since no living node has them.
     pub rebuild_bytes: u64,
+    /// At the repair rate or the disks' rate, whichever is less.
     pub bound_seconds: f64,
+    /// Why the change may not have finished when the next is due.
+    pub warning: Option<String>,
+    /// Bytes a second that each node may spend on it.
+    pub repair_rate: u64,
+    /// Bytes a second that the slower disks have been seen to deliver to repair.
+    pub disk_rate: Option<u64>,
     pub moved_slices: usize,
     pub joining: Vec<String>,
     pub leaving: Vec<String>,

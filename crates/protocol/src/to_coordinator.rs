@@ -85,6 +85,9 @@ pub struct Heartbeat {
 pub struct Vitals {
     pub stored_bytes: u64,
     pub space: Option<Space>,
+    /// Bytes a second that its disk has lately delivered to repair and the scrub, when they waited
+    /// only for the disk.
+    pub disk_rate: Option<u64>,
     /// Stripes that it saw live, and that the ledger has neither kept nor remembers dropping.
     pub forgotten_stripes: u64,
     /// The slivers that each unready slice lacks. In order.
@@ -259,7 +262,10 @@ pub struct Maintain {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SetRepairRate {
-    pub bytes_per_second: u64,
+    /// With none, it is derived for each change, so that the bound fits the epoch.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    pub bytes_per_second: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

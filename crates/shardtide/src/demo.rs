@@ -23,7 +23,7 @@ use crate::{
     local::{self, Shape},
     nodes,
     output::{size, table},
-    parameters::SettingsArgs,
+    parameters::{RepairRate, SettingsArgs},
     process::interruptible,
     transfer,
 };
@@ -39,7 +39,7 @@ pub async fn run() -> Result<()> {
     let dir = tempfile::Builder::new().prefix("shardtide-demo-").tempdir()?;
     let mut shape = Shape::default();
     shape.parameters.settings = SettingsArgs {
-        repair_rate: REPAIR_RATE,
+        repair_rate: RepairRate(Some(REPAIR_RATE)),
         dead_after: Duration::from_secs(3),
         delete_after: None,
     };

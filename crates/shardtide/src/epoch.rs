@@ -162,7 +162,17 @@ pub fn describe_forecast(forecast: &Forecast) -> String {
         ("Slices to move", forecast.moved_slices.to_string()),
         ("To copy", size(forecast.move_bytes)),
         ("To rebuild", size(forecast.rebuild_bytes)),
+        ("Repair rate", format!("{}/s a node", size(forecast.repair_rate))),
+        (
+            "Disks deliver",
+            forecast.disk_rate.map_or("not yet measured".into(), |it| size(it) + "/s"),
+        ),
         ("Takes at most", time(forecast.bound_seconds)),
     ];
-    output::table(&facts.map(|(label, fact)| [label.into(), fact]))
+    let table = output::table(&facts.map(|(label, fact)| [label.into(), fact]));
+    table
+        + &forecast
+            .warning
+            .as_ref()
+            .map_or(String::new(), |warning| format!("\n\nWarning: {warning}"))
 }

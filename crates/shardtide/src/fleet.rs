@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bytesize::ByteSize;
 use protocol::{
     report::Fsck,
     to_coordinator::{Maintain, Retire, SetRepairRate},
@@ -14,6 +13,7 @@ use crate::{
     api::Connection,
     nodes::{self, Choice, Filter},
     output::{Output, few, size, time},
+    parameters::RepairRate,
     status, watch,
 };
 
@@ -67,8 +67,8 @@ pub enum Command {
     },
     /// Set what each node may spend a second on handoff and repair, also during a change
     RepairRate {
-        /// Such as 50MB
-        rate: ByteSize,
+        /// Such as 50MB, or `auto` for what makes each change fit the epoch
+        rate: RepairRate,
         #[command(flatten)]
         output: Output,
         #[command(flatten)]
@@ -122,7 +122,9 @@ impl Command {
             Command::RepairRate { rate, output, cluster } => {
                 let set = SetRepairRate { bytes_per_second: rate.0 };
                 cluster.open()?.tell(Method::PUT, "/v1/repair-rate", &set).await?;
-                output.show(&set, format!("Each node repairs at up to {}/s.", size(rate.0)))
+                let rate =
+                    rate.0.map_or("the derived rate".into(), |it| format!("up to {}/s", size(it)));
+                output.show(&set, format!("Each node repairs at {rate}."))
             }
             Command::Fsck { output, cluster } => {
                 let found: Fsck = cluster.open()?.post("/v1/fsck", &()).await?;

@@ -31,9 +31,10 @@ impl ClusterParameters {
 
 #[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct SettingsArgs {
-    /// What each node may spend a second on handoff and repair
-    #[arg(long, default_value = "50MB", value_name = "BYTES", value_parser = bytes)]
-    pub repair_rate: u64,
+    /// What each node may spend a second on handoff and repair. `auto` is what makes a change fit
+    /// the epoch, and at least 50MB
+    #[arg(long, default_value = "auto", value_name = "BYTES")]
+    pub repair_rate: RepairRate,
     /// The silence after which a node counts as gone
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
     pub dead_after: Duration,
@@ -46,16 +47,12 @@ pub struct SettingsArgs {
 /// A long weekend.
 const DELETE_AFTER: Duration = Duration::from_secs(3 * 24 * 3600);
 
-fn bytes(text: &str) -> Result<u64, String> {
-    text.parse::<ByteSize>().map(|size| size.0)
-}
-
 impl SettingsArgs {
     pub fn check(self, Schedule(auto_epoch): Schedule) -> Result<Settings> {
-        let SettingsArgs { repair_rate, dead_after, delete_after } = self;
+        let SettingsArgs { repair_rate: RepairRate(repair_rate), dead_after, delete_after } = self;
         let delete_after = delete_after.unwrap_or(DELETE_AFTER);
         let settings = Settings { repair_rate, dead_after, delete_after, auto_epoch };
-        if repair_rate == 0 {
+        if repair_rate == Some(0) {
             return Err(usage("with a repair rate of 0 nothing would ever heal"));
         }
         if dead_after < 4 * settings.heartbeat() {
@@ -81,6 +78,27 @@ impl std::fmt::Display for Schedule {
         match self.0 {
             Some(every) => humantime::format_duration(every).fmt(f),
             None => f.write_str("never"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct RepairRate(pub Option<u64>);
+
+impl FromStr for RepairRate {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<RepairRate, String> {
+        let fixed = (text != "auto").then(|| text.parse::<ByteSize>()).transpose()?;
+        Ok(RepairRate(fixed.map(|size| size.0)))
+    }
+}
+
+impl std::fmt::Display for RepairRate {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.0 {
+            Some(bytes) => bytes.fmt(f),
+            None => f.write_str("auto"),
         }
     }
 }

@@ -102,7 +102,7 @@ impl Scenario {
             coordinators: random_range(1..=3),
             gateways: random_range(1..=3),
             settings: Settings {
-                repair_rate: one_of(&[100_000, 1 << 20, 1 << 30, 1 << 30]),
+                repair_rate: Some(one_of(&[100_000, 1 << 20, 1 << 30, 1 << 30])),
                 dead_after,
                 // Mostly none, since it would hide a deletion that should not have been decided.
                 delete_after: one_of(&[Duration::ZERO, Duration::ZERO, dead_after]),
@@ -155,7 +155,7 @@ impl Scenario {
             coordinators: 2,
             gateways: 1,
             settings: Settings {
-                repair_rate: 1 << 20,
+                repair_rate: Some(1 << 20),
                 dead_after: Duration::from_secs(8),
                 delete_after: Duration::ZERO,
                 auto_epoch: None,

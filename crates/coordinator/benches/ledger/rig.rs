@@ -68,7 +68,7 @@ impl Bench {
     pub async fn start(url: &str) -> Result<Bench> {
         let (secrets, dead_after) = (Secrets::from(SECRET), Duration::from_secs(3600));
         let settings = Settings {
-            repair_rate: 50_000_000,
+            repair_rate: Some(50_000_000),
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,

@@ -49,7 +49,7 @@ async fn a_late_copy_of_a_command_undoes_no_later_one(db: &Scratch) {
     overrule(&desks, retire(false), retire(true)).await;
     let maintain = |seconds| Maintain { names: names(), seconds };
     overrule(&desks, maintain(600), maintain(0)).await;
-    let rate = |bytes_per_second| SetRepairRate { bytes_per_second };
+    let rate = |bytes| SetRepairRate { bytes_per_second: Some(bytes) };
     overrule(&desks, rate(1), rate(2)).await;
 }
 

@@ -78,7 +78,7 @@ impl Desk {
     pub async fn open_at(ledger: String, dead_after: Duration) -> Desk {
         let secrets = Secrets::from(SECRET);
         let settings = Settings {
-            repair_rate: 1 << 20,
+            repair_rate: Some(1 << 20),
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,

@@ -31,7 +31,7 @@ pub async fn start_coordinator(
         ledger: format!("sqlite://{}/ledger", dir.display()),
         code: Code::new(4, 1).unwrap(),
         settings: Settings {
-            repair_rate: 1 << 30,
+            repair_rate: Some(1 << 30),
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,

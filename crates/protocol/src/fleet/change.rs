@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Contents, Fleet, Member};
+use super::{Assignment, Contents, Fleet, Member, Pace};
 use crate::{
     Epoch, Incarnation, NodeId, Shard, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -23,6 +23,7 @@ const REPAIR_STRETCH: f64 = 97.0 / 90.0;
 pub struct Plan {
     /// By volume, then by shard.
     pub holders: Vec<Vec<NodeId>>,
+    pub pace: Pace,
     pub forecast: Forecast,
 }
 
@@ -32,6 +33,7 @@ pub struct Change {
     pub began: Duration,
     /// When every successor will be ready, unless more than f shards fail. After that it is late.
     pub due: Duration,
+    pub pace: Pace,
     /// `None` while it runs, and for good if another supersedes it.
     pub finished: Option<Duration>,
     /// The names of the holders that were not ready when it finished.
@@ -94,17 +96,15 @@ impl Fleet {
 
     /// Plans the next change, given what one slice of each volume stores.
     pub fn plan(&self, slice_bytes: &[u64], now: Duration) -> Result<Plan, Unplannable> {
-        self.plan_from(
-            &self.placements(slice_bytes),
-            |node| self.member(node).profile.capacity,
-            now,
-        )
+        let capacity = |node| self.member(node).profile.capacity;
+        self.plan_from(&self.placements(slice_bytes), capacity, None, now)
     }
 
     pub(super) fn plan_from(
         &self,
         placements: &[Placement],
         capacity: impl Fn(NodeId) -> u64,
+        disk_rate: Option<u64>,
         now: Duration,
     ) -> Result<Plan, Unplannable> {
         let bytes = |volume: Volume| placements.get(volume.index()).map_or(0, |it| it.slice_bytes);
@@ -125,7 +125,7 @@ impl Fleet {
         let holders = without(&goes, 1.0)
             .or_else(|why| if is_a_repair { without(&goes, REPAIR_STRETCH) } else { Err(why) })
             .or_else(|why| without(&|it| it.leaving, 1.0).map_err(|_| why))?;
-        Ok(Plan { forecast: self.forecast(&holders, bytes), holders })
+        Ok(self.forecast(holders, bytes, disk_rate))
     }
 
     pub(super) fn placements(&self, slice_bytes: &[u64]) -> Vec<Placement> {
@@ -145,13 +145,18 @@ impl Fleet {
         }
     }
 
-    fn forecast(&self, holders: &[Vec<NodeId>], bytes: impl Fn(Volume) -> u64) -> Forecast {
+    fn forecast(
+        &self,
+        holders: Vec<Vec<NodeId>>,
+        bytes: impl Fn(Volume) -> u64,
+        disk_rate: Option<u64>,
+    ) -> Plan {
         let mut forecast = Forecast::default();
         // What each node stores before and after; `None` if it has no slice.
         let mut before = vec![None; self.members.len()];
         let mut after = before.clone();
         let add = |load: &mut Option<u64>, bytes| *load.get_or_insert(0) += bytes;
-        for (volume, holders) in (0..).map(Volume).zip(holders) {
+        for (volume, holders) in (0..).map(Volume).zip(&holders) {
             let bytes = bytes(volume);
             holders.iter().for_each(|holder| add(&mut after[holder.index()], bytes));
             for (assignment, holder) in self.assignments(volume).iter().zip(holders) {
@@ -177,18 +182,16 @@ impl Fleet {
         for names in [&mut forecast.joining, &mut forecast.leaving] {
             names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
         }
-        // The fullest node is read once to copy or to help rebuild, and once more if a second wave
-        // of crashes needs another scan. The rest is a safety margin.
         let fullest = before.iter().chain(&after).flatten().max().copied().unwrap_or(0);
-        let scan = fullest as f64 / self.settings.repair_rate as f64;
-        forecast.bound_seconds = self.fixed_time().as_secs_f64() + 2.8 * scan;
-        forecast
-    }
-
-    /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and
-    /// for healing to query inventories, wait for helpers' time slots and report.
-    fn fixed_time(&self) -> Duration {
-        self.settings.dead_after + Duration::from_millis(9500)
+        let (pace, bound_seconds) = self.pace(fullest, disk_rate);
+        let forecast = Forecast {
+            bound_seconds,
+            warning: self.misfit(pace, bound_seconds),
+            repair_rate: pace.repair_rate(self.settings.repair_rate),
+            disk_rate,
+            ..forecast
+        };
+        Plan { holders, pace, forecast }
     }
 
     /// Hands the slices to the planned committee, superseding any change that is running. From
@@ -220,6 +223,7 @@ impl Fleet {
             epoch: self.epoch,
             began: now,
             due: now + Duration::from_secs_f64(plan.forecast.bound_seconds),
+            pace: plan.pace,
             finished: None,
             gave_up_on: vec![],
             move_bytes: plan.forecast.move_bytes,
@@ -351,17 +355,6 @@ impl Fleet {
         let gave_up_on = distinct(unready).into_iter().map(name).collect();
         let change = self.changes.last_mut().expect("one is running");
         (change.finished, change.gave_up_on) = (Some(now), gave_up_on);
-    }
-
-    /// Changes the repair rate, and with it the time that the running change has left.
-    pub fn set_repair_rate(&mut self, rate: u64, now: Duration) {
-        let slower = self.settings.repair_rate as f64 / rate as f64;
-        let fixed = self.fixed_time();
-        self.settings.repair_rate = rate;
-        if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none()) {
-            let left = change.due.saturating_sub(now).as_secs_f64() * slower;
-            change.due = now + fixed + Duration::from_secs_f64(left.min(f64::from(u32::MAX)));
-        }
     }
 }
 

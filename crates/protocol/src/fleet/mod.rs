@@ -11,6 +11,7 @@ mod health;
 mod maintenance;
 mod margin;
 mod mark_replicas;
+mod pace;
 mod schedule;
 mod space;
 
@@ -21,6 +22,7 @@ pub use evidence::{Condition, DiskCondition, Evidence, Observation};
 pub use health::{Diagnosis, Fault};
 pub use margin::Share;
 pub use mark_replicas::{Outgoing, ReplicaSet};
+pub use pace::Pace;
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use space::Usage;
@@ -53,8 +55,8 @@ pub struct Fleet {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Settings {
-    /// Bytes a second that each node may read, and may receive, for handoff and repair.
-    pub repair_rate: u64,
+    /// Fixes [`Fleet::repair_rate`], which is otherwise derived for each change.
+    pub repair_rate: Option<u64>,
     /// The silence after which a node counts as gone.
     pub dead_after: Duration,
     /// How long a node keeps what the ledger has condemned, in case the ledger has been rolled

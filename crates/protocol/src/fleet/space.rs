@@ -12,6 +12,8 @@ pub struct Usage {
     pub slice_bytes: Vec<u64>,
     /// By [`NodeId`].
     pub disks: Vec<Option<Space>>,
+    /// Bytes a second that each disk has been seen to deliver to repair. By [`NodeId`].
+    pub disk_rates: Vec<Option<u64>>,
 }
 
 impl Usage {
@@ -36,11 +38,26 @@ impl Fleet {
         volumes.fold(0.0, f64::max)
     }
 
+    /// What the disks deliver to repair. A change can finish without f shards, so this is the rate
+    /// of the next slowest, in the worst volume. A disk that hasn't been measured counts as fast.
+    fn disk_rate(&self, usage: &Usage) -> Option<u64> {
+        let rate = |assignment: &Assignment| *usage.disk_rates.get(assignment.holder.index())?;
+        let volumes = self.committee.iter().filter_map(|assignments| {
+            let mut rates = Vec::from_iter(assignments.iter().filter_map(rate));
+            rates.sort_unstable();
+            rates.get(self.code.tolerance()).copied()
+        });
+        volumes.min()
+    }
+
     /// Plans the next change by the capacities that the nodes declare, since those don't waver. If
     /// that would leave a node past the fill limit, or waiting for a slice that it has no room for,
     /// it goes by the disks' measured sizes instead, where it can.
     pub fn plan_to_fit(&self, usage: &Usage, now: Duration) -> Result<Plan, Unplannable> {
-        let plan = self.plan(&usage.slice_bytes, now)?;
+        let (mut placements, disk_rate) =
+            (self.placements(&usage.slice_bytes), self.disk_rate(usage));
+        let capacity = |node| self.member(node).profile.capacity;
+        let plan = self.plan_from(&placements, capacity, disk_rate, now)?;
         let is_stranded = |assignment: &Assignment| {
             let is_full = self.member(assignment.holder).fault() == Some(Fault::Full);
             is_full && !assignment.is_healed() && !assignment.previous_holders.is_empty()
@@ -48,7 +65,6 @@ impl Fleet {
         if !self.overfills(&plan, usage) && !self.committee.iter().flatten().any(is_stranded) {
             return Ok(plan);
         }
-        let mut placements = self.placements(&usage.slice_bytes);
         for (placement, assignments) in placements.iter_mut().zip(&self.committee) {
             for (holder, _) in
                 placement.holders.iter_mut().zip(assignments).filter(|it| is_stranded(it.1))
@@ -57,8 +73,8 @@ impl Fleet {
                 holder.0 += self.members.len() as u32;
             }
         }
-        let size = |node| usage.disk(node).map_or(self.member(node).profile.capacity, Space::size);
-        Ok(self.plan_from(&placements, size, now).unwrap_or(plan))
+        let size = |node| usage.disk(node).map_or(capacity(node), Space::size);
+        Ok(self.plan_from(&placements, size, disk_rate, now).unwrap_or(plan))
     }
 
     fn overfills(&self, plan: &Plan, usage: &Usage) -> bool {
@@ -92,7 +108,7 @@ mod tests {
     fn usage(fleet: &Fleet, first: &[Option<Space>], rest: Option<Space>) -> Usage {
         let mut disks = first.to_vec();
         disks.resize(fleet.members.len(), rest);
-        Usage { slice_bytes: vec![5; fleet.committee.len()], disks }
+        Usage { slice_bytes: vec![5; fleet.committee.len()], disks, ..Usage::default() }
     }
 
     fn slices_of(plan: &Plan, node: u32) -> usize {

@@ -20,7 +20,7 @@ fn advance(fleet: &mut Fleet) {
 
 pub fn formed() -> Fleet {
     let settings = Settings {
-        repair_rate: 1000,
+        repair_rate: Some(1000),
         dead_after: Duration::from_secs(10),
         delete_after: Duration::ZERO,
         auto_epoch: Some(Duration::from_secs(1000)),

@@ -99,7 +99,7 @@ pub struct World {
 impl World {
     pub fn new(first: Committee, laggard: NodeId) -> World {
         let settings = Settings {
-            repair_rate: 1,
+            repair_rate: Some(1),
             dead_after: LATE,
             delete_after: Duration::ZERO,
             auto_epoch: None,
@@ -209,7 +209,8 @@ impl World {
 
     pub fn switch(&mut self, committee: Committee) {
         let forecast = Forecast { bound_seconds: 100.0, ..Forecast::default() };
-        let plan = Plan { holders: vec![committee.map(NodeId).into()], forecast };
+        let plan =
+            Plan { holders: vec![committee.map(NodeId).into()], forecast, ..Plan::default() };
         self.fleet_mut().switch(&plan, EARLY);
         self.live_at_switch = self.books.live;
         let down = committee.map(NodeId).into_iter().find(|&node| !self.is_up(node));

@@ -48,6 +48,7 @@ fn a_coordinator_logs_each_command_with_who_gave_it_and_how_it_ended() {
     logged(&["carried out", "token create ada --role admin"]);
     for command in [
         "repair-rate 1000000",
+        "repair-rate auto",
         "retention --grace 60s",
         "maintenance --for 90s node-1",
         "maintenance --end node-1",

@@ -1,0 +1,162 @@
+//! How fast a change runs, and so how long it may take.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Fleet;
+
+/// A derived rate is never less, so that a small fleet doesn't spread an hour's work over a week.
+const LEAST_DERIVED_RATE: u64 = 50_000_000;
+
+/// A derived rate gives the bound this share of the epoch. The rest is for a change that runs late.
+const SHARE_OF_EPOCH: f64 = 0.75;
+
+/// The epoch that is planned for where operators start every change.
+const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// What was known of a change's speed when it was planned, in bytes a second for each node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pace {
+    /// The repair rate at which the bound fits the epoch.
+    needed: u64,
+    /// What the disks have been seen to deliver to repair, beside the editors' load.
+    disk_rate: Option<u64>,
+}
+
+impl Pace {
+    /// `fixed` is the operator's rate, if there is one.
+    pub(super) fn repair_rate(self, fixed: Option<u64>) -> u64 {
+        fixed.unwrap_or(self.needed.max(LEAST_DERIVED_RATE))
+    }
+
+    fn speed(self, fixed: Option<u64>) -> f64 {
+        self.repair_rate(fixed).min(self.disk_rate.unwrap_or(u64::MAX)).max(1) as f64
+    }
+}
+
+impl Fleet {
+    /// Bytes a second that each node may read, and may store, for handoff and repair.
+    pub fn repair_rate(&self) -> u64 {
+        let pace = self.changes.last().map_or_else(Pace::default, |change| change.pace);
+        pace.repair_rate(self.settings.repair_rate)
+    }
+
+    /// The time that a change should fit in.
+    fn epoch_length(&self) -> Duration {
+        self.settings.auto_epoch.unwrap_or(WEEK)
+    }
+
+    /// The pace of a change whose fullest node stores so much, and its bound in seconds.
+    pub(super) fn pace(&self, fullest: u64, disk_rate: Option<u64>) -> (Pace, f64) {
+        let work = self.scans() * fullest as f64;
+        let needed = (work / (SHARE_OF_EPOCH * self.epoch_length().as_secs_f64())) as u64;
+        let pace = Pace { needed, disk_rate };
+        (pace, self.fixed_time().as_secs_f64() + work / pace.speed(self.settings.repair_rate))
+    }
+
+    /// Why a change with this bound may not have finished when the next is due.
+    pub(super) fn misfit(&self, pace: Pace, bound_seconds: f64) -> Option<String> {
+        let fixed = self.settings.repair_rate;
+        let why = match pace.disk_rate {
+            _ if bound_seconds <= self.epoch_length().as_secs_f64() => return None,
+            Some(disks) if disks < pace.repair_rate(fixed) => {
+                "the disks are too slow for what they hold. Add disks, or change less often"
+            }
+            _ if fixed.is_some() => "the repair rate is fixed too low. Raise it, or make it `auto`",
+            _ => "that is hardly longer than it takes to notice a crash",
+        };
+        Some(format!("This change may not fit the epoch: {why}."))
+    }
+
+    /// How many times over the bound allows for the fullest node to be read: once to copy or to
+    /// help rebuild, and once more if a second wave of crashes needs another scan. The rest is a
+    /// safety margin.
+    fn scans(&self) -> f64 {
+        2.8
+    }
+
+    /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and
+    /// for healing to query inventories, wait for helpers' time slots and report.
+    fn fixed_time(&self) -> Duration {
+        self.settings.dead_after + Duration::from_millis(9500)
+    }
+
+    /// Fixes the repair rate, or with `None` goes back to the derived one. That changes the time
+    /// that the running change has left.
+    pub fn set_repair_rate(&mut self, rate: Option<u64>, now: Duration) {
+        let before = std::mem::replace(&mut self.settings.repair_rate, rate);
+        let fixed = self.fixed_time();
+        if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none()) {
+            let slower = change.pace.speed(before) / change.pace.speed(rate);
+            let left = change.due.saturating_sub(now).as_secs_f64() * slower;
+            change.due = now + fixed + Duration::from_secs_f64(left.min(f64::from(u32::MAX)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fleet::{
+        Usage,
+        tests::{NOW, formed},
+    };
+
+    const MB: u64 = 1_000_000;
+    const DAY: f64 = 24.0 * 3600.0;
+
+    /// Ten nodes of 16 slices, each node with so many terabytes.
+    fn archive(terabytes: u64, repair_rate: Option<u64>) -> (Fleet, Usage) {
+        let mut fleet = formed();
+        (fleet.settings.repair_rate, fleet.settings.auto_epoch) = (repair_rate, Some(WEEK));
+        fleet.members.iter_mut().for_each(|member| member.profile.capacity = 100 << 40);
+        let slice_bytes = vec![terabytes * MB * MB / 16; fleet.committee.len()];
+        (fleet, Usage { slice_bytes, ..Usage::default() })
+    }
+
+    #[test]
+    fn the_derived_rate_grows_with_the_archive_so_that_the_bound_fits_the_week() {
+        for terabytes in [16, 20, 48] {
+            let (mut fleet, usage) = archive(terabytes, None);
+            let plan = fleet.plan_to_fit(&usage, NOW).unwrap();
+            assert!((5.2..5.3).contains(&(plan.forecast.bound_seconds / DAY)));
+            assert_eq!(plan.forecast.warning, None);
+            fleet.switch(&plan, NOW);
+            assert!(fleet.repair_rate() > 3 * terabytes * MB);
+            assert_eq!(fleet.repair_rate(), plan.forecast.repair_rate);
+        }
+        let (fleet, usage) = archive(1, None);
+        assert_eq!(fleet.plan_to_fit(&usage, NOW).unwrap().forecast.repair_rate, 50 * MB);
+    }
+
+    #[test]
+    fn a_plan_says_why_it_cannot_fit_the_epoch() {
+        let (fleet, usage) = archive(16, Some(20 * MB));
+        let forecast = fleet.plan_to_fit(&usage, NOW).unwrap().forecast;
+        assert!(forecast.warning.unwrap().contains("repair rate is fixed"));
+
+        // The change needn't wait for as few slow disks as hold f shards.
+        let (fleet, mut usage) = archive(16, None);
+        usage.disk_rates = vec![Some(150 * MB); 10];
+        let slow_disks = (0..10).find(|&disk| {
+            usage.disk_rates[disk] = Some(20 * MB);
+            fleet.plan_to_fit(&usage, NOW).unwrap().forecast.warning.is_some()
+        });
+        assert_eq!(slow_disks, Some(10 * fleet.code.tolerance() / fleet.code.shards()));
+        let slow = fleet.plan_to_fit(&usage, NOW).unwrap().forecast;
+        assert!(slow.warning.unwrap().contains("disks"));
+        assert_eq!(slow.bound_seconds, forecast.bound_seconds);
+    }
+
+    #[test]
+    fn a_rate_beyond_the_disks_does_not_shorten_the_bound() {
+        let (mut fleet, mut usage) = archive(16, Some(20 * MB));
+        usage.disk_rates = vec![Some(40 * MB); 10];
+        fleet.switch(&fleet.plan_to_fit(&usage, NOW).unwrap(), NOW);
+        let days = |fleet: &Fleet| (fleet.change().unwrap().due - NOW).as_secs_f64() / DAY;
+        let before = days(&fleet);
+        fleet.set_repair_rate(Some(400 * MB), NOW);
+        assert!((before / days(&fleet) - 2.0).abs() < 0.01);
+    }
+}
