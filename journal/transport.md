@@ -5,7 +5,7 @@
 An upload talks to up to 1,000 nodes for each stripe, in frames of 3 KB to 3 MB, and a rebuild asks
 hundreds of helpers for 2 KB each. So the cost of a call, of a byte and of an idle connection all
 matter. A prototype had shown gRPC with TLS at 1.9 to 3.6 times the CPU of plain frames over rustls,
-so `wire` is plain frames: a 14-byte header, a postcard head and a raw body, many calls to a connection.
+so `wire` is plain frames: a 14-byte header, an [encoded](encoding.md) head and a raw body, many calls to a connection.
 
 ## Membership
 

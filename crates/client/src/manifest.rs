@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{CertifiedStripe, Manifest, to_coordinator::View};
+use protocol::{CertifiedStripe, Manifest, encoding, to_coordinator::View};
 
 use crate::{Client, Error, Result};
 
@@ -16,6 +16,6 @@ impl Client {
     pub async fn manifest(self: &Arc<Self>, last: &CertifiedStripe) -> Result<Manifest> {
         let bytes = last.stripe.data_len as usize..last.stripe.body_len();
         let bytes = self.clone().read(last.clone(), bytes).await?.concat();
-        postcard::from_bytes(&bytes).map_err(|error| Error::Invalid(error.to_string()))
+        encoding::decode(&bytes).map_err(|error| Error::Invalid(error.to_string()))
     }
 }

@@ -2,7 +2,7 @@
 
 use protocol::{
     Access, Call, Certificate, CertifiedStripe, ContentId, Grant, Manifest, RpcError, Secrets,
-    StripeId, StripeSet, fleet::Fleet, to_coordinator,
+    StripeId, StripeSet, encoding, fleet::Fleet, to_coordinator,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -23,7 +23,6 @@ pub fn parse(bytes: &[u8]) {
     binary::<Fleet>(bytes);
     binary::<Access>(bytes);
     binary::<CertifiedStripe>(bytes);
-    binary::<ledger::Owner>(bytes);
     binary::<Vec<StripeId>>(bytes);
     if let Some(mut set) = binary::<StripeSet>(bytes) {
         let other: StripeSet = (0..100_000).step_by(3).take(100).collect();
@@ -50,9 +49,9 @@ pub fn parse(bytes: &[u8]) {
 }
 
 fn binary<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let written = postcard::to_stdvec(&postcard::from_bytes::<T>(bytes).ok()?).unwrap();
-    let again = postcard::from_bytes(&written).unwrap();
-    assert_eq!(postcard::to_stdvec(&again).unwrap(), written);
+    let written = encoding::encode(&encoding::decode::<T>(bytes).ok()?);
+    let again = encoding::decode(&written).unwrap();
+    assert_eq!(encoding::encode(&again), written);
     Some(again)
 }
 

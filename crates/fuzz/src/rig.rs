@@ -14,6 +14,7 @@ use bytes::Bytes;
 use protocol::{
     Call, Code, HighWaterMark, RpcError, Secrets,
     catalog::{self, Edit},
+    encoding,
     fleet::Settings,
     to_coordinator::{Advance, Attest, GetStatus, Heartbeat, Join, Renew},
 };
@@ -84,11 +85,11 @@ impl Rig {
     }
 
     fn offer_as<C: Call>(&self, to: &Peer, head: &[u8]) -> Option<Vec<u8>> {
-        let call: C = postcard::from_bytes(head).ok()?;
+        let call: C = encoding::decode(head).ok()?;
         let exchange = async { timeout(ANSWER_WITHIN, to.exchange(&call, body())).await };
         let answer = self.runtime.block_on(exchange);
         assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
-        postcard::to_stdvec(&answer.ok()?.map(|(reply, _)| reply).map_err(RpcError::from)).ok()
+        Some(encoding::encode(&answer.ok()?.map(|(reply, _)| reply).map_err(RpcError::from)))
     }
 
     /// Panics unless the ledger still commits, the node still answers, and nothing has panicked.
@@ -106,16 +107,16 @@ fn body() -> Vec<Bytes> {
 /// Any member can stop the ledger by that, as rule 6 means it to, and no later call would get far.
 fn claims_a_later_commit(kind: u8, head: &[u8]) -> bool {
     let commit_number = match kind {
-        Join::KIND => postcard::from_bytes(head)
-            .ok()
-            .and_then(|j: Join| Some(j.high_water_mark?.commit_number)),
-        Heartbeat::KIND => postcard::from_bytes(head)
+        Join::KIND => {
+            encoding::decode(head).ok().and_then(|j: Join| Some(j.high_water_mark?.commit_number))
+        }
+        Heartbeat::KIND => encoding::decode(head)
             .ok()
             .map(|beat: Heartbeat| beat.commit_number.max(beat.high_water)),
         HighWaterMark::KIND => {
-            postcard::from_bytes(head).ok().map(|seen: HighWaterMark| seen.commit_number)
+            encoding::decode(head).ok().map(|seen: HighWaterMark| seen.commit_number)
         }
-        Attest::KIND => postcard::from_bytes(head).ok().map(|Attest(commit_number)| commit_number),
+        Attest::KIND => encoding::decode(head).ok().map(|Attest(commit_number)| commit_number),
         _ => None,
     };
     commit_number.is_some_and(|commit_number| commit_number.0 > 0)
@@ -124,7 +125,7 @@ fn claims_a_later_commit(kind: u8, head: &[u8]) -> bool {
 /// A node that joins is probed, and no test may call out to wherever a mutation points.
 fn names_a_real_address(kind: u8, head: &[u8]) -> bool {
     kind == Join::KIND
-        && postcard::from_bytes(head).is_ok_and(|join: Join| join.profile.address.contains(':'))
+        && encoding::decode(head).is_ok_and(|join: Join| join.profile.address.contains(':'))
 }
 
 /// A mutated edit that kept its seed's idempotency key would be taken for a retry, and never

@@ -8,6 +8,7 @@ use protocol::{
     MultipartId, NodeId, Notary, Role, Sealed, Secret, Session, Shard, Stripe, StripeId, StripeSet,
     SubtreeHasher, TokenHash, UploadId, Volume,
     catalog::*,
+    encoding,
     fleet::{Condition, Loss, Profile, Readiness},
     to_coordinator::*,
     to_node::*,
@@ -58,7 +59,7 @@ pub fn certificate() -> Certificate {
 }
 
 fn spell<C: Call>(role: u8, call: C) -> Vec<u8> {
-    postcard::to_extend(&call, vec![role, C::KIND]).unwrap()
+    [vec![role, C::KIND], encoding::encode(&call)].concat()
 }
 
 fn to_node() -> Vec<Vec<u8>> {
@@ -257,10 +258,10 @@ impl Rig {
         let manifest = Manifest { id: BLOB, size: 1000, earlier: vec![stripe().root] };
         let view = self.call(&self.coordinator, &Watch { known: CommitNumber(0), at_once: true });
         let files = [
-            postcard::to_stdvec(&manifest).unwrap(),
-            postcard::to_stdvec(&numbers()).unwrap(),
-            postcard::to_stdvec(&view.unwrap().unwrap().fleet).unwrap(),
-            postcard::to_stdvec(&certificate().stripes[0]).unwrap(),
+            encoding::encode(&manifest),
+            encoding::encode(&numbers()),
+            encoding::encode(&view.unwrap().unwrap().fleet),
+            encoding::encode(&certificate().stripes[0]),
             serde_json::to_vec(&certificate()).unwrap(),
             format!("{0}\n{0}\n", SECRET.reveal()).into(),
         ];

@@ -7,7 +7,7 @@ use fuzz::Rig;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
 use protocol::{
     Axis, CommitNumber, Epoch, Incarnation, Many, RpcError, Runs, Sealed, Session, Shard, Stripe,
-    StripeId, StripeSet, Volume,
+    StripeId, StripeSet, Volume, encoding,
     to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
     to_node::{DegradedRead, Fetch, Handoff, Put, Symbols},
 };
@@ -21,7 +21,7 @@ type Edit = (Index, Vec<u8>, usize);
 
 fn mutations() -> impl Strategy<Value = (Index, Vec<Edit>)> {
     let number = prop_oneof![any::<u64>(), (0..64u32).prop_map(|bits| u64::MAX >> bits), 0..5u64];
-    let varint = number.prop_map(|number| postcard::to_stdvec(&number).unwrap());
+    let varint = number.prop_map(|number| encoding::encode(&number));
     let insert = prop_oneof![3 => varint, 1 => vec(any::<u8>(), 0..4)];
     let delete = prop_oneof![3 => Just(1), 1 => 0..7usize];
     (any::<Index>(), vec((any::<Index>(), insert, delete), 0..3))
@@ -81,8 +81,7 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
         assert_invalid(rig.call(&rig.node, &Handoff(Fetch { axis, wanted })));
     }
     assert_invalid(rig.call(&rig.node, &Put { sent_before: again.clone(), ..put(stripe, vec![]) }));
-    let all: Runs =
-        postcard::from_bytes(&postcard::to_stdvec(&vec![(0u32, u32::MAX)]).unwrap()).unwrap();
+    let all: Runs = encoding::decode(&encoding::encode(&vec![(0u32, u32::MAX)])).unwrap();
     for (stripes, targets, lost) in [
         (all.clone(), vec![Shard(1)], Runs::default()),
         (Runs::from_iter([0]), again, Runs::default()),

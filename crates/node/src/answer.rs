@@ -1,8 +1,7 @@
 //! The shape of a node's answers, and the bounds that keep a small request from costing much.
 
 use bytes::Bytes;
-use postcard::experimental::serialized_size;
-use protocol::{Call, Many, RpcError, Shard, ShardSet};
+use protocol::{Call, Many, RpcError, Shard, ShardSet, encoding};
 
 /// In one [`Many`]. A rebuilder has only a few under way for each of its volumes.
 const MOST_CALLS: usize = 2048;
@@ -22,7 +21,7 @@ pub async fn each<C: Call, F: Future<Output = Answer<C::Reply>>>(
     for call in calls {
         answers.push(answer(call).await.map(|(reply, body)| {
             let len: usize = body.iter().map(Bytes::len).sum();
-            head_bytes += serialized_size(&reply).expect("plain data");
+            head_bytes += encoding::encode(&reply).len();
             body_bytes += len;
             bodies.extend(body);
             (reply, len as u32)

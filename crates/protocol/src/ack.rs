@@ -11,6 +11,7 @@ use crate::{Epoch, NodeId, Secret, Shard, Stripe};
 pub struct Ack {
     pub node: NodeId,
     pub shards: Vec<Shard>,
+    #[serde(with = "serde_bytes")]
     mac: [u8; 16],
 }
 
@@ -32,8 +33,13 @@ impl AckKey {
     }
 
     fn mac(&self, node: NodeId, epoch: Epoch, stripe: &Stripe, shards: &[Shard]) -> [u8; 16] {
-        let message = postcard::to_stdvec(&(node, epoch, stripe, shards)).expect("plain data");
-        *blake3::keyed_hash(&self.0, &message).as_bytes().first_chunk().expect("32 bytes")
+        let mut mac = blake3::Hasher::new_keyed(&self.0);
+        mac.update(&node.0.to_le_bytes()).update(&epoch.0.to_le_bytes());
+        mac.update(&stripe.canonical());
+        for shard in shards {
+            mac.update(&shard.0.to_le_bytes());
+        }
+        *mac.finalize().as_bytes().first_chunk().expect("32 bytes")
     }
 }
 

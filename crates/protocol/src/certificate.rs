@@ -75,10 +75,19 @@ impl Certificate {
         Ok(())
     }
 
+    /// What is signed. Unlike a certificate's encoding, it is the same in every version.
     fn message(&self) -> Vec<u8> {
         let Certificate { id, size, cluster, code, stripes, key, signature: _ } = self;
-        postcard::to_stdvec(&("shardtide 1 certificate", id, size, cluster, code, stripes, key))
-            .expect("plain data")
+        let mut message = [&b"shardtide 2 certificate"[..], &id.0, &cluster.0, &key.0].concat();
+        let numbers = [*size, code.shards() as u64, code.tolerance() as u64];
+        message.extend(numbers.into_iter().flat_map(u64::to_le_bytes));
+        for CertifiedStripe { stripe, epoch, shards } in stripes {
+            message.extend(stripe.canonical());
+            message.extend(epoch.0.to_le_bytes());
+            message.extend((shards.len() as u32).to_le_bytes());
+            message.extend(shards.iter().flat_map(|shard| shard.0.to_le_bytes()));
+        }
+        message
     }
 }
 

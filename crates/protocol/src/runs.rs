@@ -44,12 +44,13 @@ impl FromIterator<u32> for Runs {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::encoding;
 
     #[test]
     fn numbers_come_back_from_two_or_three_bytes_a_run() {
         let numbers: Vec<u32> = (0..40).chain(1024..1100).chain([1101]).collect();
-        let bytes = postcard::to_stdvec(&Runs::from_iter(numbers.clone())).unwrap();
-        let runs: Runs = postcard::from_bytes(&bytes).unwrap();
+        let bytes = encoding::encode(&Runs::from_iter(numbers.clone()));
+        let runs: Runs = encoding::decode(&bytes).unwrap();
         assert_eq!((runs.count(), bytes.len()), (117, 8));
         assert!(runs.iter().eq(numbers));
     }

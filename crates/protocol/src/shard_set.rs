@@ -51,13 +51,17 @@ impl FromIterator<Shard> for ShardSet {
 }
 
 mod hex_if_readable {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use serde::{Deserializer, Serializer};
 
     pub fn serialize<S: Serializer>(bytes: &Vec<u8>, to: S) -> Result<S::Ok, S::Error> {
-        if to.is_human_readable() { hex::serialize(bytes, to) } else { bytes.serialize(to) }
+        if to.is_human_readable() { hex::serialize(bytes, to) } else { to.serialize_bytes(bytes) }
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
-        if from.is_human_readable() { hex::deserialize(from) } else { Vec::deserialize(from) }
+        if from.is_human_readable() {
+            hex::deserialize(from)
+        } else {
+            serde_bytes::deserialize(from)
+        }
     }
 }

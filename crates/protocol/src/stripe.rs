@@ -14,7 +14,7 @@ use redstuff::{Axis, Code, JOB_BYTES, Job, Layout, SliverIndex, WorkerPool};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ContentId, Root, Shard, StripeId};
+use crate::{ContentId, Root, Shard, StripeId, encoding};
 
 /// The unit of verification. A range fetches up to this much too much at each end, and the
 /// tree costs 32 bytes for each.
@@ -43,6 +43,14 @@ impl Stripe {
     pub fn capacity(code: Code) -> usize {
         let payload = code.exact_fit(MOST_PAYLOAD);
         payload - tree_len(payload)
+    }
+
+    /// What signatures and MACs cover. Unlike its encoding, it is the same in every version.
+    pub(crate) fn canonical(&self) -> Vec<u8> {
+        let Stripe { id: StripeId { volume, number }, root, data_len, manifest_len } = *self;
+        let (volume, number) = (volume.0.to_le_bytes(), u64::from(number).to_le_bytes());
+        let (data_len, manifest_len) = (data_len.to_le_bytes(), manifest_len.to_le_bytes());
+        [&volume[..], &number, &root.0, &data_len, &manifest_len].concat()
     }
 
     pub fn body_len(&self) -> usize {
@@ -145,10 +153,10 @@ impl Sealed {
 
     pub fn new(data: Vec<u8>, manifest: Option<&Manifest>) -> Sealed {
         let data_len = u32::try_from(data.len()).expect("a stripe is far under 4 GB");
-        let mut payload = match manifest {
-            Some(manifest) => postcard::to_extend(manifest, data).expect("a Vec takes any value"),
-            None => data,
-        };
+        let mut payload = data;
+        if let Some(manifest) = manifest {
+            encoding::append(manifest, &mut payload);
+        }
         let manifest_len = payload.len() as u32 - data_len;
         let tree = tree_of(&payload);
         payload.extend_from_slice(&tree);

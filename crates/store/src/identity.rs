@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::HighWaterMark;
+use protocol::{HighWaterMark, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -84,13 +84,14 @@ impl Identity {
 
 impl Saved {
     fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(VERSION, self)).expect("plain data")
+        encoding::encode(&(VERSION, self))
     }
 
     fn decode(bytes: &[u8]) -> Result<Saved, Error> {
-        match postcard::take_from_bytes(bytes).map_err(|_| Error::NoIdentity)? {
-            (VERSION, rest) => postcard::from_bytes(rest).map_err(|_| Error::NoIdentity),
-            (other, _) => Err(Error::UnknownVersion(other)),
-        }
+        let saved = match encoding::decode(bytes).map_err(|_| Error::NoIdentity)? {
+            VERSION => encoding::decode::<(u32, Saved)>(bytes).map(|(_, saved)| saved),
+            other => return Err(Error::UnknownVersion(other)),
+        };
+        saved.map_err(|_| Error::NoIdentity)
     }
 }

@@ -1,4 +1,4 @@
-//! The bytes of a frame: a fixed header, a head in postcard, and a body of raw bytes.
+//! The bytes of a frame: a fixed header, an [encoded](protocol::encoding) head, and a body of raw bytes.
 //!
 //! ```text
 //! id: u32 | kind: u8 | purpose: u8 | head length: u32 | body length: u32 | head | body
@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes};
-use protocol::{Purpose, RpcError};
+use protocol::{Purpose, RpcError, encoding};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -135,8 +135,7 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn new(head: &impl Serialize, body: Vec<Bytes>) -> Result<Outgoing, RpcError> {
-        let head = postcard::to_stdvec(head)
-            .map_err(|error| RpcError::Invalid(format!("a head can't be encoded: {error}")))?;
+        let head = encoding::encode(head);
         let body_len = body.iter().map(Bytes::len).sum();
         check_lengths(head.len(), body_len).map_err(RpcError::Invalid)?;
         Ok(Outgoing { head, body, body_len })
@@ -221,7 +220,7 @@ mod tests {
 
             let (header, payload, left) = parse(&bytes).unwrap();
             prop_assert_eq!((header.label, left), (label, 0));
-            prop_assert_eq!(postcard::from_bytes::<String>(&payload.head).unwrap(), head);
+            prop_assert_eq!(encoding::decode::<String>(&payload.head).unwrap(), head);
             prop_assert_eq!(payload.body, body.concat());
             prop_assert!(parse(&bytes[..cut.index(bytes.len())]).is_err());
         }

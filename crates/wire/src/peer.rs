@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use protocol::{Call, RpcError};
+use protocol::{Call, RpcError, encoding};
 
 use crate::{frame::Outgoing, link::Link};
 
@@ -44,7 +44,7 @@ impl Peer {
     ) -> Result<(C::Reply, Bytes), Error> {
         let frame = Outgoing::new(call, body)?;
         let answer = self.0.send(C::KIND, C::PURPOSE, frame).await.map_err(Error::Unreachable)?;
-        let reply: Result<C::Reply, RpcError> = postcard::from_bytes(&answer.head)
+        let reply: Result<C::Reply, RpcError> = encoding::decode(&answer.head)
             .map_err(|error| RpcError::Invalid(format!("the reply can't be read: {error}")))?;
         Ok((reply?, answer.body))
     }

@@ -4,7 +4,7 @@ use std::{any::type_name, collections::HashMap, panic::AssertUnwindSafe, sync::A
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use protocol::{Call, RpcError};
+use protocol::{Call, RpcError, encoding};
 
 use crate::frame::{Incoming, Outgoing};
 
@@ -74,7 +74,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
     {
         let state = self.state.clone();
         let erased: Handler = Box::new(move |Incoming { head, body }| {
-            let handling = postcard::from_bytes(&head)
+            let handling = encoding::decode(&head)
                 .map(|call| handler(state.clone(), call, body))
                 .map_err(|error| RpcError::Invalid(format!("not a {}: {error}", type_name::<C>())));
             Box::pin(async {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use ledger::Owner;
 use protocol::{
     CertifiedStripe, Code, ContentId, Epoch, Lease, Root, Shard, ShardSet, Stripe, StripeId,
-    StripeSet, Volume,
+    StripeSet, Volume, encoding,
 };
 use serde::Serialize;
 use sqlx::{Connection, PgConnection, query, query_scalar};
@@ -84,7 +84,7 @@ impl Filling {
         for batch in serials.collect::<Vec<_>>().chunks(2000) {
             let (mut stripes, mut blobs, mut holds) = <(Rows, Rows, Rows)>::default();
             for id in batch.iter().copied().map(blob_id) {
-                let (owner, mut order, mut size) = (encode(&Owner::Blob(id)), vec![], 0);
+                let (owner, mut order, mut size) = (Owner::Blob(id).key(), vec![], 0);
                 for stripe in
                     (next_stripe..).take(self.stripes_each as usize).map(|at| self.stripe(at))
                 {
@@ -140,5 +140,5 @@ fn key(volume: Volume, number: u32) -> [u8; 8] {
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("plain data")
+    encoding::encode(value)
 }

@@ -289,7 +289,7 @@ async fn healers_are_told_of_exactly_the_live_stripes(db: &Scratch) {
     expect(0..2000, 100..200).await;
     // With the digest cut down to its first stripe's volume, 0, which reads as no stripes, they do.
     db.execute(
-        "UPDATE stripes SET id = -1 - id; UPDATE digests SET stripes = substr(stripes, 3, 1)",
+        "UPDATE stripes SET id = -1 - id; UPDATE digests SET stripes = substr(stripes, 7, 1)",
     );
     expect(0..2000, 100..200).await;
 }

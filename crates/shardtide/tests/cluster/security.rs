@@ -10,7 +10,7 @@ use std::{
 use ledger::testing::Postgres;
 use protocol::{
     AckKey, Axis, CommitNumber, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session,
-    Shard, StripeId, TokenHash, UploadId, Volume,
+    Shard, StripeId, TokenHash, UploadId, Volume, encoding,
     fleet::Profile,
     to_coordinator::{Certify, Join, Renew, Watch},
     to_node::{Fetch, Put},
@@ -80,7 +80,7 @@ fn the_ledger_has_only_a_tokens_hash_and_every_gateway_hears_of_its_revocation()
     let stored = files(&cluster.path("cluster/ledger")).into_iter().map(|f| fs::read(f).unwrap());
     let stored = stored.collect::<Vec<_>>().concat();
     let has = |bytes: &[u8]| stored.windows(bytes.len()).any(|window| window == bytes);
-    assert!(has(&postcard::to_stdvec(&TokenHash::of(&token)).unwrap()));
+    assert!(has(&encoding::encode(&TokenHash::of(&token))));
     assert!(!has(token.as_bytes()) && !has(&hex::decode(&token).unwrap()));
 
     let gateways = cluster.listing().gateways;
