@@ -58,7 +58,7 @@ struct Usage {
 
 impl Usage {
     fn left(&self) -> u32 {
-        if self.winding_down { 0 } else { Lease::STRIPES - self.taken }
+        if self.winding_down { 0 } else { Lease::EXTENTS - self.taken }
     }
 }
 
@@ -189,7 +189,7 @@ impl State {
             *stored += bytes;
         }
         let usage = self.leases.get_mut(&lease)?;
-        let number = lease.numbers().start() + usage.taken;
+        let number = lease.extent(usage.taken).stripe(0);
         usage.taken += 1;
         Some((StripeId { volume: lease.volume, number }, usage.left()))
     }
@@ -285,7 +285,7 @@ mod tests {
         let mut state = State::default();
         renew(&mut state, &[(LEASE, 0)]);
         let numbers = std::iter::from_fn(|| state.take_number(1)).map(|(id, _)| id.number);
-        assert!(numbers.eq(LEASE.numbers()));
+        assert!(numbers.eq((0..Lease::EXTENTS).map(|nth| LEASE.extent(nth).stripe(0))));
         let renewal = renew(&mut state, &[(LEASE, 0)]);
         assert_eq!((renewal.leases, renewal.wanted), (vec![LEASE], vec![Volume(0)]));
         assert!(state.take_number(1).is_none());

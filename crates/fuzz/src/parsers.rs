@@ -2,7 +2,7 @@
 
 use protocol::{
     Access, Call, Certificate, CertifiedStripe, ContentId, Grant, Manifest, RpcError, Secrets,
-    StripeId, StripeSet, encoding, fleet::Fleet, to_coordinator,
+    StripeId, StripeNumber, StripeSet, encoding, fleet::Fleet, to_coordinator,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -24,10 +24,9 @@ pub fn parse(bytes: &[u8]) {
     binary::<Access>(bytes);
     binary::<CertifiedStripe>(bytes);
     binary::<Vec<StripeId>>(bytes);
-    if let Some(mut set) = binary::<StripeSet>(bytes) {
-        let other: StripeSet = (0..100_000).step_by(3).take(100).collect();
+    if let Some(set) = binary::<StripeSet>(bytes) {
+        let other: StripeSet = (0..100_000).step_by(3).take(100).map(StripeNumber).collect();
         assert_eq!((&set - &other).len() + (&set & &other).len(), set.len());
-        set.optimize();
         assert!(set.iter().take(1000).is_sorted_by(|a, b| a < b));
     }
 

@@ -5,8 +5,8 @@ use std::time::SystemTime;
 use protocol::{
     AckKey, Axis, Blob, Call, Certificate, CertifiedStripe, ClusterId, Code, CommitNumber,
     ContentId, Epoch, Grant, HighWaterMark, IdempotencyKey, Incarnation, Lease, Manifest, Many,
-    MultipartId, NodeId, Notary, Role, Sealed, Secret, Session, Shard, Stripe, StripeId, StripeSet,
-    SubtreeHasher, TokenHash, UploadId, Volume,
+    MultipartId, NodeId, Notary, Role, Sealed, Secret, Session, Shard, Stripe, StripeId,
+    StripeNumber, StripeSet, SubtreeHasher, TokenHash, UploadId, Volume,
     catalog::*,
     encoding,
     fleet::{Condition, Loss, Profile, Readiness},
@@ -22,18 +22,16 @@ const BLOB: ContentId = ContentId([2; 32]);
 const UPLOAD: UploadId = UploadId { session: Session(1), serial: 0 };
 
 fn stripe() -> Stripe {
-    Sealed::new(vec![0; 1000], None).named(StripeId { volume: VOLUME, number: 0 })
+    Sealed::new(vec![0; 1000], None).named(StripeId { volume: VOLUME, number: StripeNumber(0) })
 }
 
 fn shards() -> Vec<Shard> {
     (0..4).map(Shard).collect()
 }
 
-/// With a run in it, and a list.
+/// With a regular extent in it, and an irregular one.
 fn numbers() -> StripeSet {
-    let mut numbers: StripeSet = (0..9).chain([70_000]).collect();
-    numbers.optimize();
-    numbers
+    (0..9).chain([70_000]).map(StripeNumber).collect()
 }
 
 pub fn inventory_query() -> InventoryQuery {
@@ -67,7 +65,7 @@ fn to_node() -> Vec<Vec<u8>> {
     let symbols = Symbols {
         volume: VOLUME,
         axis: Axis::Secondary,
-        stripes: numbers().iter().collect(),
+        stripes: numbers(),
         from: vec![Shard(0), Shard(1)],
         targets: vec![Shard(2)],
         lost: [3].into_iter().collect(),

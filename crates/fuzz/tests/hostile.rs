@@ -6,8 +6,8 @@ use cap::Cap;
 use fuzz::Rig;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
 use protocol::{
-    Axis, CommitNumber, Epoch, Incarnation, Many, RpcError, Runs, Sealed, Session, Shard, Stripe,
-    StripeId, StripeSet, Volume, encoding,
+    Axis, CommitNumber, Epoch, Extent, Incarnation, Many, Places, RpcError, Runs, Sealed, Session,
+    Shard, Stripe, StripeId, StripeNumber, StripeSet, Volume, encoding,
     to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
     to_node::{DegradedRead, Fetch, Handoff, Put, Symbols},
 };
@@ -68,10 +68,16 @@ fn assert_invalid<T>(answer: Result<T, RpcError>) {
     assert!(matches!(answer.err(), Some(RpcError::Invalid(_))));
 }
 
+/// In 100 KB, which is as many as so few bytes can name.
+fn millions_of_stripes() -> StripeSet {
+    (0..100_000).map(|extent| (Extent(extent), Places::first(192))).collect()
+}
+
 #[test]
 fn a_small_call_cannot_make_a_node_do_unbounded_work() {
     let (rig, volume) = (Rig::start(), Volume(0));
-    let stripe = Sealed::new(vec![0; 10_000], None).named(StripeId { volume, number: 0 });
+    let stripe =
+        Sealed::new(vec![0; 10_000], None).named(StripeId { volume, number: StripeNumber(0) });
     let put = |stripe, sent| Put { epoch: Epoch(1), stripe, sent, sent_before: vec![] };
     rig.call(&rig.node, &put(stripe, vec![Shard(0)])).unwrap();
 
@@ -83,16 +89,17 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
     assert_invalid(rig.call(&rig.node, &Put { sent_before: again.clone(), ..put(stripe, vec![]) }));
     let all: Runs = encoding::decode(&encoding::encode(&vec![(0u32, u32::MAX)])).unwrap();
     for (stripes, targets, lost) in [
-        (all.clone(), vec![Shard(1)], Runs::default()),
-        (Runs::from_iter([0]), again, Runs::default()),
-        (Runs::from_iter([0]), vec![Shard(1)], all),
+        (millions_of_stripes(), vec![Shard(1)], Runs::default()),
+        ([StripeNumber(0)].into(), again, Runs::default()),
+        ([StripeNumber(0)].into(), vec![Shard(1)], all),
     ] {
         let from = vec![Shard(0)];
         let call = Many(vec![Symbols { volume, axis, stripes, from, targets, lost }]);
         assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0));
     }
     // Each of these is allowed, but the lists of what the node lacks would add up to 2 GB.
-    let (stripes, from) = (Runs::from_iter(0..1 << 16), Vec::from_iter((0..4).map(Shard)));
+    let (stripes, from) =
+        ((0..1 << 16).map(StripeNumber).collect(), Vec::from_iter((0..4).map(Shard)));
     let absent = Symbols { volume, axis, stripes, from, targets: vec![], lost: Runs::default() };
     assert_invalid(rig.call(&rig.node, &Many(vec![absent; 2048])));
     rig.assert_sound();
@@ -101,8 +108,8 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
 #[test]
 fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
     let (rig, shards) = (Rig::start(), vec![Shard(0)]);
-    let stripe =
-        Sealed::new(vec![0; 10_000], None).named(StripeId { volume: Volume(0), number: 0 });
+    let stripe = Sealed::new(vec![0; 10_000], None)
+        .named(StripeId { volume: Volume(0), number: StripeNumber(0) });
     let put = Put { epoch: Epoch(1), stripe, sent: shards.clone(), sent_before: vec![] };
     rig.call(&rig.node, &put).unwrap();
 
@@ -117,8 +124,8 @@ fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
 #[test]
 fn a_small_call_cannot_make_a_coordinator_do_unbounded_work() {
     let (rig, volume) = (Rig::start(), Volume(0));
-    assert_invalid(rig.call(&rig.coordinator, &Describe(volume, StripeSet::full())));
-    assert_invalid(rig.call(&rig.coordinator, &BlobsOf(volume, StripeSet::full())));
+    assert_invalid(rig.call(&rig.coordinator, &Describe(volume, millions_of_stripes())));
+    assert_invalid(rig.call(&rig.coordinator, &BlobsOf(volume, millions_of_stripes())));
     let (session, wanted) = (Session(2), vec![volume; 1 << 20]);
     let renew = Renew {
         session,

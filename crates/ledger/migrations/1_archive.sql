@@ -21,11 +21,11 @@ CREATE TABLE sessions (
     renewed_ms BIGINT NOT NULL
 );
 
--- Blocks of stripe numbers.
+-- Blocks of extents.
 CREATE TABLE leases (
     id            BIGINT PRIMARY KEY, -- volume << 32 | block
     session       BIGINT,             -- NULL once closed
-    live          BYTEA  NOT NULL,    -- a roaring bitmap of stripe numbers
+    live          BYTEA  NOT NULL,    -- a StripeSet
     bytes         BIGINT NOT NULL,    -- what those stripes take on the nodes
     commit_number BIGINT NOT NULL,    -- when this row last changed
     dropped       BIGINT NOT NULL     -- how many stripes have been live and are no more
@@ -35,7 +35,7 @@ CREATE INDEX open_leases ON leases (session) WHERE session IS NOT NULL;
 
 -- Live stripes. Each has exactly one owner: first its upload, then its blob.
 CREATE TABLE stripes (
-    id        BIGINT PRIMARY KEY, -- volume << 32 | number
+    id        BIGINT PRIMARY KEY, -- volume << 50 | number
     owner     BYTEA NOT NULL,
     certified BYTEA NOT NULL
 );

@@ -38,7 +38,7 @@ struct CachedBlock {
     /// When it last changed.
     commit_number: CommitNumber,
     bytes: u64,
-    dropped: u16,
+    dropped: u32,
 }
 
 impl LedgerCache {
@@ -63,7 +63,7 @@ impl LedgerCache {
             }
             volume.by_commit.insert((commit_number, lease.block));
             volume.bytes += bytes;
-            volume.live_set.live.remove_range(lease.numbers());
+            volume.live_set.live.remove_within(lease.extents());
             volume.live_set.live |= live;
             if session.is_none() {
                 volume.live_set.closed.insert(lease.block);

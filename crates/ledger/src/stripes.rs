@@ -4,7 +4,7 @@ use protocol::{
     CertifiedStripe, ContentId, Lease, MultipartId, Session, Stripe, StripeId, UploadId,
 };
 
-use crate::{Error, Prefetch, Result, Txn, decode, encode, key, sql::sql};
+use crate::{Error, Prefetch, Result, Txn, decode, encode, sql::sql, stripe_key};
 
 /// What keeps a stripe live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +69,7 @@ impl Txn {
 
     pub async fn add_stripe(&mut self, owner: Owner, certified: &CertifiedStripe) -> Result<()> {
         let (id, bytes) = (certified.stripe.id, self.stored_len(&certified.stripe));
-        let (key, row) = (key(id.volume, id.number), encode(certified));
+        let (key, row) = (stripe_key(id), encode(certified));
         self.db
             .write_row(sql!("INSERT INTO stripes VALUES ($1, $2, $3)", key, owner.key(), &row[..]))
             .amend(&Prefetch::stripes_of(owner), |rows| rows.push((row, key)));
@@ -82,7 +82,7 @@ impl Txn {
 
     /// Makes a live stripe garbage, as soon as its lease has closed.
     pub async fn drop_stripe(&mut self, stripe: &Stripe) -> Result<()> {
-        let key = key(stripe.id.volume, stripe.id.number);
+        let key = stripe_key(stripe.id);
         self.db.write(sql!("DELETE FROM stripes WHERE id = $1", key));
         self.strike_from_lease(stripe).await
     }

@@ -69,7 +69,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
     match kind {
         0..=2 => {
             let lease = txn.grant_lease(SESSION, Volume(b.into())).await?;
-            let id = StripeId { volume: lease.volume, number: *lease.numbers().start() };
+            let id = StripeId { volume: lease.volume, number: lease.extent(0).stripe(0) };
             let stripe = Sealed::new(vec![1], None).named(id);
             let certified = CertifiedStripe { stripe, epoch: Epoch(1), shards: Default::default() };
             txn.add_stripe(upload(a), &certified).await?;

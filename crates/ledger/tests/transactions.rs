@@ -9,7 +9,7 @@ use ledger::{
 };
 use protocol::{
     Blob, CertifiedStripe, ClusterId, Code, CommitNumber, ContentId, Epoch, History,
-    IdempotencyKey, RpcError, Sealed, StripeId, StripeSet, Volume,
+    IdempotencyKey, RpcError, Sealed, StripeId, StripeNumber, StripeSet, Volume,
     catalog::CatalogError,
     fleet::{Fleet, Settings},
 };
@@ -147,7 +147,7 @@ async fn a_lookup_passes_bulk_reads_that_are_stuck(db: &Scratch) {
 
     // Of each kind, more than there are connections. Polled once and never again, a read keeps its
     // connection or its place in the queue, and doesn't even time out.
-    let numbers = || StripeSet::from_iter(0..10);
+    let numbers = || StripeSet::from_iter((0..10).map(StripeNumber));
     let mut stuck = vec![];
     for _ in 0..20 {
         stuck.push(ledger.describe(Volume(0), numbers()).map(drop).boxed());
@@ -182,7 +182,8 @@ async fn on_a_new_instance_that_is_behind_the_clock_neither_stands_nor_jumps() {
 }
 
 async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &Scratch) {
-    let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 5 });
+    let stripe =
+        Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: StripeNumber(5) });
     let shared = CertifiedStripe { stripe, epoch: Epoch(1), shards: Default::default() };
     let blob = |id| Blob { id: ContentId([id; 32]), size: 1, stripes: vec![shared.clone()] };
     let recover = async |ids: &[u8]| {

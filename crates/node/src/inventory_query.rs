@@ -30,9 +30,7 @@ impl Node {
         let mut alike: Vec<Holding> = vec![];
         for slice in self.slices_of(call.volume) {
             let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));
-            let [mut lacks_primary, mut lacks_secondary] = lacks;
-            lacks_primary.optimize();
-            lacks_secondary.optimize();
+            let [lacks_primary, lacks_secondary] = lacks;
             let same = |other: &&mut Holding| {
                 other.lacks_primary == lacks_primary && other.lacks_secondary == lacks_secondary
             };

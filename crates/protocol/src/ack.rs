@@ -46,12 +46,13 @@ impl AckKey {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Root, Sealed, StripeId, Volume};
+    use crate::{Root, Sealed, StripeId, StripeNumber, Volume};
 
     #[test]
     fn an_ack_holds_for_nothing_but_what_it_names() {
         let key = AckKey::new(&Secret([1; 32]));
-        let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 3 });
+        let stripe = Sealed::new(vec![1], None)
+            .named(StripeId { volume: Volume(0), number: StripeNumber(3) });
         let ack = key.vouch(NodeId(2), Epoch(5), &stripe, vec![Shard(9)]);
         assert!(key.made(&ack, Epoch(5), &stripe));
 

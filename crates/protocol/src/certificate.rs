@@ -114,10 +114,11 @@ impl Notary {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Sealed, Shard, StripeId, Volume};
+    use crate::{Sealed, Shard, StripeId, StripeNumber, Volume};
 
     fn signed(secret: u8, acknowledged: u16) -> Certificate {
-        let stripe = Sealed::new(vec![1; 5], None).named(StripeId { volume: Volume(1), number: 3 });
+        let stripe = Sealed::new(vec![1; 5], None)
+            .named(StripeId { volume: Volume(1), number: StripeNumber(3) });
         let shards = (0..acknowledged).map(Shard).collect();
         let stripes = vec![CertifiedStripe { stripe, epoch: Epoch(2), shards }];
         let blob = Blob { id: ContentId([7; 32]), size: 5, stripes };

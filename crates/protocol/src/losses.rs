@@ -46,12 +46,14 @@ impl Losses {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::StripeNumber;
 
     #[test]
     fn the_least_margin_heals_first_and_the_hopeless_last() {
-        let lost: [&[u32]; 4] = [&[1, 2, 3, 4, 5], &[2, 4, 5], &[4, 5], &[5]];
-        let losses = Losses((0..).map(Shard).zip(lost.map(StripeSet::from_iter)).collect());
-        let tiers = losses.least_margin_first((1..=5).collect(), 3);
-        assert_eq!(tiers, [[4].into(), [2].into(), StripeSet::from([1, 3]), [5].into()]);
+        let lost: [&[u64]; 4] = [&[1, 2, 3, 4, 5], &[2, 4, 5], &[4, 5], &[5]];
+        let set = |numbers: &[u64]| numbers.iter().copied().map(StripeNumber).collect();
+        let losses = Losses((0..).map(Shard).zip(lost.map(set)).collect());
+        let tiers = losses.least_margin_first(set(lost[0]), 3);
+        assert_eq!(tiers, [set(&[4]), set(&[2]), set(&[1, 3]), set(&[5])]);
     }
 }

@@ -5,6 +5,8 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
+use crate::StripeNumber;
+
 macro_rules! numbers {
     ($($(#[$doc:meta])* $name:ident($int:ty);)*) => {$(
         $(#[$doc])*
@@ -54,13 +56,13 @@ pub struct Slice {
     pub shard: Shard,
 }
 
-/// A stripe's name. Numbers are dense within a volume and never used twice.
+/// A stripe's name. It is never used for other bytes.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
 )]
 pub struct StripeId {
     pub volume: Volume,
-    pub number: u32,
+    pub number: StripeNumber,
 }
 
 impl StripeId {
@@ -81,9 +83,6 @@ pub struct UploadId {
     pub session: Session,
     pub serial: u64,
 }
-
-/// A set of stripe numbers within one volume.
-pub type StripeSet = roaring::RoaringBitmap;
 
 #[derive(Debug, thiserror::Error)]
 #[error("expected {0} hexadecimal digits")]

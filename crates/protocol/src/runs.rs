@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// For each run of consecutive numbers, how many are skipped before it, and its length.
 ///
-/// A rebuilder sends each of a thousand helpers a few short lists. A bitmap of either kind would
-/// weigh as much as the symbols that they ask for.
+/// A rebuilder sends each of a thousand helpers a short list of shards. A bitmap would weigh as
+/// much as the symbols that it asks for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Runs(Vec<(u32, u32)>);
 

@@ -23,7 +23,7 @@ const BLOCK: usize = 64 << 10;
 /// The most payload in a stripe; `journal/stripe-size.md` has the trade-off.
 const MOST_PAYLOAD: usize = 24_000_000;
 
-/// Sliver numbers turn by stripe, so that no shard always holds parity. There are only a few
+/// Sliver numbers turn by extent, so that no shard always holds parity. There are only a few
 /// turns, since only stripes of the same turn can share a decode when they are rebuilt.
 const TURNS: usize = 10;
 
@@ -48,7 +48,7 @@ impl Stripe {
     /// What signatures and MACs cover. Unlike its encoding, it is the same in every version.
     pub(crate) fn canonical(&self) -> Vec<u8> {
         let Stripe { id: StripeId { volume, number }, root, data_len, manifest_len } = *self;
-        let (volume, number) = (volume.0.to_le_bytes(), u64::from(number).to_le_bytes());
+        let (volume, number) = (volume.0.to_le_bytes(), number.0.to_le_bytes());
         let (data_len, manifest_len) = (data_len.to_le_bytes(), manifest_len.to_le_bytes());
         [&volume[..], &number, &root.0, &data_len, &manifest_len].concat()
     }
@@ -101,7 +101,7 @@ impl Stripe {
     }
 
     fn turn(&self, code: Code) -> usize {
-        self.id.number as usize % TURNS * code.shards() / TURNS
+        (self.id.number.extent().0 % TURNS as u64) as usize * code.shards() / TURNS
     }
 }
 
@@ -216,10 +216,10 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Volume;
+    use crate::{Extent, Volume};
 
-    fn id(number: u32) -> StripeId {
-        StripeId { volume: Volume(0), number }
+    fn id(extent: u32) -> StripeId {
+        StripeId { volume: Volume(0), number: Extent(extent.into()).stripe(0) }
     }
 
     proptest! {

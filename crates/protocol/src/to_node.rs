@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, Code, Epoch, HighWaterMark, RpcError, Runs, Shard, Slice, Stripe, StripeSet, Volume,
-    call::calls, fleet::Profile,
+    Ack, Axis, Code, Epoch, HighWaterMark, RpcError, Runs, Shard, Slice, Stripe, StripeNumber,
+    StripeSet, Volume, call::calls, fleet::Profile,
 };
 
 calls! {
@@ -120,9 +120,7 @@ pub struct Audit(pub InventoryQuery);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub shards: Vec<Shard>,
-    #[serde(with = "mostly_empty")]
     pub lacks_primary: StripeSet,
-    #[serde(with = "mostly_empty")]
     pub lacks_secondary: StripeSet,
 }
 
@@ -135,21 +133,6 @@ impl Holding {
     }
 }
 
-/// An empty set in one byte, where its own format takes nine.
-mod mostly_empty {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use crate::StripeSet;
-
-    pub fn serialize<S: Serializer>(set: &StripeSet, to: S) -> Result<S::Ok, S::Error> {
-        (!set.is_empty()).then_some(set).serialize(to)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<StripeSet, D::Error> {
-        Option::deserialize(from).map(Option::unwrap_or_default)
-    }
-}
-
 /// Asks for the symbols that rebuild the `axis` slivers of `targets`, at the repair rate.
 ///
 /// The reply's body has, for each stripe in turn and each shard of `from` that is neither absent
@@ -158,7 +141,7 @@ mod mostly_empty {
 pub struct Symbols {
     pub volume: Volume,
     pub axis: Axis,
-    pub stripes: Runs,
+    pub stripes: StripeSet,
     pub from: Vec<Shard>,
     pub targets: Vec<Shard>,
     /// Shards that seem to be lost, whose rebuilders the same read can serve. The helper remembers.
@@ -168,7 +151,7 @@ pub struct Symbols {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Gave {
     /// Slivers that the helper turned out not to have.
-    pub absent: Vec<(u32, Shard)>,
+    pub absent: Vec<(StripeNumber, Shard)>,
     /// A checksum of the roots that the symbols belong to, which are too long to send.
     pub roots: u64,
 }

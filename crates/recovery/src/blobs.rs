@@ -74,8 +74,8 @@ mod tests {
 
     use super::*;
 
-    fn stripe(number: u32, root: u8, data_len: u32, shards: u16) -> CertifiedStripe {
-        let id = StripeId { volume: Volume(0), number };
+    fn stripe(number: u64, root: u8, data_len: u32, shards: u16) -> CertifiedStripe {
+        let id = StripeId { volume: Volume(0), number: protocol::StripeNumber(number) };
         let stripe = Stripe { id, root: Root([root; 32]), data_len, manifest_len: 0 };
         CertifiedStripe { stripe, epoch: Epoch(1), shards: (0..shards).map(Shard).collect() }
     }
@@ -90,8 +90,8 @@ mod tests {
         (Manifest { id: ContentId([id; 32]), size, earlier }, last.clone())
     }
 
-    fn numbers(stripes: &[CertifiedStripe]) -> Vec<u32> {
-        stripes.iter().map(|s| s.stripe.id.number).collect()
+    fn numbers(stripes: &[CertifiedStripe]) -> Vec<u64> {
+        stripes.iter().map(|s| s.stripe.id.number.0).collect()
     }
 
     #[test]

@@ -120,7 +120,7 @@ impl InventoryScan {
             let (profile, peer) = &self.nodes[node.index()];
             let unknown = (primaries | secondaries) - &known;
             for page in unknown.iter().collect::<Vec<_>>().chunks(PAGE) {
-                let found = peer.call(&Identify(slice, page.iter().collect())).await;
+                let found = peer.call(&Identify(slice, page.iter().copied().collect())).await;
                 let found = found.with_context(|| format!("{} went away", profile.name))?;
                 known.extend(found.iter().map(|stripe| stripe.id.number));
                 stripes.extend(found);

@@ -6,28 +6,29 @@ use std::{env, fs, process::Command, time::Instant};
 
 use bytes::Bytes;
 use futures::executor::block_on;
-use protocol::{Axis, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeSet, Volume};
+use protocol::{
+    Axis, Extent, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume,
+};
 use store::{OsDisk, Sliver, Store};
 use tempfile::TempDir;
 
 const SHARDS: u16 = 16;
 const STRIPES_A_PUT: usize = 512;
 
-fn stripe(number: u32) -> Stripe {
+fn stripe(number: StripeNumber) -> Stripe {
     let id = StripeId { volume: Volume(0), number };
-    Stripe { id, root: Root([number as u8; 32]), data_len: 1, manifest_len: 0 }
+    Stripe { id, root: Root([number.extent().0 as u8; 32]), data_len: 1, manifest_len: 0 }
 }
 
 /// Numbers are leased in blocks of 1,024, and gateways leave the end of some unused.
 fn live(millions: usize) -> StripeSet {
     let stripes = millions * 1_000_000 / (2 * usize::from(SHARDS));
-    let mut live: StripeSet = (0..).filter(|number| number % 4096 < 4000).take(stripes).collect();
-    live.optimize();
-    live
+    let extents = (0..).filter(|extent| extent % 4096 < 4000).take(stripes);
+    extents.map(|extent| Extent(extent).stripe(0)).collect()
 }
 
-fn is_missed(number: u32) -> bool {
-    number % 1000 == 999
+fn is_missed(number: StripeNumber) -> bool {
+    number.extent().0 % 1000 == 999
 }
 
 fn peak_memory() -> String {
@@ -65,7 +66,10 @@ fn restart(data_dir: &str, millions: usize) {
     let live = live(millions);
     let start = Instant::now();
     let store = Store::open(OsDisk::new(data_dir), "bench").unwrap();
-    assert!(store.read(&stripe(5), Axis::Primary, &[Shard(3)], Purpose::Download)[0].is_some());
+    assert!(
+        store.read(&stripe(Extent(5).stripe(0)), Axis::Primary, &[Shard(3)], Purpose::Download)[0]
+            .is_some()
+    );
     println!("serving {:.1?} after a restart", start.elapsed());
 
     let start = Instant::now();

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use protocol::{Axis, Purpose, Root, Shard, Slice, Stripe, StripeId, Volume};
+use protocol::{Axis, Extent, Purpose, Root, Shard, Slice, Stripe, StripeId, StripeNumber, Volume};
 use rand::Rng;
 use store::{OsDisk, Sliver, Store};
 use tempfile::TempDir;
@@ -49,7 +49,7 @@ impl Fleet {
     fn holders(&self, number: u32) -> impl Iterator<Item = (&Store, Stripe, Vec<Shard>)> {
         let width = self.stores.len().min(SHARDS);
         let volume = number as usize % (self.stores.len() / width);
-        let id = StripeId { volume: Volume(volume as u16), number };
+        let id = StripeId { volume: Volume(volume as u16), number: numbered(number) };
         let stripe = Stripe { id, root: Root([1; 32]), data_len: 0, manifest_len: 0 };
         (0..width).map(move |i| {
             let shards = (i..SHARDS).step_by(width).map(|shard| Shard(shard as u16)).collect();
@@ -111,7 +111,7 @@ impl Fleet {
         let start = Instant::now();
         let calls = self.stores.iter().flat_map(|store| {
             let slices = store.slices().into_iter().filter(wanted);
-            slices.map(|slice| store.remove(slice, (0..STRIPES).collect()))
+            slices.map(|slice| store.remove(slice, (0..STRIPES).map(numbered).collect()))
         });
         try_join_all(calls.collect::<Vec<_>>()).await.unwrap();
         start.elapsed()
@@ -149,4 +149,8 @@ async fn main() {
     futures::stream::iter(uploads).buffer_unordered(16).map(Result::unwrap).count().await;
     let rate = gigabytes(SLIVER_BYTES.iter().sum()) / start.elapsed().as_secs_f64();
     println!("16 stripes at a time: {rate:.2} GB/s");
+}
+
+fn numbered(extent: u32) -> StripeNumber {
+    Extent(extent.into()).stripe(0)
 }

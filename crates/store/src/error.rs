@@ -20,6 +20,8 @@ pub enum Error {
     OtherRoot(StripeId),
     #[error("a sliver of {0} bytes is too large to store")]
     TooLarge(usize),
+    #[error("the number of stripe {0} is too high to store")]
+    NumberTooHigh(StripeId),
     #[error("the disk is full")]
     Full,
     #[error("the disk failed: {0}")]

@@ -4,10 +4,15 @@
 //! entry at a fixed offset for each stripe number and axis. Entries wait in memory until a
 //! checkpoint writes them. An entry means nothing unless its bit is set, so none is ever erased.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::Arc,
+};
 
 use parking_lot::RwLock;
-use protocol::{Axis, Root, Shard, Slice, Stripe, StripeId, StripeSet};
+use protocol::{Axis, Extent, Root, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
@@ -21,13 +26,28 @@ use crate::{
 
 /// Divides a sector, so a torn write can't harm an entry that it didn't carry.
 const ENTRY_BYTES: usize = 64;
-const STRIPES_PER_BLOCK: u32 = BLOCK as u32 / (2 * ENTRY_BYTES as u32);
+const STRIPES_PER_BLOCK: u64 = BLOCK / (2 * ENTRY_BYTES as u64);
+
+/// A greater number's entry would lie past the largest file that ext4 allows.
+pub const LAST_NUMBER: StripeNumber = StripeNumber((1 << 36) - 1);
+
+/// Where a stripe comes in its slice's file. Most extents use few of their places, so the same
+/// place of 1,024 extents lies together.
+pub fn row(number: StripeNumber) -> u64 {
+    let extent = number.extent().0;
+    (extent / 1024 * 256 + u64::from(number.place())) * 1024 + extent % 1024
+}
+
+/// The stripe that comes in this row.
+pub fn number_in(row: u64) -> StripeNumber {
+    Extent(row / (256 * 1024) * 1024 + row % 1024).stripe((row / 1024) as u8)
+}
 
 /// A sliver's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key {
     pub slice: Slice,
-    pub number: u32,
+    pub number: StripeNumber,
     pub axis: Axis,
 }
 
@@ -38,7 +58,7 @@ impl Key {
 
     /// Its place in the slice's file, counted in entries.
     fn slot(self) -> u64 {
-        2 * u64::from(self.number) + self.axis as u64
+        2 * row(self.number) + self.axis as u64
     }
 }
 
@@ -152,7 +172,7 @@ impl Index {
         let (&slice, shelf) = shelves.iter().choose(rng)?;
         let axes = Axis::BOTH.into_iter().zip(&shelf.holdings.held);
         let (axis, held) = axes.filter(|(_, held)| !held.is_empty()).choose(rng)?;
-        let number = held.select(rand::random_range(0..held.len()) as u32)?;
+        let number = held.select(rand::random_range(0..held.len()))?;
         Some(Key { slice, number, axis })
     }
 
@@ -212,18 +232,17 @@ impl Index {
             return self.data_dir.delete(name);
         }
         let Some(file) = self.data_dir.open(name)? else { return Ok(()) };
-        let touched: StripeSet =
-            removal.numbers.iter().flatten().map(|number| number / STRIPES_PER_BLOCK).collect();
-        let unused: Vec<u32> = self.with(removal.slice, |Holdings { held, .. }| {
-            let is_unused = |block: &u32| {
-                let first = block * STRIPES_PER_BLOCK;
-                let numbers = first..=first + (STRIPES_PER_BLOCK - 1);
-                held.iter().all(|held| held.range_cardinality(numbers.clone()) == 0)
+        let removed = removal.numbers.iter().flat_map(StripeSet::iter);
+        let touched: BTreeSet<_> = removed.map(|number| row(number) / STRIPES_PER_BLOCK).collect();
+        let unused: Vec<u64> = self.with(removal.slice, |Holdings { held, .. }| {
+            let is_unused = |block: &u64| {
+                let rows = block * STRIPES_PER_BLOCK..(block + 1) * STRIPES_PER_BLOCK;
+                !rows.map(number_in).any(|number| held.iter().any(|held| held.contains(number)))
             };
-            touched.iter().filter(is_unused).collect()
+            touched.into_iter().filter(is_unused).collect()
         });
         unused.chunk_by(|a, b| a + 1 == *b).try_for_each(|run| {
-            let start = u64::from(run[0]) * BLOCK;
+            let start = run[0] * BLOCK;
             file.punch(start..start + run.len() as u64 * BLOCK)
         })
     }
@@ -247,16 +266,8 @@ impl Index {
         Ok(())
     }
 
-    /// Every slice's holdings. This is also when the bitmaps are packed into runs.
+    /// Every slice's holdings.
     pub fn snapshot(&self) -> Vec<(Slice, Holdings)> {
-        let snapshot = |slice| {
-            let mut shelves = self.shelves.write();
-            let holdings = &mut shelves.get_mut(&slice)?.holdings;
-            for held in &mut holdings.held {
-                held.optimize();
-            }
-            Some((slice, holdings.clone()))
-        };
-        self.slices().into_iter().filter_map(snapshot).collect()
+        self.shelves.read().iter().map(|(&slice, shelf)| (slice, shelf.holdings.clone())).collect()
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use protocol::{Axis, Purpose, Shard, Slice, Stripe};
+use protocol::{Axis, Purpose, Shard, Slice, Stripe, StripeNumber};
 
 use crate::{
     Shared,
@@ -38,7 +38,7 @@ impl Reader<'_> {
         Reader { shared, purpose, cache, fetched: 0, suspects: Vec::new(), error: None }
     }
 
-    pub fn describe(mut self, slice: Slice, number: u32) -> Option<Stripe> {
+    pub fn describe(mut self, slice: Slice, number: StripeNumber) -> Option<Stripe> {
         let found = Axis::BOTH.into_iter().find_map(|axis| self.find(Key { slice, number, axis }));
         self.report();
         found.map(|entry| entry.stripe)

@@ -224,7 +224,6 @@ impl Writer {
             });
             let mean_len = self.shared.index.with(slice, Holdings::mean_len);
             for (axis, numbers) in Axis::BOTH.into_iter().zip(&mut removal.numbers) {
-                numbers.optimize();
                 for key in numbers.iter().map(|number| Key { slice, number, axis }) {
                     // A lost entry doesn't say how long its sliver was, nor where.
                     let mut len = mean_len;

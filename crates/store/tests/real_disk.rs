@@ -4,8 +4,8 @@ use std::{fs, ops::Range, os::unix::fs::MetadataExt, path::Path, process::Comman
 
 use futures::{executor::block_on, future::try_join_all};
 use protocol::{
-    Axis, ClusterId, Code, CommitNumber, Epoch, HighWaterMark, Purpose, Root, Shard, Slice, Stripe,
-    StripeId, StripeSet, Volume,
+    Axis, ClusterId, Code, CommitNumber, Epoch, Extent, HighWaterMark, Purpose, Root, Shard, Slice,
+    Stripe, StripeId, StripeNumber, StripeSet, Volume,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use store::{Error, OsDisk, Sliver, Store};
@@ -20,8 +20,13 @@ fn open(path: impl AsRef<Path>) -> Store {
     Store::open(OsDisk::new(path.as_ref()), "node-1").unwrap()
 }
 
+/// Consecutive ones are in consecutive extents, up to a point.
+fn numbered(nth: u32) -> StripeNumber {
+    Extent(u64::from(nth) % (1 << 24)).stripe((nth >> 24) as u8)
+}
+
 fn stripe(number: u32) -> Stripe {
-    let id = StripeId { volume: Volume(3), number };
+    let id = StripeId { volume: Volume(3), number: numbered(number) };
     Stripe { id, root: Root([number as u8; 32]), data_len: number, manifest_len: 7 }
 }
 
@@ -91,7 +96,9 @@ fn little_space_is_wasted_and_removal_gives_it_back() {
         assert!(allocated(&data_dir) < full * 103 / 100, "{} for {full}", allocated(&data_dir));
 
         let remove = |shards: Vec<u16>| {
-            let calls = shards.into_iter().map(|s| store.remove(slice(s), (0..stripes).collect()));
+            let calls = shards
+                .into_iter()
+                .map(|s| store.remove(slice(s), (0..stripes).map(numbered).collect()));
             block_on(try_join_all(calls)).unwrap();
         };
         remove((0..25).collect());
@@ -129,10 +136,16 @@ fn a_put_is_idempotent_and_never_replaces_a_root() {
         [None, Some(pair[0].bytes.clone())]
     );
     assert_eq!(store.stats().read_bytes(Purpose::Copy), 100);
-    assert_eq!((store.describe(slice(0), 9), store.describe(slice(0), 8)), (Some(stripe(9)), None));
-    assert!(store.holds(slice(0), Axis::Primary, 9) && !store.holds(slice(0), Axis::Secondary, 9));
-    let lacking = store.lacking(slice(0), Axis::Primary, &(8..11).collect());
-    assert_eq!(lacking, StripeSet::from([8, 10]));
+    assert_eq!(
+        (store.describe(slice(0), numbered(9)), store.describe(slice(0), numbered(8))),
+        (Some(stripe(9)), None)
+    );
+    assert!(
+        store.holds(slice(0), Axis::Primary, numbered(9))
+            && !store.holds(slice(0), Axis::Secondary, numbered(9))
+    );
+    let lacking = store.lacking(slice(0), Axis::Primary, &(8..11).map(numbered).collect());
+    assert_eq!(lacking, StripeSet::from([8, 10].map(numbered)));
 }
 
 #[test]

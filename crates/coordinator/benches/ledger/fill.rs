@@ -5,8 +5,8 @@ use std::ops::Range;
 use anyhow::Result;
 use ledger::Owner;
 use protocol::{
-    CertifiedStripe, Code, ContentId, Epoch, Lease, Root, Shard, ShardSet, Stripe, StripeId,
-    StripeSet, Volume, encoding,
+    CertifiedStripe, Code, ContentId, Epoch, Extent, Lease, Root, Shard, ShardSet, Stripe,
+    StripeId, StripeSet, Volume, encoding,
 };
 use serde::Serialize;
 use sqlx::{Connection, PgConnection, query, query_scalar};
@@ -32,7 +32,7 @@ impl Filling {
             query_scalar("SELECT coalesce(max(id & 4294967295) + 1, 0) FROM leases")
                 .fetch_one(&mut db)
                 .await?;
-        let per_block = self.volumes * u64::from(Lease::STRIPES);
+        let per_block = self.volumes * u64::from(Lease::EXTENTS);
         let first_stripe = first_block as u64 * per_block;
         let count = blobs.end - blobs.start;
         let copiers = (0..CONNECTIONS).map(|nth| {
@@ -52,8 +52,7 @@ impl Filling {
             let end = (start + per_block).min(first_stripe + stripes);
             for first in start..end.min(start + self.volumes) {
                 let ids = (first..end).step_by(self.volumes as usize).map(|at| self.stripe(at).id);
-                let mut live: StripeSet = ids.map(|id| id.number).collect();
-                live.optimize();
+                let live: StripeSet = ids.map(|id| id.number).collect();
                 let Lease { volume, block } = Lease::of(self.stripe(first).id);
                 let bytes = live.len() * stored;
                 leases.add(&[&key(volume, block), &encode(&live), &int(bytes), &int(1)]);
@@ -72,7 +71,8 @@ impl Filling {
 
     /// Stripes go to the volumes in turn.
     fn stripe(self, at: u64) -> Stripe {
-        let (volume, number) = (Volume((at % self.volumes) as u16), (at / self.volumes) as u32);
+        let (volume, number) =
+            (Volume((at % self.volumes) as u16), Extent(at / self.volumes).stripe(0));
         let data_len = Stripe::capacity(self.code) as u32;
         let root = Root(blake3::hash(&at.to_be_bytes()).into());
         Stripe { id: StripeId { volume, number }, root, data_len, manifest_len: 0 }
@@ -89,7 +89,11 @@ impl Filling {
                     (next_stripe..).take(self.stripes_each as usize).map(|at| self.stripe(at))
                 {
                     let row = CertifiedStripe { stripe, epoch: Epoch(1), shards: shards.clone() };
-                    stripes.add(&[&key(stripe.id.volume, stripe.id.number), &owner, &encode(&row)]);
+                    stripes.add(&[
+                        &int(u64::from(stripe.id.volume.0) << 50 | stripe.id.number.0),
+                        &owner,
+                        &encode(&row),
+                    ]);
                     order.push(stripe.id);
                     size += u64::from(stripe.data_len);
                 }

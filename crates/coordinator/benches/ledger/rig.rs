@@ -130,7 +130,7 @@ impl Bench {
             let (session, leases) = &mut gateways[(serial % GATEWAYS) as usize];
             let drawn = rand::random_range(..leases.len());
             let (lease, taken) = &mut leases[drawn];
-            let id = StripeId { volume: lease.volume, number: lease.numbers().start() + *taken };
+            let id = StripeId { volume: lease.volume, number: lease.extent(*taken).stripe(0) };
             *taken += 1;
             let data_len = Stripe::capacity(fleet.code) as u32;
             let stripe = Stripe { id, root: Root(rand::random()), data_len, manifest_len: 0 };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::testing::Postgres;
-use protocol::{Call, ContentId, Volume, catalog::Idempotent, to_coordinator::*};
+use protocol::{Call, ContentId, Extent, Volume, catalog::Idempotent, to_coordinator::*};
 use sqlx::{Connection, PgConnection, query_scalar};
 
 use crate::{
@@ -58,7 +58,10 @@ impl Size {
 
     fn page(&self) -> Describe {
         let first = rand::random_range(..self.numbers.saturating_sub(PAGE).max(1));
-        Describe(Volume(rand::random_range(..self.volumes)), (first..first + PAGE).collect())
+        Describe(
+            Volume(rand::random_range(..self.volumes)),
+            (first..first + PAGE).map(|it| Extent(it.into()).stripe(0)).collect(),
+        )
     }
 
     /// Asks for pages as many healers would, and gives the stripes described a second.

@@ -193,7 +193,7 @@ pub struct Gateway {
 impl Gateway {
     /// The lease's `nth` stripe.
     pub fn stripe(&self, nth: u32) -> StripeId {
-        StripeId { volume: VOLUME, number: self.lease.numbers().start() + nth }
+        StripeId { volume: VOLUME, number: self.lease.extent(nth).stripe(0) }
     }
 
     pub fn numbers(&self, stripes: &[u32]) -> StripeSet {

@@ -89,6 +89,8 @@ impl Queue {
 mod tests {
     use protocol::{Shard, Volume};
 
+    use protocol::StripeNumber;
+
     use super::*;
 
     const SLICE: Slice = Slice { volume: Volume(0), shard: Shard(0) };
@@ -99,11 +101,15 @@ mod tests {
         let (mut queue, start) = (Queue::default(), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
         for &(seconds, condemned) in scans {
-            queue.update([(SLICE, condemned.iter().collect())].into(), at(seconds), DELAY);
+            queue.update(
+                [(SLICE, condemned.iter().map(|&it| StripeNumber(it.into())).collect())].into(),
+                at(seconds),
+                DELAY,
+            );
         }
         let mut due = vec![];
         while queue.oldest().is_some_and(|since| is_due(since, at(asked), DELAY)) {
-            due.extend(&queue.take(1)[&SLICE]);
+            due.extend(queue.take(1)[&SLICE].iter().map(|it| it.0 as u32));
         }
         due
     }
@@ -128,12 +134,12 @@ mod tests {
         let (mut queue, start) = (Queue::default(), Instant::now());
         let mut condemned = StripeSet::new();
         for second in 0..1000 {
-            let now = start + Duration::from_secs(second.into());
-            condemned.insert(second);
+            let now = start + Duration::from_secs(second);
+            condemned.insert(StripeNumber(second));
             queue.update([(SLICE, condemned.clone())].into(), now, DELAY);
             while queue.oldest().is_some_and(|since| is_due(since, now, DELAY)) {
                 let gone = &queue.take(4)[&SLICE];
-                assert!(gone.iter().all(|since| (80..=90).contains(&(second - since))));
+                assert!(gone.iter().all(|since| (80..=90).contains(&(second - since.0))));
                 condemned -= gone;
             }
             assert!(queue.batches.len() <= 9 && condemned.len() <= 91);

@@ -9,7 +9,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Epoch, Losses, NodeId, Runs, Shard, StripeSet, Volume,
+    Axis, Code, Epoch, Losses, NodeId, Runs, Shard, StripeNumber, StripeSet, Volume,
     to_coordinator::Roster,
     to_node::{Holding, InventoryQuery},
 };
@@ -198,7 +198,7 @@ impl AvailabilityMap {
     pub fn having(
         &self,
         axis: Axis,
-        number: u32,
+        number: StripeNumber,
         even_if_busy: bool,
     ) -> impl Iterator<Item = (usize, &Source)> {
         self.sources.iter().enumerate().filter(move |(_, source)| {
@@ -327,13 +327,14 @@ mod tests {
             addresses: [].into(),
             readable: nodes().collect(),
         };
-        let mut availability = AvailabilityMap::new(Volume(0), [1, 2].into(), roster);
+        let mut availability =
+            AvailabilityMap::new(Volume(0), [1, 2].map(StripeNumber).into(), roster);
         let network = Network::new(&Secret([1; 32]).into());
         for (node, lacks) in nodes().zip([&[1, 2][..], &[2], &[], &[]]) {
             let holding = Holding {
                 shards: vec![Shard(node.0 as u16)],
                 lacks_primary: StripeSet::new(),
-                lacks_secondary: lacks.iter().collect(),
+                lacks_secondary: lacks.iter().copied().map(StripeNumber).collect(),
             };
             let (peer, peer_health, told) =
                 (network.peer("nowhere"), PeerHealth::Sound.into(), false.into());
@@ -353,7 +354,7 @@ mod tests {
         let mut availability = availability();
         change(&mut availability);
         let Excused { shards, stripes } = availability.excused(Code::new(4, 1).unwrap(), EPOCH);
-        stripes.into_iter().filter(|_| shards.contains(Shard(0))).collect()
+        stripes.into_iter().filter(|_| shards.contains(Shard(0))).map(|it| it.0 as u32).collect()
     }
 
     #[tokio::test]

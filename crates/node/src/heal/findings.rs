@@ -70,7 +70,7 @@ impl Findings {
             found.lost.stripes &= &lacking;
             found.no_copy &= &lacking;
             let exposed = (&lacking - &required[&volume])
-                | (&lacking & (&found.no_copy | &found.excused.stripes));
+                | (&lacking & &(&found.no_copy | &found.excused.stripes));
             let was_behind = found.lag.is_behind;
             found.lag.update(exposed);
             news |= found.lag.is_behind != was_behind;
@@ -168,6 +168,8 @@ impl Lag {
 
 #[cfg(test)]
 mod tests {
+    use protocol::StripeNumber;
+
     use super::*;
 
     /// Gives whether the node is behind after each step: a wait in seconds, and what it then lacks.
@@ -175,7 +177,7 @@ mod tests {
         let (mut lag, mut behind) = (Lag::new(), vec![]);
         for &(seconds, lacking) in steps {
             tokio::time::sleep(Duration::from_secs(seconds)).await;
-            lag.update(lacking.iter().collect());
+            lag.update(lacking.iter().map(|&it| StripeNumber(it.into())).collect());
             behind.push(lag.is_behind);
         }
         behind

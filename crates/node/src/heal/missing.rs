@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Axis, Shard, StripeSet, Volume, fleet::NodeAssignments};
+use protocol::{Axis, Shard, StripeNumber, StripeSet, Volume, fleet::NodeAssignments};
 use store::Store;
 
 /// No set in it is empty.
@@ -63,9 +63,7 @@ impl MissingSet {
     }
 
     pub fn stripes(&self) -> StripeSet {
-        let mut stripes = self.0.values().fold(StripeSet::new(), |all, some| all | some);
-        stripes.optimize();
-        stripes
+        self.0.values().fold(StripeSet::new(), |all, some| all | some)
     }
 
     pub fn stripes_on(&self, axis: Axis) -> StripeSet {
@@ -73,7 +71,7 @@ impl MissingSet {
     }
 
     /// The shards that are missing this stripe's sliver, in order.
-    pub fn shards_of(&self, axis: Axis, number: u32) -> Vec<Shard> {
+    pub fn shards_of(&self, axis: Axis, number: StripeNumber) -> Vec<Shard> {
         self.on(axis)
             .filter(|(_, wanted)| wanted.contains(number))
             .map(|(shard, _)| shard)

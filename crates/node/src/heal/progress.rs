@@ -41,6 +41,8 @@ impl Progress {
 mod tests {
     use protocol::{Axis, Shard};
 
+    use protocol::StripeNumber;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -49,7 +51,11 @@ mod tests {
         let mut a_second_later = async |epoch, stripes: &[u32]| {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let mut missing = MissingSet::default();
-            missing.add(Axis::Primary, Shard(0), stripes.iter().collect());
+            missing.add(
+                Axis::Primary,
+                Shard(0),
+                stripes.iter().map(|&it| StripeNumber(it.into())).collect(),
+            );
             progress.note(Epoch(epoch), &missing);
             progress.stalled_for().as_secs()
         };

@@ -45,7 +45,7 @@ impl Node {
         if named.chain(call.lost.iter()).any(|shard| shard as usize >= code.shards()) {
             return Err(RpcError::invalid("there is no such shard"));
         }
-        check_stripe_count(call.stripes.count())?;
+        check_stripe_count(call.stripes.len())?;
         distinct(&call.from).and(distinct(&call.targets))?;
         let lost = call.lost.iter().map(|shard| Shard(shard as u16));
         self.scans.note_lost(call.volume, lost.chain(call.targets.iter().copied()));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::{
-    Axis, Code, Purpose, Shard, ShardSet, Stripe, StripeId,
+    Axis, Code, Purpose, Shard, ShardSet, Stripe, StripeId, StripeNumber,
     to_node::{Gave, Symbols},
 };
 use redstuff::Source;
@@ -106,7 +106,7 @@ impl Gift<'_> {
     }
 
     /// Adds the next stripe, which has no scan if the node has nothing of it.
-    pub fn add(&mut self, number: u32, scan: Option<&Scan>) {
+    pub fn add(&mut self, number: StripeNumber, scan: Option<&Scan>) {
         let Gift { call, gave, body, places } = self;
         let Some(scan) = scan else {
             return gave.absent.extend(call.from.iter().map(|&shard| (number, shard)));

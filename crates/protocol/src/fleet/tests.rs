@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::*;
-use crate::{AckKey, Sealed, Secret, StripeId, report::NodeState};
+use crate::{AckKey, Sealed, Secret, StripeId, StripeNumber, report::NodeState};
 
 pub const NOW: Duration = Duration::from_secs(100);
 const LATE: Duration = Duration::from_secs(10_000);
@@ -280,7 +280,8 @@ fn a_report_that_a_slow_coordinator_has_held_undoes_no_later_one() {
 #[test]
 fn acknowledgements_count_in_their_epoch_and_for_their_own_shards() {
     let fleet = changing();
-    let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 0 });
+    let stripe =
+        Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: StripeNumber(0) });
     let key = AckKey::new(&Secret([0; 32]));
     let quorum = |epoch, nodes: std::ops::Range<u32>| {
         let everything = || (0..30).map(Shard).collect();

@@ -10,7 +10,7 @@ use std::{
 
 use protocol::{
     AckKey, ClusterId, Code, Epoch, Incarnation, LiveSet, NodeId, Root, Secret, Shard, Slice,
-    Stripe, StripeId, Volume,
+    Stripe, StripeId, StripeNumber, Volume,
     fleet::{Diagnosis, Fault, Fleet, NodeAssignments, Plan, Profile, Readiness, Settings},
     report::Forecast,
 };
@@ -45,9 +45,9 @@ pub struct Books {
 
 impl Books {
     pub fn is_garbage(self) -> bool {
-        let set = |has: bool| has.then_some(0).into_iter().collect();
-        !LiveSet { live: set(self.live), closed: set(self.lease_closed) }
-            .garbage(&[0].into())
+        let live = self.live.then_some(StripeNumber(0)).into_iter().collect();
+        !LiveSet { live, closed: self.lease_closed.then_some(0).into_iter().collect() }
+            .garbage(&[StripeNumber(0)].into())
             .is_empty()
     }
 }
@@ -201,7 +201,7 @@ impl World {
     pub fn has_quorum(&self) -> bool {
         let (epoch, acknowledged) = self.gateway;
         let acknowledged = nodes().filter(|node| acknowledged[node.index()]);
-        let (id, key) = (StripeId { volume: VOLUME, number: 0 }, &*ACK_KEY);
+        let (id, key) = (StripeId { volume: VOLUME, number: StripeNumber(0) }, &*ACK_KEY);
         let stripe = &Stripe { id, root: Root([0; 32]), data_len: 1, manifest_len: 0 };
         let vouch = |node| key.vouch(node, epoch, stripe, vec![slice_of(node).shard]);
         self.fleet.quorum(VOLUME, epoch, &acknowledged.map(vouch).collect::<Vec<_>>()).is_ok()

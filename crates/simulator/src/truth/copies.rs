@@ -9,7 +9,7 @@ use std::{
     rc::Rc,
 };
 
-use protocol::{Axis, Shard, Slice, StripeId, fleet::Fleet};
+use protocol::{Axis, Shard, Slice, StripeId, StripeNumber, fleet::Fleet};
 use store::Store;
 use testkit::fault::Role;
 
@@ -20,7 +20,7 @@ use crate::cluster::Cluster;
 pub struct Key {
     pub slice: Slice,
     pub axis: Axis,
-    pub number: u32,
+    pub number: StripeNumber,
 }
 
 #[derive(Default)]

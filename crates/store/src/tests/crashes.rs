@@ -232,7 +232,7 @@ fn a_disk_that_stays_full_can_be_emptied_a_stripe_at_a_time() {
             let used = disk.state().blocks_used();
             disk.state().room = used;
             for shard in SHARDS {
-                let removed = block_on(store.remove(slice(shard), [number].into()));
+                let removed = block_on(store.remove(slice(shard), [numbered(number)].into()));
                 removed.unwrap_or_else(|error| panic!("stripe {number} of {stored}: {error}"));
             }
             if number % 10 == 9 {

@@ -22,7 +22,7 @@ fn scrub(store: &Store) {
 /// A pass, and the writer's work on what it finds. A removal is answered only after that.
 fn finish(store: &Store, pass: Scrub) {
     pass.for_each(drop);
-    block_on(store.remove(slice(9), [0].into())).ok();
+    block_on(store.remove(slice(9), [numbered(0)].into())).ok();
 }
 
 /// A store that has lost these shards' index files and has noticed, and the keys that it forgot.

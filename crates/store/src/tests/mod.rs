@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use futures::{executor::block_on, future::join_all};
 use protocol::{
     Axis, ClusterId, Code, CommitNumber, Epoch, HighWaterMark, Purpose, Root, Shard, Slice, Stripe,
-    StripeId, StripeSet, Volume,
+    StripeId, StripeNumber, StripeSet, Volume,
 };
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -46,20 +46,28 @@ fn slice(shard: u16) -> Slice {
     Slice { volume: Volume(1), shard: Shard(shard) }
 }
 
+/// The stripe that comes in this row of the index.
+fn numbered(row: u32) -> StripeNumber {
+    crate::index::number_in(row.into())
+}
+
 fn keys(numbers: &[u32]) -> Vec<Key> {
     let places = Axis::BOTH.into_iter().flat_map(|axis| SHARDS.map(|shard| (axis, slice(shard))));
-    let keys = |&number| places.clone().map(move |(axis, slice)| Key { slice, number, axis });
+    let keys = |&number| {
+        places.clone().map(move |(axis, slice)| Key { slice, number: numbered(number), axis })
+    };
     numbers.iter().flat_map(keys).collect()
 }
 
 /// The one sliver that goes by this name.
 fn sliver(Key { slice, number, axis }: Key) -> Sliver {
-    let seed = u64::from(number) << 8 | u64::from(slice.shard.0) << 1 | axis as u64;
+    let row = crate::index::row(number);
+    let seed = row << 8 | u64::from(slice.shard.0) << 1 | axis as u64;
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut bytes = vec![0; *[0, 30, 1600, 3000, 4096, 9000].choose(&mut rng).unwrap()];
     rng.fill_bytes(&mut bytes);
     let id = StripeId { volume: slice.volume, number };
-    let stripe = Stripe { id, root: Root([number as u8; 32]), data_len: number, manifest_len: 1 };
+    let stripe = Stripe { id, root: Root([row as u8; 32]), data_len: row as u32, manifest_len: 1 };
     Sliver { stripe, shard: slice.shard, axis, bytes: bytes.into() }
 }
 
@@ -146,7 +154,7 @@ impl Model {
         shards: &[u16],
         numbers: &[u32],
     ) -> Result<(), Error> {
-        let set: StripeSet = numbers.iter().collect();
+        let set: StripeSet = numbers.iter().copied().map(numbered).collect();
         let results = driven
             .wait(join_all(shards.iter().map(|&s| driven.store().remove(slice(s), set.clone()))));
         for (&shard, result) in shards.iter().zip(&results) {

@@ -15,13 +15,14 @@ fn uploads_pass_repairs_and_removals_but_not_a_removal_of_their_own_sliver() {
     let queue = Queue::default();
     let put = |number, purpose| queue.put(slivers(&keys(&[number])), purpose);
     put(0, Purpose::Rebuild);
-    queue.remove(slice(1), &[1].into());
+    queue.remove(slice(1), &[numbered(1)].into());
     put(1, Purpose::Upload);
     put(2, Purpose::Upload);
     let next = || {
         let turn = queue.next_turn(Chores::Some).unwrap();
-        let first =
-            |puts: &[crate::queue::Put]| puts.first().map(|put| put.slivers[0].stripe.id.number);
+        let first = |puts: &[crate::queue::Put]| {
+            puts.first().map(|put| put.slivers[0].stripe.id.number.extent().0)
+        };
         (first(&turn.uploads), first(&turn.repairs), turn.removals.len())
     };
     assert_eq!(
