@@ -1,9 +1,9 @@
 # The erasure code
 
-`crates/redstuff` turns a stripe into slivers. Three things it does are on hot paths: `encode` on every upload, `decode` on
+Red Stuff, in `crates/erasure`, turns a stripe into slivers. Three things it does are on hot paths: `encode` on every upload, `decode` on
 every read while holders are down, and `symbols` over everything a node stores whenever a shard is lost.
 
-Figures are from `cargo bench -p redstuff` on one core of a shared 32-core AMD EPYC with AVX-512 and GFNI. Other work was
+Figures are from `cargo bench -p erasure` on one core of a shared 32-core AMD EPYC with AVX-512 and GFNI. Other work was
 running, and one benchmark varied up to twofold between runs. Trust large ratios, not digits.
 
 ## Parameters

@@ -35,7 +35,7 @@ pub struct Holdings {
 impl Holdings {
     /// Whether the same shards will do for all the stripes, so that none need be judged alone.
     pub fn are_plainly_readable(&self, fleet: &Fleet) -> bool {
-        self.whole.len() >= fleet.code.rows()
+        self.whole.len() >= fleet.code.quorum().to_read()
     }
 
     fn add(&mut self, assignments: &[Assignment], node: NodeId, answer: Vec<Holding>) {

@@ -6,12 +6,15 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use erasure::{
+    SliverIndex,
+    redstuff::{self, Rebuild},
+};
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     Axis, Code, NodeId, Shard, Stripe,
     to_node::{DegradedRead, Fetch},
 };
-use redstuff::{Rebuild, SliverIndex};
 use tokio::time::timeout;
 use wire::Peer;
 
@@ -46,7 +49,7 @@ pub async fn rows(
     }
     let rebuilt = compute(move || redstuff::rebuild(&[rebuild])).await.ok()?.ok()?.pop()?;
     let cut = |(&row, mut bytes): (&u16, Vec<u8>)| {
-        bytes.truncate(layout.sliver_len(Axis::Primary, SliverIndex(row)));
+        bytes.truncate(layout.primary_len(SliverIndex(row)));
         bytes.into()
     };
     Some(rows.iter().zip(rebuilt).map(cut).collect())

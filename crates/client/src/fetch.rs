@@ -3,8 +3,8 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use erasure::{Layout, SliverIndex};
 use protocol::{Cause, CertifiedStripe, Code, Damaged, Stripe, Tree};
-use redstuff::{Layout, SliverIndex};
 use tokio::time::{Instant, sleep};
 
 use crate::{

@@ -45,7 +45,11 @@ impl Client {
         let fleet = self.view()?.fleet;
         let findings = self.findings(&fleet, stripes, Until::AllHaveAnswered).await;
         let stripes = findings.stripes.iter().map(|&id| findings.health(id)).collect();
-        Ok(BlobHealth { shards: fleet.code.shards(), needed: fleet.code.rows(), stripes })
+        Ok(BlobHealth {
+            shards: fleet.code.shards(),
+            needed: fleet.code.quorum().to_read(),
+            stripes,
+        })
     }
 
     /// Judges the blob that an upload or a copy repeats. A guess either way could do harm: it
@@ -110,7 +114,7 @@ impl Client {
 
 impl Findings<'_> {
     fn is_readable(&self, id: StripeId, silent: Silent) -> bool {
-        let needed = self.fleet.code.rows();
+        let needed = self.fleet.code.quorum().to_read();
         self.holdings[&id.volume].are_plainly_readable(self.fleet)
             || self.primaries(id, silent).take(needed).count() == needed
     }
@@ -118,7 +122,11 @@ impl Findings<'_> {
     fn health(&self, id: StripeId) -> StripeHealth {
         let silent = Silent::HasNothing;
         let complete = self.assignments(id).filter(|&(shard, assignment)| {
-            Axis::BOTH.iter().all(|&axis| self.has(assignment.holder, id, shard, axis, silent))
+            self.fleet
+                .code
+                .axes()
+                .iter()
+                .all(|&axis| self.has(assignment.holder, id, shard, axis, silent))
         });
         StripeHealth { complete: complete.count(), readable: self.primaries(id, silent).count() }
     }

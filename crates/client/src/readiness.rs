@@ -93,7 +93,7 @@ fn judge(fleet: &Fleet, unreachable: &BTreeSet<NodeId>, service: Service) -> Res
     let code = fleet.code;
     let (may_fail, done) = match service {
         Service::Uploads => (code.tolerance(), "written"),
-        Service::Reads => (code.shards() - code.rows(), "read"),
+        Service::Reads => (code.shards() - code.quorum().to_read(), "read"),
     };
     let fault = |assignment: &Assignment| match service {
         Service::Uploads if unreachable.contains(&assignment.holder) => Some("unreachable"),

@@ -200,7 +200,7 @@ mod tests {
             delete_after: Duration::ZERO,
             auto_epoch: None,
         };
-        let mut fleet = Fleet::new(ClusterId([0; 16]), Code::new(40, 8).unwrap(), settings);
+        let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(40, 8).unwrap(), settings);
         for name in (0..12).map(|node| node.to_string()) {
             fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 });
         }

@@ -97,7 +97,7 @@ impl Coordinator {
         if !fleet.keys.contains(&self.notary.public_key()) {
             return Err(RpcError::unavailable("this coordinator's key is not in the ledger yet"));
         }
-        Ok(self.notary.sign(fleet.cluster, fleet.code, blob))
+        Ok(self.notary.sign(fleet.cluster, fleet.code.quorum(), blob))
     }
 }
 
@@ -172,7 +172,7 @@ pub async fn dedup_decision(
     let fleet = txn.fleet();
     let volumes = BTreeSet::from_iter(old.stripes.iter().map(|s| s.stripe.id.volume));
     match source.duplicate {
-        _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code)) => {
+        _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code.quorum())) => {
             Ok(DedupDecision::Replacement)
         }
         Duplicate::Lost(first) if first == old.stripes[0].stripe.id => {

@@ -17,7 +17,7 @@ macro_rules! each_call {
             Many, HighWaterMark, catalog::*, processes::Announce, to_coordinator::*, to_node::*,
         };
         $apply! {
-            node: Put, Fetch, DegradedRead, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Audit,
+            node: Put, Fetch, DegradedRead, Recheck, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Audit,
                 HighWaterMark, Probe, HasJoined, TakeInventory, Identify;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, BlobsOf, Announce;

@@ -163,7 +163,7 @@ async fn found(dir: &TempDir) -> (Peer, Peer) {
     };
     let config = coordinator::Config {
         ledger: format!("sqlite://{}/ledger", dir.path().display()),
-        code: Code::new(4, 1).unwrap(),
+        code: Code::red_stuff(4, 1).unwrap(),
         settings: Settings {
             repair_rate: Some(1 << 40),
             dead_after: Duration::from_secs(3600),

@@ -53,7 +53,7 @@ pub fn certificate() -> Certificate {
     let shards = shards().into_iter().collect();
     let stripes = vec![CertifiedStripe { stripe: stripe(), epoch: Epoch(1), shards }];
     let blob = Blob { id: BLOB, size: 1000, stripes };
-    Notary::new(&SECRET).sign(ClusterId([3; 16]), Code::new(4, 1).unwrap(), blob)
+    Notary::new(&SECRET).sign(ClusterId([3; 16]), protocol::Quorum::new(4, 1).unwrap(), blob)
 }
 
 fn spell<C: Call>(role: u8, call: C) -> Vec<u8> {
@@ -61,10 +61,11 @@ fn spell<C: Call>(role: u8, call: C) -> Vec<u8> {
 }
 
 fn to_node() -> Vec<Vec<u8>> {
-    let fetch = || Fetch { axis: Axis::Primary, wanted: vec![(stripe(), shards())] };
+    let fetch = || Fetch { portion: Portion::Primary, wanted: vec![(stripe(), shards())] };
     let symbols = Symbols {
         volume: VOLUME,
         axis: Axis::Secondary,
+        checksums_from: shards(),
         stripes: numbers(),
         from: vec![Shard(0), Shard(1)],
         targets: vec![Shard(2)],
@@ -74,6 +75,7 @@ fn to_node() -> Vec<Vec<u8>> {
     vec![
         spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before }),
         spell(b'n', fetch()),
+        spell(b'n', Recheck { stripe: stripe(), shards: shards() }),
         spell(b'n', DegradedRead { stripe: stripe(), shards: shards(), rows: vec![0, 1] }),
         spell(b'n', Handoff(fetch())),
         spell(b'n', FetchForDecode(fetch())),
@@ -96,7 +98,7 @@ fn certify() -> Certify {
 fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let (epoch, incarnation, commit_number) = (Epoch(1), Incarnation(0), CommitNumber(0));
     let high_water_mark =
-        HighWaterMark { cluster, code: Code::new(4, 1).unwrap(), epoch, commit_number };
+        HighWaterMark { cluster, code: Code::red_stuff(4, 1).unwrap(), epoch, commit_number };
     let name = || "x".to_owned();
     let operator = || Operator { token: name(), request: Some(name()) };
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };

@@ -9,7 +9,7 @@ use protocol::{
     Axis, CommitNumber, Epoch, Extent, Incarnation, Many, Places, RpcError, Runs, Sealed, Session,
     Shard, Stripe, StripeId, StripeNumber, StripeSet, Volume, encoding,
     to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
-    to_node::{DegradedRead, Fetch, Handoff, Put, Symbols},
+    to_node::{DegradedRead, Fetch, Handoff, Portion, Put, Symbols},
 };
 
 /// For all the clusters here together. To go beyond it is to abort.
@@ -83,8 +83,12 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
 
     let (again, axis) = (vec![Shard(0); 4 << 20], Axis::Primary);
     for wanted in [vec![(stripe, again.clone())], vec![(stripe, vec![Shard(0)]); 300_000]] {
-        assert_invalid(rig.call(&rig.node, &Fetch { axis, wanted: wanted.clone() }));
-        assert_invalid(rig.call(&rig.node, &Handoff(Fetch { axis, wanted })));
+        assert_invalid(
+            rig.call(&rig.node, &Fetch { portion: Portion::Whole(axis), wanted: wanted.clone() }),
+        );
+        assert_invalid(
+            rig.call(&rig.node, &Handoff(Fetch { portion: Portion::Whole(axis), wanted })),
+        );
     }
     assert_invalid(rig.call(&rig.node, &Put { sent_before: again.clone(), ..put(stripe, vec![]) }));
     let all: Runs = encoding::decode(&encoding::encode(&vec![(0u32, u32::MAX)])).unwrap();
@@ -94,13 +98,29 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
         ([StripeNumber(0)].into(), vec![Shard(1)], all),
     ] {
         let from = vec![Shard(0)];
-        let call = Many(vec![Symbols { volume, axis, stripes, from, targets, lost }]);
+        let call = Many(vec![Symbols {
+            volume,
+            axis,
+            stripes,
+            from,
+            targets,
+            checksums_from: vec![],
+            lost,
+        }]);
         assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0));
     }
     // Each of these is allowed, but the lists of what the node lacks would add up to 2 GB.
     let (stripes, from) =
         ((0..1 << 16).map(StripeNumber).collect(), Vec::from_iter((0..4).map(Shard)));
-    let absent = Symbols { volume, axis, stripes, from, targets: vec![], lost: Runs::default() };
+    let absent = Symbols {
+        volume,
+        axis,
+        stripes,
+        from,
+        targets: vec![],
+        checksums_from: vec![],
+        lost: Runs::default(),
+    };
     assert_invalid(rig.call(&rig.node, &Many(vec![absent; 2048])));
     rig.assert_sound();
 }

@@ -150,7 +150,7 @@ async fn answers(
         delete_after: Duration::ZERO,
         auto_epoch: None,
     };
-    let fleet = Fleet::new(ClusterId([0; 16]), Code::new(4, 1).unwrap(), settings);
+    let fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
     let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
     let mut all = vec![];
     for group in steps.chunks(at_once).map(<[_]>::to_vec) {

@@ -36,7 +36,7 @@ async fn try_open(url: &str) -> Result<Ledger, Error> {
         delete_after: Duration::ZERO,
         auto_epoch: None,
     };
-    let fleet = Fleet::new(ClusterId(rand::random()), Code::new(10, 2).unwrap(), settings);
+    let fleet = Fleet::new(ClusterId(rand::random()), Code::red_stuff(10, 2).unwrap(), settings);
     Ledger::open(url, fleet).await
 }
 

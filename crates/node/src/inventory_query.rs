@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use protocol::{
-    Axis, Many, RpcError, Slice, Volume,
+    Axis, Many, RpcError, Slice, StripeSet, Volume,
     to_node::{Audit, Holding, InventoryQuery},
 };
 
@@ -26,10 +26,13 @@ impl Node {
     }
 
     fn holdings(&self, call: InventoryQuery) -> Result<Vec<Holding>, RpcError> {
-        self.joined()?;
+        let axes = self.joined()?.code.axes();
         let mut alike: Vec<Holding> = vec![];
         for slice in self.slices_of(call.volume) {
-            let lacks = Axis::BOTH.map(|axis| self.store.lacking(slice, axis, &call.stripes));
+            let lacks = Axis::BOTH.map(|axis| match axes.contains(&axis) {
+                true => self.store.lacking(slice, axis, &call.stripes),
+                false => StripeSet::new(),
+            });
             let [lacks_primary, lacks_secondary] = lacks;
             let same = |other: &&mut Holding| {
                 other.lacks_primary == lacks_primary && other.lacks_secondary == lacks_secondary

@@ -107,10 +107,10 @@ impl LocalState {
     }
 
     /// The live stripes of which some held slice lacks a sliver.
-    pub fn lacking(&self, store: &Store) -> BTreeMap<Volume, StripeSet> {
+    pub fn lacking(&self, store: &Store, axes: &[Axis]) -> BTreeMap<Volume, StripeSet> {
         let mut lacking = BTreeMap::<_, StripeSet>::new();
         for &slice in &self.assignments.held {
-            for axis in Axis::BOTH {
+            for &axis in axes {
                 *lacking.entry(slice.volume).or_default() |=
                     store.lacking(slice, axis, &self.live_sets[&slice.volume].live);
             }
@@ -138,17 +138,19 @@ impl Node {
         let (mut readiness, mut slivers) = (Readiness { epoch, ..Readiness::default() }, vec![]);
         for &slice in &state.assignments.held {
             let missing = &state.required[&slice.volume];
-            let [primaries, secondaries] = Axis::BOTH.map(|axis| {
-                self.healing.findings.excuse(epoch, slice, self.store.lacking(slice, axis, missing))
-            });
-            let (count, dropping) =
-                (primaries.len() + secondaries.len(), state.dropping.contains(&slice));
+            let (mut lacking, mut count) = (StripeSet::new(), 0);
+            for &axis in self.axes() {
+                let lacks = self.store.lacking(slice, axis, missing);
+                let lacks = self.healing.findings.excuse(epoch, slice, lacks);
+                count += lacks.len();
+                lacking |= lacks;
+            }
+            let dropping = state.dropping.contains(&slice);
             if count > 0 || dropping {
                 readiness.unready.push(slice);
                 slivers.push(count);
             }
             if count > 0 && !dropping {
-                let lacking = primaries | secondaries;
                 readiness.lost.extend(self.healing.findings.loss(epoch, slice, &lacking));
             }
         }

@@ -4,7 +4,7 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ClusterId, Code, ContentId, Epoch, PublicKey, Secret, ShardSet, Stripe};
+use crate::{ClusterId, ContentId, Epoch, PublicKey, Quorum, Secret, ShardSet, Stripe};
 
 /// A stripe, and the quorum that acknowledged it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -17,8 +17,8 @@ pub struct CertifiedStripe {
 
 impl CertifiedStripe {
     /// It has, unless ledger recovery found it on too few shards.
-    pub fn has_quorum(&self, code: Code) -> bool {
-        self.shards.len() >= code.columns()
+    pub fn has_quorum(&self, quorum: Quorum) -> bool {
+        self.shards.len() >= quorum.to_write()
     }
 }
 
@@ -38,7 +38,7 @@ pub struct Certificate {
     pub cluster: ClusterId,
     /// n and f.
     #[schema(value_type = Vec<u16>)]
-    pub code: Code,
+    pub code: Quorum,
     pub stripes: Vec<CertifiedStripe>,
     pub key: PublicKey,
     #[serde(with = "hex")]
@@ -103,7 +103,7 @@ impl Notary {
         PublicKey(self.0.verifying_key().to_bytes())
     }
 
-    pub fn sign(&self, cluster: ClusterId, code: Code, blob: Blob) -> Certificate {
+    pub fn sign(&self, cluster: ClusterId, code: Quorum, blob: Blob) -> Certificate {
         let Blob { id, size, stripes } = blob;
         let key = self.public_key();
         let unsigned = Certificate { id, size, cluster, code, stripes, key, signature: vec![] };
@@ -122,7 +122,11 @@ mod tests {
         let shards = (0..acknowledged).map(Shard).collect();
         let stripes = vec![CertifiedStripe { stripe, epoch: Epoch(2), shards }];
         let blob = Blob { id: ContentId([7; 32]), size: 5, stripes };
-        Notary::new(&Secret([secret; 32])).sign(ClusterId([9; 16]), Code::new(10, 2).unwrap(), blob)
+        Notary::new(&Secret([secret; 32])).sign(
+            ClusterId([9; 16]),
+            Quorum::new(10, 2).unwrap(),
+            blob,
+        )
     }
 
     #[test]

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use redstuff::{Axis, Code, JOB_BYTES, Job, Layout, SliverIndex, WorkerPool};
+use erasure::{Arrangement, Axis, Code, JOB_BYTES, Job, Layout, SliverIndex, WorkerPool};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -22,10 +22,6 @@ const BLOCK: usize = 64 << 10;
 
 /// The most payload in a stripe; `journal/stripe-size.md` has the trade-off.
 const MOST_PAYLOAD: usize = 24_000_000;
-
-/// Sliver numbers turn by extent, so that no shard always holds parity. There are only a few
-/// turns, since only stripes of the same turn can share a decode when they are rebuilt.
-const TURNS: usize = 10;
 
 /// All that is needed to find, decode and verify a stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -71,15 +67,25 @@ impl Stripe {
         code.layout(self.tree_range().end.max(1))
     }
 
-    /// The sliver pair that a shard holds of this stripe.
+    /// Which of this stripe's slivers a shard holds.
     pub fn sliver_on(&self, code: Code, shard: Shard) -> SliverIndex {
-        let n = code.shards();
-        SliverIndex(((shard.index() + n - self.turn(code)) % n) as u16)
+        self.arrangement(code).sliver_on(shard.0)
     }
 
-    /// The shard that holds a sliver pair of this stripe.
+    /// The shard that holds one of this stripe's slivers.
     pub fn shard_of(&self, code: Code, sliver: SliverIndex) -> Shard {
-        Shard(((usize::from(sliver.0) + self.turn(code)) % code.shards()) as u16)
+        Shard(self.arrangement(code).shard_of(sliver))
+    }
+
+    /// Checks a whole sliver against the checksums that the gateway gave it.
+    pub fn verify(
+        &self,
+        code: Code,
+        axis: Axis,
+        shard: Shard,
+        sliver: &[u8],
+    ) -> Result<(), erasure::Error> {
+        self.layout(code).verify(&self.root.0, axis, self.sliver_on(code, shard), sliver)
     }
 
     /// The size of these shards' slivers of one axis.
@@ -88,7 +94,7 @@ impl Stripe {
         shards.iter().map(|&shard| layout.sliver_len(axis, self.sliver_on(code, shard))).sum()
     }
 
-    /// Those of these shards whose slivers of one axis are more than padding.
+    /// Those of these shards whose slivers of one axis are more than padding and checksums.
     pub fn not_empty(
         &self,
         code: Code,
@@ -97,11 +103,11 @@ impl Stripe {
     ) -> impl Iterator<Item = Shard> {
         let layout = self.layout(code);
         let shards = shards.iter().copied();
-        shards.filter(move |&shard| layout.sliver_len(axis, self.sliver_on(code, shard)) > 0)
+        shards.filter(move |&shard| layout.body_len(axis, self.sliver_on(code, shard)) > 0)
     }
 
-    fn turn(&self, code: Code) -> usize {
-        (self.id.number.extent().0 % TURNS as u64) as usize * code.shards() / TURNS
+    fn arrangement(&self, code: Code) -> Arrangement {
+        code.arrangement(self.id.volume.0.into(), self.id.number.extent().0)
     }
 }
 
@@ -234,24 +240,6 @@ mod tests {
             let at = at.index(payload.len());
             payload[at] ^= 4;
             prop_assert!(Tree::check_payload(&stripe, &payload).unwrap_err().0.contains(&at));
-        }
-
-        #[test]
-        fn turning_is_undone(number: u32, shard in 0..97u16) {
-            let code = Code::new(97, 9).unwrap();
-            let stripe = Sealed::new(vec![1], None).named(id(number));
-            let sliver = stripe.sliver_on(code, Shard(shard));
-            prop_assert_eq!(stripe.shard_of(code, sliver), Shard(shard));
-        }
-    }
-
-    #[test]
-    fn every_shard_holds_parity_equally_often() {
-        let code = Code::new(1000, 100).unwrap();
-        let sealed = Sealed::new(vec![1], None);
-        for shard in (0..1000).map(Shard) {
-            let slivers = (0..10).map(|number| sealed.named(id(number)).sliver_on(code, shard));
-            assert_eq!(slivers.filter(|sliver| sliver.0 >= 800).count(), 2);
         }
     }
 }

@@ -23,13 +23,14 @@ calls! {
     10: DegradedRead => Vec<Shard>, Download;
     11: Probe => (), Control;
     12: HasJoined => bool, Control;
+    13: Recheck => (), Download;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
 }
 
 /// Stores slivers, and acknowledges once they are durable.
 ///
-/// The body is the primary slivers of `sent`, in order, and then their secondaries.
+/// The body is the slivers of `sent`, in order, for each of the code's axes in turn.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Put {
     pub epoch: Epoch,
@@ -47,19 +48,39 @@ impl Put {
 /// Reads slivers for an editor.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fetch {
-    pub axis: Axis,
+    pub portion: Portion,
     pub wanted: Vec<(Stripe, Vec<Shard>)>,
+}
+
+/// How much of what a shard stores is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Portion {
+    /// A sliver as it is stored, which can be verified alone.
+    Whole(Axis),
+    /// Only the primary, which is all that a read or a decode uses.
+    Primary,
+}
+
+impl Portion {
+    pub fn axis(self) -> Axis {
+        match self {
+            Portion::Whole(axis) => axis,
+            Portion::Primary => Axis::Primary,
+        }
+    }
 }
 
 impl Fetch {
     /// The timeout of this RPC and of a [`DegradedRead`]. Both ends apply it.
     pub const WITHIN: Duration = Duration::from_secs(15);
 
+    /// What a node reads to answer it.
     pub fn bytes(&self, code: Code) -> usize {
-        self.wanted.iter().map(|(stripe, shards)| stripe.bytes_on(code, self.axis, shards)).sum()
+        let axis = self.portion.axis();
+        self.wanted.iter().map(|(stripe, shards)| stripe.bytes_on(code, axis, shards)).sum()
     }
 
-    /// The slivers that an answer holds.
+    /// The slivers or primaries that an answer holds. Whole slivers are verified.
     pub fn unpack(
         &self,
         code: Code,
@@ -70,25 +91,41 @@ impl Fetch {
             self.wanted.iter().flat_map(|(stripe, shards)| shards.iter().map(|&s| (*stripe, s)));
         let mut slivers = vec![];
         for ((stripe, shard), len) in wanted.zip(lens) {
-            let Some(len) = len.map(|len| len as usize) else { continue };
-            if len != stripe.bytes_on(code, self.axis, &[shard]) || len > body.len() {
-                return Err(RpcError::invalid("a node sent a sliver of the wrong length"));
+            let Some(len) = *len else { continue };
+            let bytes = body.split_to(body.len().min(len as usize));
+            let is_right = match self.portion {
+                Portion::Whole(axis) => stripe.verify(code, axis, shard, &bytes).is_ok(),
+                Portion::Primary => {
+                    bytes.len() == stripe.layout(code).primary_len(stripe.sliver_on(code, shard))
+                }
+            };
+            if !is_right {
+                return Err(RpcError::invalid("a node sent a wrong sliver"));
             }
-            slivers.push((stripe, shard, body.split_to(len)));
+            slivers.push((stripe, shard, bytes));
         }
         Ok(slivers)
     }
 }
 
-/// Reads, for an editor, the symbols where secondary slivers cross some rows of the payload.
+/// Reads, for an editor, what these shards contribute to some rows of the payload that their own
+/// holders don't give.
 ///
-/// The reply names the shards that the node has, and the body has their symbols in that order.
+/// The reply names the shards that the node has, and the body has their contributions in that order.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DegradedRead {
     pub stripe: Stripe,
     pub shards: Vec<Shard>,
     /// In rising order.
     pub rows: Vec<u16>,
+}
+
+/// Reports primaries that were part of a range that failed the stripe's tree. The node forgets those
+/// that fail their own checksums too, and then repairs them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recheck {
+    pub stripe: Stripe,
+    pub shards: Vec<Shard>,
 }
 
 /// Reads slivers for their new holder, at the repair rate.
@@ -136,7 +173,8 @@ impl Holding {
 /// Asks for the symbols that rebuild the `axis` slivers of `targets`, at the repair rate.
 ///
 /// The reply's body has, for each stripe in turn and each shard of `from` that is neither absent
-/// nor empty, one symbol for each target that is not empty.
+/// nor empty, one symbol for each target that is not empty. Each stripe ends with the checksums that
+/// are carried by those of `checksums_from` that are not absent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Symbols {
     pub volume: Volume,
@@ -144,6 +182,8 @@ pub struct Symbols {
     pub stripes: StripeSet,
     pub from: Vec<Shard>,
     pub targets: Vec<Shard>,
+    /// Some of `from`, whose slivers carry the targets' checksums.
+    pub checksums_from: Vec<Shard>,
     /// Shards that seem to be lost, whose rebuilders the same read can serve. The helper remembers.
     pub lost: Runs,
 }
@@ -157,7 +197,7 @@ pub struct Gave {
 }
 
 impl Gave {
-    /// Counts in one sliver's symbols.
+    /// Counts in one sliver.
     pub fn tally(roots: u64, stripe: &Stripe) -> u64 {
         roots.wrapping_add(u64::from_le_bytes(*stripe.root.0.first_chunk().expect("32 bytes")))
     }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use protocol::{
-    Axis, CertifiedStripe, HighWaterMark, NodeId, Shard, ShardSet, Slice, Stripe, StripeId,
-    StripeSet, Volume,
+    CertifiedStripe, HighWaterMark, NodeId, Shard, ShardSet, Slice, Stripe, StripeId, StripeSet,
+    Volume,
     fleet::Profile,
     to_node::{Identify, Inventory, TakeInventory},
 };
@@ -136,8 +136,8 @@ impl InventoryScan {
             copy.primaries.contains(stripe.id.number).then_some(slice.shard)
         };
         let shards: ShardSet = self.copies_in(stripe.id.volume).filter_map(having).collect();
-        let useful = stripe.not_empty(code, Axis::Primary, &Vec::from_iter(shards.iter())).count();
-        let readable = useful >= stripe.layout(code).primaries_needed();
+        let readable =
+            stripe.layout(code).can_decode(shards.iter().map(|it| stripe.sliver_on(code, it)));
         readable.then_some(CertifiedStripe { stripe, epoch, shards })
     }
 }

@@ -25,7 +25,7 @@ pub struct ClusterParameters {
 impl ClusterParameters {
     pub fn check(self, auto_epoch: Schedule) -> Result<(Code, Settings)> {
         let settings = self.settings.check(auto_epoch)?;
-        Ok((Code::new(self.shards, self.tolerate).map_err(usage)?, settings))
+        Ok((Code::red_stuff(self.shards, self.tolerate).map_err(usage)?, settings))
     }
 }
 

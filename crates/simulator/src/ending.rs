@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
 use futures::future::join_all;
 use protocol::{
-    Axis, Shard, StripeId, catalog::DropHolds, fleet::Fleet, report::Fsck, to_coordinator::GetLive,
+    Shard, StripeId, catalog::DropHolds, fleet::Fleet, report::Fsck, to_coordinator::GetLive,
 };
 use testkit::{
     fault::Role,
@@ -148,7 +148,7 @@ fn slivers_due(fleet: &Fleet, live: &BTreeSet<StripeId>, name: &str) -> BTreeSet
     for &stripe in live {
         let assignments = (0..).map(Shard).zip(fleet.assignments(stripe.volume));
         for (shard, _) in assignments.filter(|(_, assignment)| Some(assignment.holder) == node) {
-            due.extend(Axis::BOTH.map(|axis| Key::new(stripe, shard, axis)));
+            due.extend(fleet.code.axes().iter().map(|&axis| Key::new(stripe, shard, axis)));
         }
     }
     due

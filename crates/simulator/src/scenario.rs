@@ -95,7 +95,7 @@ impl Scenario {
         let beyond_f = random_bool(0.25);
         let loses_data = beyond_f && random_bool(0.3);
         Scenario {
-            code: Code::new(n, f).expect("n is over 3f"),
+            code: Code::red_stuff(n, f).expect("n is over 3f"),
             nodes,
             domains: random_bool(0.4).then(|| random_range(2..=nodes)),
             size_spread: one_of(&[1, 1, 2, 8]),
@@ -148,7 +148,7 @@ impl Scenario {
     pub fn archive(nodes: usize, weeks: u64) -> Scenario {
         let shards = (nodes / 2).clamp(10, 1000);
         Scenario {
-            code: Code::new(shards, shards / 10).expect("n is over 3f"),
+            code: Code::red_stuff(shards, shards / 10).expect("n is over 3f"),
             nodes,
             domains: Some(nodes.div_ceil(10).max(20)),
             size_spread: 1,

@@ -151,7 +151,7 @@ fn a_put_is_idempotent_and_never_replaces_a_root() {
 #[test]
 fn a_data_directory_has_one_user_one_node_and_one_cluster() {
     let [data_dir, _] = dirs();
-    let (cluster, code) = (ClusterId([1; 16]), Code::new(10, 2).unwrap());
+    let (cluster, code) = (ClusterId([1; 16]), Code::red_stuff(10, 2).unwrap());
     let ours = HighWaterMark { cluster, code, epoch: Epoch(2), commit_number: CommitNumber(8) };
     let theirs =
         HighWaterMark { cluster: ClusterId([2; 16]), commit_number: CommitNumber(9), ..ours };

@@ -73,7 +73,7 @@ impl Bench {
             delete_after: Duration::ZERO,
             auto_epoch: None,
         };
-        let config = Config { ledger: url.into(), code: Code::new(1000, 100)?, settings };
+        let config = Config { ledger: url.into(), code: Code::red_stuff(1000, 100)?, settings };
         let coordinator = Coordinator::open(config, &secrets, Network::new(&secrets)).await?;
         let (listener, stop) = (TcpListener::bind("127.0.0.1:0").await?, CancellationToken::new());
         let peer = Network::new(&secrets).peer(&listener.local_addr()?.to_string());
@@ -136,7 +136,7 @@ impl Bench {
             let stripe = Stripe { id, root: Root(rand::random()), data_len, manifest_len: 0 };
             let mut holders = BTreeMap::<NodeId, Vec<Shard>>::new();
             for (shard, assignment) in
-                (0..fleet.code.columns() as u16).zip(fleet.assignments(id.volume))
+                (0..fleet.code.quorum().to_write() as u16).zip(fleet.assignments(id.volume))
             {
                 holders.entry(assignment.holder).or_default().push(Shard(shard));
             }

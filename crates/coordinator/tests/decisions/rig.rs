@@ -83,7 +83,7 @@ impl Desk {
             delete_after: Duration::ZERO,
             auto_epoch: None,
         };
-        let config = Config { ledger, code: Code::new(NODES, 2).unwrap(), settings };
+        let config = Config { ledger, code: Code::red_stuff(NODES, 2).unwrap(), settings };
         let opened = Coordinator::open(config, &secrets, Network::new(&secrets)).await.unwrap();
         Desk::run(opened).await
     }
@@ -206,7 +206,7 @@ impl Gateway {
         let stripe =
             Stripe { id: self.stripe(nth), root: Root([3; 32]), data_len: 9, manifest_len: 0 };
         let assignments =
-            (0..).map(Shard).zip(fleet.assignments(VOLUME)).take(fleet.code.columns());
+            (0..).map(Shard).zip(fleet.assignments(VOLUME)).take(fleet.code.quorum().to_write());
         let key = AckKey::new(&SECRET);
         let acks = assignments.map(|(shard, assignment)| {
             key.vouch(assignment.holder, fleet.epoch, &stripe, vec![shard])

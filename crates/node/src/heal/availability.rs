@@ -247,7 +247,7 @@ impl AvailabilityMap {
     /// What a node that is full needn't fetch in this epoch. That is nothing while a change could
     /// finish without the nodes that can't write.
     pub fn excused(&self, code: Code, epoch: Epoch) -> Excused {
-        if self.roster.epoch != epoch || self.roster.healable >= code.columns() {
+        if self.roster.epoch != epoch || self.roster.healable >= code.quorum().to_write() {
             return Excused::default();
         }
         let (assignments, stripes) = (&self.roster.assignments, &self.inventory_query.stripes);
@@ -353,7 +353,8 @@ mod tests {
     fn excused_after(change: Change) -> Vec<u32> {
         let mut availability = availability();
         change(&mut availability);
-        let Excused { shards, stripes } = availability.excused(Code::new(4, 1).unwrap(), EPOCH);
+        let Excused { shards, stripes } =
+            availability.excused(Code::red_stuff(4, 1).unwrap(), EPOCH);
         stripes.into_iter().filter(|_| shards.contains(Shard(0))).map(|it| it.0 as u32).collect()
     }
 

@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use protocol::{
     Axis, Code, Purpose, RpcError, Stripe,
-    to_node::{Fetch, Handoff},
+    to_node::{Fetch, Handoff, Portion},
 };
 use store::Sliver;
 use wire::Peer;
@@ -35,7 +35,9 @@ impl Pass<'_> {
             stream::iter(fetches)
         });
         let copy = |fetch: Fetch| {
-            self.batch(fetch.axis, fetch.bytes(code), |turn| self.copy_batch(&peer, fetch, turn))
+            self.batch(fetch.portion.axis(), fetch.bytes(code), |turn| {
+                self.copy_batch(&peer, fetch, turn)
+            })
         };
         fetches.for_each_concurrent(PIPELINE, copy).await;
     }
@@ -51,7 +53,7 @@ impl Pass<'_> {
         let call = Handoff(fetch);
         let (fetched, body) = peer.exchange(&call, vec![]).await?;
         drop(reservation);
-        let axis = call.0.axis;
+        let axis = call.0.portion.axis();
         let found = call.0.unpack(self.code, &fetched, body)?.into_iter();
         let slivers = found.map(|(stripe, shard, bytes)| Sliver { stripe, shard, axis, bytes });
         self.write(slivers.collect(), Purpose::Copy).await
@@ -74,6 +76,6 @@ fn fetches(
         let by_stripe = batch.chunk_by(|a, b| a.0.id == b.0.id);
         let wanted =
             by_stripe.map(|same| (same[0].0, same.iter().map(|&(_, shard)| shard).collect()));
-        Fetch { axis, wanted: wanted.collect() }
+        Fetch { portion: Portion::Whole(axis), wanted: wanted.collect() }
     })
 }

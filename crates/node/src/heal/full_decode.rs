@@ -1,9 +1,9 @@
-//! The last resort: fetching a whole stripe to get a primary sliver of it.
+//! The last resort: fetching a whole stripe to get a few slivers of it.
 
 use futures::future::try_join_all;
 use protocol::{
     Axis, Purpose, RpcError, Shard, ShardSet, Stripe, Tree,
-    to_node::{Fetch, FetchForDecode},
+    to_node::{Fetch, FetchForDecode, Portion},
 };
 use store::Sliver;
 
@@ -15,23 +15,28 @@ impl Pass<'_> {
         &self,
         availability: &AvailabilityMap,
         stripe: Stripe,
-        targets: &[Shard],
+        axis: Axis,
+        targets: Vec<Shard>,
     ) -> Result<(), RpcError> {
-        let (code, axis) = (self.code, Axis::Primary);
+        let code = self.code;
         if self.is_over() {
             return Ok(());
         }
         let layout = stripe.layout(code);
         let (mut calls, mut covered) = (vec![], ShardSet::default());
-        for (_, source) in availability.having(axis, stripe.id.number, true) {
-            let shards = stripe.not_empty(code, axis, &source.holding.shards);
+        for (_, source) in availability.having(Axis::Primary, stripe.id.number, true) {
+            let shards = source.holding.shards.iter().copied();
+            let shards = shards.filter(|&it| layout.primary_len(stripe.sliver_on(code, it)) > 0);
             let fresh = shards.filter(|&shard| !covered.contains(shard));
             let shards = Vec::from_iter(fresh.take(layout.primaries_needed() - covered.len()));
             if !shards.is_empty() {
                 covered.extend(shards.iter().copied());
                 calls.push((
                     &source.peer,
-                    FetchForDecode(Fetch { axis, wanted: vec![(stripe, shards)] }),
+                    FetchForDecode(Fetch {
+                        portion: Portion::Primary,
+                        wanted: vec![(stripe, shards)],
+                    }),
                 ));
             }
         }
@@ -47,7 +52,6 @@ impl Pass<'_> {
         });
         let primaries = try_join_all(fetches).await?.concat();
         drop(reservation);
-        let targets = targets.to_vec();
         let slivers = background::run(move || {
             let numbered = primaries
                 .iter()
@@ -56,9 +60,10 @@ impl Pass<'_> {
             Tree::check_payload(&stripe, &payload).map_err(RpcError::unavailable)?;
             let alone = |&shard| vec![(axis, stripe.sliver_on(code, shard))];
             let made = layout.encode(
+                &stripe.root.0,
                 &payload,
                 &Vec::from_iter(targets.iter().map(alone)),
-                redstuff::WorkerPool::ALONE,
+                erasure::WorkerPool::ALONE,
             );
             let slivers = targets.into_iter().zip(made).map(|(shard, bytes)| Sliver {
                 stripe,

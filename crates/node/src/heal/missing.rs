@@ -12,13 +12,14 @@ pub struct MissingSet(BTreeMap<(Axis, Shard), StripeSet>);
 impl MissingSet {
     pub fn of(
         store: &Store,
+        axes: &[Axis],
         assignments: &NodeAssignments,
         volume: Volume,
         stripes: &StripeSet,
     ) -> MissingSet {
         let mut missing = MissingSet::default();
         for &slice in assignments.held.iter().filter(|slice| slice.volume == volume) {
-            for axis in Axis::BOTH {
+            for &axis in axes {
                 missing.add(axis, slice.shard, store.lacking(slice, axis, stripes));
             }
         }

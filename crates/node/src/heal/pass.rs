@@ -154,7 +154,7 @@ impl<'a> Pass<'a> {
         strategy::next(State {
             stalled: self.stalled,
             queried_in: availability.queried_in(),
-            too_few_helpers: availability.healable_shards() < self.code.columns(),
+            too_few_helpers: availability.healable_shards() < self.code.quorum().to_write(),
         })
     }
 

@@ -39,6 +39,8 @@ pub struct Actions {
     pub doubt_copies: bool,
     /// Fetch and decode here each stripe that the code's own way fails to rebuild.
     pub full_decode: bool,
+    /// The same, but only where there were enough helpers, and the result could not be verified.
+    pub decode_unverified: bool,
 }
 
 pub fn next(State { stalled, queried_in, too_few_helpers }: State) -> Actions {
@@ -51,6 +53,7 @@ pub fn next(State { stalled, queried_in, too_few_helpers }: State) -> Actions {
         ask_leavers: stalled >= SPARE_LEAVERS_FOR,
         doubt_copies: stalled > COPY_TIMEOUT,
         full_decode: stalled >= decode_after,
+        decode_unverified: stalled >= HOPELESS_AFTER,
     }
 }
 
@@ -75,7 +78,8 @@ mod tests {
         ] {
             let [stalled, queried_in] = [stalled, queried_in].map(Duration::from_secs);
             let state = State { stalled, queried_in, too_few_helpers };
-            let Actions { ask_leavers, doubt_copies, full_decode } = next(state);
+            let Actions { ask_leavers, doubt_copies, full_decode, decode_unverified } = next(state);
+            assert_eq!(decode_unverified, stalled.as_secs() >= 4);
             assert_eq!([ask_leavers, doubt_copies, full_decode], allowed, "{state:?}");
         }
     }

@@ -46,7 +46,7 @@ impl Node {
             return Err(RpcError::invalid("there is no such shard"));
         }
         check_stripe_count(call.stripes.len())?;
-        distinct(&call.from).and(distinct(&call.targets))?;
+        distinct(&call.from).and(distinct(&call.targets)).and(distinct(&call.checksums_from))?;
         let lost = call.lost.iter().map(|shard| Shard(shard as u16));
         self.scans.note_lost(call.volume, lost.chain(call.targets.iter().copied()));
 

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use erasure::redstuff::{self, Source};
 use protocol::{
     Axis, Code, Purpose, Shard, ShardSet, Stripe, StripeId, StripeNumber,
     to_node::{Gave, Symbols},
 };
-use redstuff::Source;
 use store::Store;
+
+use crate::serve::read_verified;
 
 /// The symbols that one read of a stripe's slivers gave.
 pub struct Scan {
@@ -16,9 +18,15 @@ pub struct Scan {
     lost: Arc<ShardSet>,
     /// The lost shards whose slivers are not empty, in order.
     targets: Vec<Shard>,
-    /// For each shard that was there, in order, one symbol for each target; `None` if its sliver
-    /// is empty.
-    symbols: Vec<(Shard, Option<Vec<u8>>)>,
+    /// What each shard that was there gave, in order.
+    given: Vec<Given>,
+}
+
+struct Given {
+    shard: Shard,
+    /// One for each target, unless its sliver is empty.
+    symbols: Vec<u8>,
+    checksums: Vec<u8>,
 }
 
 impl Scan {
@@ -37,17 +45,15 @@ impl Scan {
         let mut scan = |id: StripeId, place| {
             let stripe =
                 from.iter().find_map(|&shard| store.describe(id.slice(shard), id.number))?;
-            let givers = Vec::from_iter(stripe.not_empty(code, axis.other(), from));
-            let read = store.read(&stripe, axis.other(), &givers, Purpose::Rebuild);
-            let read = givers.iter().zip(read);
+            let read = read_verified(store, code, &stripe, axis.other(), from, Purpose::Rebuild);
+            let read = from.iter().zip(read);
             slivers.extend(read.filter_map(|(&shard, sliver)| Some((place, shard, sliver?))));
-            let empty = from.iter().filter(|shard| !givers.contains(shard));
             Some(Scan {
                 stripe,
                 symbol_len: stripe.layout(code).symbol_len(),
                 lost: lost.clone(),
                 targets: stripe.not_empty(code, axis, &lost_shards).collect(),
-                symbols: empty.map(|&shard| (shard, None)).collect(),
+                given: vec![],
             })
         };
         while bytes < enough
@@ -66,28 +72,30 @@ impl Scan {
         let wanted = Vec::from_iter(scans.iter().map(|scan| scan.as_ref().map(wanted)));
         let sources = slivers.iter().map(|(place, _, sliver)| {
             let (layout, wanted) = wanted[*place].as_ref().expect("it gave a sliver");
-            Source { layout: *layout, sliver, wanted }
+            let (body, _) = layout.split(sliver);
+            Source { layout: *layout, body, wanted: if body.is_empty() { &[] } else { wanted } }
         });
-        let given = redstuff::symbols(axis.other(), &Vec::from_iter(sources));
-        for ((place, shard, _), symbols) in slivers.into_iter().zip(given) {
-            scans[place].as_mut().expect("it gave a sliver").symbols.push((shard, Some(symbols)));
+        let symbols = redstuff::symbols(axis.other(), &Vec::from_iter(sources));
+        for ((place, shard, sliver), symbols) in slivers.into_iter().zip(symbols) {
+            let scan = scans[place].as_mut().expect("it gave a sliver");
+            let checksums = scan.stripe.layout(code).split(&sliver).1.into();
+            scan.given.push(Given { shard, symbols, checksums });
         }
-        scans.iter_mut().flatten().for_each(|scan| scan.symbols.sort_by_key(|&(shard, _)| shard));
+        scans.iter_mut().flatten().for_each(|scan| scan.given.sort_by_key(|given| given.shard));
         (scans, bytes)
     }
 
     pub fn bytes(&self) -> usize {
-        self.symbols.iter().flat_map(|(_, symbols)| symbols).map(Vec::len).sum()
+        self.given.iter().map(|given| given.symbols.len() + given.checksums.len()).sum()
     }
 
     pub fn serves(&self, call: &Symbols) -> bool {
         call.targets.iter().all(|&target| self.lost.contains(target))
-            && call.from.iter().all(|&shard| self.symbols_from(shard).is_some())
+            && call.from.iter().all(|&shard| self.given_by(shard).is_some())
     }
 
-    fn symbols_from(&self, shard: Shard) -> Option<&Option<Vec<u8>>> {
-        let place = self.symbols.binary_search_by_key(&shard, |&(shard, _)| shard).ok()?;
-        Some(&self.symbols[place].1)
+    fn given_by(&self, shard: Shard) -> Option<&Given> {
+        Some(&self.given[self.given.binary_search_by_key(&shard, |given| given.shard).ok()?])
     }
 }
 
@@ -114,16 +122,17 @@ impl Gift<'_> {
         places.clear();
         places.extend(call.targets.iter().filter_map(|it| scan.targets.binary_search(it).ok()));
         for &shard in &call.from {
-            match scan.symbols_from(shard) {
-                None => gave.absent.push((number, shard)),
-                Some(None) => {}
-                Some(Some(symbols)) => {
-                    gave.roots = Gave::tally(gave.roots, &scan.stripe);
-                    for place in &*places {
-                        body.extend(&symbols[place * scan.symbol_len..][..scan.symbol_len]);
-                    }
-                }
+            let Some(Given { symbols, .. }) = scan.given_by(shard) else {
+                gave.absent.push((number, shard));
+                continue;
+            };
+            gave.roots = Gave::tally(gave.roots, &scan.stripe);
+            for place in places.iter().filter(|_| !symbols.is_empty()) {
+                body.extend(&symbols[place * scan.symbol_len..][..scan.symbol_len]);
             }
+        }
+        for given in call.checksums_from.iter().filter_map(|&shard| scan.given_by(shard)) {
+            body.extend(&given.checksums);
         }
     }
 

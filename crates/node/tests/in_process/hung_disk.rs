@@ -7,11 +7,11 @@ use client::Client;
 use futures::future::join_all;
 use node::Node;
 use protocol::{
-    Axis, ContentId, Many, Shard, StripeId,
+    ContentId, Many, Shard, StripeId,
     fleet::Fault,
     report::{Fsck, NodeState, Status},
     to_coordinator::{GetStatus, PlanEpoch, Retire},
-    to_node::{Fetch, FetchForDecode, Handoff, InventoryQuery},
+    to_node::{Fetch, FetchForDecode, Handoff, InventoryQuery, Portion},
 };
 use store::{Cache, Disk, File, OsDisk};
 use tempfile::TempDir;
@@ -486,7 +486,7 @@ async fn reads_of(client: &Arc<Client>, node: usize, times: usize) -> (Peer, Fet
     let stripe = client.find(blob_id()).await.unwrap().stripes[0].stripe;
     let wanted = vec![(stripe, Vec::from_iter((0..4).map(Shard))); times];
     let address = &client.call(&GetStatus).await.unwrap().nodes[node].address;
-    (Network::new(&SECRET.into()).peer(address), Fetch { axis: Axis::Primary, wanted })
+    (Network::new(&SECRET.into()).peer(address), Fetch { portion: Portion::Primary, wanted })
 }
 
 /// Says whether it answered.

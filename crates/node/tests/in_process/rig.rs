@@ -29,7 +29,7 @@ pub async fn start_coordinator(
 ) -> Vec<String> {
     let config = coordinator::Config {
         ledger: format!("sqlite://{}/ledger", dir.display()),
-        code: Code::new(4, 1).unwrap(),
+        code: Code::red_stuff(4, 1).unwrap(),
         settings: Settings {
             repair_rate: Some(1 << 30),
             dead_after,

@@ -68,7 +68,7 @@ impl Fleet {
         let is_sure = |assignment: &&Assignment| {
             assignment.is_ready() && self.member(assignment.holder).is_readable()
         };
-        self.assignments(volume).iter().filter(is_sure).count() < self.code.columns()
+        self.assignments(volume).iter().filter(is_sure).count() < self.code.quorum().to_write()
     }
 
     /// How many shards of a volume may have stripes that only a dead node has.

@@ -357,7 +357,7 @@ impl Fleet {
             shards.extend(ack.shards.iter().copied().filter(held));
         }
         match shards.len() {
-            enough if enough >= self.code.columns() => Ok(shards),
+            enough if enough >= self.code.quorum().to_write() => Ok(shards),
             few => Err(NoQuorum::TooFew(few)),
         }
     }

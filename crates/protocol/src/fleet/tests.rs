@@ -25,7 +25,7 @@ pub fn formed() -> Fleet {
         delete_after: Duration::ZERO,
         auto_epoch: Some(Duration::from_secs(1000)),
     };
-    let mut fleet = Fleet::new(ClusterId([0; 16]), Code::new(20, 4).unwrap(), settings);
+    let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(20, 4).unwrap(), settings);
     for i in 0..10 {
         add(&mut fleet, &format!("n{i}"));
     }

@@ -255,7 +255,7 @@ impl Model for Scenario {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let safe = Property::always(SAFE, |_, world: &World| {
-            !world.books.live || world.readable_shards() >= world.fleet.code.rows()
+            !world.books.live || world.readable_shards() >= world.fleet.code.quorum().to_read()
         });
         let finishes = Property::always(FINISHES, Scenario::finishes);
         match self.lapse {

@@ -105,7 +105,11 @@ impl World {
             auto_epoch: None,
         };
         let mut world = World {
-            fleet: Arc::new(Fleet::new(ClusterId([0; 16]), Code::new(4, 1).unwrap(), settings)),
+            fleet: Arc::new(Fleet::new(
+                ClusterId([0; 16]),
+                Code::red_stuff(4, 1).unwrap(),
+                settings,
+            )),
             books: Books::default(),
             live_at_switch: false,
             stored: [false; NODES],
@@ -169,7 +173,8 @@ impl World {
         let lacks = response.books.live
             && !response.assignments.held.is_empty()
             && !self.stored[node.index()];
-        lacks && (self.can_read(node) || self.readable_shards() >= self.fleet.code.rows())
+        lacks
+            && (self.can_read(node) || self.readable_shards() >= self.fleet.code.quorum().to_read())
     }
 
     pub fn readiness(

@@ -43,7 +43,7 @@ pub fn tally<T: Ord>(items: impl IntoIterator<Item = T>) -> BTreeMap<T, usize> {
 impl Fleet {
     pub fn new(n: usize, f: usize) -> Fleet {
         Fleet {
-            code: Code::new(n, f).unwrap(),
+            code: Code::red_stuff(n, f).unwrap(),
             nodes: BTreeMap::new(),
             volumes: vec![],
             next_id: 0,

@@ -9,11 +9,11 @@ use std::{
 
 use ledger::testing::Postgres;
 use protocol::{
-    AckKey, Axis, CommitNumber, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session,
-    Shard, StripeId, TokenHash, UploadId, Volume, encoding,
+    AckKey, CommitNumber, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session, Shard,
+    StripeId, TokenHash, UploadId, Volume, encoding,
     fleet::Profile,
     to_coordinator::{Certify, Join, Renew, Watch},
-    to_node::{Fetch, Put},
+    to_node::{Fetch, Portion, Put},
 };
 use reqwest::Method;
 use wire::{Error, Network};
@@ -112,7 +112,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             Join { profile, incarnation: Incarnation(0), high_water_mark: None, stored_bytes: 0 };
         turned_away(outsider.peer(&coordinator).call(&join).await.err());
 
-        let fetch = Fetch { axis: Axis::Primary, wanted: vec![(stripe, shards())] };
+        let fetch = Fetch { portion: Portion::Primary, wanted: vec![(stripe, shards())] };
         turned_away(outsider.peer(&node).call(&fetch).await.err());
         assert!(!member.peer(&node).exchange(&fetch, vec![]).await.unwrap().1.is_empty());
 

@@ -3,15 +3,15 @@
 //! A wrong sliver that repair has stored has a good checksum, and readers go round it. Only coding
 //! the stripe again shows it.
 
+use erasure::WorkerPool;
 use protocol::{Axis, Code, Purpose, Shard, Stripe, Tree};
-use redstuff::WorkerPool;
 use store::Store;
 
-/// `holders` is by shard, and each must have both its slivers.
+/// `holders` is by shard, and each must have all its slivers.
 pub fn check(code: Code, stripe: &Stripe, holders: &[Store]) -> Result<(), String> {
     let (mut places, mut slivers) = (vec![], vec![]);
     for (shard, store) in (0..).map(Shard).zip(holders) {
-        for axis in Axis::BOTH {
+        for &axis in code.axes() {
             let sliver = store.read(stripe, axis, &[shard], Purpose::Scrub).remove(0);
             slivers.push(sliver.ok_or(format!("shard {shard} can't read its {axis:?} sliver"))?);
             places.push(vec![(axis, stripe.sliver_on(code, shard))]);
@@ -19,10 +19,12 @@ pub fn check(code: Code, stripe: &Stripe, holders: &[Store]) -> Result<(), Strin
     }
     let layout = stripe.layout(code);
     let primaries = places.iter().zip(&slivers).filter(|(place, _)| place[0].0 == Axis::Primary);
-    let payload = layout.decode(primaries.map(|(place, sliver)| (place[0].1, &sliver[..])));
+    let primaries =
+        Vec::from_iter(primaries.map(|(place, it)| (place[0].1, layout.primary(place[0].1, it))));
+    let payload = layout.decode(primaries.iter().map(|(index, primary)| (*index, &primary[..])));
     let payload = payload.map_err(|why| why.to_string())?;
     Tree::check_payload(stripe, &payload).map_err(|why| why.to_string())?;
-    let right = layout.encode(&payload, &places, WorkerPool::ALONE);
+    let right = layout.encode(&stripe.root.0, &payload, &places, WorkerPool::ALONE);
     match (0..places.len()).find(|&i| slivers[i] != right[i]) {
         Some(i) => Err(format!("{:?} is not what the stripe encodes to", places[i][0])),
         None => Ok(()),

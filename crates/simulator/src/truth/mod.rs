@@ -47,7 +47,7 @@ impl Truth {
     /// From now on none of this blob's stripes may be deleted.
     /// A rebuilt ledger names the shards on which it found a primary sliver.
     pub fn watch(&self, certificate: &Certificate, is_rebuilt: bool) {
-        let axes = if is_rebuilt { &[Axis::Primary] } else { &Axis::BOTH[..] };
+        let axes = if is_rebuilt { &[Axis::Primary] } else { self.code.axes() };
         let stripes = certificate.stripes.clone();
         self.watched.borrow_mut().insert(certificate.id, Watched { stripes, axes });
     }
@@ -116,7 +116,7 @@ impl Truth {
         let keys = shards.map(|shard| Key::new(stripe, shard, Axis::Primary));
         let will_work = |name: &str| cluster.server(name).is_some_and(|it| !it.is_beyond_repair());
         keys.filter(|key| copies.holders(*key).iter().any(|name| will_work(name))).count()
-            >= self.code.rows()
+            >= self.code.quorum().to_read()
     }
 
     fn update_margin(&self, cluster: &Cluster) {

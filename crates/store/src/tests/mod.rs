@@ -29,7 +29,7 @@ const SHARDS: [u16; 3] = [0, 1, 2];
 const NUMBERS: [u32; 8] = [0, 1, 2, 31, 32, 1024, 1025, u32::MAX];
 
 fn high_water_mark(commit_number: u64) -> HighWaterMark {
-    let code = Code::new(10, 2).unwrap();
+    let code = Code::red_stuff(10, 2).unwrap();
     HighWaterMark {
         cluster: ClusterId([5; 16]),
         code,

@@ -1,12 +1,16 @@
 //! Collecting the symbols of one batch from just enough helpers.
 
-use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+
+use erasure::{
+    SliverIndex,
+    redstuff::{self, Rebuild},
+};
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     Axis, Code, RpcError, Runs, Shard, ShardSet, Stripe,
     to_node::{Gave, Symbols},
 };
-use redstuff::Rebuild;
 use store::Sliver;
 
 use crate::heal::{
@@ -18,13 +22,25 @@ use crate::heal::{
 /// The lost slivers of one axis of one stripe.
 pub struct Job {
     pub stripe: Stripe,
-    /// Those that are not empty, in order.
+    /// In order. Those that are empty take no symbols.
     pub targets: Vec<Shard>,
     rebuild: Rebuild,
     /// What one helping shard gives: a symbol for each target.
     share_len: usize,
     /// Sources that have answered, by their place in the availability map.
     answered: Vec<usize>,
+    /// The targets' checksums, by column, as they come.
+    checksums: BTreeMap<SliverIndex, Option<Vec<u8>>>,
+    /// Shards that a source turned out not to have.
+    absent: Vec<(usize, Shard)>,
+}
+
+/// What one source is to give towards a job.
+struct Help {
+    source: usize,
+    /// How many of its shards will give symbols.
+    giving: usize,
+    checksums_from: Vec<Shard>,
 }
 
 /// The same shards' slivers of several stripes.
@@ -40,32 +56,43 @@ pub struct Batch<'a> {
 
 /// What to ask for next.
 pub struct Asks {
-    /// For each source, the places of the jobs that it is to help with.
-    jobs: Vec<Vec<usize>>,
+    /// For each source that is to help, the places of the jobs, and the shards whose checksums
+    /// some of those jobs need.
+    of: BTreeMap<usize, (Vec<usize>, BTreeSet<Shard>)>,
     pub bytes: usize,
 }
 
 impl Job {
     pub fn new(code: Code, axis: Axis, stripe: Stripe, targets: Vec<Shard>) -> Job {
         let layout = stripe.layout(code);
-        let rebuild = Rebuild::new(layout, axis, targets.len());
-        let share_len = targets.len() * layout.symbol_len();
-        Job { stripe, targets, rebuild, share_len, answered: vec![] }
+        let not_empty = stripe.not_empty(code, axis, &targets).count();
+        let rebuild = Rebuild::new(layout, axis, not_empty);
+        let share_len = not_empty * layout.symbol_len();
+        let checksums = targets.iter().map(|&shard| (column(code, &stripe, shard), None)).collect();
+        Job { stripe, targets, rebuild, share_len, answered: vec![], checksums, absent: vec![] }
     }
 
     pub fn is_done(&self) -> bool {
-        self.rebuild.missing() == 0
+        self.rebuild.missing() == 0 && self.checksums.values().all(Option::is_some)
     }
+}
+
+/// Names a shard's column by its first sliver.
+fn column(code: Code, stripe: &Stripe, shard: Shard) -> SliverIndex {
+    code.column_of(stripe.sliver_on(code, shard)).next().expect("it is in its own column")
 }
 
 impl Batch<'_> {
     /// Just enough to finish each job that can be finished, if there is one.
     pub fn plan(&self) -> Option<Asks> {
-        let mut asks = Asks { jobs: vec![vec![]; self.availability.sources().len()], bytes: 0 };
+        let mut asks = Asks { of: BTreeMap::new(), bytes: 0 };
         for (place, job) in self.jobs.iter().enumerate() {
-            for (source, shards) in self.helpers_for(job) {
-                asks.jobs[source].push(place);
-                asks.bytes += shards * job.share_len;
+            for Help { source, giving, checksums_from } in self.helpers_for(job) {
+                asks.bytes += giving * job.share_len;
+                asks.bytes += checksums_from.len() * self.pass.code.checksums_len();
+                let (jobs, carriers) = asks.of.entry(source).or_default();
+                jobs.push(place);
+                carriers.extend(checksums_from);
             }
         }
         (asks.bytes > 0).then_some(asks)
@@ -76,8 +103,7 @@ impl Batch<'_> {
         let (node, availability) = (self.pass.node, self.availability);
         let schedule = self.pass.schedule(availability);
         let mut answers = FuturesUnordered::new();
-        for (place, jobs) in asks.jobs.into_iter().enumerate().filter(|(_, jobs)| !jobs.is_empty())
-        {
+        for (place, (jobs, carriers)) in asks.of {
             let source = &availability.sources()[place];
             let call = Symbols {
                 volume: self.pass.volume,
@@ -85,36 +111,41 @@ impl Batch<'_> {
                 stripes: jobs.iter().map(|&job| self.jobs[job].stripe.id.number).collect(),
                 from: source.holding.shards.clone(),
                 targets: self.shards.clone(),
+                checksums_from: carriers.iter().copied().collect(),
                 lost: source.news_of(self.lost),
             };
             let answer = node.healing.symbols.ask(source.node, &source.peer, schedule, call);
-            answers.push(async move { (place, jobs, answer.await) });
+            answers.push(async move { (place, jobs, carriers, answer.await) });
         }
-        while let Some((place, jobs, answer)) = answers.next().await {
+        while let Some((place, jobs, carriers, answer)) = answers.next().await {
             let source = &availability.sources()[place];
             reservation.arrived(answer.as_ref().map_or(0, |(_, body)| body.len()));
             match answer {
-                Ok((gave, body)) if self.take(place, &jobs, &gave, body.as_ref()).is_some() => {}
+                Ok((gave, body))
+                    if self.take(place, &jobs, &carriers, &gave, body.as_ref()).is_some() => {}
                 Err(wire::Error::Unreachable(_)) => source.leave_out(PeerHealth::Silent),
                 _ => source.leave_out(PeerHealth::Failed),
             }
         }
     }
 
-    /// The sources to ask next, each with how many of its shards will give symbols. None at all
-    /// if there aren't enough, so that nothing is fetched in vain.
-    fn helpers_for(&self, job: &Job) -> Vec<(usize, usize)> {
+    /// The sources to ask next. None at all if there aren't enough, so that nothing is fetched in
+    /// vain.
+    fn helpers_for(&self, job: &Job) -> Vec<Help> {
         let (code, axis, stripe) = (self.pass.code, self.axis.other(), &job.stripe);
         let (mut helpers, mut covered) = (vec![], ShardSet::default());
         let mut missing = job.rebuild.missing();
+        let unchecked = job.checksums.iter().filter(|(_, checksums)| checksums.is_none());
+        let mut unchecked = BTreeSet::from_iter(unchecked.map(|(&column, _)| column));
         let ask_leavers = self.pass.actions(self.availability).ask_leavers;
         let mut sources = self.availability.having(axis, stripe.id.number, ask_leavers);
-        while missing > 0 {
+        while missing > 0 || !unchecked.is_empty() {
             let Some((place, source)) = sources.next() else { return vec![] };
             let (mut giving, mut useful) = (0, 0);
             for shard in stripe.not_empty(code, axis, &source.holding.shards) {
                 giving += 1;
-                if job.rebuild.needs(stripe.sliver_on(code, shard))
+                if missing > 0
+                    && job.rebuild.needs(stripe.sliver_on(code, shard))
                     && !covered.contains(shard)
                     && !job.answered.contains(&place)
                 {
@@ -122,53 +153,95 @@ impl Batch<'_> {
                     useful += 1;
                 }
             }
-            if useful > 0 {
+            let carriers = source.holding.shards.iter().copied().filter(|&shard| {
+                !job.absent.contains(&(place, shard))
+                    && unchecked.remove(&column(code, stripe, shard))
+            });
+            let checksums_from = Vec::from_iter(carriers);
+            if useful > 0 || !checksums_from.is_empty() {
                 missing = missing.saturating_sub(useful);
-                helpers.push((place, giving));
+                helpers.push(Help { source: place, giving, checksums_from });
             }
         }
         helpers
     }
 
-    /// Adds one source's symbols to the jobs that it was asked about, unless they don't add up.
-    fn take(&mut self, source: usize, jobs: &[usize], gave: &Gave, mut body: &[u8]) -> Option<()> {
+    /// Adds one source's answer to the jobs that it was asked about, unless it doesn't add up.
+    fn take(
+        &mut self,
+        source: usize,
+        jobs: &[usize],
+        carriers: &BTreeSet<Shard>,
+        gave: &Gave,
+        mut body: &[u8],
+    ) -> Option<()> {
         let (code, from) = (self.pass.code, &self.availability.sources()[source].holding.shards);
-        let (mut given, mut roots) = (Vec::with_capacity(jobs.len() * from.len()), 0);
+        let (mut symbols, mut checksums) = (Vec::with_capacity(jobs.len() * from.len()), vec![]);
+        let mut roots = 0;
         for &place in jobs {
-            let Job { stripe, share_len, .. } = &self.jobs[place];
-            for shard in stripe.not_empty(code, self.axis.other(), from) {
-                if !gave.absent.contains(&(stripe.id.number, shard)) {
-                    given.push((
-                        place,
-                        stripe.sliver_on(code, shard),
-                        body.split_off(..*share_len)?,
-                    ));
-                    roots = Gave::tally(roots, stripe);
+            let Job { stripe, share_len, absent, .. } = &mut self.jobs[place];
+            let is_absent = |shard| gave.absent.contains(&(stripe.id.number, shard));
+            for &shard in from {
+                match is_absent(shard) {
+                    true => absent.push((source, shard)),
+                    false => roots = Gave::tally(roots, stripe),
                 }
+            }
+            for shard in
+                stripe.not_empty(code, self.axis.other(), from).filter(|&it| !is_absent(it))
+            {
+                symbols.push((place, stripe.sliver_on(code, shard), body.split_off(..*share_len)?));
+            }
+            for &shard in carriers.iter().filter(|&&it| !is_absent(it)) {
+                let carried = body.split_off(..code.checksums_len())?;
+                checksums.push((place, column(code, stripe, shard), carried));
             }
         }
         if roots != gave.roots || !body.is_empty() {
             return None;
         }
-        for (place, helper, symbols) in given {
+        for (place, helper, symbols) in symbols {
             self.jobs[place].rebuild.add(helper, symbols).ok()?;
+        }
+        for (place, column, carried) in checksums {
+            self.jobs[place].checksums.entry(column).and_modify(|it| *it = Some(carried.into()));
         }
         jobs.iter().for_each(|&place| self.jobs[place].answered.push(source));
         Some(())
     }
 }
 
-/// The slivers of jobs that are done.
-pub fn decode(code: Code, axis: Axis, jobs: Vec<Job>) -> Result<Vec<Sliver>, RpcError> {
-    let (lost, rebuilds): (Vec<_>, Vec<_>) =
-        jobs.into_iter().map(|job| ((job.stripe, job.targets), job.rebuild)).unzip();
-    let rebuilt = redstuff::rebuild(&rebuilds).map_err(RpcError::invalid)?;
-    let mut slivers = vec![];
-    for ((stripe, targets), rebuilt) in lost.into_iter().zip(rebuilt) {
-        for (shard, mut bytes) in targets.into_iter().zip(rebuilt) {
-            bytes.truncate(stripe.bytes_on(code, axis, &[shard]));
-            slivers.push(Sliver { stripe, shard, axis, bytes: Bytes::from(bytes) });
+/// What came of a batch. The lost slivers that are left are given by stripe.
+#[derive(Default)]
+pub struct Rebuilt {
+    pub verified: Vec<Sliver>,
+    pub wrong: Vec<(Stripe, Vec<Shard>)>,
+    pub short: Vec<(Stripe, Vec<Shard>)>,
+}
+
+pub fn decode(code: Code, axis: Axis, jobs: Vec<Job>) -> Result<Rebuilt, RpcError> {
+    let (done, short): (Vec<_>, Vec<_>) = jobs.into_iter().partition(Job::is_done);
+    let (done, rebuilds): (Vec<_>, Vec<_>) =
+        done.into_iter().map(|job| ((job.stripe, job.targets, job.checksums), job.rebuild)).unzip();
+    let bodies = redstuff::rebuild(&rebuilds).map_err(RpcError::invalid)?;
+    let short = short.into_iter().map(|job| (job.stripe, job.targets)).collect();
+    let mut rebuilt = Rebuilt { short, ..Rebuilt::default() };
+    for ((stripe, targets, checksums), bodies) in done.into_iter().zip(bodies) {
+        let (mut bodies, mut wrong) = (bodies.into_iter(), vec![]);
+        for shard in targets {
+            let len = stripe.layout(code).body_len(axis, stripe.sliver_on(code, shard));
+            let mut bytes = if len > 0 { bodies.next().unwrap_or_default() } else { vec![] };
+            bytes.truncate(len);
+            bytes.reserve_exact(code.checksums_len());
+            bytes.extend(checksums[&column(code, &stripe, shard)].iter().flatten());
+            match stripe.verify(code, axis, shard, &bytes) {
+                Ok(()) => {
+                    rebuilt.verified.push(Sliver { stripe, shard, axis, bytes: bytes.into() })
+                }
+                Err(_) => wrong.push(shard),
+            }
         }
+        rebuilt.wrong.extend((!wrong.is_empty()).then_some((stripe, wrong)));
     }
-    Ok(slivers)
+    Ok(rebuilt)
 }

@@ -2,17 +2,17 @@
 //!
 //! A secondary takes symbols from n − 2f primaries, and a primary from n − f secondaries. When
 //! too few secondaries are left, a pass rebuilds only secondaries, and the next finds enough.
+//! One helper from each lost sliver's column also sends its checksum, which the result must match.
 
 mod gather;
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
+use erasure::Plan;
 use futures::{StreamExt, stream};
-use protocol::{Axis, Purpose, RpcError, Runs, Shard, ShardSet, Stripe};
-use store::Sliver;
+use protocol::{Axis, Code, Purpose, RpcError, Runs, Shard, ShardSet, Stripe};
 
-use self::gather::{Batch, Job, decode};
+use self::gather::{Batch, Job, Rebuilt, decode};
 use super::{
     availability::AvailabilityMap,
     missing::MissingSet,
@@ -90,15 +90,9 @@ impl Pass<'_> {
         turn: Turn<'_>,
     ) -> Result<(), RpcError> {
         let (code, axis, availability) = (self.code, batch.axis, batch.availability);
-        let mut slivers = vec![];
-        for stripe in stripes {
-            let targets = Vec::from_iter(stripe.not_empty(code, axis, &batch.shards));
-            let empty = batch.shards.iter().filter(|shard| !targets.contains(shard));
-            slivers.extend(empty.map(|&shard| Sliver { stripe, shard, axis, bytes: Bytes::new() }));
-            if !targets.is_empty() {
-                batch.jobs.push(Job::new(code, axis, stripe, targets));
-            }
-        }
+        batch
+            .jobs
+            .extend(stripes.into_iter().map(|it| Job::new(code, axis, it, batch.shards.clone())));
         // Only the first plan waits for a turn. The rest are small, and finish what is already
         // reserved.
         let mut turn = Some(turn);
@@ -115,14 +109,29 @@ impl Pass<'_> {
             availability.recall(self.node.network.timeout_allowance()).await;
         }
 
-        let (done, short): (Vec<_>, Vec<_>) = batch.jobs.into_iter().partition(Job::is_done);
-        slivers.extend(background::run(move || decode(code, axis, done)).await?);
-        self.write(slivers, Purpose::Rebuild).await?;
-        if axis == Axis::Primary && self.actions(availability).full_decode {
-            for Job { stripe, targets, .. } in short {
-                self.full_decode(availability, stripe, &targets).await?;
+        let jobs = batch.jobs;
+        let Rebuilt { verified, wrong, short } =
+            background::run(move || decode(code, axis, jobs)).await?;
+        self.write(verified, Purpose::Rebuild).await?;
+        if let Some((first, _)) = wrong.first() {
+            tracing::warn!(stripes = wrong.len(), first = %first.id, "rebuilt slivers failed their checksums");
+        }
+        let actions = self.actions(availability);
+        for (stripe, targets) in wrong.into_iter().chain(short) {
+            if actions.full_decode
+                || actions.decode_unverified && has_helpers(code, availability, axis, &stripe)
+            {
+                self.full_decode(availability, stripe, axis, targets).await?;
             }
         }
         Ok(())
     }
+}
+
+/// If so, and yet a sliver was not rebuilt, then the symbols were wrong or its checksum is lost.
+fn has_helpers(code: Code, availability: &AvailabilityMap, axis: Axis, stripe: &Stripe) -> bool {
+    let sources = availability.having(axis.other(), stripe.id.number, true);
+    let shards = ShardSet::from_iter(sources.flat_map(|(_, it)| &it.holding.shards).copied());
+    let has = |_, index| shards.contains(stripe.shard_of(code, index));
+    matches!(stripe.layout(code).plan(axis, &[], has), Plan::Symbols(_))
 }

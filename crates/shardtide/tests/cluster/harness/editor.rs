@@ -39,7 +39,7 @@ impl Blob {
 
     /// The most that one stripe takes.
     pub fn stripe() -> usize {
-        Stripe::capacity(Code::new(1000, 100).unwrap())
+        Stripe::capacity(Code::red_stuff(1000, 100).unwrap())
     }
 
     pub fn bytes(&self) -> Vec<u8> {

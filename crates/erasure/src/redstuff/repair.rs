@@ -2,15 +2,16 @@
 
 use std::collections::HashMap;
 
-use crate::bundle::{Bundle, Piece, Strand, copy_strided};
-use crate::line::{Erasures, Line};
+use super::bundle::{Bundle, Piece, Strand, copy_strided};
+use super::line_along;
+use crate::rs::{Erasures, Line};
 use crate::{Axis, Error, Layout, SliverIndex};
 
-/// A sliver that a helper holds, and the slivers of the other axis that want a symbol from it.
+/// The body of a sliver that a helper holds, and the slivers of the other axis that want a symbol from it.
 #[derive(Clone, Copy)]
 pub struct Source<'a> {
     pub layout: Layout,
-    pub sliver: &'a [u8],
+    pub body: &'a [u8],
     pub wanted: &'a [SliverIndex],
 }
 
@@ -24,8 +25,8 @@ pub fn symbols(axis: Axis, sources: &[Source]) -> Vec<Vec<u8>> {
     let mut answers: Vec<Vec<u8>> = sources.iter().map(Source::stored_symbols).collect();
     let mut batches: HashMap<Line, Vec<usize>> = HashMap::new();
     for (i, source) in sources.iter().enumerate() {
-        let line = Line::along(source.layout.code, axis);
-        if !source.sliver.is_empty() && source.wanted.iter().any(|w| w.position() >= line.data) {
+        let line = line_along(source.layout.code, axis);
+        if !source.body.is_empty() && source.wanted.iter().any(|w| w.position() >= line.data) {
             batches.entry(line).or_default().push(i);
         }
     }
@@ -59,7 +60,7 @@ impl Source<'_> {
         let mut symbols = vec![0; self.wanted.len() * len];
         for (symbol, &wanted) in symbols.chunks_exact_mut(len).zip(self.wanted) {
             assert!(wanted.position() < self.layout.code.shards(), "no sliver {}", wanted.0);
-            let rest = self.sliver.get(wanted.position() * len..).unwrap_or_default();
+            let rest = self.body.get(wanted.position() * len..).unwrap_or_default();
             let stored = &rest[..len.min(rest.len())];
             symbol[..stored.len()].copy_from_slice(stored);
         }
@@ -67,7 +68,7 @@ impl Source<'_> {
     }
 
     fn strand(&self) -> Strand<'_> {
-        Strand { bytes: self.sliver, symbol_len: self.layout.symbol_len() }
+        Strand { bytes: self.body, symbol_len: self.layout.symbol_len() }
     }
 }
 
@@ -90,8 +91,9 @@ pub struct Rebuild {
 impl Rebuild {
     /// Starts on `targets` lost slivers of `axis`. The helpers are slivers of the other axis.
     pub fn new(layout: Layout, axis: Axis, targets: usize) -> Rebuild {
-        let line = Line::along(layout.code, axis);
-        let (used, symbol_len) = (layout.symbols_used(axis), layout.symbol_len());
+        let line = line_along(layout.code, axis);
+        let used = if targets == 0 { 0 } else { layout.symbols_used(axis) };
+        let symbol_len = layout.symbol_len();
         let mut known = vec![false; layout.code.shards()];
         known[used..line.data].fill(true);
         Rebuild {
@@ -165,7 +167,7 @@ impl Rebuild {
 
 /// Finishes rebuilds that miss nothing. Those that heard from the same helpers share one decode.
 ///
-/// `result[i][t]` is target `t` of `batch[i]`, padding and all: cut it to [`Layout::sliver_len`].
+/// `result[i][t]` is target `t` of `batch[i]`, padding and all: cut it to [`Layout::body_len`].
 pub fn rebuild(batch: &[Rebuild]) -> Result<Vec<Vec<Vec<u8>>>, Error> {
     let mut alike: HashMap<(Line, Erasures), Vec<usize>> = HashMap::new();
     for (i, one) in batch.iter().enumerate() {

@@ -1,33 +1,15 @@
-//! The code against a plain one, which makes one library call for each row and each column.
+//! Red Stuff against a plain one, which makes one library call for each row and each column.
 
+use erasure::redstuff::{Rebuild, Source, rebuild, symbols};
+use erasure::{Axis, Code, Error, Layout, SliverIndex};
 use proptest::prelude::*;
 use proptest::test_runner::TestRng;
-use redstuff::{Axis, Code, Error, Layout, Rebuild, SliverIndex, Source, rebuild, symbols};
-use reed_solomon_simd::engine::DefaultEngine;
-use reed_solomon_simd::rate::{HighRateEncoder, RateEncoder};
 
-type Symbol = Vec<u8>;
+mod reference;
 
-/// Extends `data` to `n` symbols.
-fn extend(data: &[Symbol], n: usize) -> Vec<Symbol> {
-    // The library wants each 64 bytes, and what is left over, as low bytes and then high bytes.
-    let split = |block: &[u8]| -> Vec<u8> {
-        block.iter().step_by(2).chain(block[1..].iter().step_by(2)).copied().collect()
-    };
-    let merge = |block: &[u8]| -> Vec<u8> {
-        let (low, high) = block.split_at(block.len() / 2);
-        low.iter().zip(high).flat_map(|(&low, &high)| [low, high]).collect()
-    };
-    let (parity, len) = (n - data.len(), data[0].len());
-    let mut encoder =
-        HighRateEncoder::new(data.len(), parity, len, DefaultEngine::new(), None).unwrap();
-    for symbol in data {
-        encoder.add_original_shard(symbol.chunks(64).flat_map(split).collect::<Symbol>()).unwrap();
-    }
-    let encoded = encoder.encode().unwrap();
-    let parity = encoded.recovery_iter().map(|symbol| symbol.chunks(64).flat_map(merge).collect());
-    data.iter().cloned().chain(parity).collect()
-}
+use reference::{Symbol, extend};
+
+const KEY: erasure::Key = [7; 32];
 
 /// A stripe, with the whole n by n matrix that it extends to.
 struct Stripe {
@@ -43,9 +25,10 @@ impl Stripe {
         let mut payload = vec![0; len];
         rng.fill_bytes(&mut payload);
         let mut padded = payload.clone();
-        padded.resize(code.rows() * layout.row_len(), 0);
+        padded.resize(code.quorum().to_read() * layout.row_len(), 0);
         let cells: Vec<Symbol> = padded.chunks(layout.symbol_len()).map(Vec::from).collect();
-        let rows: Vec<_> = cells.chunks(code.columns()).map(|row| extend(row, n)).collect();
+        let rows: Vec<_> =
+            cells.chunks(code.quorum().to_write()).map(|row| extend(row, n)).collect();
         let column = |j: usize| rows.iter().map(|row| row[j].clone()).collect::<Vec<_>>();
         let columns: Vec<_> = (0..n).map(|j| extend(&column(j), n)).collect();
         let matrix = (0..n).map(|i| columns.iter().map(|c| c[i].clone()).collect()).collect();
@@ -64,13 +47,17 @@ impl Stripe {
     }
 
     fn padded_sliver(&self, axis: Axis, index: SliverIndex) -> Vec<u8> {
-        let symbols = if axis == Axis::Primary { self.code.columns() } else { self.code.rows() };
+        let symbols = if axis == Axis::Primary {
+            self.code.quorum().to_write()
+        } else {
+            self.code.quorum().to_read()
+        };
         self.crossings(axis, index, &indices(symbols))
     }
 
     fn sliver(&self, axis: Axis, index: SliverIndex) -> Vec<u8> {
         let mut sliver = self.padded_sliver(axis, index);
-        let cut = sliver.split_off(self.layout.sliver_len(axis, index));
+        let cut = sliver.split_off(self.layout.body_len(axis, index));
         assert!(cut.iter().all(|&byte| byte == 0), "more than padding is cut off");
         sliver
     }
@@ -95,17 +82,18 @@ fn check_encode(stripe: &Stripe) {
         Axis::BOTH.map(|axis| indices(stripe.code.shards()).into_iter().map(move |i| (axis, i)));
     let all: Vec<_> = all.into_iter().flatten().collect();
     let alone: Vec<_> = all.iter().map(|&sliver| vec![sliver]).collect();
-    let slivers = stripe.layout.encode(&stripe.payload, &alone, redstuff::WorkerPool::ALONE);
+    let slivers = stripe.layout.encode(&KEY, &stripe.payload, &alone, erasure::WorkerPool::ALONE);
     for (&(axis, index), sliver) in all.iter().zip(&slivers) {
-        assert!(*sliver == stripe.sliver(axis, index), "{axis:?} {index:?}");
+        assert!(stripe.layout.split(sliver).0 == stripe.sliver(axis, index), "{axis:?} {index:?}");
+        assert_eq!(stripe.layout.verify(&KEY, axis, index, sliver), Ok(()));
     }
     assert_eq!(stripe.layout.stored_len(), slivers.concat().len());
 
     // Only some, in one body, by several threads.
     let some = all.into_iter().rev().step_by(3).collect();
-    let pool = redstuff::WorkerPool::hurrying(usize::MAX);
+    let pool = erasure::WorkerPool::hurrying(usize::MAX);
     let expected: Vec<_> = slivers.into_iter().rev().step_by(3).flatten().collect();
-    assert!(stripe.layout.encode(&stripe.payload, &[some], pool) == [expected]);
+    assert!(stripe.layout.encode(&KEY, &stripe.payload, &[some], pool) == [expected]);
 }
 
 /// The first of `order` that are enough give the payload, as do all, and one fewer doesn't.
@@ -133,7 +121,7 @@ fn check_symbols(stripes: &[Stripe], axis: Axis, rng: &mut TestRng) {
     asks.sort_by_cached_key(|_| rng.next_u64());
     let sources: Vec<Source> = asks
         .iter()
-        .map(|(stripe, _, sliver, wanted)| Source { layout: stripe.layout, sliver, wanted })
+        .map(|(stripe, _, sliver, wanted)| Source { layout: stripe.layout, body: sliver, wanted })
         .collect();
     let expected: Vec<_> = asks
         .iter()
@@ -192,11 +180,11 @@ fn check_all(shapes: &[(Code, usize)], seed: [u8; 32]) {
 /// A code, and a few payload lengths: under a row, under the smallest matrix, near exact, and long.
 fn shapes() -> impl Strategy<Value = Vec<(Code, usize)>> {
     let code = prop_oneof![4..12usize, 12..70usize]
-        .prop_flat_map(|n| (1..=(n - 1) / 3).prop_map(move |f| Code::new(n, f).unwrap()));
+        .prop_flat_map(|n| (1..=(n - 1) / 3).prop_map(move |f| Code::red_stuff(n, f).unwrap()));
     code.prop_flat_map(|code| {
         let unit = code.exact_fit(0);
         let len = prop_oneof![
-            1..=2 * code.columns() + 2,
+            1..=2 * code.quorum().to_write() + 2,
             1..=unit,
             (1..50usize, 0..3usize).prop_map(move |(units, off)| units * unit + off - 1),
             1..200_000usize,
@@ -223,31 +211,31 @@ proptest! {
 
 #[test]
 fn a_thousand_shards_match() {
-    let code = Code::new(1000, 100).unwrap();
+    let code = Code::red_stuff(1000, 100).unwrap();
     check_all(&[1, 101, 1801, 1_440_000, 3_000_001].map(|len| (code, len)), [1; 32]);
 }
 
 #[test]
 fn extreme_codes_match() {
     for (n, f) in [(1000, 333), (600, 1), (1540, 513)] {
-        check_all(&[(Code::new(n, f).unwrap(), 700_001)], [2; 32]);
+        check_all(&[(Code::red_stuff(n, f).unwrap(), 700_001)], [2; 32]);
     }
 }
 
 #[test]
 fn symbols_grow_just_past_each_exact_fit() {
-    let code = Code::new(1000, 100).unwrap();
+    let code = Code::red_stuff(1000, 100).unwrap();
     assert_eq!(
         [0, 2_879_999, 2_880_000].map(|n| code.exact_fit(n)),
         [1_440_000, 1_440_000, 2_880_000]
     );
     assert_eq!([1, 2_880_000, 2_880_001].map(|n| code.layout(n).symbol_len()), [2, 4, 6]);
-    assert_eq!(code.layout(99).stored_len(), 99 + 200 * 100 + 1000 * 2);
+    assert_eq!(code.layout(99).stored_len(), 99 + 200 * 100 + 1000 * 2 + 2000 * 44);
 }
 
 #[test]
 fn bad_slivers_and_symbols_are_refused() {
-    let layout = Code::new(4, 1).unwrap().layout(12);
+    let layout = Code::red_stuff(4, 1).unwrap().layout(12);
     let (index, beyond) = (SliverIndex(1), SliverIndex(4));
     let wrong_length = Error::WrongLength { index, expected: 6, got: 5 };
     assert_eq!(layout.decode([(index, &[0; 5][..])]), Err(wrong_length));

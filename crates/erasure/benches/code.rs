@@ -1,11 +1,12 @@
-//! The code's speed on one core. Encode and decode are counted in bytes of payload, `symbols` in
+//! The codes' speed on one core. Encode and decode are counted in bytes of payload, `symbols` in
 //! bytes of slivers read, and `rebuild` in bytes of slivers rebuilt.
 
 use std::hint::black_box;
 use std::time::Duration;
 
 use criterion::{Criterion, Throughput, criterion_group, criterion_main};
-use redstuff::{Axis, Code, Layout, Rebuild, SliverIndex, Source, rebuild, symbols};
+use erasure::redstuff::{Rebuild, Source, rebuild, symbols};
+use erasure::{Axis, Code, Layout, SliverIndex, WorkerPool};
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
 /// n, f and the payload's length. At n = 1,000 the symbols are of 2, 2, 6, 32 and 94 bytes.
@@ -29,10 +30,14 @@ struct Stripe {
     payload: Vec<u8>,
 }
 
+/// Each shape under Red Stuff, and then on the grid if it makes one.
 fn stripes() -> impl Iterator<Item = Stripe> {
-    SHAPES.into_iter().map(|(n, f, len)| {
-        let code = Code::new(n, f).unwrap();
-        Stripe { name: format!("n={n}/{len}"), code, layout: code.layout(len), payload: noise(len) }
+    SHAPES.into_iter().flat_map(|(n, f, len)| {
+        let codes = [("redstuff", Code::red_stuff(n, f)), ("grid", Code::grid(n, f, 5))];
+        codes.into_iter().filter_map(move |(name, code)| {
+            let (name, code) = (format!("n={n}/{len}/{name}"), code.ok()?);
+            Some(Stripe { name, code, layout: code.layout(len), payload: noise(len) })
+        })
     })
 }
 
@@ -40,10 +45,6 @@ fn noise(len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
     blake3::Hasher::new().finalize_xof().fill(&mut bytes);
     bytes
-}
-
-fn indices(code: Code) -> impl Iterator<Item = SliverIndex> {
-    (0..code.shards() as u16).map(SliverIndex)
 }
 
 /// One index in every n / f, which makes f of them, spread over data and parity.
@@ -63,16 +64,17 @@ fn measure<T>(
     group.bench_function(name, |bencher| bencher.iter(&mut run));
 }
 
+/// All that a gateway and the stores do to the bytes: a hash, the slivers, and a CRC of each.
 fn encode(c: &mut Criterion) {
     for Stripe { name, code, layout, payload } in stripes() {
-        let lists = Vec::from_iter(indices(code).map(|i| Axis::BOTH.map(|axis| (axis, i)).into()));
-        let encode = || layout.encode(&payload, &lists, redstuff::WorkerPool::ALONE);
-        measure(c, "encode", &name, payload.len(), encode);
+        let stored = |index| code.axes().iter().map(|&axis| (axis, index)).collect();
+        let lists = Vec::from_iter(code.indices().map(stored));
+        let encode = |key| layout.encode(&key, &payload, &lists, WorkerPool::ALONE);
+        measure(c, "encode", &name, payload.len(), || encode([0; 32]));
         measure(c, "encode+blake3+crc", &name, payload.len(), || {
-            for pair in encode() {
-                black_box(crc_fast::crc32_iscsi(&pair));
+            for slivers in encode(blake3::hash(&payload).into()) {
+                black_box(crc_fast::crc32_iscsi(&slivers));
             }
-            blake3::hash(&payload)
         });
     }
 }
@@ -80,11 +82,14 @@ fn encode(c: &mut Criterion) {
 /// With f systematic primaries missing, or as many as the payload has.
 fn decode(c: &mut Criterion) {
     for Stripe { name, code, layout, payload } in stripes() {
-        let lists = Vec::from_iter(indices(code).map(|index| vec![(Axis::Primary, index)]));
-        let encoded = layout.encode(&payload, &lists, redstuff::WorkerPool::ALONE);
-        let step = code.rows() / code.tolerance();
-        let primaries: Vec<_> = indices(code)
-            .filter(|i| usize::from(i.0) >= code.rows() || usize::from(i.0) % step != 0)
+        let lists = Vec::from_iter(code.indices().map(|index| vec![(Axis::Primary, index)]));
+        let encoded = layout.encode(&[0; 32], &payload, &lists, WorkerPool::ALONE);
+        let encoded =
+            Vec::from_iter(code.indices().zip(encoded).map(|(i, it)| layout.primary(i, &it)));
+        let step = code.quorum().to_read() / code.tolerance();
+        let primaries: Vec<_> = code
+            .indices()
+            .filter(|i| usize::from(i.0) >= code.quorum().to_read() || usize::from(i.0) % step != 0)
             .map(|index| (index, &encoded[usize::from(index.0)][..]))
             .collect();
         measure(c, "decode", &name, payload.len(), || {
@@ -93,23 +98,21 @@ fn decode(c: &mut Criterion) {
     }
 }
 
-/// A helper serves f lost shards, and a rebuilder makes one lost sliver of each of many stripes.
+/// Under Red Stuff a helper serves f lost shards, and a rebuilder makes one lost sliver of each of many stripes.
 fn repair(c: &mut Criterion) {
-    for Stripe { name, code, layout, .. } in stripes() {
-        let wanted: Vec<_> = indices(code).filter(|&index| is_lost(code, index)).collect();
+    for Stripe { name, code, layout, .. } in stripes().filter(|it| it.code.bands() == 1) {
+        let wanted: Vec<_> = code.indices().filter(|&index| is_lost(code, index)).collect();
         for axis in Axis::BOTH {
             let name = format!("{axis:?}/{name}");
-            let len = layout.sliver_len(axis, SliverIndex(0));
+            let len = layout.body_len(axis, SliverIndex(0));
             let count = (BATCH_BYTES / len).clamp(1, 4096);
             let slivers = noise(count * len);
-            let sources: Vec<_> = slivers
-                .chunks(len)
-                .map(|sliver| Source { layout, sliver, wanted: &wanted })
-                .collect();
+            let sources: Vec<_> =
+                slivers.chunks(len).map(|body| Source { layout, body, wanted: &wanted }).collect();
             measure(c, "symbols", &name, slivers.len(), || symbols(axis, &sources));
 
             let (mut one, symbol) = (Rebuild::new(layout, axis, 1), noise(layout.symbol_len()));
-            for helper in indices(code).filter(|&index| !is_lost(code, index)) {
+            for helper in code.indices().filter(|&index| !is_lost(code, index)) {
                 one.add(helper, &symbol).unwrap();
             }
             let batch = vec![one; count];

@@ -1,4 +1,4 @@
-//! The one-dimensional Reed-Solomon code that runs along each row, or down each column.
+//! The one-dimensional Reed-Solomon code.
 //!
 //! It is `reed-solomon-simd`'s high-rate code, byte for byte. The field's points are cut into
 //! **chunks** of T, the smallest power of two that holds the parity. Parity sits on the first chunk
@@ -12,9 +12,9 @@ use std::ops::Range;
 
 use reed_solomon_simd::engine::{GF_MODULUS, tables};
 
-use crate::kernel::{self, Kernel, Log};
-use crate::tile::{BLOCK, Block, Scratch, Tile};
-use crate::{Axis, Code, Error};
+use super::kernel::{self, Kernel, Log};
+use super::tile::{BLOCK, Block, Scratch, Tile};
+use crate::Error;
 
 /// Two tiles are in use at once, and with their source must fit a 512 KiB second-level cache.
 const TILE_BLOCKS: usize = 2048;
@@ -48,13 +48,9 @@ impl Erasures {
 }
 
 impl Line {
-    /// The code that extends a sliver of `axis` to one symbol for each sliver of the other axis.
-    pub fn along(code: Code, axis: Axis) -> Line {
-        let data = match axis {
-            Axis::Primary => code.columns(),
-            Axis::Secondary => code.rows(),
-        };
-        Line { data, parity: code.shards() - data }
+    /// The code that extends `data` positions to `len`.
+    pub fn new(data: usize, len: usize) -> Line {
+        Line { data, parity: len - data }
     }
 
     /// Computes parity for `len` bytes at each position, where all data from `used` on is zeros.

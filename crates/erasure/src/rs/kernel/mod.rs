@@ -6,7 +6,7 @@ mod portable;
 
 use std::sync::LazyLock;
 
-use crate::tile::Block;
+use crate::rs::tile::Block;
 
 /// A field element's logarithm.
 pub type Log = u16;
@@ -45,7 +45,7 @@ mod tests {
     use reed_solomon_simd::engine::{Engine, Naive, ShardsRefMut};
 
     use super::*;
-    use crate::tile::BLOCK;
+    use crate::rs::tile::BLOCK;
 
     /// The portable kernel is tested everywhere, and the best one is whatever runs here.
     fn kernels() -> [&'static dyn Kernel; 2] {

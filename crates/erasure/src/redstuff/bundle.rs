@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::tile::{BLOCK, Tile, prefetch};
+use crate::rs::{BLOCK, Tile, prefetch};
 
 /// Rows are moved this many at a time, so that the lines being written stay in the first-level cache.
 const BAND: usize = 64;

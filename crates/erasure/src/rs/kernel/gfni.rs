@@ -13,7 +13,7 @@ use std::mem::transmute;
 use reed_solomon_simd::engine::tables::{self, ExpLog};
 
 use super::{Kernel, Log};
-use crate::tile::{BLOCK, Block};
+use crate::rs::tile::{BLOCK, Block};
 
 /// The 8 × 8 matrices that take: low byte to low, high to high, high to low, and low to high.
 type Matrices = [u64; 4];

@@ -3,7 +3,7 @@
 use reed_solomon_simd::engine::{DefaultEngine, Engine, ShardsRefMut, utils};
 
 use super::{Kernel, Log};
-use crate::tile::{BLOCK, Block};
+use crate::rs::tile::{BLOCK, Block};
 
 const HALF: usize = BLOCK / 2;
 
