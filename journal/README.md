@@ -11,6 +11,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [store](store.md): a node's disk, with one sync for an upload and little memory for a sliver.
 - [page-cache](page-cache.md): why the log is written through the page cache, and not around it.
 - [huge-pages](huge-pages.md): what halved uploads on one machine, and why nothing uses pages of 2 MiB.
+- [fsck](fsck.md): a job that resumes, and dating every blob's last check without a write for each.
 - [scrub](scrub.md): checking a disk in the order of its log, without trusting the log to be whole.
 - [sick-disks](sick-disks.md): a disk that fills with the logs on it, one that hangs on reads, and the space behind a lost index.
 - [full-disks](full-disks.md): where uploads stop, and how a full fleet always gets out.

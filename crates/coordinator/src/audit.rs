@@ -5,6 +5,7 @@ use std::{fmt::Display, sync::Arc};
 use protocol::{
     Call, Epoch, RpcError,
     catalog::{Answer, ChangeRetention, Idempotent},
+    fsck::{CancelFsck, FsckScope, StartFsck},
     to_coordinator::{
         Advance, GrantToken, Maintain, OnBehalf, Operator, Retire, RevokeToken, SetRepairRate,
     },
@@ -23,6 +24,8 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     let routes = route(routes, Coordinator::set_repair_rate);
     let routes = route(routes, Coordinator::grant_token);
     let routes = route(routes, Coordinator::revoke_token);
+    let routes = route(routes, Coordinator::start_fsck);
+    let routes = route(routes, Coordinator::cancel_fsck);
     route(routes, Coordinator::edit::<ChangeRetention>)
 }
 
@@ -128,6 +131,23 @@ impl OperatorCommand for Idempotent<ChangeRetention> {
             time("--grace", grace_seconds),
             time("--abandon-after", abandon_seconds)
         )
+    }
+}
+
+impl OperatorCommand for Idempotent<StartFsck> {
+    fn describe(&self) -> String {
+        match &self.1.scope {
+            FsckScope::Everything => "fsck".into(),
+            FsckScope::Prefix { bucket, prefix } => format!("fsck s3://{bucket}/{prefix}"),
+            FsckScope::Blobs(ids) => format!("fsck of {} blobs", ids.len()),
+            FsckScope::Nodes(names) => format!("fsck --nodes {}", list(names)),
+        }
+    }
+}
+
+impl OperatorCommand for Idempotent<CancelFsck> {
+    fn describe(&self) -> String {
+        format!("fsck --cancel {}", self.1.id)
     }
 }
 

@@ -47,7 +47,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
 }
 
 impl Coordinator {
-    async fn consult<T: Send + 'static>(
+    pub(crate) async fn consult<T: Send + 'static>(
         self: Arc<Self>,
         prefetches: Vec<Prefetch>,
         decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, ledger::Result<T>> + Send + 'static,
@@ -92,7 +92,7 @@ impl Coordinator {
         Ok(Ok(self.ledger.reader().blobs(now, list).await?))
     }
 
-    async fn list_objects(self: Arc<Self>, list: ListObjects) -> Reply<Page<Object>> {
+    pub(crate) async fn list_objects(self: Arc<Self>, list: ListObjects) -> Reply<Page<Object>> {
         Ok(match self.commit_number_with_bucket(&list.0).await? {
             Ok(now) => Ok(self.ledger.reader().objects(now, list).await?),
             Err(catalog_error) => Err(catalog_error),

@@ -3,16 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::{LedgerCache, Owner, Prefetch, Txn};
+use ledger::{LedgerCache, Prefetch, Txn};
 use protocol::{
-    ContentId, Epoch, RpcError, StripeSet,
+    Epoch, RpcError, StripeSet,
     catalog::{Edit, Idempotent},
-    check_stripe_count,
     fleet::{Evidence, Plan, Usage},
     report::Forecast,
     to_coordinator::{
-        Advance, BlobsOf, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken,
-        SetRepairRate,
+        Advance, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken, SetRepairRate,
     },
 };
 
@@ -120,19 +118,6 @@ impl Coordinator {
 
     pub(crate) async fn live(self: Arc<Self>, call: GetLive) -> Result<StripeSet, RpcError> {
         self.current(|cache| cache.live(call.0)).await
-    }
-
-    pub(crate) async fn blobs_of(
-        self: Arc<Self>,
-        call: BlobsOf,
-    ) -> Result<Vec<ContentId>, RpcError> {
-        check_stripe_count(call.1.len())?;
-        let found = self.ledger.reader().stripes(call.0, call.1).await?;
-        let blobs = found.into_iter().filter_map(|(_, owner)| match owner {
-            Owner::Blob(id) => Some(id),
-            _ => None,
-        });
-        Ok(blobs.collect())
     }
 }
 

@@ -9,7 +9,9 @@ use protocol::{
     StripeNumber, StripeSet, SubtreeHasher, TokenHash, UploadId, Volume,
     catalog::*,
     encoding,
+    fixity::*,
     fleet::{Condition, Loss, Profile, Readiness},
+    fsck::*,
     to_coordinator::*,
     to_node::*,
 };
@@ -81,7 +83,8 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', FetchForDecode(fetch())),
         spell(b'n', Many(vec![inventory_query()])),
         spell(b'n', Many(vec![symbols])),
-        spell(b'n', Scrub),
+        spell(b'n', Scrub { since: CommitNumber(1) }),
+        spell(b'n', Check { stripes: vec![(VOLUME, numbers())], read: true }),
         spell(b'n', Audit(inventory_query())),
         spell(b'n', Probe("node-0".into())),
         spell(b'n', HasJoined("node-0".into())),
@@ -163,7 +166,12 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         edit(GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
         edit(RevokeToken(name())),
         spell(b'c', GetLive(VOLUME)),
-        spell(b'c', BlobsOf(VOLUME, numbers())),
+        spell(b'c', SyncScrubs { save: vec![(slice, ScrubRecord::default())], load: vec![slice] }),
+        edit(StartFsck { scope: FsckScope::Blobs(vec![BLOB]) }),
+        spell(b'c', GetFsck { id: 1 }),
+        spell(b'c', ListFscks {}),
+        spell(b'c', ListFindings { id: 1, from: 0 }),
+        edit(CancelFsck { id: 1 }),
     ]
 }
 
@@ -240,6 +248,8 @@ fn to_catalog() -> Vec<Vec<u8>> {
         spell(b'c', GetBucket(bucket())),
         spell(b'c', GetObject(name())),
         spell(b'c', ListObjects(walk())),
+        spell(b'c', GetFixity { id: BLOB }),
+        spell(b'c', ListFixity { walk: walk() }),
         spell(b'c', ListMultiparts(walk(), Some(id))),
         spell(b'c', GetMultipart { id, after: 0, limit: 10 }),
     ]

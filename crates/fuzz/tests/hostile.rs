@@ -8,7 +8,7 @@ use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunn
 use protocol::{
     Axis, CommitNumber, Epoch, Extent, Incarnation, Many, Places, RpcError, Runs, Sealed, Session,
     Shard, Stripe, StripeId, StripeNumber, StripeSet, Volume, encoding,
-    to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
+    to_coordinator::{Describe, GetStatus, Join, Renew, Watch},
     to_node::{DegradedRead, Fetch, Handoff, Portion, Put, Symbols},
 };
 
@@ -145,7 +145,6 @@ fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
 fn a_small_call_cannot_make_a_coordinator_do_unbounded_work() {
     let (rig, volume) = (Rig::start(), Volume(0));
     assert_invalid(rig.call(&rig.coordinator, &Describe(volume, millions_of_stripes())));
-    assert_invalid(rig.call(&rig.coordinator, &BlobsOf(volume, millions_of_stripes())));
     let (session, wanted) = (Session(2), vec![volume; 1 << 20]);
     let renew = Renew {
         session,

@@ -7,7 +7,7 @@ use axum::{
 };
 use protocol::{
     AccessKey, ContentId, Grant, TokenHash, new_token,
-    report::{Advanced, BlobHealth, Created, Forecast, Fsck, Status},
+    report::{Advanced, BlobHealth, Created, Forecast, Status},
     to_coordinator::{
         Advance, GetStatus, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken, SetRepairRate,
     },
@@ -97,16 +97,6 @@ pub async fn set_repair_rate(
 ) -> Answer<SetRepairRate> {
     gateway.client.ask(&admin.command(call)).await?;
     Ok(Json(call))
-}
-
-/// Have the nodes check all that they hold
-#[utoipa::path(post, path = "/v1/fsck", responses((status = 200, body = Fsck)))]
-pub async fn fsck(State(gateway): Via, admin: Admin) -> Answer<Fsck> {
-    // The one command that a gateway carries out itself.
-    tracing::info!(by = admin.0.name, "fsck began");
-    let found = gateway.client.fsck().await?;
-    tracing::info!(found.blobs, found.degraded, found.unreadable, "fsck ended");
-    Ok(Json(found))
 }
 
 /// List the tokens' names and roles

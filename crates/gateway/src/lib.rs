@@ -4,6 +4,7 @@ mod admin;
 mod auth;
 mod blobs;
 mod console;
+mod fsck;
 mod heartbeat;
 mod holds;
 mod linger;
@@ -112,7 +113,11 @@ impl Gateway {
             .routes(routes!(admin::whoami))
             .routes(routes!(traffic::traffic))
             .routes(routes!(admin::set_repair_rate))
-            .routes(routes!(admin::fsck))
+            .routes(routes!(fsck::start, fsck::jobs))
+            .routes(routes!(fsck::job, fsck::cancel))
+            .routes(routes!(fsck::findings))
+            .routes(routes!(fsck::fixity))
+            .routes(routes!(fsck::report))
             .routes(routes!(admin::tokens, admin::create_token))
             .routes(routes!(admin::revoke_token))
             .routes(routes!(admin::access_key))

@@ -46,9 +46,12 @@ impl From<client::Error> for Problem {
             }
             client::Error::Invalid(_) | client::Error::WrongId { .. } => StatusCode::BAD_REQUEST,
             client::Error::Denied(CatalogError::Deleted) => StatusCode::GONE,
-            client::Error::Denied(CatalogError::NoSuchBlob | CatalogError::NoSuchUpload) => {
-                StatusCode::NOT_FOUND
-            }
+            client::Error::Denied(
+                CatalogError::NoSuchBlob
+                | CatalogError::NoSuchUpload
+                | CatalogError::NoSuchBucket
+                | CatalogError::NoSuchJob,
+            ) => StatusCode::NOT_FOUND,
             client::Error::Denied(_) => StatusCode::CONFLICT,
         };
         Problem::new(status, error)

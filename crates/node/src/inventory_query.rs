@@ -1,5 +1,5 @@
-//! Inventory queries: telling a healing peer, a gateway or `fsck` which slivers are here. They are
-//! answered from memory.
+//! Inventory queries: telling a healing peer or a gateway which slivers are here. They are answered
+//! from memory.
 
 use std::sync::Arc;
 

@@ -4,7 +4,9 @@
 
 pub mod catalog;
 pub mod encoding;
+pub mod fixity;
 pub mod fleet;
+pub mod fsck;
 pub mod processes;
 pub mod report;
 pub mod to_coordinator;

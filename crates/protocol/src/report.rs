@@ -178,14 +178,6 @@ pub struct Forecast {
     pub leaving: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Fsck {
-    pub blobs: u64,
-    /// Blobs of which some shard lacks a sliver.
-    pub degraded: u64,
-    pub unreadable: u64,
-}
-
 /// How much the nodes have of one blob.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BlobHealth {

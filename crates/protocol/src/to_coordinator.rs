@@ -38,7 +38,6 @@ calls! {
     41: PlanEpoch => Forecast, Control;
     42: Advance => Epoch, Control;
     47: GetLive => StripeSet, Control;
-    48: BlobsOf => Vec<ContentId>, Control;
 }
 
 /// A node's first call after it starts. If it doesn't name the node's next incarnation, it does
@@ -276,7 +275,3 @@ pub struct RevokeToken(pub String);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetLive(pub Volume);
-
-/// The blobs that these stripes are part of.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct BlobsOf(pub Volume, pub StripeSet);

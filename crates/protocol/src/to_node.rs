@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, Code, Epoch, HighWaterMark, RpcError, Runs, Shard, Slice, Stripe, StripeNumber,
-    StripeSet, Volume, call::calls, fleet::Profile,
+    Ack, Axis, Code, CommitNumber, Epoch, HighWaterMark, RpcError, Runs, Shard, Slice, Stripe,
+    StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
 };
 
 calls! {
@@ -17,13 +17,14 @@ calls! {
     4: FetchForDecode => Fetched, Rebuild;
     5: InventoryQuery => Vec<Holding>, Rebuild;
     6: Symbols => Gave, Rebuild;
-    7: Scrub => (), Scrub;
+    7: Scrub => ScrubProgress, Scrub;
     8: Audit => Vec<Holding>, Scrub;
     9: HighWaterMark => (), Control;
     10: DegradedRead => Vec<Shard>, Download;
     11: Probe => (), Control;
     12: HasJoined => bool, Control;
     13: Recheck => (), Download;
+    19: Check => Vec<SliceCheck>, Scrub;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
 }
@@ -148,8 +149,7 @@ pub struct InventoryQuery {
     pub stripes: StripeSet,
 }
 
-/// An inventory query for `fsck` or a gateway. A node answers it even when it is too busy for
-/// repairs.
+/// An inventory query for a gateway. A node answers it even when it is too busy for repairs.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Audit(pub InventoryQuery);
 
@@ -203,9 +203,35 @@ impl Gave {
     }
 }
 
-/// Reads and checks all that the node holds, and forgets what has rotted.
+/// Has the node hurry to scrub every slice that it hasn't since a commit number. It is answered when
+/// that is done, or after a few seconds, and the node slows down again unless it is repeated.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Scrub;
+pub struct Scrub {
+    pub since: CommitNumber,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ScrubProgress {
+    pub bytes: u64,
+    /// `None` once it is done.
+    pub left_bytes: Option<u64>,
+}
+
+/// Asks, for `fsck`, what a node lacks of these stripes, in each slice that it has at all.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Check {
+    pub stripes: Vec<(Volume, StripeSet)>,
+    /// Whether to read their slivers, or to answer from memory.
+    pub read: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SliceCheck {
+    pub slice: Slice,
+    /// The stripes of which a sliver is missing or unsound.
+    pub incomplete: StripeSet,
+    pub no_primary: StripeSet,
+}
 
 /// Is answered at once by the node of this name, and refused by any other.
 #[derive(Debug, Serialize, Deserialize)]

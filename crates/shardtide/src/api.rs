@@ -14,7 +14,7 @@ use crate::{
     retry::RetryDeadline,
 };
 
-/// An upload or an `fsck` may rightly take hours, so requests have no time limit. Instead the
+/// An upload may rightly take hours, so requests have no time limit. Instead the
 /// gateway is asked this often whether it is still there,
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// and given this long to say so.

@@ -11,7 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use protocol::{
     ContentId,
-    report::{Forecast, Fsck},
+    fsck::FsckScope,
+    report::Forecast,
     to_coordinator::{Advance, Retire},
 };
 use reqwest::Method;
@@ -19,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     api::Api,
-    epoch, fleet,
+    epoch, fsck,
     local::{self, Shape},
     nodes,
     output::{size, table},
@@ -119,9 +120,9 @@ async fn show(dir: &Path, api: &Api) -> Result<()> {
         calm.len() + busy.len(),
         size(bytes)
     );
-    let found: Fsck = api.post("/v1/fsck", &()).await?;
-    println!("   {}", fleet::describe_fsck(found));
-    ensure!(found.unreadable == 0, "blobs were lost");
+    let job = fsck::wait(api, fsck::start(api, FsckScope::Everything).await?.id).await?;
+    println!("   {}", fsck::describe_result(&job));
+    ensure!(job.found.unreadable == 0, "blobs were lost");
 
     println!("\nWhat editors saw. No request failed, and none was retried.");
     let head = ["", "uploads", "median", "slowest", "reads", "median", "slowest"].map(String::from);

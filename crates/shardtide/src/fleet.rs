@@ -2,11 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use protocol::{
-    report::Fsck,
-    to_coordinator::{Maintain, Retire, SetRepairRate},
-};
+use anyhow::Result;
+use protocol::to_coordinator::{Maintain, Retire, SetRepairRate};
 use reqwest::Method;
 
 use crate::{
@@ -74,13 +71,6 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
-    /// Have the nodes read and check all that they hold
-    Fsck {
-        #[command(flatten)]
-        output: Output,
-        #[command(flatten)]
-        cluster: Connection,
-    },
 }
 
 impl Command {
@@ -126,19 +116,6 @@ impl Command {
                     rate.0.map_or("the derived rate".into(), |it| format!("up to {}/s", size(it)));
                 output.show(&set, format!("Each node repairs at {rate}."))
             }
-            Command::Fsck { output, cluster } => {
-                let found: Fsck = cluster.open()?.post("/v1/fsck", &()).await?;
-                output.show(&found, describe_fsck(found))?;
-                ensure!(
-                    found.degraded + found.unreadable == 0,
-                    "some blobs lack slivers; `shardtide nodes --unready` shows who is dead or healing"
-                );
-                Ok(())
-            }
         }
     }
-}
-
-pub fn describe_fsck(Fsck { blobs, degraded, unreadable }: Fsck) -> String {
-    format!("{blobs} blobs checked: {degraded} degraded, {unreadable} unreadable.")
 }

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use protocol::{
     ContentId,
     catalog::{BlobReferences, ChangeRetention, Listed, PAGE, Retention},
+    fixity::{Date, Fixity},
 };
 use reqwest::Method;
 
@@ -23,7 +24,7 @@ pub enum Command {
         #[command(flatten)]
         cluster: Connection,
     },
-    /// Show blobs' sizes, and the holds and S3 names that refer to them
+    /// Show blobs' sizes, when they were certified and last checked, and what refers to them
     Stat(Blobs),
     /// Drop your hold on blobs. One with no hold and no name is deleted after a grace period
     Rm {
@@ -73,7 +74,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Ls { whose, output, cluster } => list(&cluster.open()?, &whose, output).await,
-            Command::Stat(blobs) => blobs.each(Method::GET, "/references", None).await,
+            Command::Stat(blobs) => blobs.stat().await,
             Command::Rm { whose, blobs } => blobs.each(Method::DELETE, "", Some(whose)).await,
             Command::Restore(blobs) => blobs.each(Method::PUT, "/hold", None).await,
             Command::Retention { grace, abandon_after, output, cluster } => {
@@ -96,7 +97,30 @@ impl Command {
     }
 }
 
+#[derive(serde::Serialize)]
+struct Stat {
+    #[serde(flatten)]
+    references: BlobReferences,
+    certified: Date,
+    last_checked: Option<Date>,
+}
+
 impl Blobs {
+    async fn stat(self) -> Result<()> {
+        let api = self.cluster.open()?;
+        for id in self.ids {
+            let paths = ["references", "fixity"].map(|what| format!("/v1/blobs/{id}/{what}"));
+            let (references, Fixity { certified, last_checked, .. }) =
+                tokio::try_join!(api.get(&paths[0]), api.get(&paths[1]))
+                    .with_context(|| id.to_string())?;
+            let checked = last_checked
+                .map_or("not checked yet".into(), |date| format!("all of it checked since {date}"));
+            let text = format!("{}\n  certified {certified}\n  {checked}", describe(&references));
+            self.output.show(&Stat { references, certified, last_checked }, text)?;
+        }
+        Ok(())
+    }
+
     async fn each(self, method: Method, path: &str, whose: Option<Whose>) -> Result<()> {
         let api = self.cluster.open()?;
         for id in self.ids {

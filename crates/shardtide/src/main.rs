@@ -8,6 +8,7 @@ mod demo;
 mod epoch;
 mod failure;
 mod fleet;
+mod fsck;
 mod holds;
 mod ledger;
 mod local;
@@ -41,6 +42,8 @@ enum Command {
     Holds(holds::Command),
     #[command(flatten)]
     Fleet(fleet::Command),
+    #[command(flatten)]
+    Fsck(fsck::Command),
     /// Hand the shards to the next committee
     #[command(subcommand)]
     Epoch(epoch::Command),
@@ -71,6 +74,7 @@ fn main() {
         Command::Blobs(command) => block_on(command.run()),
         Command::Holds(command) => block_on(command.run()),
         Command::Fleet(command) => block_on(command.run()),
+        Command::Fsck(command) => block_on(command.run()),
         Command::Epoch(command) => block_on(command.run()),
         Command::Token(command) => block_on(command.run()),
         Command::Ledger(command) => block_on(command.run()),

@@ -83,3 +83,9 @@ pub fn bar(label: impl ToString, after: &str) -> ProgressBar {
         .with_prefix(label.to_string())
         .with_finish(ProgressFinish::AndClear)
 }
+
+/// A line of progress. It too shows only on a terminal.
+pub fn line() -> ProgressBar {
+    let style = ProgressStyle::with_template("{wide_msg}").expect("a valid template");
+    ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear)
+}

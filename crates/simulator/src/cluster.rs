@@ -9,7 +9,10 @@ use std::{
 };
 
 use client::Client;
-use protocol::fleet::Fleet;
+use protocol::{
+    fleet::Fleet,
+    fsck::{FsckJob, FsckScope, StartFsck},
+};
 use rand::random_range;
 use testkit::{
     fault::Role,
@@ -126,6 +129,20 @@ impl Cluster {
         let (process, client) = console.ok_or("the console is not running")?;
         let answer = process.spawn(calls(client)).await.map_err(|_| "the console has stopped")?;
         answer.map_err(|error| error.to_string())
+    }
+
+    /// Starts an `fsck`, and waits for it through whatever happens to the coordinators.
+    pub async fn fsck(&self, scope: FsckScope) -> Result<FsckJob, String> {
+        self.ask(async |client| {
+            let id = client.command(StartFsck { scope }).await?;
+            loop {
+                match client.await_fsck(id, Duration::MAX).await {
+                    Err(client::Error::Unavailable(..)) => sleep(Duration::from_millis(200)).await,
+                    ended => return ended,
+                }
+            }
+        })
+        .await
     }
 
     pub fn record(&self, event: Event) {

@@ -2,9 +2,15 @@
 
 use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
+use client::Client;
 use futures::future::join_all;
 use protocol::{
-    Shard, StripeId, catalog::DropHolds, fleet::Fleet, report::Fsck, to_coordinator::GetLive,
+    Shard, StripeId,
+    catalog::DropHolds,
+    fixity::GetFixity,
+    fleet::Fleet,
+    fsck::{Fsck, FsckScope},
+    to_coordinator::{GetLive, SetRepairRate},
 };
 use testkit::{
     fault::Role,
@@ -59,6 +65,34 @@ pub async fn check(cluster: &Rc<Cluster>, operator: &Operator, blobs: Vec<Rc<Blo
     let fleet =
         eventually(GARBAGE_GOES, WITHIN, async || compare_disks(cluster, &kept).await).await;
     cluster.truth.check_contents(cluster, &fleet);
+    // It takes a minute of every node's time.
+    if rand::random_bool(0.2) {
+        await_routine_scrub(cluster).await;
+    }
+}
+
+/// With nobody running `fsck`, a new blob comes to count as checked.
+async fn await_routine_scrub(cluster: &Rc<Cluster>) {
+    let save = async |client: Arc<Client>| {
+        client.edit(SetRepairRate { bytes_per_second: Some(1 << 30) }).await?;
+        let mut upload = client.upload().await?;
+        upload.write(rand::random::<[u8; 32]>().to_vec().into()).await?;
+        Ok(upload.stage(None).await?.hold("editor".into()).await?.0.id)
+    };
+    let id = eventually(HEALS, WITHIN, async || cluster.ask(save).await).await;
+    let last_checked = async || {
+        Ok(cluster.ask(async move |client| client.ask(&GetFixity { id }).await).await?.last_checked)
+    };
+    // A scrub begins a minute after a start, and then ever more seldom.
+    for node in cluster.all(Role::Node).iter().filter(|node| !node.is_beyond_repair()) {
+        node.stop();
+        sleep(seconds(0.01)).await;
+        node.start(cluster);
+    }
+    eventually("the routine scrub dates every blob", 2.0 * WITHIN, async || {
+        last_checked().await.and_then(|date| date.ok_or("it is unchecked".to_owned()))
+    })
+    .await;
 }
 
 /// Editors abort their unfinished uploads, and release the blobs that they don't mean to keep.
@@ -96,7 +130,7 @@ async fn replace_the_sick(cluster: &Cluster, operator: &Operator) {
 }
 
 async fn fsck(cluster: &Cluster) -> Result<Fsck, String> {
-    cluster.ask(async |client| client.fsck().await).await
+    Ok(cluster.fsck(FsckScope::Everything).await?.found)
 }
 
 /// The ledger must list only the stripes of the blobs that have references, and each working node

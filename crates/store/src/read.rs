@@ -3,10 +3,10 @@
 use std::io;
 
 use bytes::Bytes;
-use protocol::{Axis, Purpose, Shard, Slice, Stripe, StripeNumber};
+use protocol::{Axis, Purpose, Shard, Slice, Stripe, StripeNumber, StripeSet};
 
 use crate::{
-    Shared,
+    Shared, Verified,
     data_dir::Name,
     disk::Cache,
     index::{Entry, Key, Lookup},
@@ -74,6 +74,29 @@ impl Reader<'_> {
         let fetched = self.fetched;
         self.report();
         fetched
+    }
+
+    pub fn verify_stripes(mut self, slice: Slice, stripes: &StripeSet, enough: usize) -> Verified {
+        let (mut verified, mut first_error) = (Verified::default(), None);
+        for number in stripes.iter() {
+            if self.fetched >= enough.max(1) {
+                verified.rest = Some(number);
+                break;
+            }
+            let suspects = self.suspects.len();
+            for key in Axis::BOTH.map(|axis| Key { slice, number, axis }) {
+                if let Some(entry) = self.find(key) {
+                    self.fetch(&[Wanted { place: 0, key, entry }], &mut [None]);
+                }
+            }
+            if self.suspects.len() > suspects || self.error.is_some() {
+                verified.failed.insert(number);
+            }
+            first_error = first_error.or(self.error.take());
+        }
+        (verified.bytes, self.error) = (self.fetched, first_error);
+        self.report();
+        verified
     }
 
     /// Whether a sliver can be read and is sound. One that has just been removed passes.

@@ -1,15 +1,25 @@
 //! A disk that stops answering, or fails every read, under a node that goes on beating. No signal
 //! can do that to a process, so this cluster runs in one.
 
-use std::{io, ops::Range, sync::Arc, time::Duration};
+use std::{
+    io,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use client::Client;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use node::Node;
 use protocol::{
     ContentId, Many, Shard, StripeId,
+    catalog::{
+        Attributes, Bucket, CommitBlob, CreateBucket, Expect, Idempotent, Name, Naming, Object,
+        Reference,
+    },
     fleet::Fault,
-    report::{Fsck, NodeState, Status},
+    fsck::{CancelFsck, Fsck, FsckScope, FsckState, StartFsck},
+    report::{NodeState, Status},
     to_coordinator::{GetStatus, PlanEpoch, Retire},
     to_node::{Fetch, FetchForDecode, Handoff, InventoryQuery, Portion},
 };
@@ -158,8 +168,8 @@ async fn a_successor_rebuilds_what_a_disk_refuses_to_read() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn fsck_ends_and_counts_a_hung_disk_as_empty() {
     with_a_sick_leaver(Io::Read, Some, async |client| {
-        let found = timeout(Duration::from_secs(60), client.fsck()).await.expect("it ends");
-        assert_eq!(found.unwrap(), Fsck { blobs: 1, degraded: 1, unreadable: 0 });
+        let found = timeout(Duration::from_secs(60), fsck(client)).await.expect("it ends");
+        assert_eq!(found, Fsck { blobs: 1, degraded: 1, unreadable: 0 });
         await_margin(client, 0).await;
     })
     .await;
@@ -387,8 +397,54 @@ async fn disks_that_fail_every_read_for_a_while_lose_nothing() {
         join_all(gates.iter().map(async |gate| *gate.write().await = fails)).await;
         join_all((0..4).map(|node| fetch(&cluster.client, node, 1))).await;
     }
-    let found = cluster.client.fsck().await.unwrap();
+    let found = fsck(&cluster.client).await;
     assert_eq!(found, Fsck { blobs: 1, degraded: 0, unreadable: 0 });
+}
+
+/// The job is held up by a disk while its coordinator stops. It has three pages of names.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_fsck_outlives_its_coordinator_and_another_can_be_cancelled() {
+    let (cluster, mut gates) = (Cluster::start(Duration::from_secs(10)).await, vec![]);
+    for name in ["a", "b", "c", "d"] {
+        gates.push(cluster.add(name, Io::Data).await);
+    }
+    cluster.save_blob().await;
+    let (client, bucket, now) = (&cluster.client, || "reels".to_owned(), SystemTime::now());
+    client.edit(CreateBucket(Bucket { name: bucket(), created: now })).await.unwrap();
+    let names = stream::iter(0..2100).for_each_concurrent(200, async |key| {
+        let (blob, etag, key) = (blob_id(), String::new(), format!("{key}"));
+        let object = Object { blob, size: 0, etag, checksum: None, modified: now, multipart: None };
+        let (name, attributes) = (Name { bucket: bucket(), key }, Attributes::default());
+        let naming = Naming { name, object, attributes, expect: Expect::Anything };
+        let reference = Reference::Name(naming.into());
+        client.edit(CommitBlob { id: blob, source: None, reference }).await.unwrap();
+    });
+    names.await;
+
+    let (stop, hang) = (CancellationToken::new(), gates[0].write().await);
+    let doomed =
+        start_coordinator(cluster.dir.path(), Duration::from_secs(10), &cluster.network, &stop)
+            .await;
+    let start = || {
+        Idempotent::new(StartFsck {
+            scope: FsckScope::Prefix { bucket: bucket(), prefix: "".into() },
+        })
+    };
+    let id = cluster.network.peer(&doomed[0]).call(&start()).await.unwrap().unwrap();
+    let cancelled = client.ask(&start()).await.unwrap();
+    client.command(CancelFsck { id: cancelled }).await.unwrap();
+    stop.cancel();
+    drop(hang);
+
+    let job = client.await_fsck(id, Duration::from_secs(120)).await.unwrap();
+    assert_eq!(job.found, Fsck { blobs: 2100, degraded: 0, unreadable: 0 });
+    let job = client.await_fsck(cancelled, Duration::ZERO).await.unwrap();
+    assert_eq!((job.state, job.found.blobs), (FsckState::Cancelled, 0));
+}
+
+async fn fsck(client: &Client) -> Fsck {
+    let id = client.command(StartFsck { scope: FsckScope::Everything }).await.unwrap();
+    client.await_fsck(id, Duration::MAX).await.unwrap().found
 }
 
 type Locked = OwnedRwLockWriteGuard<bool>;
@@ -432,7 +488,7 @@ impl Cluster {
         client.call(&ADVANCE).await.unwrap();
         client.refresh_view().await.unwrap();
         save(client, BLOB.into()).await;
-        while client.fsck().await.unwrap().degraded > 0 {}
+        while fsck(client).await.degraded > 0 {}
     }
 }
 

@@ -7,6 +7,7 @@ use super::records::*;
 use crate::{
     Call, Certificate, ContentId, IdempotencyKey, Moment, MultipartId, Purpose, StripeId, UploadId,
     call::calls,
+    fsck::{CancelFsck, StartFsck},
     to_coordinator::{
         Certify, GrantToken, Maintain, Retire, RetryReason, RevokeToken, SetRepairRate,
     },
@@ -39,6 +40,8 @@ pub enum CatalogError {
     Retry(RetryReason),
     #[error("the blob exists, but its stripes have to be examined")]
     Doubt,
+    #[error("there is no such fsck, or it is too old to be remembered")]
+    NoSuchJob,
 }
 
 pub type Answer<T> = Result<T, CatalogError>;
@@ -90,6 +93,8 @@ edits! {
     72: SetRepairRate => ();
     73: GrantToken => ();
     74: RevokeToken => ();
+    78: StartFsck => u32;
+    79: CancelFsck => ();
 }
 
 calls! {

@@ -246,7 +246,7 @@ impl Fleet {
         self.nodes().find(|(_, member)| member.profile.name == name).map(|(node, _)| node)
     }
 
-    fn find_all(&self, names: &[String]) -> Result<BTreeSet<NodeId>, RpcError> {
+    pub fn find_all(&self, names: &[String]) -> Result<BTreeSet<NodeId>, RpcError> {
         let unknown = |name| RpcError::Invalid(format!("no node is called {name}"));
         names.iter().map(|name| self.find(name).ok_or_else(|| unknown(name))).collect()
     }

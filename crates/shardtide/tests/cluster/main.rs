@@ -16,6 +16,7 @@ mod deletion;
 mod failover;
 mod failures;
 mod floods;
+mod fsck;
 mod full_disk;
 mod full_fleet;
 mod handoff;

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use protocol::to_node::Scrub;
+use protocol::fsck::FsckScope;
 use rand::{random, random_bool, random_range, seq::IndexedRandom};
 use store::memory::MemoryDisk;
 use testkit::{
@@ -10,12 +10,11 @@ use testkit::{
     history::Event,
 };
 use tokio::time::{sleep, timeout};
-use wire::Network;
 
 use super::{Faults, Term};
 use crate::{
     scenario::one_of,
-    server::{Server, address_of, secrets},
+    server::Server,
     world::{Cut, Route, now},
 };
 
@@ -221,11 +220,10 @@ impl Faults {
     }
 
     async fn scrub(&self, node: &Server) -> Result<(), String> {
-        let address = address_of(node.name());
-        let scrub = async move |_| {
-            let scrubbed = Network::new(&secrets()).peer(&address).call(&Scrub).await;
-            scrubbed.map_err(|why| client::Error::Invalid(why.to_string()))
-        };
-        self.cluster.ask(scrub).await
+        let scope = FsckScope::Nodes(vec![node.name().into()]);
+        let job = self.cluster.fsck(scope.clone()).await?;
+        // A ledger that was restored meanwhile may have another job of that number.
+        let is_read = job.scope == scope && job.unchecked_nodes.is_empty();
+        is_read.then_some(()).ok_or_else(|| "the node wasn't scrubbed".into())
     }
 }

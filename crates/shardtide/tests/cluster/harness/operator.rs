@@ -1,6 +1,9 @@
 //! An operator, who changes the fleet and asks how it is, by the command line.
 
-use protocol::report::{Fsck, NodeState, NodeStatus, Status};
+use protocol::{
+    fsck::Fsck,
+    report::{NodeState, NodeStatus, Status},
+};
 
 use super::{Blob, Cluster, Ran, eventually, wait_for};
 

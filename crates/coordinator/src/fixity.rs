@@ -1,0 +1,95 @@
+//! Keeping the slices' scrub records, and working out from them when a blob was last checked.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use futures::FutureExt;
+use ledger::{DatedBlob, Prefetch, Reader};
+use protocol::{
+    ContentId, RpcError, Volume,
+    catalog::{ListObjects, Page},
+    fixity::{Fixity, GetFixity, ListFixity, Stamp, SyncScrubs, SyncedScrubs, last_checked},
+};
+
+use crate::{Coordinator, catalog::Reply};
+
+/// Reads blobs' fixity. It reads each volume's scrub records only once.
+struct FixityReader<'a> {
+    reader: &'a Reader,
+    shards: usize,
+    volumes: BTreeMap<Volume, Stamp>,
+}
+
+impl FixityReader<'_> {
+    async fn read(&mut self, id: ContentId) -> ledger::Result<Option<Fixity>> {
+        let Some(DatedBlob { blob, certified, checked }) = self.reader.dated_blob(id).await? else {
+            return Ok(None);
+        };
+        let volumes = BTreeSet::from_iter(blob.stripes.iter().map(|it| it.stripe.id.volume));
+        for &volume in &volumes {
+            if !self.volumes.contains_key(&volume) {
+                self.volumes.insert(volume, self.reader.oldest_check(volume, self.shards).await?);
+            }
+        }
+        let last_checked =
+            last_checked(certified, volumes.iter().map(|volume| self.volumes[volume]), checked);
+        Ok(Some(Fixity { id, size: blob.size, certified: certified.date, last_checked }))
+    }
+}
+
+impl Coordinator {
+    pub(crate) async fn sync_scrubs(
+        self: Arc<Self>,
+        SyncScrubs { save, load }: SyncScrubs,
+    ) -> Result<SyncedScrubs, RpcError> {
+        if save.len().max(load.len()) > SyncScrubs::MOST_SLICES {
+            return Err(RpcError::invalid("that is too many slices for one call"));
+        }
+        if !save.is_empty() {
+            let saved = self.ledger.decide(move |txn| {
+                save.iter().for_each(|(slice, record)| txn.save_scrub(*slice, record));
+                Ok(())
+            });
+            saved.await?;
+        }
+        let mut loaded = vec![];
+        for slice in load {
+            loaded.extend(self.ledger.reader().scrub(slice).await?.map(|record| (slice, record)));
+        }
+        Ok(SyncedScrubs { now: host::now().into(), loaded })
+    }
+
+    pub(crate) async fn fixity(self: Arc<Self>, GetFixity { id }: GetFixity) -> Reply<Fixity> {
+        if let Some(fixity) = self.fixity_reader()?.read(id).await? {
+            return Ok(Ok(fixity));
+        }
+        // Only a transaction proves that there is no such blob (rule 5).
+        match self.consult(vec![Prefetch::blob(id)], move |txn| txn.size_of(id).boxed()).await? {
+            Ok(_) => Err(RpcError::unavailable("the blob was certified only this moment")),
+            Err(absent) => Ok(Err(absent)),
+        }
+    }
+
+    pub(crate) async fn list_fixity(self: Arc<Self>, call: ListFixity) -> Reply<Page<Fixity>> {
+        let objects = match self.clone().list_objects(ListObjects(call.walk)).await? {
+            Ok(objects) => objects,
+            Err(absent) => return Ok(Err(absent)),
+        };
+        let (mut reader, mut entries) = (self.fixity_reader()?, vec![]);
+        for (key, object) in objects.entries {
+            let fixity = match object {
+                Some(object) => reader.read(object.blob).await?,
+                None => None,
+            };
+            entries.push((key, fixity));
+        }
+        Ok(Ok(Page { entries, truncated: objects.truncated }))
+    }
+
+    fn fixity_reader(&self) -> Result<FixityReader<'_>, RpcError> {
+        let shards = self.with_cache(|cache| cache.view().fleet.code.shards())?;
+        Ok(FixityReader { reader: self.ledger.reader(), shards, volumes: BTreeMap::new() })
+    }
+}

@@ -1,0 +1,310 @@
+//! Carrying one job on.
+//!
+//! A job goes through its blobs a page at a time, and asks the nodes what they lack of each page.
+//! For a bucket or a list of blobs, the nodes read those slivers before they answer. That takes a
+//! seek for each extent. So for a whole node they first scrub their slices, in the disk's order, and
+//! then answer from memory.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{FutureExt, future::join_all};
+use ledger::{DatedBlob, FsckRow, LedgerCache};
+use parking_lot::Mutex;
+use protocol::{
+    Call, CommitNumber, ContentId, NodeId, RpcError, StripeSet, Volume,
+    catalog::{ListBlobs, ListObjects, PAGE, Walk},
+    fixity::Date,
+    fleet::{Assignment, Fleet},
+    fsck::{Finding, FsckScope, FsckState},
+    to_node::{Check, Scrub},
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::damage::{Answers, BlobDamage, VolumeDamage, stripes_by_volume};
+use crate::Coordinator;
+
+/// A page ends with the blob that takes it past this many stripes,
+const PAGE_STRIPES: usize = 1 << 15;
+/// or, if the nodes have to read it, past this much for each node. That is some seconds of a disk.
+const PAGE_BYTES_A_NODE: u64 = 128 << 20;
+
+/// One dead node degrades a quarter of the archive's blobs, and its name says all that a list of
+/// them would. Beyond this many, only unreadable blobs are listed.
+const DEGRADED_LISTED: u64 = 100_000;
+const NODES_LISTED: usize = 32;
+
+/// For a call that needs no disk. A wrong guess is a false alarm.
+const ANSWER_WITHIN: Duration = Duration::from_secs(30);
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub async fn run(coordinator: Arc<Coordinator>, id: u32) {
+    let work = async {
+        let row = coordinator.fsck_row(id).await?;
+        Worker { coordinator: &coordinator, row, failing: Mutex::default() }.finish().await
+    };
+    if let Err(why) = work.await {
+        tracing::warn!(job = id, "fsck was interrupted: {why}");
+    }
+}
+
+struct Worker<'a> {
+    coordinator: &'a Coordinator,
+    row: FsckRow,
+    /// Since when each node's calls have all failed.
+    failing: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Worker<'_> {
+    async fn finish(mut self) -> ledger::Result<()> {
+        if self.row.job.state == FsckState::Scrubbing {
+            self.scrub().await?;
+        }
+        while self.row.job.state == FsckState::Checking {
+            self.check_page().await?;
+        }
+        let found = self.row.job.found;
+        tracing::info!(
+            job = self.row.job.id,
+            found.blobs,
+            found.degraded,
+            found.unreadable,
+            "fsck ended"
+        );
+        Ok(())
+    }
+
+    /// Has the nodes scrub until each has finished or failed. One that has failed is asked again
+    /// for as long as any other is reading.
+    async fn scrub(&mut self) -> ledger::Result<()> {
+        let (scrub, mut done) = (Scrub { since: self.row.since }, BTreeMap::new());
+        while self.row.job.state == FsckState::Scrubbing {
+            let fleet = self.fleet()?;
+            let in_use = fleet.nodes().zip(fleet.shares()).filter(|(_, it)| it.held + it.kept > 0);
+            let due = in_use.map(|((node, _), _)| node);
+            let due = due.filter(|node| self.covers(&fleet, *node) && !done.contains_key(node));
+            let calls =
+                due.map(async |node| (node, self.call(&fleet, node, &scrub, ANSWER_WITHIN).await));
+            let answers = join_all(calls).await;
+
+            let job = &mut self.row.job;
+            (job.scrub_bytes, job.scrub_left_bytes) = (done.values().sum(), 0);
+            (job.state, job.unchecked_nodes) = (FsckState::Checking, vec![]);
+            for (node, answer) in answers {
+                let Some(progress) = answer else {
+                    job.unchecked_nodes.push(fleet.member(node).profile.name.clone());
+                    continue;
+                };
+                job.scrub_bytes += progress.bytes;
+                job.scrub_left_bytes += progress.left_bytes.unwrap_or(0);
+                match progress.left_bytes {
+                    Some(_) => job.state = FsckState::Scrubbing,
+                    None => _ = done.insert(node, progress.bytes),
+                }
+            }
+            job.unchecked_nodes.sort_unstable();
+            self.save(vec![], vec![]).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_page(&mut self) -> ledger::Result<()> {
+        let (began, date) =
+            (self.coordinator.current(LedgerCache::commit_number).await?, Date::from(host::now()));
+        let blobs = self.next_page(began).await?;
+        let (fleet, volumes) = self.ask_about(&blobs).await?;
+        let (mut findings, mut whole) = (vec![], vec![]);
+        for DatedBlob { blob, certified, .. } in &blobs {
+            let mut damage = BlobDamage::new(blob, &volumes, 2 * fleet.code.tolerance());
+            damage.nodes.retain(|&node| self.covers(&fleet, node));
+            if damage.nodes.is_empty() {
+                self.row.job.found.blobs += 1;
+                whole.extend(self.reads().then_some((blob.id, certified.commit_number, date)));
+                continue;
+            }
+            // The nodes may have been right to delete its stripes since the page was read.
+            let now = self.coordinator.ledger.reader().dated_blob(blob.id).await?;
+            if now.is_none_or(|now| now.certified != *certified) {
+                continue;
+            }
+            let job = &mut self.row.job;
+            let names = damage.nodes.iter().map(|&node| fleet.member(node).profile.name.clone());
+            names.clone().for_each(|name| *job.degraded_by_node.entry(name).or_default() += 1);
+            job.found.blobs += 1;
+            job.found.degraded += 1;
+            job.found.unreadable += u64::from(damage.unreadable);
+            if damage.unreadable || job.found.degraded - job.found.unreadable <= DEGRADED_LISTED {
+                let (nodes, unreadable) = (names.take(NODES_LISTED).collect(), damage.unreadable);
+                findings.push(Finding {
+                    id: blob.id,
+                    size: blob.size,
+                    unreadable,
+                    nodes,
+                    names: vec![],
+                });
+                job.findings += 1;
+            }
+        }
+        self.save(findings, whole).await
+    }
+
+    /// Gives the next blobs and moves past them. If they are the last, it marks the job finished.
+    async fn next_page(&mut self, now: CommitNumber) -> ledger::Result<Vec<DatedBlob>> {
+        let (fleet, listed) = (self.fleet()?, self.list(now).await?);
+        let in_scope = |volume: &Volume| {
+            fleet.assignments(*volume).iter().any(|it| self.covers(&fleet, it.holder))
+        };
+        let volumes = BTreeSet::from_iter(fleet.volumes().filter(in_scope));
+        let most_bytes = PAGE_BYTES_A_NODE * fleet.members.len() as u64;
+        let (mut blobs, mut stripes, mut bytes, is_last) = (vec![], 0, 0, listed.len() < PAGE);
+        for (key, id) in listed {
+            if stripes >= PAGE_STRIPES || self.reads() && bytes >= most_bytes {
+                return Ok(blobs);
+            }
+            (self.row.after_key, self.row.after_blob) = (key, Some(id));
+            let Some(dated) = self.coordinator.ledger.reader().dated_blob(id).await? else {
+                continue;
+            };
+            // The scrub has not read a blob that is newer than the job.
+            if dated.certified.commit_number <= self.row.since
+                && dated.blob.stripes.iter().any(|it| volumes.contains(&it.stripe.id.volume))
+            {
+                (stripes, bytes) = (stripes + dated.blob.stripes.len(), bytes + dated.blob.size);
+                blobs.push(dated);
+            }
+        }
+        if is_last {
+            (self.row.job.state, self.row.job.ended) =
+                (FsckState::Finished, Some(host::now().into()));
+        }
+        Ok(blobs)
+    }
+
+    /// Up to [`PAGE`] more of the scope's blobs, each with its key if the scope is a bucket.
+    async fn list(&self, now: CommitNumber) -> ledger::Result<Vec<(String, ContentId)>> {
+        let (reader, after) = (self.coordinator.ledger.reader(), self.row.after_blob);
+        let ids = match self.row.job.scope.clone() {
+            FsckScope::Prefix { bucket, prefix } => {
+                let (after, delimiter) = (self.row.after_key.clone(), String::new());
+                let walk = Walk { bucket, prefix, delimiter, after, limit: PAGE };
+                let objects = reader.objects(now, ListObjects(walk)).await?.entries.into_iter();
+                return Ok(objects.filter_map(|(key, object)| Some((key, object?.blob))).collect());
+            }
+            FsckScope::Blobs(ids) => Vec::from_iter(ids.into_iter().filter(|&id| Some(id) > after)),
+            FsckScope::Everything | FsckScope::Nodes(_) => {
+                let listed = reader.blobs(now, ListBlobs { holder: None, after }).await?;
+                listed.iter().map(|listed| listed.id).collect()
+            }
+        };
+        Ok(ids.into_iter().map(|id| (String::new(), id)).collect())
+    }
+
+    /// Asks each node once, about all its volumes. Returns the fleet that the answers are about.
+    async fn ask_about(
+        &self,
+        blobs: &[DatedBlob],
+    ) -> ledger::Result<(Arc<Fleet>, BTreeMap<Volume, VolumeDamage>)> {
+        let asked = stripes_by_volume(blobs.iter().map(|dated| &dated.blob));
+        loop {
+            let fleet = self.fleet()?;
+            let answers = self.gather(&fleet, &asked).await;
+            // After a switch, a holder may have been right to release its slice.
+            if self.fleet()?.epoch == fleet.epoch {
+                let damage = asked.iter().map(|(&volume, stripes)| {
+                    (
+                        volume,
+                        VolumeDamage::new(volume, fleet.assignments(volume), stripes, &answers),
+                    )
+                });
+                return Ok((fleet.clone(), damage.collect()));
+            }
+        }
+    }
+
+    async fn gather(&self, fleet: &Fleet, asked: &BTreeMap<Volume, StripeSet>) -> Answers {
+        let mut checks = BTreeMap::<NodeId, Check>::new();
+        for (&volume, stripes) in asked {
+            for node in
+                BTreeSet::from_iter(fleet.assignments(volume).iter().flat_map(Assignment::nodes))
+            {
+                let check =
+                    checks.entry(node).or_insert(Check { stripes: vec![], read: self.reads() });
+                check.stripes.push((volume, stripes.clone()));
+            }
+        }
+        // An answer from memory is true only of a disk that has been scrubbed.
+        let unchecked = &self.row.job.unchecked_nodes;
+        checks
+            .retain(|&node, _| unchecked.binary_search(&fleet.member(node).profile.name).is_err());
+        // A node gives up by itself on a read that hangs.
+        let time_limit = if self.reads() { Duration::MAX } else { ANSWER_WITHIN };
+        let calls = checks.iter().map(async |(&node, check)| {
+            let slices = self.call(fleet, node, check, time_limit).await.unwrap_or_default();
+            slices.into_iter().map(move |answer| ((answer.slice, node), answer))
+        });
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// Calls a node, and waits for one that is restarting. The wait is an eighth of the time that
+    /// the job has taken, so a long job isn't spoilt by a restart, nor a short one held up by it.
+    async fn call<C: Call>(
+        &self,
+        fleet: &Fleet,
+        node: NodeId,
+        call: &C,
+        time_limit: Duration,
+    ) -> Option<C::Reply> {
+        let age = Date::from(host::now()).0.saturating_sub(self.row.job.started.0);
+        let wait = (Duration::from_millis(age) / 8).min(fleet.settings.dead_after);
+        let peer = self.coordinator.network.peer(&fleet.member(node).profile.address);
+        loop {
+            if let Ok(Ok(reply)) = timeout(time_limit, peer.call(call)).await {
+                self.failing.lock().remove(&node);
+                return Some(reply);
+            }
+            let since = *self.failing.lock().entry(node).or_insert_with(Instant::now);
+            if fleet.member(node).is_dead() || since.elapsed() + RETRY_PAUSE > wait {
+                return None;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn save(
+        &self,
+        findings: Vec<Finding>,
+        whole: Vec<(ContentId, CommitNumber, Date)>,
+    ) -> ledger::Result<()> {
+        let (row, worker) = (self.row.clone(), self.coordinator.fscks.worker);
+        let saved = self.coordinator.ledger.transact(vec![], move |txn| {
+            whole
+                .into_iter()
+                .for_each(|(id, certified, date)| txn.note_checked(id, certified, date));
+            async move { txn.save_fsck(&row, Some(worker), &findings).await }.boxed()
+        });
+        let lost = || RpcError::unavailable("it was cancelled, or another coordinator has it");
+        Ok(saved.await?.then_some(()).ok_or_else(lost)?)
+    }
+
+    fn fleet(&self) -> Result<Arc<Fleet>, RpcError> {
+        self.coordinator.with_cache(|cache| cache.view().fleet.clone())
+    }
+
+    /// Whether the nodes read each page, in the place of a scrub.
+    fn reads(&self) -> bool {
+        matches!(self.row.job.scope, FsckScope::Prefix { .. } | FsckScope::Blobs(_))
+    }
+
+    fn covers(&self, fleet: &Fleet, node: NodeId) -> bool {
+        match &self.row.job.scope {
+            FsckScope::Nodes(names) => {
+                names.binary_search(&fleet.member(node).profile.name).is_ok()
+            }
+            _ => true,
+        }
+    }
+}

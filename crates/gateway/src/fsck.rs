@@ -1,0 +1,171 @@
+//! `fsck` jobs, and reports on fixity.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    body::Body,
+    extract::{Path, Query, State},
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use futures::{StreamExt, stream};
+use protocol::{
+    ContentId,
+    catalog::{PAGE, Page, Walk},
+    fixity::{Fixity, GetFixity, ListFixity},
+    fsck::{CancelFsck, Finding, FsckJob, GetFsck, ListFindings, ListFscks, StartFsck},
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::{
+    Answer, Via,
+    auth::{Admin, Reader},
+    problem::Problem,
+};
+
+/// Short enough for a bar of progress to move.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+/// Start an fsck
+///
+/// The nodes read and check what the scope names. The job goes on in the background, through the
+/// loss of any process.
+#[utoipa::path(post, path = "/v1/fsck", responses((status = 202, body = FsckJob)))]
+pub async fn start(
+    State(gateway): Via,
+    admin: Admin,
+    Json(call): Json<StartFsck>,
+) -> Result<(StatusCode, Json<FsckJob>), Problem> {
+    let id = gateway.client.ask(&admin.command(call)).await?;
+    let job = gateway.client.call_with_retries(&GetFsck { id }).await?;
+    Ok((StatusCode::ACCEPTED, Json(job.map_err(client::Error::from)?)))
+}
+
+/// List the running fscks and the latest others, oldest first
+#[utoipa::path(get, path = "/v1/fsck", responses((status = 200, body = [FsckJob])))]
+pub async fn jobs(State(gateway): Via, _: Admin) -> Answer<Vec<FsckJob>> {
+    Ok(Json(gateway.client.call(&ListFscks {}).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Wait {
+    /// Wait up to two seconds for it to end.
+    #[serde(default)]
+    wait: bool,
+}
+
+/// See how far an fsck has come
+#[utoipa::path(
+    get, path = "/v1/fsck/{job}", params(("job" = u32, Path), Wait),
+    responses((status = 200, body = FsckJob)),
+)]
+pub async fn job(
+    State(gateway): Via,
+    _: Admin,
+    Path(id): Path<u32>,
+    Query(Wait { wait }): Query<Wait>,
+) -> Answer<FsckJob> {
+    let time_limit = if wait { LONGEST_WAIT } else { Duration::ZERO };
+    Ok(Json(gateway.client.await_fsck(id, time_limit).await?))
+}
+
+/// Cancel an fsck. What it has found can still be listed
+#[utoipa::path(
+    delete, path = "/v1/fsck/{job}", params(("job" = u32, Path)),
+    responses((status = 200, body = FsckJob)),
+)]
+pub async fn cancel(State(gateway): Via, admin: Admin, Path(id): Path<u32>) -> Answer<FsckJob> {
+    gateway.client.ask(&admin.command(CancelFsck { id })).await?;
+    Ok(Json(gateway.client.ask(&GetFsck { id }).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Skip {
+    /// How many the earlier pages had.
+    #[serde(default)]
+    from: u32,
+}
+
+/// List the blobs that an fsck has found degraded or unreadable
+#[utoipa::path(
+    get, path = "/v1/fsck/{job}/findings", params(("job" = u32, Path), Skip),
+    responses((status = 200, body = [Finding], description = "Up to 1,000")),
+)]
+pub async fn findings(
+    State(gateway): Via,
+    _: Admin,
+    Path(id): Path<u32>,
+    Query(Skip { from }): Query<Skip>,
+) -> Answer<Vec<Finding>> {
+    Ok(Json(gateway.client.ask(&ListFindings { id, from }).await?))
+}
+
+/// See when a blob was certified, and when all of it was last checked
+#[utoipa::path(
+    get, path = "/v1/blobs/{id}/fixity", params(("id" = ContentId, Path)),
+    responses((status = 200, body = Fixity)),
+)]
+pub async fn fixity(State(gateway): Via, _: Reader, Path(id): Path<ContentId>) -> Answer<Fixity> {
+    Ok(Json(gateway.client.ask(&GetFixity { id }).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Keys {
+    #[serde(default)]
+    prefix: String,
+    /// The last key of a report that was cut short.
+    #[serde(default)]
+    after: String,
+}
+
+/// Get the fixity of a bucket's objects, as CSV
+///
+/// The columns are `key`, `id`, `size`, `certified` and `last_checked`, which is empty if the blob
+/// has not been checked yet. A report that can't go on ends without its last chunk.
+#[utoipa::path(
+    get, path = "/v1/buckets/{bucket}/fixity", params(("bucket" = String, Path), Keys),
+    responses((status = 200, body = String, content_type = "text/csv")),
+)]
+pub async fn report(
+    State(gateway): Via,
+    _: Reader,
+    Path(bucket): Path<String>,
+    Query(Keys { prefix, after }): Query<Keys>,
+) -> Result<Response, Problem> {
+    let walk = Walk { bucket, prefix, delimiter: String::new(), after, limit: PAGE };
+    let first = gateway.client.ask(&ListFixity { walk: walk.clone() }).await?;
+    let head = format!("key,id,size,certified,last_checked\n{}", rows(&first));
+    let rest = stream::try_unfold(next(walk, &first), move |walk| {
+        let client = gateway.client.clone();
+        async move {
+            let Some(walk) = walk else { return Ok::<_, client::Error>(None) };
+            let page = client.call_with_retries(&ListFixity { walk: walk.clone() }).await??;
+            Ok(Some((rows(&page), next(walk, &page))))
+        }
+    });
+    let body = Body::from_stream(stream::iter([Ok(head)]).chain(rest));
+    Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
+}
+
+fn next(walk: Walk, page: &Page<Fixity>) -> Option<Walk> {
+    let (last, _) = page.entries.last().filter(|_| page.truncated)?;
+    Some(Walk { after: last.clone(), ..walk })
+}
+
+/// Only a key can need quotes (RFC 4180), so it always has them.
+fn rows(page: &Page<Fixity>) -> String {
+    let rows = page.entries.iter().filter_map(|(key, fixity)| {
+        let Fixity { id, size, certified, last_checked } = (*fixity)?;
+        let last_checked = last_checked.map(|date| date.to_string()).unwrap_or_default();
+        Some(format!("\"{}\",{id},{size},{certified},{last_checked}\n", key.replace('"', "\"\"")))
+    });
+    rows.collect()
+}

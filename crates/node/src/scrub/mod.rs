@@ -1,0 +1,165 @@
+//! Reading what is stored, to find rot before an editor or a rebuild does. The store forgets a
+//! sliver that fails its checksum, and the healing loop then finds it missing.
+//!
+//! One loop goes through the slices, slowly by default, and at full speed while an `fsck` asks for
+//! that. It keeps its place in the ledger, where each slice's record also dates the blobs' fixity.
+
+mod runner;
+mod schedule;
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use protocol::{
+    Axis, CommitNumber, Purpose, RpcError, Slice, StripeSet,
+    to_node::{Check, Scrub, ScrubProgress, SliceCheck},
+};
+use store::Store;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+
+pub use self::runner::run;
+use crate::{
+    Node, background,
+    watchdog::{Watchdog, hung},
+};
+
+/// Long enough that a disk spends more of its time reading than seeking.
+const LONGEST_READ: usize = 2 << 20;
+
+/// More than such a read usually covers.
+const STRIPES_A_READ: usize = 1024;
+
+/// How long a call waits for the scrub to finish, before it says how far it is.
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+/// The scrub hurries for this long after each call. So a cancelled `fsck` needs no message.
+const HURRY_FOR: Duration = Duration::from_secs(15);
+
+/// What the scrub's loop shares with the RPCs that ask about it.
+pub struct Scrubber {
+    /// The latest commit number since which an `fsck` wants everything read, and until when.
+    wanted: Mutex<Option<(CommitNumber, Instant)>>,
+    hurried: Notify,
+    /// Every slice has had a pass that began at or after this commit number, and the ledger knows.
+    scrubbed: watch::Sender<CommitNumber>,
+    schedule: Mutex<schedule::Schedule>,
+    /// When the last pass began in which the disk refused a read.
+    refused: Mutex<CommitNumber>,
+    reads: Watchdog,
+}
+
+impl Scrubber {
+    pub fn new() -> Scrubber {
+        Scrubber {
+            wanted: Mutex::default(),
+            hurried: Notify::new(),
+            scrubbed: watch::Sender::default(),
+            schedule: Mutex::default(),
+            refused: Mutex::default(),
+            reads: Watchdog::for_scrubs(),
+        }
+    }
+
+    fn wanted(&self) -> Option<CommitNumber> {
+        self.wanted.lock().filter(|(_, until)| Instant::now() < *until).map(|(since, _)| since)
+    }
+
+    fn hurry(&self, since: CommitNumber) {
+        let since = self.wanted().map_or(since, |other| other.max(since));
+        *self.wanted.lock() = Some((since, Instant::now() + HURRY_FOR));
+        self.hurried.notify_one();
+    }
+}
+
+/// What one read has found.
+struct Step {
+    bytes: usize,
+    /// The stripes of which a sliver was missing or unsound.
+    flawed: StripeSet,
+    /// Some of those are still held: the disk gave an error that is no sign of rot.
+    refused: bool,
+}
+
+impl Node {
+    pub(crate) async fn scrub(
+        self: Arc<Self>,
+        Scrub { since }: Scrub,
+    ) -> Result<ScrubProgress, RpcError> {
+        self.joined()?;
+        self.scrubber.reads.check()?;
+        self.scrubber.hurry(since);
+        let mut scrubbed = self.scrubber.scrubbed.subscribe();
+        let is_done = timeout(PROGRESS_EVERY, scrubbed.wait_for(|&it| it >= since)).await.is_ok();
+        if is_done && *self.scrubber.refused.lock() >= since {
+            return Err(RpcError::unavailable("the node's disk fails reads"));
+        }
+        let left = self.scrubber.schedule.lock().bytes_left(since, |it| self.store.slice_bytes(it));
+        let bytes = self.store.stats().stored_bytes;
+        Ok(ScrubProgress { bytes, left_bytes: (!is_done).then_some(left) })
+    }
+
+    pub(crate) async fn check(self: Arc<Self>, call: Check) -> Result<Vec<SliceCheck>, RpcError> {
+        self.joined()?;
+        if self.disk.reads_hang() {
+            return Err(hung());
+        }
+        let mut checks = vec![];
+        for (volume, stripes) in &call.stripes {
+            for slice in self.slices_of(*volume) {
+                let mut incomplete = incomplete(&self.store, self.axes(), slice, stripes);
+                let mut unread = if call.read { stripes.clone() } else { StripeSet::new() };
+                while !unread.is_empty() {
+                    incomplete |= &self.read_quickly(slice, &mut unread).await?.flawed;
+                }
+                let no_primary = self.store.lacking(slice, Axis::Primary, stripes);
+                checks.push(SliceCheck { slice, incomplete, no_primary });
+            }
+        }
+        Ok(checks)
+    }
+
+    /// Reads as fast as the disk goes, but leaves it to editors half the time while they use it.
+    async fn read_quickly(&self, slice: Slice, unread: &mut StripeSet) -> Result<Step, RpcError> {
+        let for_editors = || {
+            let stats = self.store.stats();
+            stats.read_bytes(Purpose::Download) + stats.written_bytes(Purpose::Upload)
+        };
+        let (began, before) = (Instant::now(), for_editors());
+        let step = self.read_next(slice, unread, LONGEST_READ).await?;
+        if for_editors() != before {
+            sleep(began.elapsed()).await;
+        }
+        Ok(step)
+    }
+
+    /// Reads about this many bytes of the first stripes of a set, and takes them out of it.
+    async fn read_next(
+        &self,
+        slice: Slice,
+        unread: &mut StripeSet,
+        bytes: usize,
+    ) -> Result<Step, RpcError> {
+        let (store, axes) = (self.store.clone(), self.axes());
+        let page = StripeSet::from_iter(unread.iter().take(STRIPES_A_READ));
+        let read = background::run(move || {
+            // Beforehand, since one that is healed during the read may not have been read.
+            let missing = incomplete(&store, axes, slice, &page);
+            let store::Verified { bytes, failed, rest } = store.verify(slice, &page, bytes);
+            let read = page.iter().take_while(|&number| rest.is_none_or(|rest| number < rest));
+            let read = StripeSet::from_iter(read);
+            let refused = incomplete(&store, axes, slice, &failed) != failed;
+            (Step { bytes, flawed: &(&missing | &failed) & &read, refused }, read)
+        });
+        let (step, read) = self.scrubber.reads.watch(read).await?;
+        *unread -= &read;
+        Ok(step)
+    }
+}
+
+/// Those of these stripes of which a slice lacks any sliver.
+fn incomplete(store: &Store, axes: &[Axis], slice: Slice, stripes: &StripeSet) -> StripeSet {
+    axes.iter().fold(StripeSet::new(), |all, &axis| &all | &store.lacking(slice, axis, stripes))
+}

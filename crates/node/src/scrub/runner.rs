@@ -1,0 +1,229 @@
+//! The scrub's loop.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use protocol::{
+    CommitNumber, NodeId, RpcError, Slice, StripeSet,
+    fixity::{Date, Stamp, SyncScrubs},
+};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{LONGEST_READ, Step, schedule::Duty};
+use crate::Node;
+
+/// The routine scrub uses one part in this many of the repair rate. If that rate can move a node in
+/// a day or two, every byte is read about once a month.
+const SHARE: u32 = 20;
+
+/// The pause before a round, so that a nearly empty node doesn't read itself without end. It is
+/// short while the disk is in doubt, after a start or any rot, and doubles with each clean round.
+const MIN_PAUSE: Duration = Duration::from_secs(60);
+const MAX_PAUSE: Duration = Duration::from_secs(24 * 3600);
+
+/// The most reading that a restart repeats. For 4,000 nodes it is 13 rows a second.
+const SAVE_EVERY: Duration = Duration::from_secs(300);
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// While an `fsck` waits for this node to hear of its commit number.
+const ASK_EVERY: Duration = Duration::from_millis(20);
+
+pub async fn run(node: &Node, id: NodeId) {
+    let (now, rotten) = (Instant::now(), node.store.stats().rotten);
+    let (pause, round_due) = (MIN_PAUSE, now + MIN_PAUSE);
+    let mut runner =
+        Runner { node, id, pause, round_due, rotten, synced: (now, Date(0)), has_read: false };
+    loop {
+        if let Err(why) = runner.turn().await {
+            tracing::debug!("the scrub has to wait: {why}");
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+struct Runner<'a> {
+    node: &'a Node,
+    id: NodeId,
+    pause: Duration,
+    round_due: Instant,
+    /// The store's count of rotten slivers when the last round ended.
+    rotten: u64,
+    /// When the ledger last answered, and the date that it gave.
+    synced: (Instant, Date),
+    /// Since it last had nothing to do.
+    has_read: bool,
+}
+
+impl Runner<'_> {
+    /// Scrubs one slice, or waits until there may be one to scrub.
+    async fn turn(&mut self) -> Result<(), RpcError> {
+        let (scrubber, is_round) = (&self.node.scrubber, Instant::now() >= self.round_due);
+        let (wanted, known) = (scrubber.wanted(), self.node.state.lock().commit_number);
+        if wanted > Some(known) {
+            // A pass vouches only for the stripes that the node has heard of.
+            self.node.news.notify_one();
+            sleep(ASK_EVERY).await;
+            return Ok(());
+        }
+        if is_round || wanted.is_some() {
+            let duties = self.duties(is_round);
+            scrubber.schedule.lock().assign(duties);
+            if is_round {
+                scrubber.schedule.lock().begin_round();
+            }
+            if scrubber.schedule.lock().unloaded().next().is_some() {
+                self.sync().await?;
+            }
+            let next = scrubber.schedule.lock().next(wanted);
+            if let Some(slice) = next {
+                return self.pass(slice).await;
+            }
+            self.rest(known).await?;
+        }
+        timeout_at(self.round_due, scrubber.hurried.notified()).await.ok();
+        Ok(())
+    }
+
+    fn duties(&self, is_round: bool) -> BTreeMap<Slice, Duty> {
+        let state = self.node.state.lock();
+        let kept = state.assignments.kept.iter().map(|&slice| (slice, Duty::Kept));
+        let held = state.assignments.held.iter().map(|&slice| (slice, Duty::Held));
+        let mut duties = BTreeMap::from_iter(kept.chain(held));
+        if is_round {
+            let (readiness, _) = self.node.readiness(&state);
+            duties.extend(readiness.unready.iter().map(|&slice| (slice, Duty::Healing)));
+            duties.extend(readiness.lost.iter().map(|loss| (loss.slice, Duty::Held)));
+        }
+        duties
+    }
+
+    /// Nothing is due any more, as of this commit number.
+    async fn rest(&mut self, known: CommitNumber) -> Result<(), RpcError> {
+        let scrubber = &self.node.scrubber;
+        self.sync().await?;
+        scrubber.scrubbed.send_replace(scrubber.schedule.lock().scrubbed().unwrap_or(known));
+        let was_round = scrubber.schedule.lock().end_round();
+        if std::mem::take(&mut self.has_read) || was_round {
+            self.node.counts.scrubbed();
+            // Only a walk of the log finds the old copies of slivers whose index was lost.
+            let store = self.node.store.clone();
+            if store.stats().rotten > 0 {
+                crate::background::run(move || store.scrub(LONGEST_READ).count()).await;
+            }
+        }
+        if was_round {
+            let rotten = self.node.store.stats().rotten;
+            let is_clean = std::mem::replace(&mut self.rotten, rotten) == rotten;
+            self.pause = if is_clean { MAX_PAUSE.min(2 * self.pause) } else { MIN_PAUSE };
+            self.round_due = Instant::now() + self.pause;
+        }
+        Ok(())
+    }
+
+    async fn pass(&mut self, slice: Slice) -> Result<(), RpcError> {
+        let schedule = &self.node.scrubber.schedule;
+        let date = Date(self.synced.1.0.saturating_add(self.synced.0.elapsed().as_millis() as u64));
+        let (commit_number, live) = self.live(slice)?;
+        let pass = schedule.lock().pass(slice, Stamp { commit_number, date });
+        let (began, mut unverified) = (pass.began.commit_number, pass.unverified);
+        let mut unread = live.within(pass.next..);
+        drop(live);
+        while !unread.is_empty() {
+            let Step { bytes, flawed, .. } = self.step(slice, began, &mut unread).await?;
+            let next = unread.min().map(|number| number.extent());
+            unverified = schedule.lock().advance(slice, bytes, &flawed, next);
+        }
+        let mut is_sound = unverified.is_some();
+        let mut unread = &unverified.unwrap_or_default() & &self.live(slice)?.1;
+        while is_sound && !unread.is_empty() {
+            is_sound = self.step(slice, began, &mut unread).await?.flawed.is_empty();
+        }
+        schedule.lock().finish(slice, is_sound);
+        self.has_read = true;
+        Ok(())
+    }
+
+    /// The live stripes of a slice that the node still has, and the commit number that they are of.
+    fn live(&self, slice: Slice) -> Result<(CommitNumber, StripeSet), RpcError> {
+        self.check_assigned(slice)?;
+        let state = self.node.state.lock();
+        let live_set = state.live_sets.get(&slice.volume).ok_or_else(released)?;
+        Ok((state.commit_number, live_set.live.clone()))
+    }
+
+    fn check_assigned(&self, slice: Slice) -> Result<(), RpcError> {
+        let assignments = &self.node.state.lock().assignments;
+        let has = assignments.held.contains(&slice) || assignments.kept.contains(&slice);
+        has.then_some(()).ok_or_else(released)
+    }
+
+    /// Makes one read of a pass, at the pace that is called for now.
+    async fn step(
+        &mut self,
+        slice: Slice,
+        began: CommitNumber,
+        unread: &mut StripeSet,
+    ) -> Result<Step, RpcError> {
+        let (node, scrubber) = (self.node, &self.node.scrubber);
+        self.check_assigned(slice)?;
+        if self.synced.0.elapsed() > SAVE_EVERY {
+            self.sync().await?;
+        }
+        let step = if scrubber.wanted().is_some() {
+            node.read_quickly(slice, unread).await?
+        } else {
+            // At most a second's share, since a repair may have to wait behind it.
+            let a_second = (node.reading.rate() / u64::from(SHARE)) as usize;
+            let step = node.read_next(slice, unread, a_second.min(LONGEST_READ)).await?;
+            let pay = async {
+                node.reading.take(step.bytes).await;
+                let took = Duration::from_secs_f64(step.bytes as f64 / node.reading.rate() as f64);
+                sleep(took * (SHARE - 1)).await;
+            };
+            tokio::select! {
+                () = pay => {}
+                () = scrubber.hurried.notified() => {}
+            }
+            step
+        };
+        if step.refused {
+            let mut refused = scrubber.refused.lock();
+            *refused = began.max(*refused);
+        }
+        Ok(step)
+    }
+
+    /// Saves the records that have changed, and loads those of new slices.
+    async fn sync(&mut self) -> Result<(), RpcError> {
+        let scrubber = &self.node.scrubber;
+        loop {
+            let call = {
+                let schedule = scrubber.schedule.lock();
+                let save = schedule.unsaved().take(SyncScrubs::MOST_SLICES).collect();
+                SyncScrubs {
+                    save,
+                    load: schedule.unloaded().take(SyncScrubs::MOST_SLICES).collect(),
+                }
+            };
+            if call.save.is_empty() && call.load.is_empty() {
+                return Ok(());
+            }
+            let answer = self.node.coordinators.call(&call).await?;
+            self.synced = (Instant::now(), answer.now);
+            let (mut schedule, mut loaded) =
+                (scrubber.schedule.lock(), BTreeMap::from_iter(answer.loaded));
+            for (slice, _) in call.save {
+                schedule.note_saved(slice);
+            }
+            for slice in call.load {
+                schedule.load(self.id, slice, loaded.remove(&slice).unwrap_or_default());
+            }
+            // An older `fsck` needn't wait for a newer one's.
+            scrubber.scrubbed.send_replace(schedule.scrubbed().unwrap_or_default());
+        }
+    }
+}
+
+fn released() -> RpcError {
+    RpcError::unavailable("the slice has been released")
+}

@@ -1,0 +1,240 @@
+//! `fsck` and `fixity`: checking what is stored, and showing when it was last checked.
+
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
+
+use anyhow::{Result, bail, ensure};
+use indicatif::ProgressBar;
+use protocol::{
+    ContentId,
+    fsck::{Finding, Fsck, FsckJob, FsckScope, FsckState, StartFsck},
+};
+use reqwest::Method;
+
+use crate::{
+    api::{Api, Connection, cut_off, send},
+    failure::usage,
+    output::{self, Output, few, percent, size},
+};
+
+/// How long a command that waits for a job tries the gateways before it leaves the job to itself.
+const RETRY_FOR: Duration = Duration::from_secs(60);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Have the nodes read and check what they hold, and wait for the result
+    ///
+    /// It runs in the background, and goes on if this command or any server is stopped.
+    Fsck(FsckArgs),
+    /// Print, as CSV, when each of a bucket's objects was certified and last checked
+    Fixity {
+        #[arg(value_name = "s3://BUCKET[/PREFIX]")]
+        url: String,
+        /// Go on from the last key of a report that was cut short
+        #[arg(long, value_name = "KEY", default_value = "", hide_default_value = true)]
+        after: String,
+        #[command(flatten)]
+        cluster: Connection,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("action").args(["only", "nodes", "jobs", "resume", "findings", "cancel"]))]
+pub struct FsckArgs {
+    /// Check only these blobs, or those under one s3://BUCKET[/PREFIX]
+    #[arg(value_name = "ID")]
+    only: Vec<String>,
+    /// Check only what these nodes hold
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// Start it, and don't wait
+    #[arg(long, conflicts_with_all = ["jobs", "resume", "findings", "cancel"])]
+    detach: bool,
+    /// List the running jobs and the latest others
+    #[arg(long)]
+    jobs: bool,
+    /// Wait for a job that has been started
+    #[arg(long, value_name = "JOB")]
+    resume: Option<u32>,
+    /// List the blobs that a job has found degraded or unreadable, with their names and nodes
+    #[arg(long, value_name = "JOB")]
+    findings: Option<u32>,
+    /// Stop a job
+    #[arg(long, value_name = "JOB")]
+    cancel: Option<u32>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    cluster: Connection,
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::Fsck(args) => args.run().await,
+            Command::Fixity { url, after, cluster } => report(&cluster.open()?, &url, &after).await,
+        }
+    }
+}
+
+impl FsckArgs {
+    async fn run(self) -> Result<()> {
+        let (api, output) = (self.cluster.open()?, self.output);
+        if self.jobs {
+            let jobs: Vec<FsckJob> = api.get("/v1/fsck").await?;
+            return jobs.iter().try_for_each(|job| output.show(job, describe_job(job)));
+        }
+        if let Some(id) = self.findings {
+            return list_findings(&api, id, output).await;
+        }
+        if let Some(id) = self.cancel {
+            let job = api.ask(|to| to.request(Method::DELETE, &format!("/v1/fsck/{id}"))).await?;
+            return output.show(&job, describe_job(&job));
+        }
+        let id = match self.resume {
+            Some(id) => id,
+            None => {
+                let job = start(&api, scope(self.only, self.nodes)?).await?;
+                if self.detach {
+                    return output.show(&job, describe_job(&job));
+                }
+                job.id
+            }
+        };
+        let job = wait(&api, id).await?;
+        output.show(&job.found, describe_result(&job))?;
+        ensure!(
+            job.found.degraded + job.found.unreadable == 0,
+            "some blobs lack slivers; `shardtide fsck --findings {id}` lists them"
+        );
+        Ok(())
+    }
+}
+
+fn scope(only: Vec<String>, nodes: Vec<String>) -> Result<FsckScope> {
+    Ok(match &only[..] {
+        [] if nodes.is_empty() => FsckScope::Everything,
+        [] => FsckScope::Nodes(nodes),
+        [url] if url.starts_with("s3://") => {
+            let (bucket, prefix) = bucket_and_prefix(url)?;
+            FsckScope::Prefix { bucket: bucket.into(), prefix: prefix.into() }
+        }
+        ids => {
+            let ids: Result<Vec<ContentId>, _> = ids.iter().map(|id| id.parse()).collect();
+            FsckScope::Blobs(ids.map_err(|_| usage("give content IDs, or one s3://BUCKET/PREFIX"))?)
+        }
+    })
+}
+
+fn bucket_and_prefix(url: &str) -> Result<(&str, &str)> {
+    let path = url.strip_prefix("s3://").filter(|path| path.starts_with(char::is_alphanumeric));
+    let path = path.ok_or_else(|| usage("give s3://BUCKET, or s3://BUCKET/PREFIX"))?;
+    Ok(path.split_once('/').unwrap_or((path, "")))
+}
+
+pub async fn start(api: &Api, scope: FsckScope) -> Result<FsckJob> {
+    api.post("/v1/fsck", &StartFsck { scope }).await
+}
+
+/// Shows a job's progress until it has finished.
+pub async fn wait(api: &Api, id: u32) -> Result<FsckJob> {
+    let (api, path) = (api.retrying_for(RETRY_FOR), format!("/v1/fsck/{id}?wait=true"));
+    let mut line: Option<ProgressBar> = None;
+    loop {
+        let job: FsckJob = api.get(&path).await?;
+        match job.state {
+            FsckState::Finished => return Ok(job),
+            FsckState::Cancelled => bail!("fsck {id} was cancelled"),
+            FsckState::Scrubbing | FsckState::Checking => {}
+        }
+        let line = line.get_or_insert_with(|| {
+            eprintln!("fsck {id} goes on if this command is stopped. `shardtide fsck --resume {id}` waits again.");
+            output::line()
+        });
+        line.set_message(progress(&job));
+    }
+}
+
+async fn list_findings(api: &Api, id: u32, output: Output) -> Result<()> {
+    let mut from = 0;
+    loop {
+        let page: Vec<Finding> = api.get(&format!("/v1/fsck/{id}/findings?from={from}")).await?;
+        for finding in &page {
+            if !output.offer(finding, describe_finding(finding))? {
+                return Ok(());
+            }
+        }
+        if page.is_empty() {
+            return Ok(());
+        }
+        from += page.len();
+    }
+}
+
+async fn report(api: &Api, url: &str, after: &str) -> Result<()> {
+    let (bucket, prefix) = bucket_and_prefix(url)?;
+    let (path, query) =
+        (format!("/v1/buckets/{bucket}/fixity"), [("prefix", prefix), ("after", after)]);
+    let mut report =
+        api.attempt(async |to| send(to.request(Method::GET, &path).query(&query)).await).await?;
+    while let Some(rows) = report.chunk().await.map_err(cut_off)? {
+        match io::stdout().write_all(&rows) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => break,
+            written => written?,
+        }
+    }
+    Ok(())
+}
+
+fn describe_counts(Fsck { blobs, degraded, unreadable }: Fsck) -> String {
+    format!("{blobs} blobs checked: {degraded} degraded, {unreadable} unreadable.")
+}
+
+pub fn describe_result(job: &FsckJob) -> String {
+    let mut lines = vec![describe_counts(job.found)];
+    let mut nodes = Vec::from_iter(&job.degraded_by_node);
+    nodes.sort_by_key(|&(_, blobs)| std::cmp::Reverse(blobs));
+    let nodes = Vec::from_iter(nodes.iter().map(|(name, blobs)| format!("{name} ({blobs})")));
+    if !nodes.is_empty() {
+        lines.push(format!("Nodes that lack slivers, and of how many blobs: {}.", few(&nodes, 8)));
+    }
+    if !job.unchecked_nodes.is_empty() {
+        lines.push(format!("Nodes that could not be checked: {}.", few(&job.unchecked_nodes, 8)));
+    }
+    lines.join("\n")
+}
+
+fn progress(job: &FsckJob) -> String {
+    let part = |done: u64, of: u64| percent((done as f64 / of.max(1) as f64).min(1.0));
+    let counts = describe_counts(job.found);
+    match (job.state, job.expected_blobs) {
+        (FsckState::Scrubbing, _) => {
+            let read = job.scrub_bytes.saturating_sub(job.scrub_left_bytes);
+            format!("scrubbing, {}: {} read.", part(read, job.scrub_bytes), size(read))
+        }
+        (FsckState::Checking, Some(all)) => {
+            format!("checking, {}: {counts}", part(job.found.blobs, all))
+        }
+        (FsckState::Checking, None) => format!("checking: {counts}"),
+        (FsckState::Finished, _) => format!("finished: {counts}"),
+        (FsckState::Cancelled, _) => format!("cancelled: {counts}"),
+    }
+}
+
+fn describe_job(job: &FsckJob) -> String {
+    let scope = match &job.scope {
+        FsckScope::Everything => "everything".into(),
+        FsckScope::Prefix { bucket, prefix } => format!("s3://{bucket}/{prefix}"),
+        FsckScope::Blobs(ids) => format!("{} blobs", ids.len()),
+        FsckScope::Nodes(names) => few(names, 3),
+    };
+    format!("fsck {} of {scope}, started {}, {}", job.id, job.started, progress(job))
+}
+
+fn describe_finding(Finding { id, size: bytes, unreadable, nodes, names }: &Finding) -> String {
+    let state = if *unreadable { "unreadable" } else { "degraded" };
+    let names = String::from_iter(names.iter().map(|name| format!("  s3://{name}")));
+    format!("{id}  {:>9}  {state:10}  lacking on {}{names}", size(*bytes), few(nodes, 8))
+}

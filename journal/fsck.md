@@ -1,0 +1,55 @@
+# `fsck` as a job, and when a blob was last checked
+
+**The problem.** `fsck` was one HTTP request. A gateway had every node read its whole disk, sent each volume's live set to 1,000 nodes, and
+kept the damaged blobs in memory. At 40 PB that is a request of two days that any restart ends, and 400 GB of live sets. It named neither
+blob nor node. And nothing could say when a master had last been read, which an archive has to report.
+
+The figures here are arithmetic, for 45 million blobs on 4,000 disks of 16 TB: 64 volumes, and 64,000 slices of 1 TB. Each week 8% of the slices move.
+
+## When was a blob last checked?
+
+| option | why not, or what it costs |
+| --- | --- |
+| a date on each blob, written when it has been scrubbed | a blob's slivers are on 1,000 to 4,000 disks, which reach it weeks apart. Somebody would have to count 100 billion reports a pass |
+| a coordinator leads all the nodes through a volume in step, and dates each range of extents | a range counts only if all 1,000 holders have it at that moment. In a change, four days of seven, some never do |
+| each node reports the start of its last whole pass | 320 nodes a week are new and have had none, so no blob would ever count as checked. Counting a sliver's arrival as a check would cure that, but a rebuilt one has never been read |
+| **a record for each slice, in the ledger** | 64,000 rows, and 13 writes a second |
+
+A slice's record says: *every sliver that was live at this commit number has since been read and found sound.* That is a fact about the past, so it
+stays true when the slice moves or its holder dies. A blob was last checked at the oldest such point among the slices of its volumes, if that is after it was
+certified. One indexed read of 1,000 rows answers for a volume.
+
+- **The oldest slice goes first,** and a new holder reads the ages of its slices from the ledger. So a move costs a slice little of its place in the queue.
+- **A flaw counts.** A pass that finds a sliver missing or rotten tries it again at its end, days later, when it has been healed. If it still fails, the record stays
+  as it was. So one lost stripe stops the dates of its whole volume until it is uploaded again or deleted. We chose that over a list of exceptions in each record.
+- **The record also has the pass's place,** saved every five minutes. So the scrub resumes after a restart, and the store keeps nothing for it. The price is that a node that
+  can't reach the ledger stops scrubbing.
+- **Commit numbers decide, and dates are only shown.** Both dates come from a coordinator's clock, never from a node's.
+
+A date for each extent, from the pass's place, would gain nothing: of 1,000 nodes that scrub independently, one is always nearly a whole round behind.
+
+## The job
+
+| option | why not, or what it costs |
+| --- | --- |
+| go through the blobs, and read each | a seek for each extent on each disk. At 140 KB a piece that is about 10 MB/s, or 18 days |
+| go through each volume's extents, and trace damage back to blobs | a blob has several extents, so counting blobs takes a set of them. One dead node degrades 11 million or more |
+| **hurry the routine scrub, then go through the blobs and ask what is lacking** | two stages; the second is 45,000 pages of 4,000 small calls |
+
+The second stage meets each blob once, so its counts are exact, and its place is one ID. A bucket or a list of blobs needs only that stage, with
+the nodes reading what they are asked about. Those blobs get a date of their own, which is the only write for each blob, and an operator has asked for it.
+
+The job is a row. A coordinator claims it for four seconds at a time, and saves each page's findings together with its place. Nodes are told nothing that they
+must remember: they hurry for 15 s after each call, so a cancelled job needs no message. While editors use a disk, the hurried scrub rests for as long as each read took.
+
+Every unreadable blob is listed, but only 100,000 degraded ones, and a count for each node. A full list after one node's death would be over a gigabyte of rows that all say the same.
+
+**A node that doesn't answer** is waited for as long as any other is still reading, and then for an eighth of the job's age, up to dead-after. A fixed wait would either
+slow a small cluster's `fsck` by seconds, or let a reboot spoil one of three days.
+
+**Running the command again starts a new job.** Joining one that is running would save days, but its answer could be about the disks as they were days ago. `--resume` joins it on purpose.
+
+## What was wrong at first
+
+The first test demanded that a blob's date stay the same once one node had rotted. It moved by 4 ms, rightly: another node had been the oldest, and had been read again.
+What must hold is that the date stays before the rot.
