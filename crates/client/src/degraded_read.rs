@@ -1,18 +1,13 @@
-//! Getting a few rows of a stripe without their holders.
+//! Getting a few rows of a stripe without their holders, from what helpers contribute.
 //!
-//! Every secondary sliver crosses every row in one symbol, and any n − f of those give the row. So
-//! it costs the network and this process only its own size, where decoding costs the whole stripe.
-
-use std::collections::BTreeMap;
+//! That costs the network and this process a few times the rows' own size at most, where decoding
+//! costs the whole stripe.
 
 use bytes::Bytes;
-use erasure::{
-    SliverIndex,
-    redstuff::{self, Rebuild},
-};
+use erasure::{Plan, Reconstruction, SliverIndex};
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
-    Axis, Code, NodeId, Shard, Stripe,
+    Code, NodeId, Stripe,
     to_node::{DegradedRead, Fetch},
 };
 use tokio::time::timeout;
@@ -20,44 +15,40 @@ use wire::Peer;
 
 use crate::compute;
 
-/// Whom to ask, and about which of their secondaries.
-pub type Helpers = BTreeMap<NodeId, (Peer, Vec<Shard>)>;
-
-/// The rows, in order, unless too few helpers answer. They are as unverified as any sliver.
+/// The rows in order, or none if too few helpers answer, and the helpers that failed. The rows are
+/// as unverified as any primary.
 pub async fn rows(
     code: Code,
     stripe: Stripe,
-    rows: &[u16],
-    helpers: Helpers,
-) -> Option<Vec<Bytes>> {
-    let layout = stripe.layout(code);
-    let mut offered: usize = helpers.values().map(|(_, shards)| shards.len()).sum();
-    let ask = |(peer, shards)| ask(peer, DegradedRead { stripe, shards, rows: rows.into() });
-    let mut answers: FuturesUnordered<_> = helpers.into_values().map(ask).collect();
-
-    let mut rebuild = Rebuild::new(layout, Axis::Primary, rows.len());
-    while rebuild.missing() > 0 {
-        if offered < rebuild.missing() {
-            return None;
-        }
-        let (asked, given, symbols) = answers.next().await?;
-        offered -= asked;
-        for (&shard, symbols) in given.iter().zip(symbols.chunks(rows.len() * layout.symbol_len()))
-        {
-            rebuild.add(stripe.sliver_on(code, shard), symbols).ok()?;
-        }
-    }
-    let rebuilt = compute(move || redstuff::rebuild(&[rebuild])).await.ok()?.ok()?.pop()?;
-    let cut = |(&row, mut bytes): (&u16, Vec<u8>)| {
-        bytes.truncate(layout.primary_len(SliverIndex(row)));
-        bytes.into()
+    rows: &[SliverIndex],
+    plan: &Plan,
+    helpers: Vec<(NodeId, Peer, Vec<SliverIndex>)>,
+) -> (Vec<Bytes>, Vec<(SliverIndex, NodeId)>) {
+    let mut failed = vec![];
+    let Some(mut sought) = Reconstruction::new(stripe.layout(code), rows, plan) else {
+        return (vec![], failed);
     };
-    Some(rows.iter().zip(rebuilt).map(cut).collect())
-}
-
-/// How many shards a helper was asked about, those that it had, and their symbols.
-async fn ask(peer: Peer, call: DegradedRead) -> (usize, Vec<Shard>, Bytes) {
-    let answer = timeout(Fetch::WITHIN, peer.exchange(&call, vec![])).await;
-    let (given, symbols) = answer.ok().and_then(Result::ok).unwrap_or_default();
-    (call.shards.len(), given, symbols)
+    let mut offered: usize = helpers.iter().map(|(_, _, slivers)| slivers.len()).sum();
+    let ask = async |(node, peer, slivers): (NodeId, Peer, Vec<SliverIndex>)| {
+        let shards = slivers.iter().map(|&sliver| stripe.shard_of(code, sliver)).collect();
+        let call = DegradedRead { stripe, shards, rows: rows.iter().map(|row| row.0).collect() };
+        let answer = timeout(Fetch::WITHIN, peer.exchange(&call, vec![])).await;
+        (node, slivers, answer.ok().and_then(Result::ok).unwrap_or_default())
+    };
+    let mut answers = FuturesUnordered::from_iter(helpers.into_iter().map(ask));
+    while (1..=offered).contains(&sought.missing())
+        && let Some((node, mut asked, (given, body))) = answers.next().await
+    {
+        offered -= asked.len();
+        for (shard, contribution) in given.into_iter().zip(body.chunks(sought.contribution_len())) {
+            let helper = stripe.sliver_on(code, shard);
+            if sought.add(helper, contribution).is_ok() {
+                asked.retain(|&it| it != helper);
+            }
+        }
+        failed.extend(asked.into_iter().map(|sliver| (sliver, node)));
+    }
+    drop(answers);
+    let rows = compute(move || sought.finish()).await.ok().and_then(Result::ok);
+    (rows.into_iter().flatten().map(Bytes::from).collect(), failed)
 }

@@ -4,12 +4,18 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use erasure::{Layout, SliverIndex};
-use protocol::{Cause, CertifiedStripe, Code, Damaged, Stripe, Tree};
-use tokio::time::{Instant, sleep};
+use futures::future::join_all;
+use protocol::{
+    Cause, CertifiedStripe, Code, Damaged, Stripe, Tree,
+    fleet::Fleet,
+    to_node::{Fetch, Recheck},
+};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Client, Error, PAUSE, Result, compute,
     gather::{Gather, Rows},
+    read_plan::{ByNode, ReadPlan},
 };
 
 /// Verified bytes are handed on in buffers of this size, each of which can be freed alone.
@@ -31,21 +37,29 @@ impl Client {
             let fleet = self.view()?.fleet;
             let (code, layout) = (fleet.code, stripe.layout(fleet.code));
             let wanted = layout.rows_of(stripe.blocks_around(bytes.clone()));
-            let wanted = wanted.chain(layout.rows_of(stripe.tree_range())).map(usize::from);
-            let gather = Gather::new(&self, &fleet, &certified, &distrusted);
-            let why = match gather.run(wanted.collect()).await {
+            let wanted = wanted.chain(layout.rows_of(stripe.tree_range())).map(SliverIndex);
+            let mut plan =
+                ReadPlan::new(layout, wanted.collect(), self.hedging.after(), Instant::now());
+            plan.distrust(&distrusted);
+            let gather = Gather::new(&self, &fleet, &certified);
+            let why = match gather.run(&mut plan).await {
                 Ok(rows) => {
                     let bytes = bytes.clone();
                     match compute(move || rows.verified(code, &stripe, bytes)).await? {
                         Ok(frames) => return Ok(frames),
                         Err(damaged) => {
                             tracing::error!("stripe {}: {damaged}", stripe.id);
-                            distrusted.extend(layout.rows_of(damaged.0.clone()).map(usize::from));
+                            let rows =
+                                Vec::from_iter(layout.rows_of(damaged.0.clone()).map(SliverIndex));
+                            self.report(&fleet, stripe, plan.suspects(&rows)).await;
+                            distrusted.extend(rows);
                             Error::unavailable(Cause::Nodes, damaged)
                         }
                     }
                 }
                 Err(why) => {
+                    // Too many may have been distrusted, and the wrong one has been reported.
+                    distrusted.clear();
                     sleep(3 * PAUSE).await;
                     why
                 }
@@ -54,6 +68,18 @@ impl Client {
                 return Err(why);
             }
         }
+    }
+
+    /// Has nodes check slivers that may be wrong, so that they stop serving them and repair them.
+    async fn report(&self, fleet: &Fleet, stripe: Stripe, suspects: ByNode) {
+        let calls = suspects.into_iter().map(|(node, slivers)| {
+            let peer = self.reading.peer(&fleet.member(node).profile.address);
+            let shards = slivers.into_iter().map(|it| stripe.shard_of(fleet.code, it)).collect();
+            host::spawn(async move {
+                timeout(Fetch::WITHIN, peer.call(&Recheck { stripe, shards })).await.ok();
+            })
+        });
+        timeout(3 * PAUSE, join_all(calls)).await.ok();
     }
 }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// Going round a holder has the others read a whole stripe, even for a small read. Doing so sooner
-/// may add only one part in this many to what they read, or it would feed an overload.
+/// Going round a holder has others read several times as much, and may take a whole stripe. Doing so
+/// sooner may add only one part in this many to what they read, or it would feed an overload.
 const SHARE: usize = 4;
 
 /// About eight stripes, for the reads that meet a node just as it falls silent.
@@ -47,9 +47,13 @@ impl Hedging {
         state.credit = MOST_CREDIT.min(state.credit + bytes / SHARE);
     }
 
-    /// Spends credit on an early hedge, if there is enough.
-    pub fn afford(&self, bytes: usize) -> bool {
+    /// The bytes that early hedges may have the nodes read.
+    pub fn credit(&self) -> usize {
+        self.0.lock().credit
+    }
+
+    pub fn spend(&self, bytes: usize) {
         let credit = &mut self.0.lock().credit;
-        credit.checked_sub(bytes).map(|left| *credit = left).is_some()
+        *credit = credit.saturating_sub(bytes);
     }
 }

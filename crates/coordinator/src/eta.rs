@@ -41,7 +41,7 @@ impl EtaEstimator {
     ) -> Left {
         let fleet = &cache.view().fleet;
         if self.epoch != fleet.epoch {
-            let slivers = 2.0 * cache.live_stripes().max(1) as f64;
+            let slivers = fleet.code.axes().len() as f64 * cache.live_stripes().max(1) as f64;
             let stored = cache.volume_bytes().iter().sum::<u64>() as f64;
             *self = EtaEstimator {
                 epoch: fleet.epoch,

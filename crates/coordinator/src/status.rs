@@ -149,6 +149,8 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
         changing: change.is_some(),
         shards: fleet.code.shards(),
         tolerate: fleet.code.tolerance(),
+        code: fleet.code.scheme().name().into(),
+        grid_column: fleet.code.scheme().column(),
         nodes_can_fail,
         margin_shards,
         blobs,

@@ -1,7 +1,5 @@
 //! A cluster's code: its quorum, and the scheme by which it repairs.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -119,12 +117,17 @@ impl Code {
     }
 }
 
-impl fmt::Display for Scheme {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+impl Scheme {
+    /// As an operator spells it.
+    pub fn name(self) -> &'static str {
         match self {
-            Scheme::RedStuff => write!(f, "Red Stuff"),
-            Scheme::Grid { column } => write!(f, "the grid, with columns of {column}"),
+            Scheme::RedStuff => "redstuff",
+            Scheme::Grid { .. } => "grid",
         }
+    }
+
+    pub fn column(self) -> Option<u16> {
+        if let Scheme::Grid { column } = self { Some(column) } else { None }
     }
 }
 

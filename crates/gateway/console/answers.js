@@ -4,7 +4,7 @@ import { bar, count, few, key, make, number, percent, row, show, size, time } fr
 
 export function showAnswers(status) {
   const { epoch, blobs, bytes, shards, tolerate } = status;
-  const code = `${number(shards)} shards, f = ${tolerate}`;
+  const code = `${number(shards)} shards, f = ${tolerate}, ${status.code}`;
   show("summary", `Epoch ${epoch} · ${count(blobs, "blob")}, ${size(bytes)} · ${code}`);
   show("warnings", status.warnings.map((warning) => make("p.banner.warn", warning)));
   show("safety", make("h2", "Is the data safe?"), safety(status));

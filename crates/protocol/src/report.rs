@@ -21,6 +21,10 @@ pub struct Status {
     pub changing: bool,
     pub shards: usize,
     pub tolerate: usize,
+    /// `grid` or `redstuff`.
+    pub code: String,
+    /// On the grid, the shards in a column.
+    pub grid_column: Option<u16>,
     /// How many more nodes, the worst ones, can fail within f.
     pub nodes_can_fail: usize,
     /// How many more shards can fail within f in the worst volume; negative beyond it.

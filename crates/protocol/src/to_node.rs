@@ -121,8 +121,8 @@ pub struct DegradedRead {
     pub rows: Vec<u16>,
 }
 
-/// Reports primaries that were part of a range that failed the stripe's tree. The node forgets those
-/// that fail their own checksums too, and then repairs them.
+/// Reports shards that went into a range that failed the stripe's tree. The node forgets those of
+/// their slivers that fail their own checksums too, and then repairs them.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Recheck {
     pub stripe: Stripe,

@@ -4,7 +4,7 @@ use std::{str::FromStr, time::Duration};
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use protocol::{Code, fleet::Settings};
+use protocol::{Code, Quorum, Scheme, fleet::Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::usage;
@@ -17,6 +17,12 @@ pub struct ClusterParameters {
     /// f: how many shards may fail within one epoch
     #[arg(long, default_value_t = 100, value_name = "F")]
     pub tolerate: usize,
+    /// The erasure code. The grid stores less, and Red Stuff moves less when many nodes crash at once
+    #[arg(long, value_enum, default_value_t = CodeName::Redstuff)]
+    pub code: CodeName,
+    /// The shards in a column of the grid. Taller columns store less, and read more to repair
+    #[arg(long, default_value_t = 5, value_name = "N")]
+    pub grid_column: u16,
     #[command(flatten)]
     #[serde(flatten)]
     pub settings: SettingsArgs,
@@ -25,7 +31,25 @@ pub struct ClusterParameters {
 impl ClusterParameters {
     pub fn check(self, auto_epoch: Schedule) -> Result<(Code, Settings)> {
         let settings = self.settings.check(auto_epoch)?;
-        Ok((Code::red_stuff(self.shards, self.tolerate).map_err(usage)?, settings))
+        let quorum = Quorum::new(self.shards, self.tolerate).map_err(usage)?;
+        let scheme = match self.code {
+            CodeName::Grid => Scheme::Grid { column: self.grid_column },
+            CodeName::Redstuff => Scheme::RedStuff,
+        };
+        Ok((Code::new(quorum, scheme).map_err(usage)?, settings))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CodeName {
+    Grid,
+    Redstuff,
+}
+
+impl std::fmt::Display for CodeName {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(f)
     }
 }
 

@@ -21,10 +21,11 @@ const SMALL_FLEET: usize = 25;
 const LISTED: usize = 6;
 
 pub fn describe(status: &Status) -> String {
-    let Status { shards, tolerate, .. } = status;
+    let Status { code, shards, tolerate, .. } = status;
+    let column = status.grid_column.map(|it| format!(" with columns of {it}")).unwrap_or_default();
     let mut facts = changing_facts(status);
     facts.extend([
-        ("Code", format!("{shards} shards, of which {tolerate} may fail")),
+        ("Code", format!("{shards} shards, of which {tolerate} may fail; {code}{column}")),
         ("Repair", format!("up to {}/s a node", size(status.repair_rate))),
         ("Cluster", status.cluster.to_string()),
         ("Public key", status.public_keys.last().map(ToString::to_string).unwrap_or_default()),

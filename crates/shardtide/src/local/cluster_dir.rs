@@ -224,6 +224,8 @@ impl ClusterDir {
                 set("ledger", &self.ledger());
                 set("shards", &parameters.shards);
                 set("tolerate", &parameters.tolerate);
+                set("code", &parameters.code);
+                set("grid-column", &parameters.grid_column);
                 set("repair-rate", &parameters.settings.repair_rate);
                 set("dead-after", &humantime::format_duration(parameters.settings.dead_after));
                 set("delete-after", &humantime::format_duration(self.shape().delete_after()));

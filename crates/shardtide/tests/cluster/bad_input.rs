@@ -171,6 +171,7 @@ fn a_cluster_that_cannot_work_is_not_created() {
     let cluster = Cluster::unstarted();
     cluster.local("up --detach --shards 10 --tolerate 4").fails(2, "can't tolerate");
     cluster.local("up --detach --tolerate 0").fails(2, "can't tolerate");
+    cluster.local("up --detach --code grid --shards 1024").fails(2, "try 1025 shards");
     cluster.local("up --detach --nodes 0").fails(2, "--nodes");
     assert!(!cluster.path("cluster").exists());
     cluster.local("up --detach --ledger mysql://nowhere").fails(1, "postgres://");
