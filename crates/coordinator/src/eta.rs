@@ -199,6 +199,7 @@ mod tests {
             dead_after: Duration::ZERO,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         };
         let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(40, 8).unwrap(), settings);
         for name in (0..12).map(|node| node.to_string()) {

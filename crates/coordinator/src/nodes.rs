@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use ledger::LedgerCache;
 use protocol::{
-    ClusterId, CommitNumber, Incarnation, RpcError, Stripe, check_stripe_count,
+    ClusterId, CommitNumber, Incarnation, LiveSetPage, RpcError, Stripe, Volume,
+    check_stripe_count,
     fleet::{Assignment, NodeAssignments},
     to_coordinator::{Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster},
 };
+use tokio::time::Instant;
 
 use crate::{Coordinator, rollback_check::RollbackCheck};
 
@@ -133,14 +135,12 @@ impl Coordinator {
             }
             cached.by_node[call.node.index()].clone()
         };
-        let live_sets = assignments.volumes().into_iter().filter_map(|volume| {
-            let known =
-                if call.following.contains(&volume) { call.commit_number } else { CommitNumber(0) };
-            Some((volume, cache.live_set_after(volume, known)?))
-        });
+        let (live_sets, ask_again) = self.live_set_pages(cache, call, assignments.volumes());
         Some(HeartbeatResponse {
             commit_number: cache.commit_number(),
-            live_sets: live_sets.collect(),
+            live_sets,
+            ask_again,
+            page_size: view.fleet.settings.page_size,
             assignments,
             rollback_checked: rollback_check.covers(cache.instance()),
             repair_rate: view.fleet.repair_rate(),
@@ -148,6 +148,22 @@ impl Coordinator {
             delete_after: view.fleet.settings.delete_after,
             dead_after: view.fleet.settings.dead_after,
         })
+    }
+
+    /// Also says whether the node is to ask for more at once.
+    fn live_set_pages(
+        &self,
+        cache: &LedgerCache,
+        call: &Heartbeat,
+        volumes: Vec<Volume>,
+    ) -> (Vec<LiveSetPage>, bool) {
+        let cursor = |volume| (call.cursors.get(volume).copied().unwrap_or_default(), *volume);
+        let has_turn = self.turns.lock().may_load(call.node, Instant::now());
+        let pages = cache.pages_after(volumes.iter().map(cursor).collect(), has_turn);
+        let whole = pages.iter().filter(|page| page.is_last()).count();
+        let ask_again = has_turn && whole < volumes.len();
+        self.turns.lock().note_served(call.node, ask_again, Instant::now());
+        (pages, ask_again)
     }
 
     pub(crate) async fn roster(self: Arc<Self>, call: GetRoster) -> Result<Roster, RpcError> {

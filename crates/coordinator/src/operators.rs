@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::{LedgerCache, Prefetch, Txn};
 use protocol::{
-    Epoch, RpcError, StripeSet,
+    Epoch, Extent, RpcError, StripeSet,
     catalog::{Edit, Idempotent},
     fleet::{Evidence, Plan, Usage},
     report::Forecast,
@@ -116,8 +116,11 @@ impl Coordinator {
         self.apply_command(call, |txn, RevokeToken(name)| txn.access_mut().revoke(&name)).await
     }
 
-    pub(crate) async fn live(self: Arc<Self>, call: GetLive) -> Result<StripeSet, RpcError> {
-        self.current(|cache| cache.live(call.0)).await
+    pub(crate) async fn live(
+        self: Arc<Self>,
+        call: GetLive,
+    ) -> Result<(StripeSet, Option<Extent>), RpcError> {
+        Ok(self.current(|cache| cache.live_page(call.volume, call.from)).await??)
     }
 }
 

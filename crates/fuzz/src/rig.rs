@@ -169,6 +169,7 @@ async fn found(dir: &TempDir) -> (Peer, Peer) {
             dead_after: Duration::from_secs(3600),
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         },
     };
     let (coordinator, listener) = listen().await;

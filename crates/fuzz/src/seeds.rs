@@ -112,7 +112,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         incarnation,
         high_water: commit_number,
         commit_number,
-        following: vec![VOLUME],
+        cursors: [(VOLUME, protocol::Cursor::Before(CommitNumber(1), 1))].into(),
         readiness: Readiness {
             version: 1,
             epoch,
@@ -165,7 +165,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         edit(SetRepairRate { bytes_per_second: Some(1 << 40) }),
         edit(GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
         edit(RevokeToken(name())),
-        spell(b'c', GetLive(VOLUME)),
+        spell(b'c', GetLive { volume: VOLUME, from: protocol::Extent(0) }),
         spell(b'c', SyncScrubs { save: vec![(slice, ScrubRecord::default())], load: vec![slice] }),
         edit(StartFsck { scope: FsckScope::Blobs(vec![BLOB]) }),
         spell(b'c', GetFsck { id: 1 }),

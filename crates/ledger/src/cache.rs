@@ -1,20 +1,19 @@
 //! What a coordinator keeps of the ledger in memory, to answer nodes and gateways from.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::time::Duration;
 
-use protocol::{CommitNumber, LiveSet, LiveSetDelta, StripeSet, Volume, to_coordinator::View};
+use protocol::{
+    CommitNumber, Cursor, Extent, LiveSetPage, PageSize, StripeSet, Volume, to_coordinator::View,
+};
 use tokio::time::Instant;
 
-use crate::{Instance, leases::LeaseRow, txn::Head};
+use crate::{Instance, Result, leases::LeaseRow, live_sets::LiveSets, txn::Head};
 
 /// The ledger as of one committed transaction. It may be old, but it was true.
 pub struct LedgerCache {
     pub(crate) head: Head,
     pub(crate) view: View,
-    volumes: BTreeMap<Volume, CachedVolume>,
+    live_sets: LiveSets,
     updated: Instant,
 }
 
@@ -22,23 +21,10 @@ pub struct LedgerCache {
 pub struct Update {
     pub head: Head,
     pub view: View,
-    /// In the order of their changes.
+    /// What its connection had read beforehand, without the lock.
+    pub backlog: LiveSets,
+    /// The leases that have changed since.
     pub leases: Vec<LeaseRow>,
-}
-
-#[derive(Default)]
-struct CachedVolume {
-    live_set: LiveSet,
-    bytes: u64,
-    blocks: BTreeMap<u32, CachedBlock>,
-    by_commit: BTreeSet<(CommitNumber, u32)>,
-}
-
-struct CachedBlock {
-    /// When it last changed.
-    commit_number: CommitNumber,
-    bytes: u64,
-    dropped: u32,
 }
 
 impl LedgerCache {
@@ -46,28 +32,17 @@ impl LedgerCache {
         LedgerCache {
             head: Head::default(),
             view,
-            volumes: BTreeMap::new(),
+            live_sets: LiveSets::default(),
             updated: Instant::now(),
         }
     }
 
-    pub(crate) fn apply(&mut self, Update { head, view, leases }: Update) {
+    pub(crate) fn apply(&mut self, Update { head, view, backlog, mut leases }: Update) {
         (self.head, self.view, self.updated) = (head, view, Instant::now());
-        for LeaseRow { lease, session, live, bytes, commit_number, dropped } in leases {
-            let volume = self.volumes.entry(lease.volume).or_default();
-            if let Some(old) =
-                volume.blocks.insert(lease.block, CachedBlock { commit_number, bytes, dropped })
-            {
-                volume.by_commit.remove(&(old.commit_number, lease.block));
-                volume.bytes -= old.bytes;
-            }
-            volume.by_commit.insert((commit_number, lease.block));
-            volume.bytes += bytes;
-            volume.live_set.live.remove_within(lease.extents());
-            volume.live_set.live |= live;
-            if session.is_none() {
-                volume.live_set.closed.insert(lease.block);
-            }
+        self.live_sets.merge(backlog);
+        leases.sort_by_key(|row| row.commit_number);
+        for row in leases {
+            self.live_sets.change(row.lease, row.cached(), self.page_size());
         }
     }
 
@@ -104,27 +79,24 @@ impl LedgerCache {
 
     /// What each volume takes on the nodes.
     pub fn volume_bytes(&self) -> Vec<u64> {
-        self.view.fleet.volumes().map(|v| self.volumes.get(&v).map_or(0, |v| v.bytes)).collect()
+        self.view.fleet.volumes().map(|volume| self.live_sets.bytes(volume)).collect()
     }
 
     pub fn live_stripes(&self) -> u64 {
-        self.volumes.values().map(|volume| volume.live_set.live.len()).sum()
+        self.live_sets.stripes()
     }
 
-    pub fn live(&self, volume: Volume) -> StripeSet {
-        self.volumes.get(&volume).map(|v| v.live_set.live.clone()).unwrap_or_default()
+    /// Some of a volume's live stripes from this extent on, and where to go on from.
+    pub fn live_page(&self, volume: Volume, from: Extent) -> Result<(StripeSet, Option<Extent>)> {
+        self.live_sets.stripes_from(volume, from, self.page_size())
     }
 
-    /// How a volume's live set has changed since a commit number, if it has.
-    pub fn live_set_after(
-        &self,
-        volume: Volume,
-        commit_number: CommitNumber,
-    ) -> Option<LiveSetDelta> {
-        let volume = self.volumes.get(&volume)?;
-        let mut changed =
-            volume.by_commit.range((commit_number.next(), 0)..).map(|&(_, block)| block).peekable();
-        changed.peek()?;
-        Some(volume.live_set.delta(changed.collect(), |block| volume.blocks[&block].dropped))
+    /// What follows a node's cursors. Without a turn, that is only recent changes.
+    pub fn pages_after(&self, cursors: Vec<(Cursor, Volume)>, has_turn: bool) -> Vec<LiveSetPage> {
+        self.live_sets.pages(cursors, self.commit_number(), self.page_size(), has_turn)
+    }
+
+    fn page_size(&self) -> PageSize {
+        self.view.fleet.settings.page_size
     }
 }

@@ -9,6 +9,8 @@ use std::{
 
 use tempfile::TempDir;
 
+pub use crate::made_up::MadeUpLiveSets;
+
 /// The user `nobody`, since PostgreSQL won't run as root.
 const NOBODY: u32 = 65534;
 

@@ -6,33 +6,36 @@ use std::{
 };
 
 use protocol::{
-    Axis, CommitNumber, Epoch, LiveSet, Slice, StripeId, StripeSet, Volume,
+    CommitNumber, Cursor, Epoch, LiveSetPage, PageSize, Slice, StripeId, StripeSet, Volume,
     fleet::{NodeAssignments, Readiness},
     to_coordinator::HeartbeatResponse,
 };
-use store::Store;
 use tokio::time::Instant;
 
-use crate::Node;
+use crate::{
+    Node,
+    volume::{FollowedVolume, Lacking},
+};
+
+/// Lost stripes that a heartbeat names. `fsck` counts them all.
+const LOST_NAMED: usize = 8;
 
 #[derive(Default)]
 pub struct LocalState {
-    /// The assignments and the live sets are one snapshot of the ledger, as of this commit number.
+    /// That of the last heartbeat response. No live set has anything newer.
     pub commit_number: CommitNumber,
     pub assignments: NodeAssignments,
-    pub live_sets: BTreeMap<Volume, LiveSet>,
-    /// The ledger that gave them has passed the rollback check. Until then, nothing may be deleted.
-    rollback_checked: bool,
+    /// Those that the assignments name.
+    pub volumes: BTreeMap<Volume, FollowedVolume>,
+    /// The assignments and every live set are one snapshot of a ledger that has passed the rollback
+    /// check. While they aren't, nothing may be deleted.
+    is_trusted_snapshot: bool,
     /// When they were asked for. They are no older than that.
     pub asked: Option<Instant>,
     pub delete_after: Duration,
+    pub page_size: PageSize,
     /// Stripes that were live, and that the ledger has neither kept nor remembers dropping.
     pub forgotten_stripes: u64,
-    /// What was live when this epoch was first seen, and still is. Readiness is measured against
-    /// it, so no amount of uploading adds to what a change waits for.
-    pub required: BTreeMap<Volume, StripeSet>,
-    /// Newer stripes that should have arrived by now.
-    pub missed: BTreeMap<Volume, StripeSet>,
     /// Stripes whose slivers have arrived and are waiting for the disk, once for each call.
     pub arriving: Vec<StripeId>,
     /// The latest epoch for which a gateway has asked for an acknowledgement. That can be ahead of
@@ -43,16 +46,27 @@ pub struct LocalState {
 }
 
 impl LocalState {
-    /// Returns whether a new epoch has begun.
-    pub fn adopt(&mut self, response: HeartbeatResponse, asked: Instant) -> bool {
-        let volumes = response.assignments.volumes();
-        self.live_sets.retain(|volume, _| volumes.contains(volume));
+    /// `pages` are those of the response, decoded.
+    pub fn adopt(
+        &mut self,
+        response: HeartbeatResponse,
+        pages: Vec<LiveSetPage<StripeSet>>,
+        asked: Instant,
+        lacking: Lacking,
+    ) {
+        let (volumes, epoch) = (response.assignments.volumes(), response.assignments.epoch);
+        self.volumes.retain(|volume, _| volumes.contains(volume));
         for volume in volumes {
-            self.live_sets.entry(volume).or_default();
+            let is_new = epoch != self.assignments.epoch || !self.volumes.contains_key(&volume);
+            let followed = self.volumes.entry(volume);
+            let followed = followed.or_insert_with(|| FollowedVolume::new(response.page_size));
+            if is_new {
+                let held = response.assignments.held.iter().filter(|slice| slice.volume == volume);
+                followed.begin_epoch(held.copied().collect());
+            }
         }
-        for (volume, delta) in &response.live_sets {
-            let live_set = self.live_sets.entry(*volume).or_default();
-            let stripes = live_set.apply(delta);
+        for page @ LiveSetPage { volume, .. } in pages {
+            let stripes = self.volumes.get_mut(&volume).map_or(0, |it| it.apply(page, lacking));
             if stripes > 0 {
                 self.forgotten_stripes += stripes;
                 tracing::error!(
@@ -62,29 +76,33 @@ impl LocalState {
                      until it restarts; run `shardtide ledger rebuild`"
                 );
             }
-            if let Some(missing) = self.required.get_mut(volume) {
-                *missing &= &live_set.live;
-            }
         }
-        let switched = response.assignments.epoch != self.assignments.epoch;
-        if switched {
-            self.required = self
-                .live_sets
-                .iter()
-                .map(|(&volume, live_set)| (volume, live_set.live.clone()))
-                .collect();
-        }
-        (self.commit_number, self.assignments, self.rollback_checked) =
-            (response.commit_number, response.assignments, response.rollback_checked);
+        (self.commit_number, self.assignments) = (response.commit_number, response.assignments);
+        self.is_trusted_snapshot = response.rollback_checked && self.volumes_loading() == 0;
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
-        switched
+        self.page_size = response.page_size;
+    }
+
+    pub fn cursors(&self) -> BTreeMap<Volume, Cursor> {
+        self.volumes.iter().map(|(&volume, it)| (volume, it.live_set().cursor())).collect()
+    }
+
+    /// How many live sets the last response did not leave whole.
+    pub fn volumes_loading(&self) -> usize {
+        let whole = Cursor::Whole(self.commit_number);
+        self.volumes.values().filter(|it| it.live_set().cursor() != whole).count()
+    }
+
+    /// For repair, whose findings are void after a switch.
+    pub fn volume_in(&mut self, epoch: Epoch, volume: Volume) -> Option<&mut FollowedVolume> {
+        self.volumes.get_mut(&volume).filter(|_| epoch == self.assignments.epoch)
     }
 
     /// A restored ledger's assignments may lack a slice that this node took writes for before it
     /// restarted. And before the first committee, or the first heartbeat response, there are none
     /// at all.
     pub fn may_delete(&self) -> bool {
-        self.rollback_checked && self.forgotten_stripes == 0 && self.assignments.epoch > Epoch(0)
+        self.is_trusted_snapshot && self.forgotten_stripes == 0 && self.assignments.epoch > Epoch(0)
     }
 
     pub fn releases(&self, slice: Slice) -> bool {
@@ -93,9 +111,9 @@ impl LocalState {
 
     /// Those of these stripes of a slice that the node no longer has to keep (rules 2 and 4).
     pub fn condemned(&self, slice: Slice, held: &StripeSet) -> StripeSet {
-        match self.live_sets.get(&slice.volume) {
+        match self.volumes.get(&slice.volume) {
             _ if self.releases(slice) => held.clone(),
-            Some(live_set) => live_set.garbage(held),
+            Some(volume) => volume.live_set().garbage(held),
             None => StripeSet::new(),
         }
     }
@@ -106,54 +124,56 @@ impl LocalState {
         }
     }
 
-    /// The live stripes of which some held slice lacks a sliver.
-    pub fn lacking(&self, store: &Store, axes: &[Axis]) -> BTreeMap<Volume, StripeSet> {
-        let mut lacking = BTreeMap::<_, StripeSet>::new();
-        for &slice in &self.assignments.held {
-            for &axis in axes {
-                *lacking.entry(slice.volume).or_default() |=
-                    store.lacking(slice, axis, &self.live_sets[&slice.volume].live);
+    /// A slice may have come back while its slivers were being removed. What was counted of it
+    /// meanwhile is then too much.
+    pub fn end_dropping(&mut self) {
+        for slice in std::mem::take(&mut self.dropping) {
+            if self.assignments.held.binary_search(&slice).is_ok()
+                && let Some(volume) = self.volumes.get_mut(&slice.volume)
+            {
+                volume.sweep_again();
             }
         }
-        lacking
     }
 
-    /// The stripes of a volume that no gateway is going to deliver any more.
-    pub fn due(&self, volume: Volume) -> Option<StripeSet> {
-        let (live, missing) = (&self.live_sets.get(&volume)?.live, self.required.get(&volume)?);
-        let mut due =
-            self.missed.get(&volume).map_or_else(StripeSet::new, |missed| missed & live) | missing;
-        for id in self.arriving.iter().filter(|id| id.volume == volume) {
-            due.remove(id.number);
+    /// Which slices are ready, going by the disk alone (rule 3), and how many slivers each of the
+    /// others lacks. Until the node knows that of them all, its report names no epoch, and so
+    /// counts neither for it nor against it.
+    pub fn readiness(&self) -> (Readiness, Vec<u64>) {
+        let epoch = self.assignments.epoch;
+        let (mut readiness, mut slivers) = (Readiness { epoch, ..Readiness::default() }, vec![]);
+        for volume in self.volumes.values() {
+            let Some(gaps) = volume.gaps() else { return Default::default() };
+            for (slice, count) in gaps.slivers() {
+                let dropping = self.dropping.contains(&slice);
+                if count > 0 || dropping {
+                    readiness.unready.push(slice);
+                    slivers.push(count);
+                }
+                if count > 0 && !dropping {
+                    readiness.lost.extend(gaps.loss(slice));
+                }
+            }
         }
-        Some(due)
+        (readiness, slivers)
+    }
+
+    pub fn behind(&self) -> Vec<Volume> {
+        self.volumes.iter().filter(|(_, it)| it.is_behind()).map(|(&volume, _)| volume).collect()
+    }
+
+    pub fn some_lost(&self) -> Vec<StripeId> {
+        let lost = self.volumes.iter().flat_map(|(&volume, followed)| {
+            let numbers = followed.gaps().into_iter().flat_map(|gaps| gaps.lost());
+            numbers.map(move |number| StripeId { volume, number })
+        });
+        lost.take(LOST_NAMED).collect()
     }
 }
 
 impl Node {
-    /// Which slices are ready, going by the disk alone (rule 3), and how many slivers each of
-    /// the others lacks.
-    pub(crate) fn readiness(&self, state: &LocalState) -> (Readiness, Vec<u64>) {
-        let epoch = state.assignments.epoch;
-        let (mut readiness, mut slivers) = (Readiness { epoch, ..Readiness::default() }, vec![]);
-        for &slice in &state.assignments.held {
-            let missing = &state.required[&slice.volume];
-            let (mut lacking, mut count) = (StripeSet::new(), 0);
-            for &axis in self.axes() {
-                let lacks = self.store.lacking(slice, axis, missing);
-                let lacks = self.healing.findings.excuse(epoch, slice, lacks);
-                count += lacks.len();
-                lacking |= lacks;
-            }
-            let dropping = state.dropping.contains(&slice);
-            if count > 0 || dropping {
-                readiness.unready.push(slice);
-                slivers.push(count);
-            }
-            if count > 0 && !dropping {
-                readiness.lost.extend(self.healing.findings.loss(epoch, slice, &lacking));
-            }
-        }
-        (readiness, slivers)
+    /// The [`Lacking`] of this node's store.
+    pub(crate) fn lacking(&self) -> impl Fn(Slice, &StripeSet) -> Vec<StripeSet> {
+        |slice, of| self.axes().iter().map(|&axis| self.store.lacking(slice, axis, of)).collect()
     }
 }

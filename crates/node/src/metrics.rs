@@ -11,7 +11,7 @@ use protocol::{Epoch, Purpose, fleet::Readiness, to_coordinator::Vitals};
 use telemetry::Sink;
 use tokio::time::Instant;
 
-use crate::Node;
+use crate::{Node, local_state::LocalState};
 
 pub struct Counts {
     scrubs: AtomicU64,
@@ -53,9 +53,9 @@ impl Node {
     /// `missing` is the slivers that each unready slice lacks.
     pub(crate) fn vitals(
         &self,
+        state: &LocalState,
         readiness: &Readiness,
         missing: Vec<u64>,
-        forgotten_stripes: u64,
     ) -> Vitals {
         let epoch = readiness.epoch;
         let stats = self.store.stats();
@@ -68,9 +68,9 @@ impl Node {
             stored_bytes: stats.stored_bytes,
             space: self.gc.space(),
             disk_rate: None,
-            forgotten_stripes,
+            forgotten_stripes: state.forgotten_stripes,
             missing: readiness.unready.iter().copied().zip(missing).collect(),
-            lost: self.healing.findings.some_lost(),
+            lost: state.some_lost(),
             epoch,
             copied_bytes: healed[0] - before.1[0],
             rebuilt_bytes: healed[1] - before.1[1],
@@ -79,7 +79,7 @@ impl Node {
 
     fn measure(&self, sink: &mut Sink) {
         let stats = self.store.stats();
-        let (_, missing) = self.readiness(&self.state.lock());
+        let (_, missing) = self.state.lock().readiness();
         let (missing, unscrubbed) =
             (missing.iter().sum::<u64>(), self.counts.scrubbed.lock().elapsed());
         sink.by_purpose("disk_read_bytes", "Read from files, cached or not", |p| {
@@ -98,6 +98,8 @@ impl Node {
             );
         }
         sink.gauge("missing_slivers", "Slivers to fetch before it is ready", missing as f64);
+        let loading = self.state.lock().volumes_loading();
+        sink.gauge("live_sets_loading", "Volumes whose live set is not yet whole", loading as f64);
         let disk = self.disk.condition();
         let failing = disk.reads_fail || disk.writes_fail;
         sink.gauge(

@@ -24,6 +24,7 @@ mod history;
 mod live_set;
 mod losses;
 mod names;
+mod page_size;
 pub mod planner;
 mod runs;
 mod secret;
@@ -42,9 +43,12 @@ pub use certificate::{BadCertificate, Blob, Certificate, CertifiedStripe, Notary
 pub use erasure::{Axis, Code, Quorum, Scheme};
 pub use extent::{Extent, Places, StripeNumber};
 pub use history::{HighWaterMark, History, Moment};
-pub use live_set::{Lease, LiveSet, LiveSetDelta};
+pub use live_set::{
+    Applied, Baseline, Cursor, Lease, LeaseCounts, LeaseUpdate, LiveSet, LiveSetPage,
+};
 pub use losses::Losses;
 pub use names::*;
+pub use page_size::PageSize;
 pub use runs::Runs;
 pub use secret::{Secret, Secrets};
 pub use shard_set::ShardSet;

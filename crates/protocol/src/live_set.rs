@@ -1,11 +1,19 @@
 //! The live set: which stripes of a volume must be kept, and which can never be live again.
+//!
+//! A node reads a volume's leases in the order in which they last changed, a page at a time. A
+//! lease that changes meanwhile moves to the end of that order, and is read again. So a node that
+//! reaches the end has the volume as of one commit number, whichever coordinators gave the pages.
+//! Starting, catching up and keeping up differ only in where its [`Cursor`] stands.
 
-use std::ops::Range;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use roaring::RoaringBitmap;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Extent, StripeId, StripeSet, Volume};
+use crate::{BadStripeSet, CommitNumber, Extent, StripeId, StripeSet, Volume};
 
 /// A block of extents that one gateway may use, until the ledger closes it for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,62 +49,165 @@ fn extents_of(block: u32) -> Range<Extent> {
     Extent(first)..Extent(first + u64::from(Lease::EXTENTS))
 }
 
-/// One volume, as of one moment in the ledger.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LiveSet {
-    /// Stripes that are certified and not dropped.
-    pub live: StripeSet,
-    /// The blocks whose leases have closed.
-    pub closed: RoaringBitmap,
+/// How much of a volume's live set a node has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cursor {
+    /// All of it, as of this commit number.
+    Whole(CommitNumber),
+    /// The leases whose last change comes before that of this commit number to this block.
+    Before(CommitNumber, u32),
 }
 
-/// The new state of some blocks.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LiveSetDelta {
-    blocks: RoaringBitmap,
-    live_set: LiveSet,
-    /// For each of the blocks, how many stripes the ledger has ever dropped from it.
-    dropped: Vec<u32>,
+impl Default for Cursor {
+    fn default() -> Cursor {
+        Cursor::Before(CommitNumber(0), 0)
+    }
+}
+
+/// The new state of a lease, or of those of its extents that have changed.
+///
+/// Its set stays encoded from the ledger's row to the node, so that a coordinator only copies it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaseUpdate<Set = Bytes> {
+    pub block: u32,
+    /// Counted from the block's first.
+    pub extents: Range<u32>,
+    /// Their stripes that are certified and not dropped.
+    pub live: Set,
+    pub counts: LeaseCounts,
+}
+
+/// Figures for the whole of a lease.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeaseCounts {
+    pub live: u32,
+    /// Stripes that have been live and are no more.
+    pub dropped: u32,
+    /// Nothing more will be certified in its first so many extents.
+    pub closed: u32,
+}
+
+/// What follows a cursor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LiveSetPage<Set = Bytes> {
+    pub volume: Volume,
+    pub updates: Vec<LeaseUpdate<Set>>,
+    pub next: Cursor,
+}
+
+impl<Set> LiveSetPage<Set> {
+    /// With this page the node has the whole volume, as of the response that brought it.
+    pub fn is_last(&self) -> bool {
+        matches!(self.next, Cursor::Whole(_))
+    }
+}
+
+impl LiveSetPage {
+    pub fn decode(&self) -> Result<LiveSetPage<StripeSet>, BadStripeSet> {
+        let decode = |LeaseUpdate { block, extents, live, counts }: &LeaseUpdate| {
+            let (extents, live) = (extents.clone(), StripeSet::from_bytes(live)?);
+            Ok(LeaseUpdate { block: *block, extents, live, counts: *counts })
+        };
+        let updates = self.updates.iter().map(decode).collect::<Result<_, _>>()?;
+        Ok(LiveSetPage { volume: self.volume, updates, next: self.next })
+    }
+}
+
+/// A node's copy of one volume's live set.
+#[derive(Debug, Default)]
+pub struct LiveSet {
+    cursor: Cursor,
+    live: StripeSet,
+    /// The blocks whose extents have all closed.
+    closed: BTreeSet<u32>,
+    /// The other blocks that have been leased, each with how many of its extents have.
+    open: BTreeMap<u32, u32>,
+}
+
+/// What a page did to a live set.
+#[derive(Debug, Default, PartialEq)]
+pub struct Applied {
+    pub added: StripeSet,
+    pub removed: StripeSet,
+    /// Stripes that were live, and that the ledger has neither kept nor remembers dropping. Any at
+    /// all prove that it has been rolled back.
+    pub forgotten: u64,
 }
 
 impl LiveSet {
-    /// Those of these stripes that are not live and never will be (rule 2). Since a lease never
-    /// reopens, an old snapshot can only find too few.
-    pub fn garbage(&self, held: &StripeSet) -> StripeSet {
-        let mut garbage = held - &self.live;
-        let blocks: RoaringBitmap = garbage.extents().map(|(extent, _)| block_of(extent)).collect();
-        for block in blocks {
-            if !self.closed.contains(block) {
-                garbage.remove_within(extents_of(block));
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    pub fn live(&self) -> &StripeSet {
+        &self.live
+    }
+
+    pub fn apply(&mut self, page: LiveSetPage<StripeSet>) -> Applied {
+        let mut applied = Applied::default();
+        for LeaseUpdate { block, extents, live, counts } in page.updates {
+            let lease = Lease { volume: page.volume, block };
+            let before = self.live.within(lease.extent(extents.start)..lease.extent(extents.end));
+            let (added, removed) = (&live - &before, before - &live);
+            self.live -= &removed;
+            self.live |= &added;
+
+            let unexplained = removed.len().saturating_sub(counts.dropped.into());
+            let unknown =
+                self.live.within(lease.extents()).len().saturating_sub(counts.live.into());
+            applied.forgotten += unexplained + unknown;
+            applied.added |= added;
+            applied.removed |= removed;
+
+            if counts.closed == Lease::EXTENTS {
+                self.open.remove(&block);
+                self.closed.insert(block);
+            } else {
+                self.closed.remove(&block);
+                self.open.insert(block, counts.closed);
             }
         }
-        garbage
+        self.cursor = page.next;
+        applied
     }
 
-    /// The delta that brings an older live set up to this one, given the blocks that have changed
-    /// since.
-    pub fn delta(&self, blocks: RoaringBitmap, dropped: impl Fn(u32) -> u32) -> LiveSetDelta {
-        let mut live = StripeSet::new();
-        for block in &blocks {
-            live |= self.live.within(extents_of(block));
-        }
-        let dropped = blocks.iter().map(dropped).collect();
-        LiveSetDelta { live_set: LiveSet { live, closed: &self.closed & &blocks }, blocks, dropped }
+    /// Those of these stripes that are not live and never will be (rule 2). Since an extent never
+    /// reopens, an old snapshot can only find too few.
+    pub fn garbage(&self, held: &StripeSet) -> StripeSet {
+        let not_live = held - &self.live;
+        not_live.extents().filter(|&(extent, _)| self.is_closed(extent)).collect()
     }
 
-    /// Returns how many more stripes have stopped being live than the ledger remembers dropping.
-    /// Any at all prove that it has been rolled back. Those of an aborted upload were either never
-    /// live, or were dropped like any others.
-    pub fn apply(&mut self, delta: &LiveSetDelta) -> u64 {
-        let mut unexplained = 0;
-        for (block, &dropped) in delta.blocks.iter().zip(&delta.dropped) {
-            let gone = self.live.within(extents_of(block)) - &delta.live_set.live;
-            unexplained += gone.len().saturating_sub(dropped.into());
-            self.live -= gone;
+    fn is_closed(&self, extent: Extent) -> bool {
+        let block = block_of(extent);
+        let is_below = |&closed| extent.0 < extents_of(block).start.0 + u64::from(closed);
+        self.closed.contains(&block) || self.open.get(&block).is_some_and(is_below)
+    }
+
+    pub fn baseline(&self) -> Baseline {
+        let open = self.open.keys().map(|&block| (block, self.live.within(extents_of(block))));
+        Baseline { last_closed: self.closed.last().copied(), open: open.collect() }
+    }
+}
+
+/// Tells the stripes that were live at some moment from those that have been certified since.
+///
+/// Only open leases gain stripes, so it need not be a second copy of the live set.
+#[derive(Debug)]
+pub struct Baseline {
+    last_closed: Option<u32>,
+    open: BTreeMap<u32, StripeSet>,
+}
+
+impl Baseline {
+    /// Those of these live stripes, all of one lease, that were live already.
+    pub fn older_of(&self, live: &StripeSet) -> StripeSet {
+        let block = live.min().map(|first| block_of(first.extent()));
+        match block.and_then(|block| self.open.get(&block)) {
+            Some(then) => live & then,
+            None if block <= self.last_closed => live.clone(),
+            None => StripeSet::new(),
         }
-        self.live |= &delta.live_set.live;
-        self.closed |= &delta.live_set.closed;
-        unexplained
     }
 }
 
@@ -104,29 +215,62 @@ impl LiveSet {
 mod tests {
     use super::*;
 
+    const ALL: Range<u32> = 0..Lease::EXTENTS;
+    const CLOSED: u32 = Lease::EXTENTS;
+
     /// One stripe of each of these extents.
-    fn set<const N: usize>(extents: [u64; N]) -> StripeSet {
-        extents.map(|extent| Extent(extent).stripe(7)).into()
+    fn set(extents: &[u64]) -> StripeSet {
+        extents.iter().map(|&extent| Extent(extent).stripe(7)).collect()
+    }
+
+    /// The counts are of live stripes, dropped stripes and closed extents.
+    fn apply(to: &mut LiveSet, block: u32, of: Range<u32>, live: &[u64], n: [u32; 3]) -> Applied {
+        let counts = LeaseCounts { live: n[0], dropped: n[1], closed: n[2] };
+        let updates = vec![LeaseUpdate { block, extents: of, live: set(live), counts }];
+        to.apply(LiveSetPage { volume: Volume(0), updates, next: Cursor::default() })
     }
 
     #[test]
-    fn garbage_takes_a_closed_lease_and_a_stripe_that_is_not_live() {
-        let live_set = LiveSet { live: set([1, 1025]), closed: [0].into() };
-        assert_eq!(live_set.garbage(&set([1, 2, 1025, 1026, 5000, u32::MAX.into()])), set([2]));
+    fn garbage_takes_a_closed_extent_and_a_stripe_that_is_not_live() {
+        let mut live_set = LiveSet::default();
+        apply(&mut live_set, 0, ALL, &[1], [1, 0, CLOSED]);
+        apply(&mut live_set, 1, ALL, &[1025], [1, 0, 3]);
+        let held = set(&[1, 2, 1025, 1026, 1027, 5000, u32::MAX.into()]);
+        assert_eq!(live_set.garbage(&held), set(&[2, 1026]));
     }
 
     #[test]
-    fn a_delta_carries_drops_as_well_as_additions() {
-        let mut old = LiveSet { live: set([1, 2, 1025, 3000]), closed: [2].into() };
-        let new = LiveSet { live: set([2, 3, 3000]), closed: [1, 2].into() };
-        assert_eq!(old.apply(&new.delta([0, 1].into(), |_| 1)), 0);
-        assert_eq!(old, new);
+    fn an_update_replaces_the_extents_that_it_names_and_no_others() {
+        let mut live_set = LiveSet::default();
+        apply(&mut live_set, 1, ALL, &[1024, 1025, 1026, 1030], [4, 0, 0]);
+        let applied = apply(&mut live_set, 1, 1..4, &[1026, 1027], [4, 1, 0]);
+        assert_eq!(applied, Applied { added: set(&[1027]), removed: set(&[1025]), forgotten: 0 });
+        assert_eq!(*live_set.live(), set(&[1024, 1026, 1027, 1030]));
     }
 
     #[test]
-    fn drops_from_one_block_do_not_explain_what_has_gone_from_another() {
-        let mut old = LiveSet { live: set([1, 1025, 1026, 1027]), closed: [].into() };
-        let new = LiveSet { live: set([1028]), closed: [].into() };
-        assert_eq!(old.apply(&new.delta([0, 1].into(), |block| [500, 1][block as usize])), 2);
+    fn stripes_that_the_ledger_neither_has_nor_has_dropped_are_counted() {
+        let forgotten = |extents, live: &[u64], counts| {
+            let mut live_set = LiveSet::default();
+            // Drops from one lease don't explain what has gone from another.
+            apply(&mut live_set, 1, ALL, &[], [0, 500, CLOSED]);
+            apply(&mut live_set, 0, ALL, &[1, 2, 3], [3, 0, 0]);
+            apply(&mut live_set, 0, extents, live, counts).forgotten
+        };
+        assert_eq!(forgotten(ALL, &[4], [1, 3, 0]), 0);
+        assert_eq!(forgotten(ALL, &[4], [1, 1, 0]), 2);
+        // A ledger that has gone back sends no news of the extents that it never heard of.
+        assert_eq!(forgotten(0..0, &[], [1, 0, CLOSED]), 2);
+    }
+
+    #[test]
+    fn a_baseline_leaves_out_what_open_and_later_leases_have_gained() {
+        let mut live_set = LiveSet::default();
+        apply(&mut live_set, 0, ALL, &[1], [1, 0, 0]);
+        apply(&mut live_set, 1, ALL, &[1024], [1, 0, CLOSED]);
+        let baseline = live_set.baseline();
+        for (live, older) in [(&[1, 2][..], &[1][..]), (&[1024], &[1024]), (&[2048], &[])] {
+            assert_eq!(baseline.older_of(&set(live)), set(older));
+        }
     }
 }

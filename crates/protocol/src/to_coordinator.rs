@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Epoch, Grant,
-    HighWaterMark, Incarnation, Lease, LiveSetDelta, Moment, NodeId, Purpose, Session, Slice,
-    Space, Stripe, StripeId, StripeSet, TokenHash, UploadId, Volume,
+    Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, Epoch,
+    Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Moment, NodeId, PageSize,
+    Purpose, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash, UploadId, Volume,
     call::calls,
     fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness},
     report::{Forecast, Status},
@@ -37,7 +37,7 @@ calls! {
     40: GetStatus => Status, Control;
     41: PlanEpoch => Forecast, Control;
     42: Advance => Epoch, Control;
-    47: GetLive => StripeSet, Control;
+    47: GetLive => (StripeSet, Option<Extent>), Control;
 }
 
 /// A node's first call after it starts. If it doesn't name the node's next incarnation, it does
@@ -72,8 +72,8 @@ pub struct Heartbeat {
     pub high_water: CommitNumber,
     /// The commit number of its last heartbeat response.
     pub commit_number: CommitNumber,
-    /// The volumes whose live sets it has, as of that commit number.
-    pub following: Vec<Volume>,
+    /// How much it has of each volume's live set. Responses up to that one gave it all.
+    pub cursors: BTreeMap<Volume, Cursor>,
     pub readiness: Readiness,
     pub condition: Condition,
     pub vitals: Vitals,
@@ -108,8 +108,12 @@ pub struct HeartbeatResponse {
     /// Enough nodes have reported their high-water marks to show that the ledger is not a restored
     /// backup (rule 6).
     pub rollback_checked: bool,
-    /// Changes to the volumes that it follows, and the whole of those that it must begin to.
-    pub live_sets: Vec<(Volume, LiveSetDelta)>,
+    /// What follows its cursors, up to about `page_size` in all. A volume is whole as of this
+    /// snapshot only if it has a page here that says so.
+    pub live_sets: Vec<LiveSetPage>,
+    /// There is more, and it is this node's turn to ask for it at once.
+    pub ask_again: bool,
+    pub page_size: PageSize,
     pub repair_rate: u64,
     pub heartbeat: Duration,
     pub delete_after: Duration,
@@ -273,5 +277,10 @@ pub struct GrantToken(pub TokenHash, pub Grant);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevokeToken(pub String);
 
+/// A page of a volume's live stripes, and the extent from which to ask for the next, if there may
+/// be one. Each page is current when it is given, so together they are no snapshot.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct GetLive(pub Volume);
+pub struct GetLive {
+    pub volume: Volume,
+    pub from: Extent,
+}

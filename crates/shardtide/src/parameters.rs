@@ -75,7 +75,13 @@ impl SettingsArgs {
     pub fn check(self, Schedule(auto_epoch): Schedule) -> Result<Settings> {
         let SettingsArgs { repair_rate: RepairRate(repair_rate), dead_after, delete_after } = self;
         let delete_after = delete_after.unwrap_or(DELETE_AFTER);
-        let settings = Settings { repair_rate, dead_after, delete_after, auto_epoch };
+        let settings = Settings {
+            repair_rate,
+            dead_after,
+            delete_after,
+            auto_epoch,
+            page_size: Default::default(),
+        };
         if repair_rate == Some(0) {
             return Err(usage("with a repair rate of 0 nothing would ever heal"));
         }

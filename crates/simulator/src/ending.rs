@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 use client::Client;
 use futures::future::join_all;
 use protocol::{
-    Shard, StripeId,
+    Extent, Shard, StripeId,
     catalog::DropHolds,
     fixity::GetFixity,
     fleet::Fleet,
@@ -139,8 +139,13 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
     let fleet = cluster.ask(async |client| client.refresh_view().await).await?.fleet;
     let mut live = BTreeSet::new();
     for volume in fleet.volumes() {
-        let numbers = cluster.ask(async move |client| client.call(&GetLive(volume)).await).await?;
-        live.extend(numbers.iter().map(|number| StripeId { volume, number }));
+        let mut next = Some(Extent(0));
+        while let Some(from) = next {
+            let call = GetLive { volume, from };
+            let (numbers, rest) = cluster.ask(async move |client| client.call(&call).await).await?;
+            live.extend(numbers.iter().map(|number| StripeId { volume, number }));
+            next = rest;
+        }
     }
     // Ledger recovery keeps for good whatever it can read, also what a failed upload has left on so
     // few shards that the next fault loses it.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::{Code, fleet::Settings};
+use protocol::{Code, PageSize, fleet::Settings};
 use rand::{random_bool, random_range, seq::IndexedRandom};
 use testkit::fault::Kind;
 
@@ -107,6 +107,13 @@ impl Scenario {
                 // Mostly none, since it would hide a deletion that should not have been decided.
                 delete_after: one_of(&[Duration::ZERO, Duration::ZERO, dead_after]),
                 auto_epoch,
+                // From a lease or an extent at a time.
+                page_size: one_of(&[
+                    PageSize(1),
+                    PageSize(200),
+                    PageSize(2000),
+                    PageSize::default(),
+                ]),
             },
             grace_seconds: random_range(0..=3),
             timing: Timing {
@@ -159,6 +166,7 @@ impl Scenario {
                 dead_after: Duration::from_secs(8),
                 delete_after: Duration::ZERO,
                 auto_epoch: None,
+                page_size: Default::default(),
             },
             grace_seconds: 1,
             timing: Timing {

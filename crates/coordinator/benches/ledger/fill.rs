@@ -55,13 +55,20 @@ impl Filling {
                 let live: StripeSet = ids.map(|id| id.number).collect();
                 let Lease { volume, block } = Lease::of(self.stripe(first).id);
                 let bytes = live.len() * stored;
-                leases.add(&[&key(volume, block), &encode(&live), &int(bytes), &int(1)]);
+                leases.add(&[
+                    &key(volume, block),
+                    &live.to_bytes(),
+                    &int(bytes),
+                    &int(1),
+                    &int(0),
+                    &int(live.len()),
+                ]);
             }
         }
         leases
             .copy(
                 &mut db,
-                "COPY leases (id, live, bytes, commit_number) FROM STDIN (FORMAT binary)",
+                "COPY leases (id, live, bytes, commit_number, dropped, live_stripes) FROM STDIN (FORMAT binary)",
             )
             .await?;
         query("UPDATE head SET blobs = blobs + $1").bind(count as i64).execute(&mut db).await?;

@@ -72,6 +72,7 @@ impl Bench {
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         };
         let config = Config { ledger: url.into(), code: Code::red_stuff(1000, 100)?, settings };
         let coordinator = Coordinator::open(config, &secrets, Network::new(&secrets)).await?;

@@ -9,8 +9,8 @@ use std::{
 use coordinator::{Config, Coordinator};
 use ledger::testing::Scratch;
 use protocol::{
-    AckKey, Call, Code, CommitNumber, ContentId, HighWaterMark, Incarnation, Lease, Root, RpcError,
-    Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
+    AckKey, Call, Code, CommitNumber, ContentId, Extent, HighWaterMark, Incarnation, Lease, Root,
+    RpcError, Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
     catalog::{CommitBlob, Idempotent, Reference, Source},
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
@@ -82,6 +82,7 @@ impl Desk {
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         };
         let config = Config { ledger, code: Code::red_stuff(NODES, 2).unwrap(), settings };
         let opened = Coordinator::open(config, &secrets, Network::new(&secrets)).await.unwrap();
@@ -120,7 +121,12 @@ impl Desk {
     }
 
     pub async fn live(&self) -> StripeSet {
-        self.ask(&GetLive(VOLUME)).await
+        let (mut live, mut next) = (StripeSet::new(), Some(Extent(0)));
+        while let Some(from) = next {
+            let page = self.ask(&GetLive { volume: VOLUME, from }).await;
+            (live, next) = (live | page.0, page.1);
+        }
+        live
     }
 
     pub async fn join(
@@ -151,14 +157,14 @@ impl Desk {
 
     pub async fn heartbeat(&self, joined: Joined) -> Result<Option<HeartbeatResponse>, RpcError> {
         let Joined { cluster, node, incarnation, commit_number, .. } = joined;
-        let (following, readiness, condition, vitals) = Default::default();
+        let (cursors, readiness, condition, vitals) = Default::default();
         self.call(&Heartbeat {
             cluster,
             node,
             incarnation,
             high_water: commit_number,
             commit_number,
-            following,
+            cursors,
             readiness,
             condition,
             vitals,

@@ -196,7 +196,9 @@ async fn a_certificate_waits_only_for_its_own_blobs_high_water_mark(db: &Scratch
 async fn garbage(desk: &Desk, gateway: &Gateway) -> StripeSet {
     let response = desk.heartbeat(desk.join(0, None).await.unwrap()).await.unwrap().unwrap();
     let mut live_set = LiveSet::default();
-    response.live_sets.iter().for_each(|(_, delta)| assert_eq!(live_set.apply(delta), 0));
+    let page = response.live_sets.iter().find(|page| page.volume == VOLUME).unwrap();
+    assert!(page.is_last());
+    assert_eq!(live_set.apply(page.decode().unwrap()).forgotten, 0);
     live_set.garbage(&gateway.numbers(&[0, 1, 2, 3]))
 }
 

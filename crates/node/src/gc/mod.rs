@@ -14,7 +14,7 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use protocol::{Axis, HighWaterMark, Slice, Space, to_coordinator::Joined};
+use protocol::{Axis, Extent, HighWaterMark, Slice, Space, StripeSet, to_coordinator::Joined};
 use store::Store;
 use tokio::{
     task::yield_now,
@@ -26,11 +26,10 @@ use crate::{background, follow::high_water_mark, local_state::LocalState, serve:
 
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
-/// Slivers removed in one step, and the pause after it, so that deleting never starves the disk.
-const STEP: usize = 8192;
+/// The pause after each page of slivers that is removed, so that deleting never starves the disk.
 const STEP_PAUSE: Duration = Duration::from_millis(10);
 
-/// A scan reads every bitmap in the store, so a full disk is scanned only about once a minute.
+/// A scan looks at all that the store holds, so a full disk is scanned only about once a minute.
 const STRIPES_SCANNED_A_SECOND: u64 = 10_000_000;
 
 /// Free space below this is of no use: a disk that refuses writes often has a few blocks left.
@@ -89,7 +88,7 @@ impl GarbageCollector {
                 continue;
             };
             let outcome = self.remove(slivers, seen).await;
-            state.lock().dropping.clear();
+            state.lock().end_dropping();
             if let Err(error) = &outcome {
                 tracing::warn!("can't remove garbage: {error}");
                 log.deleted = Deleted::default();
@@ -103,24 +102,13 @@ impl GarbageCollector {
         let (mut stripes, mut bytes) = (0, 0);
         let (mut condemned, mut released) = (Slivers::new(), BTreeSet::new());
         for slice in self.store.slices() {
-            let [primaries, secondaries] = Axis::BOTH.map(|axis| self.store.held(slice, axis));
-            let held = primaries | secondaries;
-            stripes += held.len();
-            let numbers = {
-                let state = state.lock();
-                if !state.may_delete() {
-                    return stripes;
-                }
-                released.extend(state.releases(slice).then_some(slice));
-                state.condemned(slice, &held)
-            };
+            let Some((held, numbers)) = self.scan_slice(state, slice).await else { return stripes };
+            stripes += held;
+            released.extend(state.lock().releases(slice).then_some(slice));
             if !numbers.is_empty() {
-                let share = numbers.len() as f64 / held.len() as f64;
+                let share = numbers.len() as f64 / held as f64;
                 bytes += (share * self.store.slice_bytes(slice) as f64) as u64;
                 condemned.insert(slice, numbers);
-            }
-            if held.len() > STEP as u64 {
-                yield_now().await;
             }
         }
         self.condemned_bytes.store(bytes, Relaxed);
@@ -136,6 +124,30 @@ impl GarbageCollector {
             .await;
         }
         stripes
+    }
+
+    /// How many stripes a slice has, and those that are condemned. `None` if nothing may be deleted.
+    async fn scan_slice(
+        &self,
+        state: &Mutex<LocalState>,
+        slice: Slice,
+    ) -> Option<(u64, StripeSet)> {
+        let axes = Axis::BOTH.map(|axis| self.store.held(slice, axis));
+        let first_from =
+            |from| axes.iter().filter_map(|it| Some(it.extents_from(from).next()?.0)).min();
+        let (mut stripes, mut condemned) = (0, StripeSet::new());
+        let mut next = first_from(Extent(0));
+        while let Some(first) = next {
+            let step = state.lock().page_size.step_from(first);
+            let held = axes.iter().fold(StripeSet::new(), |all, it| all | it.within(step.clone()));
+            stripes += held.len();
+            condemned |= Some(state.lock()).filter(|it| it.may_delete())?.condemned(slice, &held);
+            next = first_from(step.end);
+            if next.is_some() {
+                yield_now().await;
+            }
+        }
+        Some((stripes, condemned))
     }
 
     /// Chooses the next slivers to go, and marks the released slices among them as dropping. Also
@@ -155,7 +167,7 @@ impl GarbageCollector {
             return None;
         }
         deleted.early |= !is_due;
-        let mut slivers = queue.take(STEP);
+        let mut slivers = queue.take(state.page_size.extents());
         for (&slice, numbers) in &mut slivers {
             // The view may have changed since the scan.
             *numbers = state.condemned(slice, numbers);

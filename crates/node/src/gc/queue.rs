@@ -62,13 +62,13 @@ impl Queue {
         self.batches.front().map(|batch| batch.since)
     }
 
-    /// Takes about `most` slivers of the oldest batch: the same stripes of every slice, since
+    /// Takes about `most` extents of the oldest batch: the same ones of every slice, since
     /// those share blocks on the disk.
     pub fn take(&mut self, most: usize) -> Slivers {
         let Some(Batch { slivers, .. }) = self.batches.front_mut() else { return Slivers::new() };
         let each = most.div_ceil(slivers.len());
         let taken = slivers.iter_mut().map(|(&slice, numbers)| {
-            let first: StripeSet = numbers.iter().take(each).collect();
+            let first: StripeSet = numbers.extents().take(each).collect();
             *numbers -= &first;
             (slice, first)
         });

@@ -16,11 +16,12 @@ use protocol::{
 use tokio::time::{Instant, sleep, timeout};
 use wire::Peer;
 
-use super::{
-    findings::{Excused, Lost},
-    missing::MissingSet,
+use super::missing::MissingSet;
+use crate::{
+    Node,
+    helper_schedule::HelperSchedule,
+    volume::{Excused, Lost},
 };
-use crate::{Node, helper_schedule::HelperSchedule};
 
 /// Inventory queries are answered from memory, so when no answer has come for this long the rest
 /// won't come.

@@ -20,13 +20,16 @@ use wire::Peer;
 use super::{
     PAUSES,
     availability::AvailabilityMap,
-    findings::Lost,
     log::Repair,
     missing::MissingSet,
     scheduler::{Reservation, Turn},
     strategy::{self, Actions, QUERIES_A_PASS, State},
 };
-use crate::{Node, helper_schedule::HelperSchedule};
+use crate::{
+    Node,
+    helper_schedule::HelperSchedule,
+    volume::{Finding, Lost},
+};
 
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
@@ -80,11 +83,7 @@ impl<'a> Pass<'a> {
             .iter()
             .all(|&previous_holder| availability.has_answered(previous_holder))
         {
-            self.node.healing.findings.note_no_copy(
-                self.repair.epoch,
-                self.volume,
-                missing.stripes(),
-            );
+            self.found(Finding::NoCopy(missing.stripes()));
         }
         if self.actions(&availability).doubt_copies {
             // Copying still gets its try, in case it is rebuilding that can't be done.
@@ -107,9 +106,8 @@ impl<'a> Pass<'a> {
         mut missing: MissingSet,
         all: MissingSet,
     ) {
-        let findings = &self.node.healing.findings;
         if missing.is_empty() {
-            return findings.note_lost(self.repair.epoch, self.volume, Lost::default());
+            return self.found(Finding::Lost(Lost::default()));
         }
         availability
             .query_inventory(self.node, availability.everyone(), self.schedule(&availability))
@@ -121,18 +119,14 @@ impl<'a> Pass<'a> {
             .await;
         *self.ends.lock() =
             Instant::now() + PASS_FOR.max(QUERIES_A_PASS * availability.queried_in());
-        findings.note_lost(
-            self.repair.epoch,
-            self.volume,
-            availability.lost(all, 2 * self.code.tolerance()),
-        );
+        self.found(Finding::Lost(availability.lost(all, 2 * self.code.tolerance())));
         let excused = self
             .node
             .disk
             .condition()
             .full
             .then(|| availability.excused(self.code, self.repair.epoch));
-        findings.note_excused(self.repair.epoch, self.volume, excused.unwrap_or_default());
+        self.found(Finding::Excused(excused.unwrap_or_default()));
 
         let copies = if self.actions(&availability).doubt_copies {
             vec![]
@@ -141,7 +135,7 @@ impl<'a> Pass<'a> {
         };
         // Also if a previous holder has not answered, since it may not be asked again for a long
         // time.
-        findings.note_no_copy(self.repair.epoch, self.volume, missing.stripes());
+        self.found(Finding::NoCopy(missing.stripes()));
         let rebuild = join_all(Axis::BOTH.map(|axis| self.rebuild(&availability, &missing, axis)));
         tokio::join!(self.copy_all(copies), rebuild);
     }
@@ -168,6 +162,10 @@ impl<'a> Pass<'a> {
         {
             tracing::info!(volume = self.volume.0, "healing will start over: {why}");
         }
+    }
+
+    fn found(&self, finding: Finding) {
+        self.node.note_finding(self.repair.epoch, self.volume, finding);
     }
 
     fn is_void(&self) -> bool {

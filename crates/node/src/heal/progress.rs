@@ -21,9 +21,14 @@ impl Progress {
         Progress { epoch: Epoch(0), oldest: MissingSet::default(), made_at: Instant::now() }
     }
 
-    /// Takes in all that is wanted now.
-    pub fn note(&mut self, epoch: Epoch, missing: &MissingSet) {
-        let left = self.oldest.also_in(missing);
+    /// Takes in what the next pass is for. `left_of` says what is still missing of an earlier one's.
+    pub fn note(
+        &mut self,
+        epoch: Epoch,
+        missing: &MissingSet,
+        left_of: impl FnOnce(&MissingSet) -> MissingSet,
+    ) {
+        let left = left_of(&self.oldest);
         if left != self.oldest {
             self.made_at = Instant::now();
         }
@@ -56,7 +61,7 @@ mod tests {
                 Shard(0),
                 stripes.iter().map(|&it| StripeNumber(it.into())).collect(),
             );
-            progress.note(Epoch(epoch), &missing);
+            progress.note(Epoch(epoch), &missing, |oldest| oldest.also_in(&missing));
             progress.stalled_for().as_secs()
         };
         a_second_later(1, &[1, 2, 10]).await;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use protocol::{
-    CommitNumber, NodeId, RpcError, Slice, StripeSet,
+    CommitNumber, Cursor, NodeId, RpcError, Slice, StripeSet,
     fixity::{Date, Stamp, SyncScrubs},
 };
 use tokio::time::{Instant, sleep, timeout_at};
@@ -90,7 +90,7 @@ impl Runner<'_> {
         let held = state.assignments.held.iter().map(|&slice| (slice, Duty::Held));
         let mut duties = BTreeMap::from_iter(kept.chain(held));
         if is_round {
-            let (readiness, _) = self.node.readiness(&state);
+            let (readiness, _) = state.readiness();
             duties.extend(readiness.unready.iter().map(|&slice| (slice, Duty::Healing)));
             duties.extend(readiness.lost.iter().map(|loss| (loss.slice, Duty::Held)));
         }
@@ -147,8 +147,11 @@ impl Runner<'_> {
     fn live(&self, slice: Slice) -> Result<(CommitNumber, StripeSet), RpcError> {
         self.check_assigned(slice)?;
         let state = self.node.state.lock();
-        let live_set = state.live_sets.get(&slice.volume).ok_or_else(released)?;
-        Ok((state.commit_number, live_set.live.clone()))
+        let live_set = state.volumes.get(&slice.volume).ok_or_else(released)?.live_set();
+        match live_set.cursor() {
+            Cursor::Whole(commit_number) => Ok((commit_number, live_set.live().clone())),
+            Cursor::Before(..) => Err(RpcError::unavailable("the live set is still loading")),
+        }
     }
 
     fn check_assigned(&self, slice: Slice) -> Result<(), RpcError> {

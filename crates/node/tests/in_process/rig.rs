@@ -35,6 +35,7 @@ pub async fn start_coordinator(
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         },
     };
     let (address, listener) = listen().await;

@@ -28,8 +28,8 @@ use serde::{Deserialize, Serialize};
 pub use space::Usage;
 
 use crate::{
-    Ack, ClusterId, Code, CommitNumber, Epoch, History, Incarnation, NodeId, PublicKey, RpcError,
-    Shard, ShardSet, Slice, Volume,
+    Ack, ClusterId, Code, CommitNumber, Epoch, History, Incarnation, NodeId, PageSize, PublicKey,
+    RpcError, Shard, ShardSet, Slice, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +64,7 @@ pub struct Settings {
     pub delete_after: Duration,
     /// How often changes start by themselves, if they do.
     pub auto_epoch: Option<Duration>,
+    pub page_size: PageSize,
 }
 
 impl Settings {

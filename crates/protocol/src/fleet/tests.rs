@@ -24,6 +24,7 @@ pub fn formed() -> Fleet {
         dead_after: Duration::from_secs(10),
         delete_after: Duration::ZERO,
         auto_epoch: Some(Duration::from_secs(1000)),
+        page_size: Default::default(),
     };
     let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(20, 4).unwrap(), settings);
     for i in 0..10 {

@@ -93,6 +93,12 @@ impl StripeSet {
         self.chunks.iter().flat_map(extents_of)
     }
 
+    /// The same, from this extent on.
+    pub fn extents_from(&self, from: Extent) -> impl Iterator<Item = (Extent, Places)> {
+        let onward = self.chunks.range(from.0 / CHUNK..).flat_map(extents_of);
+        onward.filter(move |&(extent, _)| extent >= from)
+    }
+
     pub fn min(&self) -> Option<StripeNumber> {
         self.iter().next()
     }
@@ -145,8 +151,7 @@ impl StripeSet {
     /// The extents from `from` on that encode to at most `most_bytes`, and where the next page
     /// starts, if there is one. A page has at least one extent, which may take 270 bytes.
     pub fn page(&self, from: Extent, most_bytes: usize) -> (StripeSet, Option<Extent>) {
-        let onward = self.chunks.range(from.0 / CHUNK..).flat_map(extents_of);
-        let next = encoding::first_beyond(onward.filter(|&(it, _)| it >= from), most_bytes);
+        let next = encoding::first_beyond(self.extents_from(from), most_bytes);
         (self.within((Bound::Included(from), next.map_or(Bound::Unbounded, Bound::Excluded))), next)
     }
 

@@ -9,8 +9,8 @@ use std::{
 };
 
 use protocol::{
-    AckKey, ClusterId, Code, Epoch, Incarnation, LiveSet, NodeId, Root, Secret, Shard, Slice,
-    Stripe, StripeId, StripeNumber, Volume,
+    AckKey, ClusterId, Code, Epoch, Incarnation, Lease, LeaseCounts, LeaseUpdate, LiveSet,
+    LiveSetPage, NodeId, Root, Secret, Shard, Slice, Stripe, StripeId, StripeNumber, Volume,
     fleet::{Diagnosis, Fault, Fleet, NodeAssignments, Plan, Profile, Readiness, Settings},
     report::Forecast,
 };
@@ -45,11 +45,21 @@ pub struct Books {
 
 impl Books {
     pub fn is_garbage(self) -> bool {
-        let live = self.live.then_some(StripeNumber(0)).into_iter().collect();
-        !LiveSet { live, closed: self.lease_closed.then_some(0).into_iter().collect() }
-            .garbage(&[StripeNumber(0)].into())
-            .is_empty()
+        static VERDICTS: LazyLock<[[bool; 2]; 2]> = LazyLock::new(|| {
+            [false, true].map(|live| [false, true].map(|closed| is_garbage(live, closed)))
+        });
+        VERDICTS[usize::from(self.live)][usize::from(self.lease_closed)]
     }
+}
+
+fn is_garbage(is_live: bool, is_closed: bool) -> bool {
+    let closed = if is_closed { Lease::EXTENTS } else { 0 };
+    let counts = LeaseCounts { live: is_live.into(), dropped: 0, closed };
+    let live = is_live.then_some(StripeNumber(0)).into_iter().collect();
+    let updates = vec![LeaseUpdate { block: 0, extents: 0..Lease::EXTENTS, live, counts }];
+    let mut live_set = LiveSet::default();
+    live_set.apply(LiveSetPage { volume: VOLUME, updates, next: Default::default() });
+    !live_set.garbage(&[StripeNumber(0)].into()).is_empty()
 }
 
 /// One snapshot of the ledger, as a node has it.
@@ -103,6 +113,7 @@ impl World {
             dead_after: LATE,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         };
         let mut world = World {
             fleet: Arc::new(Fleet::new(

@@ -1,0 +1,181 @@
+//! Every volume's live set, as a coordinator keeps it to give to nodes in pages.
+//!
+//! The sets stay as the ledger's rows have them, encoded. So starting takes no longer than reading
+//! the rows, and serving a page is copying.
+
+mod recent;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use protocol::{
+    CommitNumber, Cursor, Extent, Lease, LeaseCounts, LeaseUpdate, LiveSetPage, PageSize, StripeId,
+    StripeSet, Volume,
+};
+
+use self::recent::RecentChanges;
+
+/// What an update takes in a message besides its set, roughly.
+const UPDATE_OVERHEAD: usize = 20;
+
+/// A row of the table of leases.
+#[derive(Clone, Debug, Default)]
+pub struct CachedLease {
+    /// When it last changed.
+    pub commit_number: CommitNumber,
+    pub bytes: u64,
+    pub counts: LeaseCounts,
+    pub live: Box<[u8]>,
+}
+
+#[derive(Default)]
+pub struct LiveSets(BTreeMap<Volume, CachedVolume>);
+
+#[derive(Default)]
+struct CachedVolume {
+    leases: BTreeMap<u32, CachedLease>,
+    by_commit: BTreeSet<(CommitNumber, u32)>,
+    recent: RecentChanges,
+    bytes: u64,
+    stripes: u64,
+}
+
+impl CachedLease {
+    fn whole(&self, block: u32) -> LeaseUpdate {
+        let live = Bytes::copy_from_slice(&self.live);
+        LeaseUpdate { block, extents: 0..Lease::EXTENTS, live, counts: self.counts }
+    }
+}
+
+fn size_of(update: &LeaseUpdate) -> usize {
+    UPDATE_OVERHEAD + update.live.len()
+}
+
+impl LiveSets {
+    /// Takes in a row that was read in bulk, in no order.
+    pub(crate) fn load(&mut self, lease: Lease, row: CachedLease) {
+        self.0.entry(lease.volume).or_default().load(lease.block, row);
+    }
+
+    /// Takes in all that were so read since these were last brought up to date.
+    pub(crate) fn merge(&mut self, newer: LiveSets) {
+        for (volume, newer) in newer.0 {
+            let ours = self.0.entry(volume).or_default();
+            if ours.leases.is_empty() {
+                *ours = newer;
+            } else {
+                newer.leases.into_iter().for_each(|(block, row)| ours.load(block, row));
+            }
+        }
+    }
+
+    /// Takes in a row that is no older than any other of its volume.
+    pub(crate) fn change(&mut self, lease: Lease, row: CachedLease, size: PageSize) {
+        let volume = self.0.entry(lease.volume).or_default();
+        volume.recent.push(lease, volume.leases.get(&lease.block), &row, size);
+        volume.insert(lease.block, row);
+    }
+
+    /// What a volume takes on the nodes.
+    pub fn bytes(&self, volume: Volume) -> u64 {
+        self.0.get(&volume).map_or(0, |volume| volume.bytes)
+    }
+
+    pub fn stripes(&self) -> u64 {
+        self.0.values().map(|volume| volume.stripes).sum()
+    }
+
+    /// What follows these cursors, given that the sets are as of `now`. A node that has no turn
+    /// gets only the recent changes of the volumes that it has whole.
+    pub(crate) fn pages(
+        &self,
+        mut cursors: Vec<(Cursor, Volume)>,
+        now: CommitNumber,
+        size: PageSize,
+        has_turn: bool,
+    ) -> Vec<LiveSetPage> {
+        // Loading one volume must not make it fall behind in those that it has whole.
+        cursors.sort_by_key(|(cursor, _)| !matches!(cursor, Cursor::Whole(_)));
+        let (mut room, unleased) = (size.bytes(), CachedVolume::default());
+        let page = |(cursor, volume)| {
+            let cached = self.0.get(&volume).unwrap_or(&unleased);
+            let (updates, rest) = cached.after(cursor, room, has_turn)?;
+            room = room.saturating_sub(updates.iter().map(size_of).sum());
+            Some(LiveSetPage { volume, updates, next: rest.unwrap_or(Cursor::Whole(now)) })
+        };
+        cursors.into_iter().filter_map(page).collect()
+    }
+
+    /// Some live stripes from this extent on, all of one lease, and where to go on from.
+    pub(crate) fn stripes_from(
+        &self,
+        volume: Volume,
+        from: Extent,
+        size: PageSize,
+    ) -> crate::Result<(StripeSet, Option<Extent>)> {
+        let first = Lease::of(StripeId { volume, number: from.min(Extent::MAX).stripe(0) }).block;
+        let leases = self.0.get(&volume).into_iter().flat_map(|it| it.leases.range(first..));
+        let mut leases = leases.filter(|(_, row)| row.counts.live > 0);
+        let Some((_, row)) = leases.next() else { return Ok((StripeSet::new(), None)) };
+        let (stripes, rest) = StripeSet::from_bytes(&row.live)?.page(from, size.extents());
+        Ok((stripes, rest.or_else(|| Some(Lease { volume, block: *leases.next()?.0 }.extent(0)))))
+    }
+}
+
+impl CachedVolume {
+    fn load(&mut self, block: u32, row: CachedLease) {
+        self.recent.skip(row.commit_number);
+        self.insert(block, row);
+    }
+
+    fn insert(&mut self, block: u32, row: CachedLease) {
+        let position = (row.commit_number, block);
+        self.bytes += row.bytes;
+        self.stripes += u64::from(row.counts.live);
+        if let Some(old) = self.leases.insert(block, row) {
+            self.by_commit.remove(&(old.commit_number, block));
+            self.bytes -= old.bytes;
+            self.stripes -= u64::from(old.counts.live);
+        }
+        self.by_commit.insert(position);
+    }
+
+    /// The next updates, and where the rest begin if there are more. They may overrun `room` by
+    /// one lease, or by the recent changes.
+    fn after(
+        &self,
+        cursor: Cursor,
+        mut room: usize,
+        has_turn: bool,
+    ) -> Option<(Vec<LeaseUpdate>, Option<Cursor>)> {
+        let first = match cursor {
+            Cursor::Whole(known) => (CommitNumber(known.0.saturating_add(1)), 0),
+            Cursor::Before(commit_number, block) => (commit_number, block),
+        };
+        let mut changed = self.by_commit.range(first..).peekable();
+        if changed.peek().is_some() {
+            if room == 0 {
+                return None;
+            }
+            if let Cursor::Whole(known) = cursor
+                && let Some(updates) = self.recent.since(known)
+            {
+                return Some((updates, None));
+            }
+            if !has_turn {
+                return None;
+            }
+        }
+        let mut updates = vec![];
+        while let Some(&(_, block)) = changed.next_if(|_| room > 0) {
+            let update = self.leases[&block].whole(block);
+            room = room.saturating_sub(size_of(&update));
+            updates.push(update);
+        }
+        let rest =
+            changed.next().map(|&(commit_number, block)| Cursor::Before(commit_number, block));
+        Some((updates, rest))
+    }
+}

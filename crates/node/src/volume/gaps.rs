@@ -1,0 +1,215 @@
+//! The segments of a volume in which a node lacks something, and what repair has found out there.
+//!
+//! A new node lacks everything, so only counts are kept. The stripes themselves are worked out
+//! again when a segment's turn comes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use protocol::{Extent, NodeId, ShardSet, Slice, StripeNumber, StripeSet, fleet::Loss};
+use tokio::time::Instant;
+
+use super::lag::Lag;
+
+/// Segments go by their first extent. No map has one in which nothing is lacking.
+#[derive(Default)]
+pub struct Gaps {
+    slices: Vec<Slice>,
+    /// In the order of the slices, as are the totals.
+    tallies: BTreeMap<Extent, Box<[Tally]>>,
+    totals: Vec<u64>,
+    findings: BTreeMap<Extent, Findings>,
+    /// Where it lacks stripes that no previous holder is keeping for it.
+    exposed: BTreeMap<Extent, Lag>,
+    /// Those of them in which it has missed uploads.
+    missed: BTreeSet<Extent>,
+}
+
+/// The required slivers that one slice lacks in one segment, and isn't excused.
+#[derive(Clone, Copy)]
+struct Tally {
+    slivers: u32,
+    all_lost: bool,
+}
+
+/// What a repair pass has learned about the stripes of its window.
+pub enum Finding {
+    /// No previous holder offered these.
+    NoCopy(StripeSet),
+    Lost(Lost),
+    Excused(Excused),
+}
+
+#[derive(Default)]
+struct Findings {
+    no_copy: StripeSet,
+    lost: Lost,
+    excused: Excused,
+}
+
+/// Stripes that too few nodes have for any repair, and of which none has a sliver that we lack.
+#[derive(Default)]
+pub struct Lost {
+    pub stripes: StripeSet,
+    /// The previous holders that were among those to say so.
+    pub asked: BTreeSet<NodeId>,
+}
+
+/// Stripes that a full node needn't fetch, since n − f of this epoch's holders have them.
+///
+/// Such a stripe is as safe as one that was certified in this epoch without the node. If it were
+/// required of the node, a change could wait for space that only the change's end releases.
+#[derive(Default)]
+pub struct Excused {
+    /// Its shards that have no previous holders, whose copies would be released when this node
+    /// reported ready.
+    pub shards: ShardSet,
+    pub stripes: StripeSet,
+}
+
+impl Gaps {
+    /// A switch changes the previous holders, so what was lost or excused must be found out again.
+    pub(super) fn begin_epoch(&mut self, slices: Vec<Slice>) {
+        let Gaps { mut findings, exposed, .. } = std::mem::take(self);
+        if slices.is_empty() {
+            return;
+        }
+        findings.retain(|segment, found| {
+            (found.lost, found.excused) = Default::default();
+            exposed.contains_key(segment)
+        });
+        *self =
+            Gaps { totals: vec![0; slices.len()], slices, findings, exposed, ..Gaps::default() };
+    }
+
+    /// Takes in what each slice lacks in a segment, on each axis, and gives it all together. The
+    /// node had all that was certified up to `whole_at`, as far as it knew.
+    pub(super) fn update(
+        &mut self,
+        segment: Extent,
+        required: &StripeSet,
+        whole_at: Instant,
+        lacking: impl Fn(Slice) -> Vec<StripeSet>,
+    ) -> StripeSet {
+        let (mut all, mut none) = (StripeSet::new(), Findings::default());
+        let found = self.findings.get_mut(&segment).unwrap_or(&mut none);
+        let tally = |&slice: &Slice| {
+            let mut tally = Tally { slivers: 0, all_lost: true };
+            for mut stripes in lacking(slice) {
+                all |= &stripes;
+                stripes &= required;
+                if found.excused.shards.contains(slice.shard) {
+                    stripes -= &found.excused.stripes;
+                }
+                tally.slivers += stripes.len() as u32;
+                tally.all_lost &= stripes.is_subset(&found.lost.stripes);
+            }
+            tally
+        };
+        let tallies = self.slices.iter().map(tally).collect();
+        found.lost.stripes &= &all;
+        found.no_copy &= &all;
+        let missed = &all - required;
+        let exposed = (&all & &found.excused.stripes) | &found.no_copy | &missed;
+
+        self.set_tallies(segment, (!all.is_empty()).then_some(tallies));
+        if all.is_empty() {
+            self.findings.remove(&segment);
+        }
+        match missed.is_empty() {
+            true => self.missed.remove(&segment),
+            false => self.missed.insert(segment),
+        };
+        match exposed.is_empty() {
+            true => drop(self.exposed.remove(&segment)),
+            false => self.exposed.entry(segment).or_insert(Lag::since(whole_at)).update(exposed),
+        }
+        all
+    }
+
+    fn set_tallies(&mut self, segment: Extent, new: Option<Box<[Tally]>>) {
+        let old = self.tallies.remove(&segment);
+        for (nth, total) in self.totals.iter_mut().enumerate() {
+            let slivers = |of: &Option<Box<[Tally]>>| of.as_ref().map_or(0, |it| it[nth].slivers);
+            *total = *total + u64::from(slivers(&new)) - u64::from(slivers(&old));
+        }
+        self.tallies.extend(new.map(|new| (segment, new)));
+    }
+
+    /// Records the part of a finding that lies in a segment. Gives the stripes that are newly lost.
+    pub(super) fn note(
+        &mut self,
+        extents: std::ops::Range<Extent>,
+        finding: &Finding,
+    ) -> StripeSet {
+        if !self.tallies.contains_key(&extents.start) {
+            return StripeSet::new();
+        }
+        let found = self.findings.entry(extents.start).or_default();
+        match finding {
+            Finding::NoCopy(stripes) => found.no_copy = stripes.within(extents),
+            Finding::Excused(Excused { shards, stripes }) => {
+                found.excused =
+                    Excused { shards: shards.clone(), stripes: stripes.within(extents) };
+            }
+            Finding::Lost(Lost { stripes, asked }) => {
+                let lost = Lost { stripes: stripes.within(extents), asked: asked.clone() };
+                let before = std::mem::replace(&mut found.lost, lost);
+                return &found.lost.stripes - &before.stripes;
+            }
+        }
+        StripeSet::new()
+    }
+
+    pub(super) fn has_slices(&self) -> bool {
+        !self.slices.is_empty()
+    }
+
+    pub(super) fn first_from(&self, from: Extent) -> Option<Extent> {
+        self.tallies.range(from..).next().map(|(&segment, _)| segment)
+    }
+
+    pub(super) fn first_missed_from(&self, from: Extent) -> Option<Extent> {
+        self.missed.range(from..).next().copied()
+    }
+
+    pub(super) fn exposed(&self) -> impl Iterator<Item = Extent> {
+        self.exposed.keys().copied()
+    }
+
+    pub(super) fn is_behind(&self) -> bool {
+        self.exposed.values().any(Lag::is_behind)
+    }
+
+    pub(super) fn are_all_lost(&self) -> bool {
+        self.tallies.values().flatten().all(|tally| tally.all_lost)
+    }
+
+    /// The lost and the excused stripes of these segments.
+    pub(super) fn lost_and_excused(&self, segments: &[Extent]) -> (StripeSet, StripeSet) {
+        let found = segments.iter().filter_map(|segment| self.findings.get(segment));
+        found.fold(Default::default(), |(lost, excused), found| {
+            (lost | &found.lost.stripes, excused | &found.excused.stripes)
+        })
+    }
+
+    pub fn lost(&self) -> impl Iterator<Item = StripeNumber> {
+        self.findings.values().flat_map(|found| found.lost.stripes.iter())
+    }
+
+    /// Each slice, with the required slivers that it lacks.
+    pub fn slivers(&self) -> impl Iterator<Item = (Slice, u64)> {
+        self.slices.iter().copied().zip(self.totals.iter().copied())
+    }
+
+    /// What to report of a slice, if it lacks something, and all that it lacks is lost. A previous
+    /// holder counts as asked only if it was asked about every part of that.
+    pub fn loss(&self, slice: Slice) -> Option<Loss> {
+        let nth = self.slices.binary_search(&slice).ok()?;
+        let mut asked = None;
+        for (segment, tallies) in self.tallies.iter().filter(|(_, it)| it[nth].slivers > 0) {
+            let here = &self.findings.get(segment).filter(|_| tallies[nth].all_lost)?.lost.asked;
+            asked = Some(asked.map_or_else(|| here.clone(), |before| &before & here));
+        }
+        Some(Loss { slice, asked: asked?.into_iter().collect() })
+    }
+}

@@ -1,0 +1,166 @@
+//! One volume as a node follows it: its live set, and what the node lacks of that.
+//!
+//! A volume has millions of extents, so nothing here looks at all of them at once. They are
+//! compared with the disk a *segment* at a time: when the ledger changes one, when it is to be
+//! repaired, and in a sweep that goes round and round to find what the disk has lost.
+
+mod gaps;
+mod lag;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use protocol::{Baseline, Extent, LiveSet, LiveSetPage, PageSize, Slice, StripeSet};
+use tokio::time::Instant;
+
+use self::{gaps::Gaps, lag::BEHIND_AFTER, window::Windows};
+pub use self::{
+    gaps::{Excused, Finding, Lost},
+    window::Window,
+};
+
+/// A gateway goes on delivering after the quorum, so a new stripe's slivers are given this long
+/// to arrive before they count as missed.
+pub const STRAGGLER_GRACE: Duration = Duration::from_millis(1500);
+
+/// Asks the store which of these stripes a slice lacks, on each axis.
+pub type Lacking<'a> = &'a dyn Fn(Slice, &StripeSet) -> Vec<StripeSet>;
+
+pub struct FollowedVolume {
+    size: PageSize,
+    live_set: LiveSet,
+    /// When the live set was last whole, or else when the node began to follow it.
+    whole_at: Instant,
+    /// What was live when the set was first whole in this epoch. Readiness is measured against it,
+    /// so no amount of uploading adds to what a change waits for.
+    required: Option<Baseline>,
+    /// Stripes that the node has only just heard of, oldest first.
+    stragglers: VecDeque<(Instant, StripeSet)>,
+    gaps: Gaps,
+    sweep_from: Extent,
+    /// The sweep has been all the way round in this epoch (rule 3).
+    is_swept: bool,
+    is_behind: bool,
+    windows: Windows,
+}
+
+impl FollowedVolume {
+    pub fn new(size: PageSize) -> FollowedVolume {
+        FollowedVolume {
+            size,
+            live_set: LiveSet::default(),
+            whole_at: Instant::now(),
+            required: None,
+            stragglers: VecDeque::new(),
+            gaps: Gaps::default(),
+            sweep_from: Extent(0),
+            is_swept: false,
+            is_behind: false,
+            windows: Windows::default(),
+        }
+    }
+
+    pub fn live_set(&self) -> &LiveSet {
+        &self.live_set
+    }
+
+    /// `held` are the slices of this volume that the node has to keep complete.
+    pub fn begin_epoch(&mut self, held: Vec<Slice>) {
+        (self.required, self.windows) = (None, Windows::default());
+        self.stragglers.clear();
+        self.gaps.begin_epoch(held);
+        self.sweep_again();
+    }
+
+    /// Says nothing more of what is lacking, until it has looked at everything anew.
+    pub fn sweep_again(&mut self) {
+        (self.sweep_from, self.is_swept) = (Extent(0), false);
+    }
+
+    /// Returns how many stripes the ledger has [forgotten](protocol::Applied::forgotten).
+    pub fn apply(&mut self, page: LiveSetPage<StripeSet>, lacking: Lacking) -> u64 {
+        let (is_last, now) = (page.is_last(), Instant::now());
+        let applied = self.live_set.apply(page);
+        if self.required.is_some() {
+            for segment in self.segments_of(&(&applied.added | &applied.removed)) {
+                self.look_at(segment, lacking);
+                self.windows.reconsider(segment);
+            }
+            self.stragglers.retain(|(heard, _)| now < *heard + STRAGGLER_GRACE);
+            self.stragglers.push_back((now, applied.added));
+        }
+        if is_last {
+            self.whole_at = now;
+            self.required.get_or_insert_with(|| self.live_set.baseline());
+        }
+        applied.forgotten
+    }
+
+    /// Takes one bounded step of comparing the live set with the disk.
+    pub fn check(&mut self, lacking: Lacking) {
+        if self.required.is_some() {
+            let exposed = self.gaps.exposed().take(self.size.segments());
+            for segment in BTreeSet::from_iter(exposed.chain(self.windows.under_repair())) {
+                self.look_at(segment, lacking);
+            }
+            self.sweep(lacking);
+        }
+        let is_loading = self.gaps.has_slices() && self.whole_at.elapsed() > BEHIND_AFTER;
+        self.is_behind = is_loading || self.gaps.is_behind();
+    }
+
+    fn sweep(&mut self, lacking: Lacking) {
+        let mut left = self.size.segments();
+        while self.gaps.has_slices()
+            && let Some(segment) = first_segment(self.live_set.live(), self.sweep_from, self.size)
+        {
+            if left == 0 {
+                return;
+            }
+            self.look_at(segment, lacking);
+            (self.sweep_from, left) = (self.size.segment_of(segment).end, left - 1);
+        }
+        (self.sweep_from, self.is_swept) = (Extent(0), true);
+    }
+
+    /// Whether more [checks](Self::check) would make it known what the node lacks.
+    pub fn awaits_sweep(&self) -> bool {
+        self.required.is_some() && !self.is_swept
+    }
+
+    /// What the node lacks, once that is known.
+    pub fn gaps(&self) -> Option<&Gaps> {
+        (self.is_swept || !self.gaps.has_slices()).then_some(&self.gaps)
+    }
+
+    /// Whether it has lacked, or can't tell that it has, some stripe that no previous holder is
+    /// keeping for it.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    /// Brings a segment's tally up to date, and gives the stripes that any slice lacks there.
+    fn look_at(&mut self, segment: Extent, lacking: Lacking) -> StripeSet {
+        let Some(baseline) = &self.required else { return StripeSet::new() };
+        let live = self.live_set.live().within(self.size.segment_of(segment));
+        let required = baseline.older_of(&live);
+        self.gaps.update(segment, &required, self.whole_at, |slice| lacking(slice, &live))
+    }
+
+    /// Each by its first extent.
+    fn segments_of(&self, stripes: &StripeSet) -> Vec<Extent> {
+        let from = |extent| first_segment(stripes, extent, self.size);
+        let next = |&segment: &Extent| from(self.size.segment_of(segment).end);
+        std::iter::successors(from(Extent(0)), next).collect()
+    }
+}
+
+/// The first extent of the first segment that has any of these stripes from `from` on.
+fn first_segment(stripes: &StripeSet, from: Extent, size: PageSize) -> Option<Extent> {
+    stripes.extents_from(from).next().map(|(extent, _)| size.segment_of(extent).start)
+}

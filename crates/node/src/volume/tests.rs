@@ -1,0 +1,214 @@
+//! A volume with one slice, against a live set and a disk that the test changes at will.
+
+use std::{
+    cell::{Cell, RefCell},
+    ops::Range,
+};
+
+use protocol::{
+    CommitNumber, Cursor, Lease, LeaseCounts, LeaseUpdate, NodeId, Shard, Volume, fleet::Loss,
+};
+use tokio::time::sleep;
+
+use super::*;
+
+const SLICE: Slice = Slice { volume: Volume(0), shard: Shard(0) };
+
+/// Windows and segments of 32 extents, and steps of 2 segments.
+const SIZE: PageSize = PageSize(2048);
+
+/// One stripe of each of these extents.
+fn set(extents: impl IntoIterator<Item = u64>) -> StripeSet {
+    extents.into_iter().map(|extent| Extent(extent).stripe(0)).collect()
+}
+
+#[derive(Default)]
+struct Disk {
+    held: RefCell<StripeSet>,
+    /// How many stripes it has been asked about.
+    asked: Cell<u64>,
+}
+
+impl Disk {
+    fn lacking(&self) -> impl Fn(Slice, &StripeSet) -> Vec<StripeSet> {
+        |_, of| {
+            self.asked.set(self.asked.get() + of.len());
+            vec![of - &*self.held.borrow()]
+        }
+    }
+}
+
+struct Rig {
+    volume: FollowedVolume,
+    /// The volume's one lease, which stays open.
+    live: StripeSet,
+    disk: Disk,
+}
+
+impl Rig {
+    fn loading(live: Range<u64>, held: Range<u64>) -> Rig {
+        let mut volume = FollowedVolume::new(SIZE);
+        volume.begin_epoch(vec![SLICE]);
+        Rig { volume, live: set(live), disk: Disk { held: set(held).into(), asked: 0.into() } }
+    }
+
+    fn swept(live: Range<u64>, held: Range<u64>) -> Rig {
+        let mut rig = Rig::loading(live, held);
+        rig.heartbeat();
+        while rig.volume.awaits_sweep() {
+            rig.heartbeat();
+        }
+        rig
+    }
+
+    fn respond(&mut self, next: Cursor) {
+        let counts = LeaseCounts { live: self.live.len() as u32, dropped: u32::MAX, closed: 0 };
+        let (extents, live) = (0..Lease::EXTENTS, self.live.clone());
+        let updates = vec![LeaseUpdate { block: 0, extents, live, counts }];
+        self.volume.apply(LiveSetPage { volume: Volume(0), updates, next }, &self.disk.lacking());
+        self.volume.check(&self.disk.lacking());
+    }
+
+    fn heartbeat(&mut self) {
+        self.respond(Cursor::Whole(CommitNumber(1)));
+    }
+
+    fn lacks(&self) -> Option<u64> {
+        Some(self.volume.gaps()?.slivers().map(|(_, slivers)| slivers).sum())
+    }
+
+    /// Makes a pass that gets those of its stripes that can be had, and finds the others lost. Gives
+    /// its first extent and how many it had.
+    fn pass(&mut self, lost: &StripeSet, asked: &[u32]) -> Option<(u64, u64)> {
+        let window = self.volume.next_window(&self.disk.lacking())?;
+        let stripes = window.stripes.clone();
+        self.volume.begin_pass(window);
+        let asked = asked.iter().copied().map(NodeId).collect();
+        self.volume.note(&Finding::Lost(Lost { stripes: &stripes & lost, asked }));
+        *self.disk.held.get_mut() |= &stripes - lost;
+        self.volume.end_pass(!stripes.is_subset(lost), false, &self.disk.lacking());
+        Some((stripes.min()?.extent().0, stripes.len()))
+    }
+
+    fn passes(&mut self, count: usize, lost: &StripeSet) -> Vec<(u64, u64)> {
+        (0..count).map_while(|_| self.pass(lost, &[])).collect()
+    }
+
+    fn loss(&self) -> Option<Loss> {
+        self.volume.gaps()?.loss(SLICE)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_known_or_repaired_until_the_live_set_is_whole_and_all_of_it_is_swept() {
+    let mut rig = Rig::loading(0..200, 0..190);
+    rig.respond(Cursor::Before(CommitNumber(1), 1));
+    assert_eq!((rig.lacks(), rig.volume.is_behind()), (None, false));
+    sleep(2 * BEHIND_AFTER).await;
+    rig.respond(Cursor::Before(CommitNumber(1), 2));
+    assert_eq!((rig.lacks(), rig.volume.is_behind()), (None, true));
+
+    for _ in 0..3 {
+        rig.heartbeat();
+        assert_eq!((rig.lacks(), rig.disk.asked.take()), (None, 64));
+        assert_eq!(rig.pass(&set([]), &[]), None);
+    }
+    rig.heartbeat();
+    assert_eq!((rig.lacks(), rig.volume.is_behind()), (Some(10), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_what_was_live_at_the_switch_and_still_is_keeps_a_slice_unready() {
+    let mut rig = Rig::swept(0..200, 0..190);
+    rig.live = set((0..195).chain(200..300));
+    rig.heartbeat();
+    assert_eq!(rig.lacks(), Some(5));
+
+    rig.volume.begin_epoch(vec![SLICE]);
+    assert_eq!(rig.lacks(), None);
+    (0..5).for_each(|_| rig.heartbeat());
+    assert_eq!(rig.lacks(), Some(105));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_sweep_finds_what_the_disk_has_lost() {
+    let mut rig = Rig::swept(0..200, 0..200);
+    *rig.disk.held.get_mut() -= set([3, 199]);
+    (0..4).for_each(|_| rig.heartbeat());
+    assert_eq!(rig.lacks(), Some(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn windows_are_bounded_and_in_order_but_missed_uploads_get_every_other_one() {
+    let mut rig = Rig::swept(0..100, 0..0);
+    let mut windows = vec![];
+    for missed in [500, 501, 502] {
+        rig.live |= set([missed]);
+        rig.heartbeat();
+        sleep(STRAGGLER_GRACE).await;
+        windows.extend(rig.pass(&set([]), &[]));
+    }
+    windows.extend(rig.passes(9, &set([])));
+    assert_eq!(windows, [(500, 1), (0, 32), (501, 2), (32, 32), (64, 32), (96, 4)]);
+    assert_eq!(rig.lacks(), Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_gets_time_to_arrive_before_it_is_repaired() {
+    let mut rig = Rig::swept(0..1, 0..1);
+    rig.live |= set([1]);
+    rig.heartbeat();
+    assert_eq!(rig.pass(&set([]), &[]), None);
+    sleep(STRAGGLER_GRACE).await;
+    assert_eq!(rig.pass(&set([]), &[]), Some((1, 1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_windows_hold_up_no_others_and_are_tried_again() {
+    let (mut rig, lost) = (Rig::swept(0..100, 0..0), set(0..64));
+    assert_eq!(rig.passes(3, &lost), [(0, 32), (32, 32), (64, 32)]);
+    assert_eq!(rig.loss(), None);
+    assert_eq!(rig.passes(2, &lost), [(96, 4), (0, 32)]);
+    assert!(rig.loss().is_some());
+    assert_eq!(rig.passes(9, &set([])), [(32, 32), (0, 32)]);
+}
+
+/// Any other may have the only copy of some part.
+#[tokio::test(start_paused = true)]
+async fn a_previous_holder_counts_as_asked_only_if_it_answered_for_every_window() {
+    let (mut rig, lost) = (Rig::swept(0..64, 0..0), set(0..64));
+    rig.pass(&lost, &[1, 2]);
+    assert_eq!(rig.loss(), None);
+    rig.pass(&lost, &[2, 3]);
+    assert_eq!(rig.loss().unwrap().asked, [NodeId(2)]);
+}
+
+/// Gives whether the node is behind after each step: a wait in seconds, and what it then lacks.
+async fn behind_after(steps: &[(u64, &[u64])]) -> Vec<bool> {
+    let (mut rig, mut behind) = (Rig::swept(0..0, 0..0), vec![]);
+    for &(seconds, lacking) in steps {
+        sleep(Duration::from_secs(seconds)).await;
+        rig.live |= set(lacking.iter().copied());
+        *rig.disk.held.get_mut() = &rig.live - &set(lacking.iter().copied());
+        rig.heartbeat();
+        behind.push(rig.volume.is_behind());
+    }
+    behind
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_always_lacks_the_newest_upload_is_not_behind() {
+    let steps: [(u64, &[u64]); 5] = [(2, &[1]), (2, &[2]), (2, &[3]), (2, &[4]), (2, &[5])];
+    assert_eq!(behind_after(&steps).await, [false; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_goes_on_lacking_one_upload_is_behind_until_it_has_it() {
+    let steps: [(u64, &[u64]); 4] = [(2, &[1]), (2, &[1, 2]), (2, &[1, 3]), (2, &[])];
+    assert_eq!(behind_after(&steps).await, [false, false, true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_out_of_touch_is_behind_at_once_if_it_missed_anything() {
+    assert_eq!(behind_after(&[(60, &[]), (60, &[1])]).await, [false, true]);
+}

@@ -1,0 +1,113 @@
+//! Choosing the stripes for a repair pass.
+//!
+//! A pass asks a thousand nodes about its stripes, so it gets a bounded *window* of them. Windows
+//! go up from the lowest extent, which keeps a volume's rebuilders in step and helpers' reads in
+//! order. There are two exceptions. A missed upload counts against f, so it can't wait days at the
+//! far end, and every other window is for those. And a window that is stuck is passed over until
+//! the rest has had its turn.
+
+use std::collections::BTreeSet;
+
+use protocol::{Extent, StripeSet};
+
+use super::{Finding, FollowedVolume, Lacking, STRAGGLER_GRACE, gaps::Gaps};
+
+/// Stripes that some slice lacks, and that no gateway is going to deliver any more.
+#[derive(Clone, Default)]
+pub struct Window {
+    pub stripes: StripeSet,
+    /// Earlier passes have found them lost, and all that is lacking outside the window too.
+    pub all_is_lost: bool,
+    segments: Vec<Extent>,
+    /// There are further gaps, which did not fit.
+    is_partial: bool,
+    is_for_missed: bool,
+}
+
+#[derive(Default)]
+pub struct Windows {
+    under_repair: Window,
+    passed_over: BTreeSet<Extent>,
+    missed_had_their_turn: bool,
+}
+
+impl Windows {
+    pub fn under_repair(&self) -> impl Iterator<Item = Extent> {
+        self.under_repair.segments.iter().copied()
+    }
+
+    pub fn reconsider(&mut self, segment: Extent) {
+        self.passed_over.remove(&segment);
+    }
+}
+
+impl FollowedVolume {
+    /// The window for the next pass, if there is anything to repair.
+    pub fn next_window(&mut self, lacking: Lacking) -> Option<Window> {
+        self.gaps()?;
+        let mut window = self.fill_window(Gaps::first_from, lacking);
+        if window.stripes.is_empty() && !std::mem::take(&mut self.windows.passed_over).is_empty() {
+            window = self.fill_window(Gaps::first_from, lacking);
+        }
+        if window.is_partial && !self.windows.missed_had_their_turn {
+            let missed = self.fill_window(Gaps::first_missed_from, lacking);
+            if !missed.stripes.is_empty() {
+                window = Window { is_partial: true, is_for_missed: true, ..missed };
+            }
+        }
+        let (lost, _) = self.gaps.lost_and_excused(&window.segments);
+        window.all_is_lost = window.stripes.is_subset(&lost) && self.gaps.are_all_lost();
+        (!window.stripes.is_empty()).then_some(window)
+    }
+
+    fn fill_window(
+        &mut self,
+        next: fn(&Gaps, Extent) -> Option<Extent>,
+        lacking: Lacking,
+    ) -> Window {
+        let (mut window, mut extents, mut from) = (Window::default(), 0, Extent(0));
+        while let Some(segment) = next(&self.gaps, from) {
+            from = segment.next();
+            if self.windows.passed_over.contains(&segment) {
+                continue;
+            }
+            if extents >= self.size.extents() || window.segments.len() >= self.size.segments() {
+                window.is_partial = true;
+                break;
+            }
+            let mut due = self.look_at(segment, lacking);
+            for (_, new) in self.stragglers.iter().filter(|it| it.0.elapsed() < STRAGGLER_GRACE) {
+                due -= new;
+            }
+            if !due.is_empty() {
+                extents += due.extents().count();
+                window.stripes |= due;
+                window.segments.push(segment);
+            }
+        }
+        window
+    }
+
+    pub fn begin_pass(&mut self, window: Window) {
+        self.windows.under_repair = window;
+    }
+
+    /// Records what the pass has found out about its window. Gives the stripes that are newly lost.
+    pub fn note(&mut self, finding: &Finding) -> StripeSet {
+        let segments = self.windows.under_repair().map(|segment| self.size.segment_of(segment));
+        segments.fold(StripeSet::new(), |lost, segment| lost | self.gaps.note(segment, finding))
+    }
+
+    /// `is_stuck` if repair has tried all its methods, and got nowhere.
+    pub fn end_pass(&mut self, wrote: bool, is_stuck: bool, lacking: Lacking) {
+        let window = std::mem::take(&mut self.windows.under_repair);
+        window.segments.iter().for_each(|&segment| drop(self.look_at(segment, lacking)));
+        let (lost, excused) = self.gaps.lost_and_excused(&window.segments);
+        if !window.is_partial {
+            self.windows.passed_over.clear();
+        } else if !wrote && (is_stuck || window.stripes.is_subset(&(lost | excused))) {
+            self.windows.passed_over.extend(window.segments);
+        }
+        self.windows.missed_had_their_turn = window.is_for_missed && wrote;
+    }
+}
