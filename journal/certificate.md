@@ -33,7 +33,7 @@ parity primary in exactly two of them.
 
 ## The certificate
 
-It lists, for each stripe, its root, its epoch and a bitmap of the shards that acknowledged, under
+It lists, for each stripe, its root, its epoch and how many shards acknowledged ([0.1 had a bitmap](ledger-rows.md)), under
 one Ed25519 signature by the coordinator. Nodes' acknowledgements carry a MAC and are not in it:
 nodes don't lie, and 900 signatures for each stripe would cost more than encoding it.
 

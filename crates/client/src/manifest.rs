@@ -15,7 +15,7 @@ impl Client {
     /// The manifest that a blob's last stripe carries.
     pub async fn manifest(self: &Arc<Self>, last: &CertifiedStripe) -> Result<Manifest> {
         let bytes = last.stripe.data_len as usize..last.stripe.body_len();
-        let bytes = self.clone().read(last.clone(), bytes).await?.concat();
+        let bytes = self.clone().read(*last, bytes).await?.concat();
         encoding::decode(&bytes).map_err(|error| Error::Invalid(error.to_string()))
     }
 }

@@ -69,8 +69,11 @@ impl Decide for CommitBlob {
                 certify(txn, last).await?.map_err(CatalogError::Retry)?;
                 if let Some(multipart) = multipart {
                     absorb(txn, multipart, upload, &stripes).await?;
+                    enter_blob(txn, Owner::Multipart(multipart), id, &stripes, dedup).await?;
+                    txn.end_multipart(multipart).await?;
+                } else {
+                    enter_blob(txn, upload.into(), id, &stripes, dedup).await?;
                 }
-                enter_blob(txn, upload, id, &stripes, dedup).await?;
                 dedup == DedupDecision::NewBlob
             }
         };
@@ -97,7 +100,7 @@ async fn found(txn: &mut Txn, name: &Name, expect: &Expect) -> Result<Option<Obj
     })
 }
 
-/// Ends a multipart upload, and gives its stripes to the upload that has saved the manifest.
+/// Gives a multipart upload the stripe with the manifest, if it owns all the others.
 async fn absorb(
     txn: &mut Txn,
     multipart: MultipartId,
@@ -105,19 +108,18 @@ async fn absorb(
     stripes: &[StripeId],
 ) -> Result<()> {
     txn.multipart(multipart).await?;
-    let mut owned_by = async |owner| -> Result<BTreeSet<_>> {
-        Ok(txn.stripes_of(owner).await?.iter().map(|certified| certified.stripe.id).collect())
-    };
     let (manifest, of_parts) = stripes.split_last().ok_or(CatalogError::NoSuchPart)?;
-    if !owned_by(upload.into()).await?.contains(manifest) {
+    let last = txn.stripes_of(upload.into()).await?;
+    if !last.iter().any(|certified| certified.stripe.id == *manifest) {
         return Err(expired().into());
     }
-    let mut owned = owned_by(Owner::Multipart(multipart)).await?;
+    let owned = txn.stripes_of(Owner::Multipart(multipart)).await?;
+    let mut owned: BTreeSet<_> = owned.iter().map(|certified| certified.stripe.id).collect();
     if !of_parts.iter().all(|stripe| owned.remove(stripe)) {
         return Err(CatalogError::NoSuchPart.into());
     }
-    txn.transfer_stripes(Owner::Multipart(multipart), upload.into());
-    txn.end_multipart(multipart).await.map(drop)
+    txn.transfer_stripes(&last, upload.into(), Owner::Multipart(multipart));
+    Ok(())
 }
 
 impl Decide for DropHolds {
@@ -200,7 +202,7 @@ impl Decide for AddPart {
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         txn.multipart(self.multipart).await?;
-        let stripes = choose_stripes(txn, self.upload, &self.stripes).await?;
+        let stripes = choose_stripes(txn, self.upload.into(), &self.stripes).await?;
         txn.add_part(self.multipart, &Part { stripes, ..self.part }, self.upload.into()).await
     }
 }

@@ -185,6 +185,7 @@ impl Coordinator {
 
     pub(crate) async fn describe(self: Arc<Self>, call: Describe) -> Result<Vec<Stripe>, RpcError> {
         check_stripe_count(call.1.len())?;
-        Ok(self.ledger.describe(call.0, call.1).await?)
+        let found = self.ledger.reader().stripes(call.0, call.1).await?;
+        Ok(found.into_iter().map(|(stripe, _)| stripe).collect())
     }
 }

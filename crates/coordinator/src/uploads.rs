@@ -108,11 +108,9 @@ pub fn prefetches_of_blob(id: ContentId) -> Vec<Prefetch> {
 async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32>> {
     let Renew { session, leases: in_use, wanted, uploads, next_upload, .. } = call;
     txn.renew_session(session);
-    for upload @ UploadId { serial, .. } in txn.uploads_of(session).await? {
-        if serial < next_upload && !uploads.contains(&serial) {
-            txn.drop_stripes_of(upload.into()).await?;
-        }
-    }
+    let mut abandoned = txn.uploads_of(session).await?;
+    abandoned.retain(|UploadId { serial, .. }| *serial < next_upload && !uploads.contains(serial));
+    txn.drop_uploads(&abandoned).await?;
     let mut open = BTreeMap::new();
     for lease in txn.leases_of(session) {
         if in_use.contains(&lease) {
@@ -137,13 +135,13 @@ pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), 
         return Ok(Err(RetryReason::LeaseClosed));
     }
     let shards = match txn.fleet().quorum(stripe.id.volume, epoch, &acks) {
-        Ok(shards) => shards,
+        Ok(shards) => shards.len() as u16,
         Err(NoQuorum::OtherEpoch) => return Ok(Err(RetryReason::Switched(txn.fleet().epoch))),
         Err(NoQuorum::TooFew(shards)) => {
             return Err(RpcError::Invalid(format!("only {shards} shards acknowledged")).into());
         }
     };
-    txn.add_stripe(upload.into(), &CertifiedStripe { stripe, epoch, shards }).await?;
+    txn.add_stripes(upload.into(), &[CertifiedStripe { stripe, epoch, shards }]).await?;
     Ok(Ok(()))
 }
 
@@ -163,11 +161,7 @@ pub async fn dedup_decision(
     id: ContentId,
     source: &Source,
 ) -> ledger::Result<DedupDecision> {
-    // A blob must fit in one answer, with room to spare. At n = 1,000 this allows a terabyte.
-    let most = wire::MAX_HEAD / 2 / (txn.fleet().code.shards() / 8 + 64);
-    if source.stripes.len() > most {
-        return Err(RpcError::Invalid(format!("a blob may have at most {most} stripes")).into());
-    }
+    Blob::check_stripe_count(source.stripes.len())?;
     let Some(old) = txn.blob(id).await? else { return Ok(DedupDecision::NewBlob) };
     let fleet = txn.fleet();
     let volumes = BTreeSet::from_iter(old.stripes.iter().map(|s| s.stripe.id.volume));
@@ -185,38 +179,38 @@ pub async fn dedup_decision(
     }
 }
 
-/// Makes a blob of an upload's stripes, if the dedup decision says so. The caller must add a
+/// Makes a blob of an owner's stripes, if the dedup decision says so. The caller must add a
 /// reference to it.
 pub async fn enter_blob(
     txn: &mut Txn,
-    upload: UploadId,
+    from: Owner,
     id: ContentId,
     stripes: &[StripeId],
     dedup: DedupDecision,
 ) -> ledger::Result<()> {
     if dedup == DedupDecision::Dropped {
-        return txn.drop_stripes_of(upload.into()).await.map(drop);
+        return txn.drop_stripes_of(from).await.map(drop);
     }
     if stripes.is_empty() {
         return Err(RpcError::invalid("a blob has at least the stripe with its manifest").into());
     }
-    let stripes = choose_stripes(txn, upload, stripes).await?;
+    let stripes = choose_stripes(txn, from, stripes).await?;
     let size = stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
     let blob = Blob { id, size, stripes };
     if dedup == DedupDecision::Replacement {
-        return txn.replace_stripes(&blob, upload.into()).await;
+        return txn.replace_stripes(&blob, from).await;
     }
-    txn.add_blob(&blob, upload.into());
+    txn.add_blob(&blob, from);
     Ok(())
 }
 
-/// Leaves an upload with exactly these stripes, or refuses if it has lost any.
+/// Leaves an owner with exactly these stripes, or refuses if it has lost any.
 pub async fn choose_stripes(
     txn: &mut Txn,
-    upload: UploadId,
+    owner: Owner,
     stripes: &[StripeId],
 ) -> ledger::Result<Vec<CertifiedStripe>> {
-    let owned = txn.stripes_of(upload.into()).await?;
+    let owned = txn.stripes_of(owner).await?;
     let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
     let stripes: Option<Vec<_>> = stripes.iter().map(|id| owned.remove(id)).collect();
     let stripes = stripes.ok_or_else(expired)?;

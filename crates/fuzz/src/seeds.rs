@@ -52,8 +52,7 @@ pub fn renew() -> Renew {
 }
 
 pub fn certificate() -> Certificate {
-    let shards = shards().into_iter().collect();
-    let stripes = vec![CertifiedStripe { stripe: stripe(), epoch: Epoch(1), shards }];
+    let stripes = vec![CertifiedStripe { stripe: stripe(), epoch: Epoch(1), shards: 3 }];
     let blob = Blob { id: BLOB, size: 1000, stripes };
     Notary::new(&SECRET).sign(ClusterId([3; 16]), protocol::Quorum::new(4, 1).unwrap(), blob)
 }

@@ -34,14 +34,6 @@ CREATE TABLE leases (
 CREATE INDEX leases_by_commit ON leases (commit_number);
 CREATE INDEX open_leases ON leases (session) WHERE session IS NOT NULL;
 
--- Live stripes. Each has exactly one owner: first its upload, then its blob.
-CREATE TABLE stripes (
-    id        BIGINT PRIMARY KEY, -- volume << 50 | number
-    owner     BYTEA NOT NULL,
-    certified BYTEA NOT NULL
-);
-CREATE INDEX stripes_by_owner ON stripes (owner);
-
 CREATE TABLE blobs (
     id      BYTEA PRIMARY KEY,
     size    BIGINT NOT NULL,

@@ -26,7 +26,8 @@ CREATE TABLE multiparts (
     id         BYTEA PRIMARY KEY,
     path       BYTEA,           -- bucket, '/', key, NUL, id; NULL if it isn't listed
     touched_ms BIGINT NOT NULL, -- when its last part came; -1 once its bucket has been deleted
-    body       BYTEA  NOT NULL
+    body       BYTEA  NOT NULL,
+    stripes    BIGINT NOT NULL  -- how many it owns
 );
 CREATE INDEX multiparts_by_path ON multiparts (path);
 CREATE INDEX multiparts_by_age ON multiparts (touched_ms);

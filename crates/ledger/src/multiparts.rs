@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::{
-    MultipartId,
+    Blob, MultipartId, RpcError,
     catalog::{CatalogError, Multipart, Part},
 };
 
@@ -13,9 +13,12 @@ use crate::{
     walk::{beyond, multipart_path, path},
 };
 
+/// Uploads that one decision hides, since editors wait for its lock.
+const ABANDONED_AT_ONCE: i64 = 1024;
+
 impl Prefetch {
     pub fn multipart(id: MultipartId) -> Prefetch {
-        let select = "SELECT body, 0 FROM multiparts WHERE id = $1 AND touched_ms >= 0";
+        let select = "SELECT body, stripes FROM multiparts WHERE id = $1 AND touched_ms >= 0";
         Prefetch::keyed("multiparts", sql!(select, id.0))
     }
 
@@ -35,7 +38,7 @@ impl Txn {
         let Multipart { id, name, .. } = multipart;
         self.changes();
         self.db.write(sql!(
-            "INSERT INTO multiparts VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
+            "INSERT INTO multiparts VALUES ($1, $2, $3, $4, 0) ON CONFLICT DO NOTHING",
             id.0,
             name.as_ref().map(|name| multipart_path(&name.bucket, &name.key, *id)),
             self.ms_ago(Duration::ZERO),
@@ -60,10 +63,14 @@ impl Txn {
     /// Adds or replaces a part, whose stripes must be exactly those that `from` owns.
     pub async fn add_part(&mut self, id: MultipartId, part: &Part, from: Owner) -> Result<()> {
         let prefetch = Prefetch::part(id, part.number);
-        if let Some(replaced) = self.value::<Part>(prefetch.clone()).await? {
-            for certified in replaced.stripes {
-                self.drop_stripe(&certified.stripe).await?;
-            }
+        let replaced = self.value::<Part>(prefetch.clone()).await?.map_or(vec![], |it| it.stripes);
+        let upload = self.db.read(Prefetch::multipart(id)).await?.first();
+        let owned = upload.ok_or(CatalogError::NoSuchUpload)?.1;
+        let owned = owned + part.stripes.len() as i64 - replaced.len() as i64;
+        // Its completion adds one. This also bounds the work of ending it.
+        Blob::check_stripe_count(owned as usize + 1)?;
+        for certified in replaced {
+            self.drop_stripe(&certified.stripe).await?;
         }
         let upsert = sql!(
             "INSERT INTO parts VALUES ($1, $2, $3)
@@ -74,10 +81,11 @@ impl Txn {
         );
         self.db.write_keys(upsert).forget(&prefetch);
         let now = self.ms_ago(Duration::ZERO);
-        let touch = sql!("UPDATE multiparts SET touched_ms = $2 WHERE id = $1", id.0, now);
-        // The upload exists, and still does.
-        _ = self.db.write_keys(touch);
-        self.transfer_stripes(from, Owner::Multipart(id));
+        let touch = "UPDATE multiparts SET touched_ms = $2, stripes = $3 WHERE id = $1";
+        self.db
+            .write_keys(sql!(touch, id.0, now, owned))
+            .amend(&Prefetch::multipart(id), |rows| rows[0].1 = owned);
+        self.transfer_stripes(&part.stripes, from, Owner::Multipart(id));
         Ok(())
     }
 
@@ -97,12 +105,20 @@ impl Txn {
         Ok(Some(self.end_multipart(id).await?))
     }
 
-    /// Hides a bucket's uploads at once. They may be many, so their stripes go by expiry.
-    pub(crate) fn abandon_multiparts_in(&mut self, bucket: &str) {
-        self.db.write(sql!(
-            "UPDATE multiparts SET path = NULL, touched_ms = -1 WHERE path >= $1 AND path < $2",
+    /// Hides a bucket's uploads, whose stripes then go by expiry. If they are many it hides some and
+    /// fails, and a retry hides more.
+    pub(crate) async fn abandon_multiparts_in(&mut self, bucket: &str) -> Result<()> {
+        let hidden = self.db.query::<()>(sql!(
+            "UPDATE multiparts SET path = NULL, touched_ms = -1 WHERE id IN
+             (SELECT id FROM multiparts WHERE path >= $1 AND path < $2 ORDER BY path LIMIT $3)
+             RETURNING 1",
             path(bucket, ""),
             beyond(&path(bucket, "")),
+            ABANDONED_AT_ONCE,
         ));
+        if hidden.await?.len() as i64 == ABANDONED_AT_ONCE {
+            return Err(RpcError::unavailable("the bucket's uploads are being aborted").into());
+        }
+        Ok(())
     }
 }

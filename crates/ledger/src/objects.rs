@@ -62,8 +62,8 @@ impl Txn {
             return Err(CatalogError::BucketNotEmpty.into());
         }
         self.changes();
+        self.abandon_multiparts_in(name).await?;
         self.db.write(sql!("DELETE FROM buckets WHERE name = $1", name.as_bytes()));
-        self.abandon_multiparts_in(name);
         Ok(())
     }
 

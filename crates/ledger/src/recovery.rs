@@ -93,7 +93,7 @@ impl Remains {
             ),
             sql!("UPDATE deletions SET since_ms = NULL"),
             sql!("DELETE FROM stripes"),
-            sql!("DELETE FROM digests"),
+            sql!("DELETE FROM extents"),
             sql!("DELETE FROM blobs"),
             sql!("DELETE FROM leases"),
             sql!("DELETE FROM sessions"),
@@ -111,7 +111,7 @@ impl Remains {
         let mut stripes = BTreeMap::new();
         for blob in &blobs {
             let owner = Owner::Blob(blob.id);
-            txn.add_blob(blob, owner);
+            txn.add_blob_row(blob);
             txn.add_hold(blob.id, Text::new(HOLDER)?);
             txn.db.send_if_long().await?;
             stripes.extend(blob.stripes.iter().map(|s| (s.stripe.id, (owner, s))));
@@ -124,8 +124,8 @@ impl Remains {
         for lease in closed {
             txn.leases.insert(lease, (LeaseRow::empty(lease, None, commit_number), true));
         }
-        for (owner, stripe) in stripes.into_values() {
-            txn.add_stripe(owner, stripe).await?;
+        for run in Vec::from_iter(stripes.into_values()).chunk_by(|a, b| a.0 == b.0) {
+            txn.add_stripes(run[0].0, &Vec::from_iter(run.iter().map(|(_, s)| **s))).await?;
             txn.db.send_if_long().await?;
         }
         txn.db.write(sql!(

@@ -25,6 +25,8 @@ pub struct Sql {
 pub enum Value {
     Null,
     Number(i64),
+    /// For `IN ($1)`. There must be at least one.
+    Numbers(Vec<i64>),
     Bytes(Vec<u8>),
     Text(String),
 }
@@ -70,6 +72,9 @@ impl Value {
         let ((before, after), middle) = match self {
             Value::Null => (("", ""), "NULL".into()),
             Value::Number(number) => ((" ", ""), number.to_string()),
+            Value::Numbers(numbers) => {
+                (("", ""), Vec::from_iter(numbers.iter().map(i64::to_string)).join(","))
+            }
             Value::Bytes(bytes) => (dialect.around_bytes, hex::encode(bytes)),
             Value::Text(text) => (dialect.around_text, hex::encode(text)),
         };

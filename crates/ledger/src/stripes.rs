@@ -1,58 +1,96 @@
 //! Live stripes, and who owns each.
+//!
+//! A certified stripe gets a row of its own in `stripes`, a small table that turns over in minutes.
+//! Recording a blob folds its stripes into `extents`, which has the same columns and a row for each
+//! extent. That is most of the ledger, and its rows are never updated.
 
-use protocol::{
-    CertifiedStripe, ContentId, Lease, MultipartId, Session, Stripe, StripeId, UploadId,
+use protocol::{CertifiedStripe, Lease, Session, Stripe, StripeId, StripeSet, UploadId, Volume};
+use sqlx::{AssertSqlSafe, query_as};
+
+use crate::{
+    Owner, Prefetch, Result, Txn,
+    connection::SqlConnection,
+    decode,
+    dialect::Dialect,
+    encode,
+    packed::{StripeRow, extent_key},
+    sql::{Sql, Value, sql},
+    statement_batch::Rows,
 };
 
-use crate::{Error, Prefetch, Result, Txn, decode, encode, sql::sql, stripe_key};
+/// Abandoned uploads that one decision drops, since editors wait for its lock.
+const UPLOADS_AT_ONCE: usize = 128;
 
-/// What keeps a stripe live.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Owner {
-    Upload(UploadId),
-    Blob(ContentId),
-    Multipart(MultipartId),
-    /// Ledger recovery found it in no blob, or in several. It is never dropped.
-    Nobody,
+/// Extents that one statement looks up.
+const EXTENTS_AT_ONCE: usize = 1024;
+
+/// The statements for one of the two tables.
+struct Table {
+    name: &'static str,
+    select_owned: &'static str,
+    delete_owned: &'static str,
+    insert: &'static str,
 }
 
-impl Owner {
-    /// The same in every version. It sorts a session's uploads together.
-    pub fn key(self) -> Vec<u8> {
-        match self {
-            Owner::Upload(UploadId { session, serial }) => {
-                [&[0][..], &session.0.to_be_bytes(), &serial.to_be_bytes()].concat()
-            }
-            Owner::Blob(id) => [&[1][..], &id.0].concat(),
-            Owner::Multipart(id) => [&[2][..], &id.0].concat(),
-            Owner::Nobody => vec![3],
+macro_rules! table {
+    ($name:literal) => {
+        &Table {
+            name: $name,
+            select_owned: concat!("SELECT body, 0 FROM ", $name, " WHERE owner = $1"),
+            delete_owned: concat!("DELETE FROM ", $name, " WHERE owner = $1"),
+            insert: concat!("INSERT INTO ", $name, " VALUES ($1, $2, $3, $4)"),
         }
-    }
-
-    pub(crate) fn from_key(key: &[u8]) -> Result<Owner> {
-        let upload =
-            |both: u128| UploadId { session: Session((both >> 64) as u64), serial: both as u64 };
-        let owner = match key {
-            [0, id @ ..] => id.try_into().ok().map(|id| upload(u128::from_be_bytes(id)).into()),
-            [1, id @ ..] => id.try_into().ok().map(|id| Owner::Blob(ContentId(id))),
-            [2, id @ ..] => id.try_into().ok().map(|id| Owner::Multipart(MultipartId(id))),
-            [3] => Some(Owner::Nobody),
-            _ => None,
-        };
-        owner.ok_or_else(|| Error::Unusable("a stripe has an unknown kind of owner".into()))
-    }
+    };
 }
 
-impl From<UploadId> for Owner {
-    fn from(upload: UploadId) -> Owner {
-        Owner::Upload(upload)
+fn table_of(owner: Owner) -> &'static Table {
+    if let Owner::Blob(_) = owner { table!("extents") } else { table!("stripes") }
+}
+
+/// Every row of these extents. One statement is one snapshot, so it misses none that is being folded.
+fn rows_of(extent_keys: Vec<i64>) -> Sql {
+    sql!(
+        "SELECT body, owner FROM extents WHERE extent IN ($1)
+         UNION ALL SELECT body, owner FROM stripes WHERE extent IN ($1)",
+        Value::Numbers(extent_keys),
+    )
+}
+
+fn with_owners(rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Vec<(CertifiedStripe, Owner)>> {
+    let mut stripes = vec![];
+    for (body, owner) in rows {
+        let owner = Owner::from_key(&owner)?;
+        stripes.extend(decode::<StripeRow>(&body)?.unfold().map(|stripe| (stripe, owner)));
     }
+    Ok(stripes)
+}
+
+pub fn unfold(rows: &Rows) -> Result<Vec<CertifiedStripe>> {
+    let rows: Result<Vec<StripeRow>> = rows.iter().map(|(body, _)| decode(body)).collect();
+    Ok(rows?.into_iter().flat_map(StripeRow::unfold).collect())
+}
+
+/// Those of these stripes that are live, in order. It reads a row for each extent of a blob.
+pub async fn find(
+    db: &mut SqlConnection,
+    volume: Volume,
+    numbers: StripeSet,
+) -> Result<Vec<(CertifiedStripe, Owner)>> {
+    let firsts = numbers.extents().map(|(extent, _)| StripeId { volume, number: extent.stripe(0) });
+    let (keys, mut found) = (Vec::from_iter(firsts.map(extent_key)), vec![]);
+    for keys in keys.chunks(EXTENTS_AT_ONCE) {
+        let select = AssertSqlSafe(rows_of(keys.into()).spell(Dialect::of(db)));
+        found.extend(with_owners(query_as(select).persistent(false).fetch_all(&mut *db).await?)?);
+    }
+    found.retain(|(certified, _)| numbers.contains(certified.stripe.id.number));
+    found.sort_unstable_by_key(|(certified, _)| certified.stripe.id);
+    Ok(found)
 }
 
 impl Prefetch {
     pub fn stripes_of(owner: Owner) -> Prefetch {
-        let select = "SELECT certified, id FROM stripes WHERE owner = $1";
-        Prefetch::keyed("stripes", sql!(select, owner.key()))
+        let table = table_of(owner);
+        Prefetch::keyed(table.name, sql!(table.select_owned, owner.key()))
     }
 
     pub fn uploads_of(session: Session) -> Prefetch {
@@ -67,67 +105,79 @@ impl Txn {
         Ok(self.lease(Lease::of(id)).await?.is_some_and(|(row, _)| row.live.contains(id.number)))
     }
 
-    pub async fn add_stripe(&mut self, owner: Owner, certified: &CertifiedStripe) -> Result<()> {
-        let (id, bytes) = (certified.stripe.id, self.stored_len(&certified.stripe));
-        let (key, row) = (stripe_key(id), encode(certified));
-        self.db
-            .write_row(sql!("INSERT INTO stripes VALUES ($1, $2, $3)", key, owner.key(), &row[..]))
-            .amend(&Prefetch::stripes_of(owner), |rows| rows.push((row, key)));
-        self.change_lease(Lease::of(id), |row| {
-            row.live.insert(id.number);
-            row.bytes += bytes;
-        })
-        .await
-    }
-
-    /// Makes a live stripe garbage, as soon as its lease has closed.
-    pub async fn drop_stripe(&mut self, stripe: &Stripe) -> Result<()> {
-        let key = stripe_key(stripe.id);
-        self.db.write(sql!("DELETE FROM stripes WHERE id = $1", key));
-        self.strike_from_lease(stripe).await
-    }
-
-    async fn strike_from_lease(&mut self, stripe: &Stripe) -> Result<()> {
-        let (id, bytes) = (stripe.id, self.stored_len(stripe));
-        self.change_lease(Lease::of(id), |row| {
-            row.dropped = row.dropped.saturating_add(row.live.remove(id.number).into());
-            row.bytes -= bytes;
-        })
-        .await
+    /// A live stripe and its owner. It takes a round trip.
+    pub async fn stripe(&mut self, id: StripeId) -> Result<Option<(CertifiedStripe, Owner)>> {
+        let mut found = with_owners(self.db.query(rows_of(vec![extent_key(id)])).await?)?;
+        found.retain(|(certified, _)| certified.stripe.id == id);
+        Ok(found.pop())
     }
 
     pub async fn stripes_of(&mut self, owner: Owner) -> Result<Vec<CertifiedStripe>> {
-        self.db
-            .read(Prefetch::stripes_of(owner))
-            .await?
-            .iter()
-            .map(|(row, _)| decode(row))
-            .collect()
+        unfold(self.db.read(Prefetch::stripes_of(owner)).await?)
+    }
+
+    /// Makes stripes live. Their leases must exist.
+    pub async fn add_stripes(&mut self, owner: Owner, stripes: &[CertifiedStripe]) -> Result<()> {
+        self.insert_rows(owner, stripes);
+        for CertifiedStripe { stripe, .. } in stripes {
+            let bytes = self.stored_len(stripe);
+            self.change_lease(Lease::of(stripe.id), |row| {
+                row.live.insert(stripe.id.number);
+                row.bytes += bytes;
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Makes a live stripe that no blob owns garbage, as soon as its lease has closed.
+    pub async fn drop_stripe(&mut self, stripe: &Stripe) -> Result<()> {
+        self.db.write(sql!(
+            "DELETE FROM stripes WHERE extent = $1 AND place = $2",
+            extent_key(stripe.id),
+            i64::from(stripe.id.number.place()),
+        ));
+        self.strike_from_lease(stripe).await
     }
 
     /// Says how many they were.
     pub async fn drop_stripes_of(&mut self, owner: Owner) -> Result<usize> {
         let owned = self.stripes_of(owner).await?;
         self.fetch_leases(owned.iter().map(|s| Lease::of(s.stripe.id)).collect()).await?;
-        self.db
-            .write_keys(sql!("DELETE FROM stripes WHERE owner = $1", owner.key()))
-            .amend(&Prefetch::stripes_of(owner), Vec::clear);
+        self.delete_rows(owner);
         for certified in &owned {
             self.strike_from_lease(&certified.stripe).await?;
         }
         Ok(owned.len())
     }
 
-    pub fn transfer_stripes(&mut self, from: Owner, to: Owner) {
-        self.changes();
-        let update = sql!("UPDATE stripes SET owner = $2 WHERE owner = $1", from.key(), to.key());
-        let (mut known, to) = (self.db.write_keys(update), Prefetch::stripes_of(to));
-        let mut moved = None;
-        known.amend(&Prefetch::stripes_of(from), |rows| moved = Some(std::mem::take(rows)));
-        match moved {
-            Some(moved) => known.amend(&to, |rows| rows.extend(moved)),
-            None => known.forget(&to),
+    /// Drops the stripes of some of these uploads, and says whether that was all of them.
+    pub async fn drop_uploads(&mut self, uploads: &[UploadId]) -> Result<bool> {
+        let owners = uploads.iter().take(UPLOADS_AT_ONCE).map(|&upload| Owner::from(upload));
+        self.db.declare(owners.clone().map(Prefetch::stripes_of));
+        for owner in owners {
+            self.drop_stripes_of(owner).await?;
         }
+        Ok(uploads.len() <= UPLOADS_AT_ONCE)
+    }
+
+    /// Gives `to` these stripes, which must be exactly those that `from` owns.
+    pub fn transfer_stripes(&mut self, stripes: &[CertifiedStripe], from: Owner, to: Owner) {
+        self.changes();
+        self.delete_rows(from);
+        self.insert_rows(to, stripes);
+    }
+
+    /// Takes a live stripe from its owner, and keeps it for ever.
+    pub async fn disown(&mut self, id: StripeId) -> Result<()> {
+        let Some((stripe, owner)) = self.stripe(id).await? else { return Ok(()) };
+        if owner != Owner::Nobody {
+            let mut others = self.stripes_of(owner).await?;
+            others.retain(|other| *other != stripe);
+            self.transfer_stripes(&[stripe], owner, Owner::Nobody);
+            self.insert_rows(owner, &others);
+        }
+        Ok(())
     }
 
     /// The session's uploads that own any stripe.
@@ -139,6 +189,35 @@ impl Txn {
             }
         }
         Ok(uploads)
+    }
+
+    fn insert_rows(&mut self, owner: Owner, stripes: &[CertifiedStripe]) {
+        let rows = match owner {
+            Owner::Blob(_) => StripeRow::fold(stripes),
+            _ => stripes.chunks(1).flat_map(StripeRow::fold).collect(),
+        };
+        let owned = Prefetch::stripes_of(owner);
+        for row in rows {
+            let ((extent, place), body) = (row.primary_key(), encode(&row));
+            self.db
+                .write_row(sql!(table_of(owner).insert, extent, place, owner.key(), &body[..]))
+                .amend(&owned, |rows| rows.push((body, 0)));
+        }
+    }
+
+    fn delete_rows(&mut self, owner: Owner) {
+        self.db
+            .write_keys(sql!(table_of(owner).delete_owned, owner.key()))
+            .amend(&Prefetch::stripes_of(owner), Vec::clear);
+    }
+
+    async fn strike_from_lease(&mut self, stripe: &Stripe) -> Result<()> {
+        let (id, bytes) = (stripe.id, self.stored_len(stripe));
+        self.change_lease(Lease::of(id), |row| {
+            row.dropped = row.dropped.saturating_add(row.live.remove(id.number).into());
+            row.bytes -= bytes;
+        })
+        .await
     }
 
     fn stored_len(&self, stripe: &Stripe) -> u64 {

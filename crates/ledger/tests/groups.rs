@@ -71,8 +71,8 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             let lease = txn.grant_lease(SESSION, Volume(b.into())).await?;
             let id = StripeId { volume: lease.volume, number: lease.extent(0).stripe(0) };
             let stripe = Sealed::new(vec![1], None).named(id);
-            let certified = CertifiedStripe { stripe, epoch: Epoch(1), shards: Default::default() };
-            txn.add_stripe(upload(a), &certified).await?;
+            let certified = CertifiedStripe { stripe, epoch: Epoch(1), shards: 3 };
+            txn.add_stripes(upload(a), &[certified]).await?;
             txn.close_lease(lease).await?;
         }
         3 if txn.blob(id).await?.is_none() => {

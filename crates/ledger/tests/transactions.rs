@@ -146,12 +146,11 @@ async fn a_lookup_passes_bulk_reads_that_are_stuck(db: &Scratch) {
     });
     add.await.unwrap();
 
-    // Of each kind, more than there are connections. Polled once and never again, a read keeps its
+    // More than there are connections. Polled once and never again, a read keeps its
     // connection or its place in the queue, and doesn't even time out.
     let numbers = || StripeSet::from_iter((0..10).map(StripeNumber));
     let mut stuck = vec![];
     for _ in 0..20 {
-        stuck.push(ledger.describe(Volume(0), numbers()).map(drop).boxed());
         stuck.push(ledger.reader().stripes(Volume(0), numbers()).map(drop).boxed());
     }
     stuck.retain_mut(|read| read.now_or_never().is_none());
@@ -185,14 +184,14 @@ async fn on_a_new_instance_that_is_behind_the_clock_neither_stands_nor_jumps() {
 async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &Scratch) {
     let stripe =
         Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: StripeNumber(5) });
-    let shared = CertifiedStripe { stripe, epoch: Epoch(1), shards: Default::default() };
-    let blob = |id| Blob { id: ContentId([id; 32]), size: 1, stripes: vec![shared.clone()] };
+    let shared = CertifiedStripe { stripe, epoch: Epoch(1), shards: 3 };
+    let blob = |id| Blob { id: ContentId([id; 32]), size: 1, stripes: vec![shared] };
     let recover = async |ids: &[u8]| {
         let remains = Remains::open(&db.url()).await.unwrap();
         let (mut fleet, commit_number) =
             (remains.fleet.clone().unwrap(), CommitNumber(remains.commit_number.0 + 9));
         fleet.history = History::recovered(commit_number, 0);
-        let (blobs, ownerless) = (ids.iter().copied().map(blob).collect(), vec![shared.clone()]);
+        let (blobs, ownerless) = (ids.iter().copied().map(blob).collect(), vec![shared]);
         let archive =
             Archive { fleet, commit_number, blobs, ownerless, abandoned: [].into(), last_block: 9 };
         remains.replace(archive).await.unwrap();

@@ -4,21 +4,22 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ClusterId, ContentId, Epoch, PublicKey, Quorum, Secret, ShardSet, Stripe};
+use crate::{ClusterId, ContentId, Epoch, PublicKey, Quorum, RpcError, Secret, Stripe};
 
 /// A stripe, and the quorum that acknowledged it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CertifiedStripe {
     pub stripe: Stripe,
     pub epoch: Epoch,
-    pub shards: ShardSet,
+    /// How many shards acknowledged it in that epoch.
+    pub shards: u16,
 }
 
 impl CertifiedStripe {
     /// It has, unless ledger recovery found it on too few shards.
     pub fn has_quorum(&self, quorum: Quorum) -> bool {
-        self.shards.len() >= quorum.to_write()
+        usize::from(self.shards) >= quorum.to_write()
     }
 }
 
@@ -28,6 +29,17 @@ pub struct Blob {
     pub id: ContentId,
     pub size: u64,
     pub stripes: Vec<CertifiedStripe>,
+}
+
+impl Blob {
+    /// A blob is recorded in one transaction and looked up in one answer. In full stripes this is
+    /// over a terabyte.
+    pub const MOST_STRIPES: usize = 1 << 16;
+
+    pub fn check_stripe_count(stripes: usize) -> Result<(), RpcError> {
+        let refusal = || format!("a blob may have at most {} stripes", Blob::MOST_STRIPES);
+        if stripes <= Blob::MOST_STRIPES { Ok(()) } else { Err(RpcError::Invalid(refusal())) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -84,8 +96,7 @@ impl Certificate {
         for CertifiedStripe { stripe, epoch, shards } in stripes {
             message.extend(stripe.canonical());
             message.extend(epoch.0.to_le_bytes());
-            message.extend((shards.len() as u32).to_le_bytes());
-            message.extend(shards.iter().flat_map(|shard| shard.0.to_le_bytes()));
+            message.extend(shards.to_le_bytes());
         }
         message
     }
@@ -114,12 +125,11 @@ impl Notary {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Sealed, Shard, StripeId, StripeNumber, Volume};
+    use crate::{Sealed, StripeId, StripeNumber, Volume};
 
-    fn signed(secret: u8, acknowledged: u16) -> Certificate {
+    fn signed(secret: u8, shards: u16) -> Certificate {
         let stripe = Sealed::new(vec![1; 5], None)
             .named(StripeId { volume: Volume(1), number: StripeNumber(3) });
-        let shards = (0..acknowledged).map(Shard).collect();
         let stripes = vec![CertifiedStripe { stripe, epoch: Epoch(2), shards }];
         let blob = Blob { id: ContentId([7; 32]), size: 5, stripes };
         Notary::new(&Secret([secret; 32])).sign(

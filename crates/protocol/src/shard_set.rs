@@ -1,14 +1,12 @@
 //! A set of shards, as a bitmap.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::Shard;
 
-/// Bit `i % 8` of byte `i / 8` is shard `i`. JSON shows the bytes in hex.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
-#[schema(value_type = String)]
-pub struct ShardSet(#[serde(with = "hex_if_readable")] Vec<u8>);
+/// Bit `i % 8` of byte `i / 8` is shard `i`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardSet(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl ShardSet {
     pub fn insert(&mut self, shard: Shard) {
@@ -47,21 +45,5 @@ impl FromIterator<Shard> for ShardSet {
         let mut set = ShardSet::default();
         set.extend(shards);
         set
-    }
-}
-
-mod hex_if_readable {
-    use serde::{Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(bytes: &Vec<u8>, to: S) -> Result<S::Ok, S::Error> {
-        if to.is_human_readable() { hex::serialize(bytes, to) } else { to.serialize_bytes(bytes) }
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
-        if from.is_human_readable() {
-            hex::deserialize(from)
-        } else {
-            serde_bytes::deserialize(from)
-        }
     }
 }

@@ -25,7 +25,7 @@ impl Duplicates {
     /// can't be known, so they share.
     fn take(&mut self) -> CertifiedStripe {
         self.taken += 1;
-        self.stripes.get(self.taken - 1).unwrap_or(&self.stripes[0]).clone()
+        *self.stripes.get(self.taken - 1).unwrap_or(&self.stripes[0])
     }
 }
 
@@ -34,7 +34,7 @@ pub fn assemble(
     mut stripes: Vec<CertifiedStripe>,
     manifests: Vec<(Manifest, CertifiedStripe)>,
 ) -> Assembled {
-    stripes.sort_by_key(|s| std::cmp::Reverse(s.shards.len()));
+    stripes.sort_by_key(|s| std::cmp::Reverse(s.shards));
     let mut by_root = BTreeMap::<Root, Duplicates>::new();
     for stripe in stripes {
         by_root.entry(stripe.stripe.root).or_default().stripes.push(stripe);
@@ -47,7 +47,7 @@ pub fn assemble(
         let best = roots.iter().map(|root| Some(&by_root.get(root)?.stripes[0]));
         let Some(best) = best.collect::<Option<Vec<_>>>() else { continue };
         let whole = best.iter().map(|s| u64::from(s.stripe.data_len)).sum::<u64>() == size;
-        let strength = best.iter().map(|s| s.shards.len()).min();
+        let strength = best.iter().map(|s| s.shards).min();
         if whole && chosen.get(&id).is_none_or(|(other, _, _)| strength > *other) {
             chosen.insert(id, (strength, size, roots));
         }
@@ -61,7 +61,7 @@ pub fn assemble(
     let mut assembled = Assembled { blobs: blobs.collect(), spare: vec![], shared: vec![] };
     for Duplicates { stripes, taken } in by_root.into_values() {
         if taken > stripes.len() {
-            assembled.shared.push(stripes[0].clone());
+            assembled.shared.push(stripes[0]);
         }
         assembled.spare.extend(stripes.into_iter().skip(taken));
     }
@@ -70,14 +70,14 @@ pub fn assemble(
 
 #[cfg(test)]
 mod tests {
-    use protocol::{ContentId, Epoch, Shard, Stripe, StripeId, Volume};
+    use protocol::{ContentId, Epoch, Stripe, StripeId, Volume};
 
     use super::*;
 
     fn stripe(number: u64, root: u8, data_len: u32, shards: u16) -> CertifiedStripe {
         let id = StripeId { volume: Volume(0), number: protocol::StripeNumber(number) };
         let stripe = Stripe { id, root: Root([root; 32]), data_len, manifest_len: 0 };
-        CertifiedStripe { stripe, epoch: Epoch(1), shards: (0..shards).map(Shard).collect() }
+        CertifiedStripe { stripe, epoch: Epoch(1), shards }
     }
 
     fn manifest(
@@ -87,7 +87,7 @@ mod tests {
         last: &CertifiedStripe,
     ) -> (Manifest, CertifiedStripe) {
         let earlier = earlier.iter().map(|&root| Root([root; 32])).collect();
-        (Manifest { id: ContentId([id; 32]), size, earlier }, last.clone())
+        (Manifest { id: ContentId([id; 32]), size, earlier }, *last)
     }
 
     fn numbers(stripes: &[CertifiedStripe]) -> Vec<u64> {

@@ -138,6 +138,6 @@ impl InventoryScan {
         let shards: ShardSet = self.copies_in(stripe.id.volume).filter_map(having).collect();
         let readable =
             stripe.layout(code).can_decode(shards.iter().map(|it| stripe.sliver_on(code, it)));
-        readable.then_some(CertifiedStripe { stripe, epoch, shards })
+        readable.then_some(CertifiedStripe { stripe, epoch, shards: shards.len() as u16 })
     }
 }

@@ -1,7 +1,6 @@
-//! What a coordinator's calls cost on PostgreSQL, with 2,000 nodes.
+//! What a distant ledger and a failover cost on PostgreSQL, with 2,000 nodes.
 //!
 //! ```text
-//! TMPDIR=/dev/shm cargo bench -p coordinator --bench ledger -- sizes 100000x39 1000000x39 10000000x3
 //! TMPDIR=/dev/shm cargo bench -p coordinator --bench ledger -- distances 0 2 30
 //! TMPDIR=/dev/shm cargo bench -p coordinator --bench ledger -- failover 1 2.5 6
 //! ```
@@ -10,10 +9,8 @@
 
 mod distances;
 mod failover;
-mod fill;
 mod line;
 mod rig;
-mod sizes;
 
 use anyhow::{Result, bail};
 
@@ -21,12 +18,9 @@ use anyhow::{Result, bail};
 async fn main() -> Result<()> {
     let args: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
     match args.split_first() {
-        None => sizes::compare(&["10000x39".into()]).await,
-        Some((what, steps)) if what == "sizes" => sizes::compare(steps).await,
+        None => distances::compare(&["2".into()]).await,
         Some((what, trips)) if what == "distances" => distances::compare(trips).await,
         Some((what, delays)) if what == "failover" => failover::compare(delays).await,
-        Some(_) => bail!(
-            "expected `sizes BLOBSxSTRIPES…`, `distances MILLISECONDS…` or `failover SECONDS…`"
-        ),
+        Some(_) => bail!("expected `distances MILLISECONDS…` or `failover SECONDS…`"),
     }
 }

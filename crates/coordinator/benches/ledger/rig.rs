@@ -23,7 +23,6 @@ use wire::{Network, Peer, Router};
 
 const SECRET: Secret = Secret([1; 32]);
 pub const NODES: usize = 2000;
-pub const STRIPES_OF_A_MASTER: usize = 39;
 
 /// Each has a lease in every volume, so few of a transaction's stripes share one.
 const GATEWAYS: u64 = 16;

@@ -81,8 +81,7 @@ pub fn stripes_by_volume<'a>(
 #[cfg(test)]
 mod tests {
     use protocol::{
-        CertifiedStripe, ContentId, Epoch, Sealed, ShardSet, StripeId, StripeNumber,
-        fleet::Contents,
+        CertifiedStripe, ContentId, Epoch, Sealed, StripeId, StripeNumber, fleet::Contents,
     };
 
     use super::*;
@@ -119,7 +118,7 @@ mod tests {
             stripe: Sealed::new(vec![], None)
                 .named(StripeId { volume, number: StripeNumber(number) }),
             epoch: Epoch(1),
-            shards: ShardSet::default(),
+            shards: 0,
         });
         let blob = Blob { id: ContentId([0; 32]), size: 0, stripes: stripes.into() };
         let damage = BlobDamage::new(&blob, &[(volume, of_volume)].into(), 2);

@@ -264,7 +264,6 @@ async fn coordinators_share_one_order(db: &Scratch) {
     }
 }
 
-/// From the rows of an open lease, and then from the digest of a closed one.
 async fn healers_are_told_of_exactly_the_live_stripes(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let gateway = a.gateway().await;
@@ -279,19 +278,11 @@ async fn healers_are_told_of_exactly_the_live_stripes(db: &Scratch) {
     certify(0, 0..100).await;
     expect(0..2000, 0..100).await;
     certify(1, 100..200).await;
+    a.ask(&gateway.record(1, BLOB, &Vec::from_iter(100..200))).await.unwrap();
     let close = |uploads| Renew { leases: vec![], uploads, next_upload: 2, ..gateway.renew() };
-    a.ask(&close(vec![0, 1])).await;
+    a.ask(&close(vec![0])).await;
     expect(20..120, 20..120).await;
     expect(0..2000, 0..200).await;
-    a.ask(&close(vec![1])).await;
-    expect(0..2000, 100..200).await;
-
-    // With the rows out of sight, the digest answers.
-    db.execute("UPDATE stripes SET id = -1 - id");
-    expect(0..2000, 100..200).await;
-    // With the digest cut down to its first stripe's volume, 0, which reads as no stripes, they do.
-    db.execute(
-        "UPDATE stripes SET id = -1 - id; UPDATE digests SET stripes = substr(stripes, 7, 1)",
-    );
+    a.ask(&close(vec![])).await;
     expect(0..2000, 100..200).await;
 }

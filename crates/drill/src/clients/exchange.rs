@@ -310,8 +310,7 @@ fn subject(json: &Value) -> Option<Blob> {
 fn summary(certificate: &Value) -> Option<Certificate> {
     let (mut stripe_bytes, mut fewest_shards) = (0, usize::MAX);
     for stripe in certificate["stripes"].as_array()? {
-        let bits = stripe["shards"].as_str()?.chars().filter_map(|digit| digit.to_digit(16));
-        fewest_shards = fewest_shards.min(bits.map(u32::count_ones).sum::<u32>() as usize);
+        fewest_shards = fewest_shards.min(stripe["shards"].as_u64()? as usize);
         stripe_bytes += stripe["stripe"]["data_len"].as_u64()?;
     }
     Some(Certificate { blob: subject(certificate)?, stripe_bytes, fewest_shards })

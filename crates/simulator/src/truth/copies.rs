@@ -9,7 +9,7 @@ use std::{
     rc::Rc,
 };
 
-use protocol::{Axis, Shard, Slice, StripeId, StripeNumber, fleet::Fleet};
+use protocol::{Axis, Epoch, Shard, Slice, StripeId, StripeNumber, fleet::Fleet};
 use store::Store;
 use testkit::fault::Role;
 
@@ -30,6 +30,9 @@ pub struct Copies {
     /// A fault took a copy of these, and the shard's holder has not got another since. The other
     /// copies may rightly have been released on the strength of the one that was taken.
     destroyed: BTreeSet<Key>,
+    /// The last epoch whose holder has been seen with each.
+    held_in: BTreeMap<Key, Epoch>,
+    epoch: Epoch,
 }
 
 #[derive(Default)]
@@ -83,9 +86,21 @@ impl Copies {
         !self.holders.contains_key(&key) && !self.destroyed.contains(&key)
     }
 
+    /// Whether the holder of this epoch, or of a later one, has had it. That is so of every sliver
+    /// that was acknowledged in the epoch, and from then on it may only be handed over.
+    pub fn was_held_since(&self, key: Key, epoch: Epoch) -> bool {
+        self.held_in.get(&key).is_some_and(|&last| last >= epoch)
+    }
+
     /// Returns whether any disk has changed.
     pub fn update(&mut self, cluster: &Cluster) -> bool {
         let (fleet, mut changed) = (cluster.fleet(), false);
+        if let Some(fleet) = fleet.as_ref().filter(|fleet| fleet.epoch != self.epoch) {
+            self.epoch = fleet.epoch;
+            for (&key, nodes) in &self.holders {
+                nodes.iter().for_each(|node| note_tenure(&mut self.held_in, fleet, key, node));
+            }
+        }
         for node in cluster.all(Role::Node) {
             let version = Some(node.machine.disk.state().steps);
             if self.disks.get(node.name()).is_some_and(|disk| disk.version == version) {
@@ -100,7 +115,9 @@ impl Copies {
             for &key in slivers.difference(&before.slivers) {
                 tracing::trace!("{name} has {key}");
                 self.holders.entry(key).or_default().push(name.clone());
-                if fleet.as_ref().is_some_and(|fleet| is_holder(fleet, key.slice, &name)) {
+                let Some(fleet) = &fleet else { continue };
+                note_tenure(&mut self.held_in, fleet, key, &name);
+                if is_holder(fleet, key.slice, &name) {
                     self.destroyed.remove(&key);
                 }
             }
@@ -127,6 +144,18 @@ impl Copies {
             self.holders.remove(&key);
         }
         self.destroyed.extend(by_fault.then_some(key));
+    }
+}
+
+/// A node has a sliver. It may have got it just before the switch that ended its tenure.
+fn note_tenure(held_in: &mut BTreeMap<Key, Epoch>, fleet: &Fleet, key: Key, node: &str) {
+    let Some(assignment) = fleet.assignments(key.slice.volume).get(key.slice.shard.index()) else {
+        return;
+    };
+    let tenures = assignment.nodes().zip([fleet.epoch.0, assignment.since.0.saturating_sub(1)]);
+    for (_, epoch) in tenures.filter(|&(it, _)| fleet.member(it).profile.name == node) {
+        let last = held_in.entry(key).or_default();
+        *last = Epoch(epoch).max(*last);
     }
 }
 

@@ -29,7 +29,7 @@ pub struct Truth {
 
 struct Watched {
     stripes: Vec<CertifiedStripe>,
-    /// The slivers that its certificate vouches for, on each shard that it names.
+    /// The slivers that its certificate vouches for, on each shard that it counts.
     axes: &'static [Axis],
 }
 
@@ -45,7 +45,7 @@ impl Truth {
     }
 
     /// From now on none of this blob's stripes may be deleted.
-    /// A rebuilt ledger names the shards on which it found a primary sliver.
+    /// A rebuilt ledger counts the shards on which it found a primary sliver.
     pub fn watch(&self, certificate: &Certificate, is_rebuilt: bool) {
         let axes = if is_rebuilt { &[Axis::Primary] } else { self.code.axes() };
         let stripes = certificate.stripes.clone();
@@ -125,14 +125,20 @@ impl Truth {
         self.margin.borrow_mut().update(cluster, &self.copies.borrow(), stripes);
     }
 
-    /// Each shard that a certificate names has its slivers somewhere, unless a fault took them.
+    /// Unless a fault took them, as many shards as a certificate counts have their slivers somewhere.
+    /// It doesn't say which they are, so no sliver that could have been acknowledged may be lost.
     fn require_copies(&self, check: &str) {
-        let copies = self.copies.borrow();
+        let (copies, all) = (self.copies.borrow(), (0..self.code.shards() as u16).map(Shard));
         for (blob, Watched { stripes, axes }) in self.watched.borrow().iter() {
-            for CertifiedStripe { stripe, shards, .. } in stripes {
+            for &CertifiedStripe { stripe, epoch, shards } in stripes {
                 let keys = |shard| axes.iter().map(move |&axis| Key::new(stripe.id, shard, axis));
-                if let Some(key) = shards.iter().flat_map(keys).find(|key| copies.is_lost(*key)) {
+                let mut lost = all.clone().flat_map(keys).filter(|&key| copies.is_lost(key));
+                if let Some(key) = lost.find(|&key| copies.was_held_since(key, epoch)) {
                     fail(check, format!("no disk has {key} of blob {blob}"));
+                }
+                let whole = all.clone().filter(|&it| !keys(it).any(|key| copies.is_lost(key)));
+                if whole.count() < shards.into() {
+                    fail(check, format!("fewer than {shards} shards have stripe {}", stripe.id));
                 }
             }
         }

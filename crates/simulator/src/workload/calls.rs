@@ -151,7 +151,7 @@ fn certified(certificate: Certificate) -> Reply {
     let summary = history::Certificate {
         blob: blob.clone(),
         stripe_bytes: stripes.clone().map(|it| u64::from(it.stripe.data_len)).sum(),
-        fewest_shards: stripes.map(|it| it.shards.len()).min().unwrap_or(0),
+        fewest_shards: stripes.map(|it| it.shards.into()).min().unwrap_or(0),
     };
     let body = Body::Certificate { saved: Some(blob), certificate: summary };
     (Answer::new(Outcome::Done, body), Some(certificate))

@@ -1,0 +1,20 @@
+-- How PostgreSQL is to store and vacuum the tables. This runs after any migration.
+
+-- Hashes don't compress, and a row that is moved out of line costs two more reads.
+ALTER TABLE extents SET (toast_tuple_target = 8160);
+
+-- The default waits until a fifth of a table is dead, which in these would be tens of gigabytes.
+ALTER TABLE extents SET (autovacuum_vacuum_scale_factor = 0.02);
+ALTER TABLE blobs   SET (autovacuum_vacuum_scale_factor = 0.02);
+ALTER TABLE holds   SET (autovacuum_vacuum_scale_factor = 0.02);
+ALTER TABLE objects SET (autovacuum_vacuum_scale_factor = 0.02);
+
+-- These turn over in minutes. Shrinking their files would lock uploads out, for space that is about
+-- to be used again.
+ALTER TABLE head       SET (vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0);
+ALTER TABLE stripes    SET (vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0);
+ALTER TABLE parts      SET (vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0);
+ALTER TABLE multiparts SET (vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0);
+
+-- Open leases are rewritten all the time, and each transaction looks for those that have been.
+ALTER TABLE leases SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 20000);
