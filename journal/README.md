@@ -44,6 +44,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 
 - [s3](s3.md): objects as names for blobs, and parts as owners of stripes.
 - [s3-hosts](s3-hosts.md): buckets by host name, and why an unknown host is refused.
+- [extents](extents.md): keeping an upload's stripes together, sets of them at a byte an extent, and slow editors.
 - [stripe-size](stripe-size.md): 6, 12, 24 or 48 MB.
 - [hedging](hedging.md): when a read stops waiting for a holder.
 - [shared-disk](shared-disk.md): why uploads sometimes collapse on the test machine's disk, and four cures that weren't kept.

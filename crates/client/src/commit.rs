@@ -87,7 +87,10 @@ impl Staged {
                         "a part was sent again meanwhile",
                     ));
                 }
-                outcome => return outcome,
+                outcome => {
+                    multipart.into_iter().for_each(|id| self.client.session.end_multipart(id));
+                    return outcome;
+                }
             }
             self.quorum = self.last.reach_quorum().await?;
         }

@@ -39,9 +39,7 @@ impl Client {
         self.session.check_renewed()?;
         if service == Service::Uploads {
             self.session.check_room()?;
-        }
-        if service == Service::Uploads && !self.session.has_numbers() {
-            return Err(Error::unavailable(Cause::Coordinator, "no stripe numbers are leased yet"));
+            self.session.check_numbers()?;
         }
         self.verdicts.0.lock()[service as usize].clone().map_or(Ok(()), Err)
     }

@@ -1,4 +1,4 @@
-//! The client's session with the ledger: its leases of stripe numbers, and its uploads.
+//! The client's session with the ledger: its leases of extents, and its uploads.
 //!
 //! Each renewal lists all that is still in use, and the ledger closes or drops the rest. So an
 //! abandoned upload needs no message of its own, and no lost message leaks anything.
@@ -11,24 +11,19 @@ use std::{
 
 use parking_lot::Mutex;
 use protocol::{
-    Cause, Epoch, Lease, StripeId, UploadId, Volume,
-    fleet::Fleet,
-    to_coordinator::{Renew, Renewed},
+    Cause, Code, Epoch, Lease, MultipartId, UploadId,
+    fleet::{Fleet, Settings},
+    to_coordinator::Renew,
 };
-use rand::seq::IndexedRandom;
 use tokio::{
     sync::Notify,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use crate::{Client, Error, LEDGER_TIMEOUT, PAUSE, Result, SILENT_AFTER};
-
-/// The next lease is asked for when this few numbers are left, so that no upload waits for it.
-const RUNNING_OUT: u32 = 128;
-
-/// Garbage can be collected only under a closed lease. One is closed early when one in this many
-/// of its stripes is garbage, which wastes few numbers in a busy cluster and no space in a quiet one.
-const GARBAGE_SHARE: u32 = 16;
+use crate::{
+    Client, Error, LEDGER_TIMEOUT, PAUSE, Result, SILENT_AFTER,
+    numbering::{Numbering, Ticket, Writer},
+};
 
 pub struct Session {
     id: protocol::Session,
@@ -39,59 +34,32 @@ pub struct Session {
 
 #[derive(Default)]
 struct State {
-    leases: BTreeMap<Lease, Usage>,
-    volume_bytes: Vec<u64>,
+    numbering: Numbering,
+    /// The ledger has no more leases to give in some volume.
+    exhausted: bool,
     fill: f64,
-    uploads: BTreeSet<u64>,
+    /// By serial number.
+    uploads: BTreeMap<u64, Writer>,
     next_upload: u64,
     /// Why the last renewal failed, if it did.
     rpc_error: Option<Error>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Usage {
-    taken: u32,
-    /// Those of them that are certified or given up.
-    settled: u32,
-    winding_down: bool,
-}
-
-impl Usage {
-    fn left(&self) -> u32 {
-        if self.winding_down { 0 } else { Lease::EXTENTS - self.taken }
-    }
-}
-
-/// A stripe's number. Its lease stays open for as long as this lives.
-pub struct Ticket {
-    pub id: StripeId,
-    state: Arc<Mutex<State>>,
-}
-
-impl Ticket {
-    /// The ledger has closed the lease.
-    pub fn void(&self) {
-        self.state.lock().leases.remove(&Lease::of(self.id));
-    }
-}
-
-impl Drop for Ticket {
-    fn drop(&mut self) {
-        if let Some(usage) = self.state.lock().leases.get_mut(&Lease::of(self.id)) {
-            usage.settled += 1;
-        }
-    }
-}
-
-/// An upload's name. When this is dropped, so are the stripes that no blob has taken.
+/// The name of an upload, or of one request of an upload in parts. When this is dropped, so are
+/// the stripes that no blob or part has taken.
 pub struct Claim {
     pub id: UploadId,
+    pub writer: Writer,
     state: Arc<Mutex<State>>,
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.state.lock().uploads.remove(&self.id.serial);
+        let mut state = self.state.lock();
+        state.uploads.remove(&self.id.serial);
+        if let Writer::Request(_) = self.writer {
+            state.numbering.end(self.writer);
+        }
     }
 }
 
@@ -101,8 +69,16 @@ impl Session {
         Session { id, state: Arc::default(), renew_now: Notify::new(), renewed: Notify::new() }
     }
 
-    pub fn has_numbers(&self) -> bool {
-        self.state.lock().leases.values().any(|usage| usage.left() > 0)
+    /// Fails if no new upload could be given an extent.
+    pub fn check_numbers(&self) -> Result<()> {
+        let state = self.state.lock();
+        match (state.numbering.has_extents(), state.exhausted) {
+            (true, _) => Ok(()),
+            (false, true) => Err(exhausted()),
+            (false, false) => {
+                Err(Error::unavailable(Cause::Coordinator, "no extents are leased yet"))
+            }
+        }
     }
 
     /// Fails if the last renewal did. It takes a transaction like one that certifies.
@@ -141,25 +117,27 @@ impl Session {
         self.check_room()
     }
 
-    pub fn begin_upload(&self) -> Claim {
+    pub fn begin_upload(&self, part_of: Option<MultipartId>) -> Claim {
         let mut state = self.state.lock();
         let serial = state.next_upload;
+        let writer = part_of.map_or(Writer::Request(serial), Writer::Multipart);
         state.next_upload += 1;
-        state.uploads.insert(serial);
-        Claim { id: UploadId { session: self.id, serial }, state: self.state.clone() }
+        state.uploads.insert(serial, writer);
+        Claim { id: UploadId { session: self.id, serial }, writer, state: self.state.clone() }
     }
 
-    /// Names a stripe that will take this much room on the nodes.
-    pub async fn ticket(&self, bytes: u64) -> Result<Ticket> {
+    /// The upload has been completed or aborted. Other gateways learn that from its silence.
+    pub fn end_multipart(&self, id: MultipartId) {
+        self.state.lock().numbering.end(Writer::Multipart(id));
+    }
+
+    /// Numbers the writer's next stripe, which has so much data.
+    pub async fn ticket(&self, writer: Writer, len: usize, code: Code) -> Result<Ticket> {
         let wait = async {
             loop {
                 let renewed = self.renewed.notified();
-                let taken = self.state.lock().take_number(bytes);
-                if taken.is_none_or(|(_, left)| left == RUNNING_OUT) {
-                    self.renew_now.notify_one();
-                }
-                match taken {
-                    Some((id, _)) => return Ticket { id, state: self.state.clone() },
+                match self.try_ticket(writer, len, code)? {
+                    Some(ticket) => return Ok(ticket),
                     None => renewed.await,
                 }
             }
@@ -168,74 +146,54 @@ impl Session {
             Some(Error::Unavailable(cause, why)) => cannot_save(*cause, why),
             Some(rpc_error) => cannot_save(Cause::Coordinator, rpc_error),
             None => cannot_save(Cause::Coordinator, "the ledger doesn't answer"),
-        })
+        })?
     }
+
+    fn try_ticket(&self, writer: Writer, len: usize, code: Code) -> Result<Option<Ticket>> {
+        let mut state = self.state.lock();
+        let ticket = state.numbering.take(writer, len, code, Instant::now());
+        if state.exhausted {
+            return ticket.map(Some).ok_or_else(exhausted);
+        }
+        if ticket.as_ref().is_none_or(|ticket| state.numbering.runs_short(ticket.id.volume)) {
+            self.renew_now.notify_one();
+        }
+        Ok(ticket)
+    }
+
+    /// The ledger has refused this number, so the rest of its lease is of no use either.
+    pub fn give_up(&self, ticket: &Ticket) {
+        self.state.lock().numbering.give_up(Lease::of(ticket.id));
+    }
+
+    fn renewal(&self, fleet: &Fleet) -> Renew {
+        let State { numbering, uploads, next_upload, .. } = &mut *self.state.lock();
+        let active = uploads.values().copied().collect();
+        numbering.end_idle(&active, longest_pause(&fleet.settings), Instant::now());
+        Renew {
+            session: self.id,
+            leases: numbering.leases_in_use(),
+            wanted: fleet.volumes().filter(|&volume| numbering.runs_short(volume)).collect(),
+            uploads: uploads.keys().copied().collect(),
+            next_upload: *next_upload,
+            unreachable: BTreeSet::new(),
+        }
+    }
+}
+
+/// How long an upload in parts keeps its extent between requests. A slow editor's parts, spread
+/// over many gateways, reach each minutes apart. But garbage in the lease's later extents waits
+/// meanwhile, so it is no longer than garbage has to wait anyway.
+fn longest_pause(settings: &Settings) -> Duration {
+    settings.delete_after.max(settings.dead_after).min(Duration::from_secs(600))
 }
 
 fn cannot_save(cause: Cause, why: impl std::fmt::Display) -> Error {
     Error::Unavailable(cause, format!("no upload can be saved: {why}"))
 }
 
-impl State {
-    /// Takes the emptier of two volumes drawn at random. That evens them out, and a new volume
-    /// draws no more than twice its share of the traffic.
-    fn take_number(&mut self, bytes: u64) -> Option<(StripeId, u32)> {
-        let open = self.leases.iter().filter(|(_, usage)| usage.left() > 0);
-        let mut open: Vec<Lease> = open.map(|(&lease, _)| lease).collect();
-        open.dedup_by_key(|lease| lease.volume);
-        let drawn = open.sample(&mut rand::rng(), 2);
-        let lease = *drawn.min_by_key(|lease| self.volume_bytes.get(lease.volume.index()))?;
-        if let Some(stored) = self.volume_bytes.get_mut(lease.volume.index()) {
-            *stored += bytes;
-        }
-        let usage = self.leases.get_mut(&lease)?;
-        let number = lease.extent(usage.taken).stripe(0);
-        usage.taken += 1;
-        Some((StripeId { volume: lease.volume, number }, usage.left()))
-    }
-
-    fn runs_short(&self, volume: Volume) -> bool {
-        !self
-            .leases
-            .iter()
-            .any(|(lease, usage)| lease.volume == volume && usage.left() > RUNNING_OUT)
-    }
-
-    fn renewal(
-        &mut self,
-        session: protocol::Session,
-        volumes: impl Iterator<Item = Volume>,
-    ) -> Renew {
-        self.leases.retain(|_, usage| usage.left() > 0 || usage.settled < usage.taken);
-        Renew {
-            session,
-            leases: self.leases.keys().copied().collect(),
-            wanted: volumes.filter(|&volume| self.runs_short(volume)).collect(),
-            uploads: self.uploads.iter().copied().collect(),
-            next_upload: self.next_upload,
-            unreachable: BTreeSet::new(),
-        }
-    }
-
-    /// `before` is the leases as they were when the renewal was sent. Returns whether any has
-    /// begun to wind down.
-    fn adopt(&mut self, renewed: Renewed, before: &BTreeMap<Lease, Usage>) -> bool {
-        (self.volume_bytes, self.fill) = (renewed.volume_bytes, renewed.fill);
-        self.leases.retain(|lease, _| renewed.leases.contains_key(lease));
-        let mut wound_down = false;
-        for (lease, live) in renewed.leases {
-            match (before.get(&lease), self.leases.get_mut(&lease)) {
-                (None, _) => drop(self.leases.insert(lease, Usage::default())),
-                (Some(then), Some(usage)) if !usage.winding_down => {
-                    usage.winding_down =
-                        then.settled.saturating_sub(live) * GARBAGE_SHARE > then.taken;
-                    wound_down |= usage.winding_down;
-                }
-                _ => {}
-            }
-        }
-        wound_down
-    }
+fn exhausted() -> Error {
+    cannot_save(Cause::Full, "every volume has used up its extent numbers")
 }
 
 impl Client {
@@ -243,63 +201,28 @@ impl Client {
         let session = &self.session;
         self.epoch_reaches(Epoch(0)).await; // Any view will do.
         while let Ok(view) = self.view() {
-            let (renew, before) = {
-                let mut state = session.state.lock();
-                (state.renewal(session.id, view.fleet.volumes()), state.leases.clone())
-            };
-            let renew = Renew { unreachable: self.unreachable_nodes(&view.fleet), ..renew };
+            let unreachable = self.unreachable_nodes(&view.fleet);
+            let renew = Renew { unreachable, ..session.renewal(&view.fleet) };
             let answer = self.call(&renew).await;
             session.state.lock().rpc_error = answer.as_ref().err().cloned();
             let Ok(renewed) = answer else {
                 sleep(PAUSE).await;
                 continue;
             };
-            let wound_down = session.state.lock().adopt(renewed, &before);
+            let may_rest = {
+                let mut state = session.state.lock();
+                (state.fill, state.exhausted) = (renewed.fill, renewed.exhausted);
+                state.numbering.adopt(&renew.leases, renewed.leases, renewed.volume_bytes);
+                state.numbering.has_extents() || state.exhausted
+            };
             session.renewed.notify_waiters();
             // The ledger has a committee. Until the view has one too, there is no volume to ask
             // for, and asking again at once would only load the ledger.
             self.epoch_reaches(Epoch(1)).await;
-            if !wound_down && session.has_numbers() {
+            if may_rest {
                 let period = view.fleet.settings.dead_after.min(Duration::from_secs(2));
                 timeout(period, session.renew_now.notified()).await.ok();
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const LEASE: Lease = Lease { volume: Volume(0), block: 3 };
-
-    fn renew(state: &mut State, leases: &[(Lease, u32)]) -> Renew {
-        let before = state.leases.clone();
-        let leases = leases.iter().copied().collect();
-        state.adopt(Renewed { leases, volume_bytes: vec![0], fill: 0.0 }, &before);
-        state.renewal(protocol::Session(1), [Volume(0)].into_iter())
-    }
-
-    #[test]
-    fn no_number_is_given_twice_or_outside_its_lease() {
-        let mut state = State::default();
-        renew(&mut state, &[(LEASE, 0)]);
-        let numbers = std::iter::from_fn(|| state.take_number(1)).map(|(id, _)| id.number);
-        assert!(numbers.eq((0..Lease::EXTENTS).map(|nth| LEASE.extent(nth).stripe(0))));
-        let renewal = renew(&mut state, &[(LEASE, 0)]);
-        assert_eq!((renewal.leases, renewal.wanted), (vec![LEASE], vec![Volume(0)]));
-        assert!(state.take_number(1).is_none());
-    }
-
-    #[test]
-    fn a_lease_with_garbage_closes_once_its_stripes_have_settled() {
-        let mut state = State::default();
-        renew(&mut state, &[(LEASE, 0)]);
-        state.leases.insert(LEASE, Usage { taken: 3, settled: 2, winding_down: false });
-        assert!(renew(&mut state, &[(LEASE, 2)]).wanted.is_empty());
-        let renewal = renew(&mut state, &[(LEASE, 1)]);
-        assert_eq!((renewal.leases, renewal.wanted), (vec![LEASE], vec![Volume(0)]));
-        state.leases.get_mut(&LEASE).unwrap().settled = 3;
-        assert!(renew(&mut state, &[(LEASE, 2)]).leases.is_empty());
     }
 }

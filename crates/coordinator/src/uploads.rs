@@ -40,10 +40,11 @@ impl Coordinator {
         let wanted = self.ledger.cache().view().fleet.volumes().filter(|v| call.wanted.contains(v));
         let prefetches =
             wanted.map(Prefetch::last_lease).chain([Prefetch::uploads_of(call.session)]).collect();
-        let leases = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
+        let (leases, exhausted) = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
         let liveness = self.liveness();
         self.with_cache(|cache| Renewed {
             leases,
+            exhausted,
             volume_bytes: cache.volume_bytes(),
             fill: space::fill(cache, &liveness),
         })
@@ -105,33 +106,35 @@ pub fn prefetches_of_blob(id: ContentId) -> Vec<Prefetch> {
     vec![Prefetch::blob(id), Prefetch::stripes_of(Owner::Blob(id))]
 }
 
-async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32>> {
+/// Returns the open leases, and whether a volume had none left to give.
+async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<(BTreeSet<Lease>, bool)> {
     let Renew { session, leases: in_use, wanted, uploads, next_upload, .. } = call;
     txn.renew_session(session);
     let mut abandoned = txn.uploads_of(session).await?;
     abandoned.retain(|UploadId { serial, .. }| *serial < next_upload && !uploads.contains(serial));
     txn.drop_uploads(&abandoned).await?;
-    let mut open = BTreeMap::new();
     for lease in txn.leases_of(session) {
-        if in_use.contains(&lease) {
-            open.insert(lease, txn.live_stripes(lease).await?);
-        } else {
-            txn.close_lease(lease).await?;
+        match in_use.iter().find(|(kept, _)| *kept == lease) {
+            Some(&(_, finished)) => txn.close_extents(lease, finished).await?,
+            None => txn.close_lease(lease).await?,
         }
     }
+    let mut exhausted = false;
     for volume in txn.fleet().volumes().filter(|volume| wanted.contains(volume)) {
-        open.insert(txn.grant_lease(session, volume).await?, 0);
+        exhausted |= txn.grant_lease(session, volume).await?.is_none();
     }
-    Ok(open)
+    Ok((txn.leases_of(session).into_iter().collect(), exhausted))
 }
 
-/// The transaction's lock keeps out the switch and the lease's closing (rules 1 and 2).
+/// The transaction's lock keeps out the switch and the extent's closing (rules 1 and 2).
 pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), RetryReason>> {
     let Certify { upload, stripe, epoch, acks } = call;
     if txn.is_live(stripe.id).await? {
-        return Ok(Ok(())); // The first answer was lost.
+        // The first answer was lost, unless the number has been given twice.
+        let is_repeat = txn.stripe(stripe.id).await?.is_some_and(|(live, _)| live.stripe == stripe);
+        return Ok(if is_repeat { Ok(()) } else { Err(RetryReason::LeaseClosed) });
     }
-    if txn.lessee(Lease::of(stripe.id)).await? != Some(upload.session) {
+    if txn.lessee(stripe.id).await? != Some(upload.session) {
         return Ok(Err(RetryReason::LeaseClosed));
     }
     let shards = match txn.fleet().quorum(stripe.id.volume, epoch, &acks) {

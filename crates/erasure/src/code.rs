@@ -1,4 +1,6 @@
-//! A cluster's code: its quorum, and the scheme by which it repairs.
+//! A cluster's code: its quorum, the scheme by which it repairs, and the size of its stripes.
+
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +28,7 @@ pub struct Code {
     quorum: Quorum,
     /// `None` for Red Stuff.
     pub(crate) grid: Option<Grid>,
+    stripe_size: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,12 +45,28 @@ pub enum Unworkable {
 }
 
 impl Code {
+    /// `journal/stripe-size.md` has the reasons for the greatest, which is the default. Smaller
+    /// stripes make a small cluster a scale model of a large one.
+    pub const STRIPE_SIZES: RangeInclusive<usize> = 2048..=24_000_000;
+
     pub fn new(quorum: Quorum, scheme: Scheme) -> Result<Code, Unworkable> {
         let grid = match scheme {
             Scheme::RedStuff => None,
             Scheme::Grid { column } => Some(Grid::new(quorum, column.into())?),
         };
-        Ok(Code { quorum, grid })
+        Ok(Code { quorum, grid, stripe_size: 0 }.with_stripe_size(usize::MAX))
+    }
+
+    /// Rounds the size to the nearest that needs no padding.
+    pub fn with_stripe_size(self, bytes: usize) -> Code {
+        let (least, most) = Code::STRIPE_SIZES.into_inner();
+        let at_most = most.min(bytes.clamp(least, most) + self.exact_fit(0) / 2);
+        Code { stripe_size: self.exact_fit(at_most) as u32, ..self }
+    }
+
+    /// The payload of a full stripe.
+    pub fn stripe_size(self) -> usize {
+        self.stripe_size as usize
     }
 
     pub fn red_stuff(shards: usize, tolerance: usize) -> Result<Code, Unworkable> {
@@ -136,18 +155,40 @@ impl Scheme {
 struct Choice {
     quorum: Quorum,
     scheme: Scheme,
+    stripe_size: u32,
 }
 
 impl TryFrom<Choice> for Code {
     type Error = Unworkable;
 
-    fn try_from(Choice { quorum, scheme }: Choice) -> Result<Code, Unworkable> {
-        Code::new(quorum, scheme)
+    fn try_from(Choice { quorum, scheme, stripe_size }: Choice) -> Result<Code, Unworkable> {
+        Ok(Code::new(quorum, scheme)?.with_stripe_size(stripe_size as usize))
     }
 }
 
 impl From<Code> for Choice {
     fn from(code: Code) -> Choice {
-        Choice { quorum: code.quorum, scheme: code.scheme() }
+        Choice { quorum: code.quorum, scheme: code.scheme(), stripe_size: code.stripe_size }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stripe_size_is_rounded_to_the_nearest_that_fits_and_stays_so() {
+        let (grid, small) = (Code::grid(1000, 100, 5).unwrap(), Code::red_stuff(4, 1).unwrap());
+        for (code, asked, size) in [
+            (grid, 460_000, 460_800),
+            (grid, 530_000, 460_800),
+            (grid, 0, 153_600),
+            (grid, usize::MAX, grid.stripe_size()),
+            (small, 0, 2052),
+        ] {
+            let code = code.with_stripe_size(asked);
+            assert_eq!(code.stripe_size(), size);
+            assert_eq!(Code::try_from(Choice::from(code)), Ok(code));
+        }
     }
 }

@@ -43,7 +43,7 @@ pub fn inventory_query() -> InventoryQuery {
 pub fn renew() -> Renew {
     Renew {
         session: UPLOAD.session,
-        leases: vec![Lease::of(stripe().id)],
+        leases: vec![(Lease::of(stripe().id), 0)],
         wanted: vec![VOLUME],
         uploads: vec![UPLOAD.serial],
         unreachable: [NodeId(9)].into(),

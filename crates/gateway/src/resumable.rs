@@ -8,18 +8,18 @@ use axum::{
     body::{Body, HttpBody},
     extract::{Path, State},
     http::StatusCode,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use protocol::{
-    ContentId, MultipartId,
-    catalog::{AbortMultipart, BeginMultipart, CatalogError, Multipart, SavedPart},
+    ContentId, MultipartId, Stripe,
+    catalog::{BeginMultipart, CatalogError, Multipart, SavedPart},
     report::Saved,
 };
 use serde::Deserialize;
 use utoipa::ToSchema;
 
 use crate::{
-    Answer, Via,
+    Via,
     auth::Writer,
     blobs::{self, Bytes, Incoming},
     problem::Problem,
@@ -37,7 +37,8 @@ fn upload_of(writer: &Writer, blob: ContentId) -> MultipartId {
 /// Save a part of a blob
 ///
 /// Parts are numbered from 1 to 10,000, and may come in any order, or again. Finishing is quickest
-/// if all but the last have one size, a multiple of 1,024 bytes.
+/// if all but the last have one size, a multiple of 1,024 bytes. Parts that go through one gateway
+/// lie together on the nodes' disks.
 #[utoipa::path(
     put, path = "/v1/uploads/{id}/parts/{number}",
     params(("id" = ContentId, Path), ("number" = u32, Path)),
@@ -66,7 +67,8 @@ pub async fn save_part(
 
 /// See which parts of a blob this token has saved
 ///
-/// Any that the nodes have lost since are left out.
+/// Any that the nodes have lost since are left out. The `Shardtide-Part-Size` header gives the size
+/// of part that fills a stripe.
 #[utoipa::path(
     get, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
     responses((status = 200, body = [SavedPart])),
@@ -75,12 +77,14 @@ pub async fn parts(
     State(gateway): Via,
     writer: Writer,
     Path(id): Path<ContentId>,
-) -> Answer<Vec<SavedPart>> {
+) -> Result<impl IntoResponse, Problem> {
     let parts = match gateway.client.parts(upload_of(&writer, id)).await {
         Err(client::Error::Denied(CatalogError::NoSuchUpload)) => vec![],
         found => found?.1,
     };
-    Ok(Json(parts.iter().map(|part| SavedPart { number: part.number, size: part.size }).collect()))
+    let parts = parts.iter().map(|part| SavedPart { number: part.number, size: part.size });
+    let part_size = Stripe::capacity(gateway.client.view()?.fleet.code) / 1024 * 1024;
+    Ok(([(Multipart::PART_SIZE_HEADER, part_size)], Json(Vec::from_iter(parts))))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -112,7 +116,7 @@ pub async fn finish(
     let staged = client.assemble(upload, &parts, Some(id)).await;
     if let Err(client::Error::WrongId { .. }) = staged {
         // Nobody can tell which part is wrong, and a client that resumed would send none again.
-        client.edit(AbortMultipart(upload)).await?;
+        client.abort_multipart(upload).await?;
     }
     let (certificate, created) = staged?.hold(writer.0.name).await?;
     Ok(blobs::saved(&gateway, certificate, created))
@@ -128,6 +132,6 @@ pub async fn abort(
     writer: Writer,
     Path(id): Path<ContentId>,
 ) -> Result<StatusCode, Problem> {
-    gateway.client.edit(AbortMultipart(upload_of(&writer, id))).await?;
+    gateway.client.abort_multipart(upload_of(&writer, id)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -29,7 +29,8 @@ CREATE TABLE leases (
     bytes         BIGINT NOT NULL,    -- what those stripes take on the nodes
     commit_number BIGINT NOT NULL,    -- when this row last changed
     dropped       BIGINT NOT NULL,    -- how many stripes have been live and are no more
-    live_stripes  BIGINT NOT NULL     -- how many are, so that a coordinator need not decode the set
+    live_stripes  BIGINT NOT NULL,    -- how many are, so that a coordinator need not decode the set
+    finished      BIGINT NOT NULL DEFAULT 0 -- how many of its first extents closed while it was open
 );
 CREATE INDEX leases_by_commit ON leases (commit_number);
 CREATE INDEX open_leases ON leases (session) WHERE session IS NOT NULL;

@@ -68,7 +68,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
         (ContentId([a; 32]), MultipartId([a; 16]), IdempotencyKey([a; 16]));
     match kind {
         0..=2 => {
-            let lease = txn.grant_lease(SESSION, Volume(b.into())).await?;
+            let lease = txn.grant_lease(SESSION, Volume(b.into())).await?.unwrap();
             let id = StripeId { volume: lease.volume, number: lease.extent(0).stripe(0) };
             let stripe = Sealed::new(vec![1], None).named(id);
             let certified = CertifiedStripe { stripe, epoch: Epoch(1), shards: 3 };

@@ -20,6 +20,8 @@ pub struct Extent(pub u64);
 impl Extent {
     /// The most stripes in an extent.
     pub const PLACES: usize = 256;
+    /// An extent has at most the data of this many full stripes.
+    pub const FULL_STRIPES: usize = 32;
     pub const MAX: Extent = Extent(u64::MAX >> 8);
 
     pub const fn stripe(self, place: u8) -> StripeNumber {

@@ -25,7 +25,10 @@ pub struct Lease {
 impl Lease {
     pub const EXTENTS: u32 = 1024;
 
-    /// A number beyond the last block counts as the last block's.
+    /// The last that a volume can lease.
+    pub const LAST_BLOCK: u32 = u32::MAX - 1;
+
+    /// All numbers beyond the last block count as the next one's, which is never leased.
     pub fn of(stripe: StripeId) -> Lease {
         Lease { volume: stripe.volume, block: block_of(stripe.number.extent()) }
     }

@@ -20,9 +20,6 @@ use crate::{ContentId, Root, Shard, StripeId, encoding};
 /// tree costs 32 bytes for each.
 const BLOCK: usize = 64 << 10;
 
-/// The most payload in a stripe; `journal/stripe-size.md` has the trade-off.
-const MOST_PAYLOAD: usize = 24_000_000;
-
 /// All that is needed to find, decode and verify a stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Stripe {
@@ -37,8 +34,7 @@ pub struct Stripe {
 impl Stripe {
     /// How much data fills a stripe.
     pub fn capacity(code: Code) -> usize {
-        let payload = code.exact_fit(MOST_PAYLOAD);
-        payload - tree_len(payload)
+        code.stripe_size() - tree_len(code.stripe_size())
     }
 
     /// What signatures and MACs cover. Unlike its encoding, it is the same in every version.

@@ -164,7 +164,8 @@ pub struct View {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
     pub session: Session,
-    pub leases: Vec<Lease>,
+    /// Each with how many of its first extents are finished with.
+    pub leases: Vec<(Lease, u32)>,
     /// Volumes in which it needs another lease.
     pub wanted: Vec<Volume>,
     pub uploads: Vec<u64>,
@@ -176,8 +177,10 @@ pub struct Renew {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Renewed {
-    /// All the session's open leases, and how many live stripes each has.
-    pub leases: BTreeMap<Lease, u32>,
+    /// All the session's open leases.
+    pub leases: BTreeSet<Lease>,
+    /// Some volume that was wanted has no block left to lease.
+    pub exhausted: bool,
     /// What each volume stores, so that the emptier ones can be favoured.
     pub volume_bytes: Vec<u64>,
     /// See [`Fleet::fill`].
@@ -198,7 +201,7 @@ pub struct Certify {
 pub enum RetryReason {
     /// The committee has changed, and this epoch's has to acknowledge.
     Switched(Epoch),
-    /// The stripe's slivers may be garbage by now. It needs a new number.
+    /// The stripe's slivers may be garbage by now, or its number is another's. It needs a new one.
     LeaseClosed,
 }
 

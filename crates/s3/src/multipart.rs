@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use protocol::{
     MultipartId,
-    catalog::{AbortMultipart, Algorithm, BeginMultipart, CatalogError, GetMultipart, Multipart},
+    catalog::{Algorithm, BeginMultipart, CatalogError, GetMultipart, Multipart},
 };
 use s3s::{S3Request, S3Response, dto::*};
 
@@ -174,7 +174,7 @@ impl Archive {
         target.check(
             &self.client.ask(&GetMultipart { id: target.id, after: 0, limit: 0 }).await?.0,
         )?;
-        self.client.edit(AbortMultipart(target.id)).await?;
+        self.client.abort_multipart(target.id).await?;
         Ok(S3Response::new(Default::default()))
     }
 }

@@ -1,9 +1,10 @@
 //! Calling the gateways' HTTP API: choosing one, noticing that it has gone, and trying again.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::select_ok};
+use parking_lot::Mutex;
 use protocol::{Cause, report::Status};
 use reqwest::{Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -56,6 +57,8 @@ impl Connection {
 pub struct Api {
     gateways: Vec<Gateway>,
     time_limit: Duration,
+    /// If it keeps to one gateway: the URL of the last that it chose.
+    chosen: Option<Arc<Mutex<Option<String>>>>,
 }
 
 impl Api {
@@ -71,12 +74,22 @@ impl Api {
             base: url.as_str().trim_end_matches('/').into(),
             token: token.into(),
         };
-        Ok(Api { gateways: urls.iter().map(gateway).collect(), time_limit: Duration::ZERO })
+        Ok(Api {
+            gateways: urls.iter().map(gateway).collect(),
+            time_limit: Duration::ZERO,
+            chosen: None,
+        })
     }
 
     /// Goes round the gateways for this long. Otherwise each is tried once.
     pub fn retrying_for(&self, time_limit: Duration) -> Api {
         Api { time_limit, ..self.clone() }
+    }
+
+    /// Keeps to one gateway for as long as that one is well, so that an upload's parts share an
+    /// extent.
+    pub fn sticky(&self) -> Api {
+        Api { chosen: Some(Arc::default()), ..self.clone() }
     }
 
     /// Does the work on one gateway after another, for as long as it fails in a way that may pass.
@@ -99,9 +112,8 @@ impl Api {
         let mut untried: Vec<_> = self.gateways.iter().collect();
         let mut refusal = None;
         while !untried.is_empty() {
-            let probes = untried.iter().map(|gateway| gateway.probe().boxed());
-            let gateway = match select_ok(probes).await {
-                Ok((gateway, _)) => gateway,
+            let gateway = match self.choose(&untried).await {
+                Ok(gateway) => gateway,
                 Err(silence) => return Err(refusal.unwrap_or(silence)),
             };
             let outcome = tokio::select! {
@@ -115,6 +127,24 @@ impl Api {
             untried.retain(|other| other.base != gateway.base);
         }
         Err(refusal.expect("there is a gateway"))
+    }
+
+    async fn choose<'a>(&self, untried: &[&'a Gateway]) -> Result<&'a Gateway> {
+        let kept_to = || {
+            let chosen = self.chosen.as_ref()?.lock();
+            untried.iter().copied().find(|gateway| chosen.as_ref() == Some(&gateway.base))
+        };
+        if let Some(gateway) = kept_to() {
+            return Ok(gateway);
+        }
+        let (quickest, _) =
+            select_ok(untried.iter().map(|gateway| gateway.probe().boxed())).await?;
+        // Another request that left the same gateway may have chosen meanwhile.
+        let gateway = kept_to().unwrap_or(quickest);
+        if let Some(chosen) = &self.chosen {
+            *chosen.lock() = Some(gateway.base.clone());
+        }
+        Ok(gateway)
     }
 
     pub async fn ask<T: DeserializeOwned>(
@@ -203,7 +233,7 @@ pub async fn send(request: RequestBuilder) -> Result<Response> {
     })
 }
 
-async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
+pub async fn json<T: DeserializeOwned>(response: Response) -> Result<T> {
     let body = response.bytes().await.map_err(cut_off)?;
     serde_json::from_slice(&body).context("the gateway's answer makes no sense")
 }

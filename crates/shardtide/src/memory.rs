@@ -28,3 +28,8 @@ pub fn tidy_now_and_then() {
         TIDIED.set(Instant::now());
     }
 }
+
+/// What a gateway takes for stripes in transit, unless it is told.
+pub fn gateways_share() -> nix::Result<u64> {
+    Ok(nix::sys::sysinfo::sysinfo()?.ram_total() / 4)
+}

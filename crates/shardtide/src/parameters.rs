@@ -23,6 +23,9 @@ pub struct ClusterParameters {
     /// The shards in a column of the grid. Taller columns store less, and read more to repair
     #[arg(long, default_value_t = 5, value_name = "N")]
     pub grid_column: u16,
+    /// The most data in a stripe, rounded to what the code needs. Less makes a scale model
+    #[arg(long, default_value = "24MB", value_name = "BYTES", value_parser = stripe_size)]
+    pub stripe_size: usize,
     #[command(flatten)]
     #[serde(flatten)]
     pub settings: SettingsArgs,
@@ -36,7 +39,8 @@ impl ClusterParameters {
             CodeName::Grid => Scheme::Grid { column: self.grid_column },
             CodeName::Redstuff => Scheme::RedStuff,
         };
-        Ok((Code::new(quorum, scheme).map_err(usage)?, settings))
+        let code = Code::new(quorum, scheme).map_err(usage)?;
+        Ok((code.with_stripe_size(self.stripe_size), settings))
     }
 }
 
@@ -51,6 +55,13 @@ impl std::fmt::Display for CodeName {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.serialize(f)
     }
+}
+
+fn stripe_size(text: &str) -> Result<usize, String> {
+    let (least, most) = Code::STRIPE_SIZES.into_inner();
+    let bytes = usize::try_from(text.parse::<ByteSize>()?.0).ok();
+    (bytes.filter(|bytes| Code::STRIPE_SIZES.contains(bytes)))
+        .ok_or(format!("a stripe has from {least} to {most} bytes"))
 }
 
 #[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]

@@ -94,8 +94,11 @@ impl Scenario {
         };
         let beyond_f = random_bool(0.25);
         let loses_data = beyond_f && random_bool(0.3);
+        let largest_blob = one_of(&[2_000, 20_000, 20_000, 150_000]);
+        // Up to enough that an upload fills an extent, and begins another.
+        let stripe_size = largest_blob / one_of(&[1, 1, 4, 50]);
         Scenario {
-            code: Code::red_stuff(n, f).expect("n is over 3f"),
+            code: Code::red_stuff(n, f).expect("n is over 3f").with_stripe_size(stripe_size),
             nodes,
             domains: random_bool(0.4).then(|| random_range(2..=nodes)),
             size_spread: one_of(&[1, 1, 2, 8]),
@@ -125,7 +128,7 @@ impl Scenario {
             },
             load: Load {
                 requests_per_second: one_of(&[1.0, 2.0, 5.0]),
-                largest_blob: one_of(&[2_000, 20_000, 20_000, 150_000]),
+                largest_blob,
                 blobs_kept: random_range(3..=12),
             },
             changes: Changes {

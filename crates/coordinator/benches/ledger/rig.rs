@@ -123,7 +123,7 @@ impl Bench {
                 unreachable: [].into(),
                 next_upload: 0,
             };
-            let leases = self.peer.call(&renew).await?.leases.into_keys();
+            let leases = self.peer.call(&renew).await?.leases.into_iter();
             gateways.push((session, leases.map(|l| (l, 0)).collect::<Vec<(Lease, u32)>>()));
         }
         let mut certify = |serial: u64| {

@@ -184,7 +184,7 @@ impl Desk {
             next_upload: 0,
             unreachable: [].into(),
         };
-        let lease = self.ask(&renew).await.leases.into_keys().next().unwrap();
+        let lease = self.ask(&renew).await.leases.into_iter().next().unwrap();
         Gateway { session, lease, fleet: self.fleet().await }
     }
 }
@@ -208,9 +208,12 @@ impl Gateway {
 
     /// With the least that makes a quorum.
     pub fn certify(&self, serial: u64, nth: u32) -> Certify {
+        self.certify_root(serial, nth, Root([3; 32]))
+    }
+
+    pub fn certify_root(&self, serial: u64, nth: u32, root: Root) -> Certify {
         let Gateway { session, fleet, .. } = self;
-        let stripe =
-            Stripe { id: self.stripe(nth), root: Root([3; 32]), data_len: 9, manifest_len: 0 };
+        let stripe = Stripe { id: self.stripe(nth), root, data_len: 9, manifest_len: 0 };
         let assignments =
             (0..).map(Shard).zip(fleet.assignments(VOLUME)).take(fleet.code.quorum().to_write());
         let key = AckKey::new(&SECRET);
@@ -244,7 +247,7 @@ impl Gateway {
 
     /// A renewal that keeps the lease, and says nothing of uploads.
     pub fn renew(&self) -> Renew {
-        let (session, leases) = (self.session, vec![self.lease]);
+        let (session, leases) = (self.session, vec![(self.lease, 0)]);
         Renew {
             session,
             leases,

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use futures::future::join_all;
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    ContentId, Epoch, LiveSet, Moment, RpcError, StripeSet,
+    ContentId, Epoch, Lease, LiveSet, Moment, Root, RpcError, StripeSet,
     catalog::{CatalogError, DropHolds, GetReferences, Idempotent, ListBlobs, Reference},
     to_coordinator::*,
 };
@@ -25,6 +25,9 @@ on_both_databases!(
     a_holder_with_a_nul_is_refused_and_changes_nothing,
     a_certificate_waits_only_for_its_own_blobs_high_water_mark,
     an_abandoned_upload_becomes_garbage_once_its_lease_closes,
+    extents_close_from_the_first_and_for_good_while_their_lease_stays_open,
+    a_live_number_is_certified_again_only_for_the_same_bytes,
+    a_volume_that_has_run_out_of_numbers_says_so_and_does_not_wrap_round,
     a_silent_gateway_loses_its_uploads_and_not_its_blobs,
     coordinators_share_one_order,
     healers_are_told_of_exactly_the_live_stripes,
@@ -221,6 +224,51 @@ async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch)
     // Its last stripe is live, so that only the one that was dropped stands in the way.
     assert!(a.call(&gateway.record_with(gateway.certify(5, 2), BLOB, &[0])).await.is_err());
     assert!(a.ask(&gateway.record(201, BLOB, &[2])).await.unwrap().created);
+}
+
+async fn extents_close_from_the_first_and_for_good_while_their_lease_stays_open(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    a.ask(&gateway.certify(0, 0)).await.unwrap();
+    // The second was held up on its way.
+    for finished in [2, 1] {
+        let renew = Renew { leases: vec![(gateway.lease, finished)], ..gateway.renew() };
+        assert_eq!(b.ask(&renew).await.leases, [gateway.lease].into());
+    }
+    assert_eq!(a.ask(&gateway.certify(0, 1)).await, Err(RetryReason::LeaseClosed));
+    assert_eq!(garbage(&a, &gateway).await, gateway.numbers(&[1]));
+    assert_eq!(a.ask(&gateway.certify(0, 2)).await, Ok(()));
+}
+
+async fn a_live_number_is_certified_again_only_for_the_same_bytes(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    a.ask(&gateway.certify(0, 0)).await.unwrap();
+    assert_eq!(b.ask(&gateway.certify(0, 0)).await, Ok(()));
+    let other = gateway.certify_root(0, 0, Root([4; 32]));
+    assert_eq!(b.ask(&other).await, Err(RetryReason::LeaseClosed));
+    let refused = CatalogError::Retry(RetryReason::LeaseClosed);
+    assert_eq!(b.ask(&gateway.record_with(other, BLOB, &[0])).await.err(), Some(refused));
+}
+
+async fn a_volume_that_has_run_out_of_numbers_says_so_and_does_not_wrap_round(db: &Scratch) {
+    let [a, _] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    let nearly_last = u64::from(VOLUME.0) << 32 | u64::from(Lease::LAST_BLOCK - 1);
+    db.execute(&format!(
+        "INSERT INTO leases SELECT {nearly_last}, NULL, live, 0, 0, 0, 0, 0 FROM leases"
+    ));
+    let last = Lease { volume: VOLUME, block: Lease::LAST_BLOCK };
+    let renew = Renew { leases: vec![(last, 0)], wanted: vec![VOLUME], ..gateway.renew() };
+    for exhausted in [false, true] {
+        let renewed = a.ask(&renew).await;
+        assert_eq!((renewed.leases, renewed.exhausted), ([last].into(), exhausted));
+    }
+    let gateway = Gateway { lease: last, ..gateway };
+    let nth = Lease::EXTENTS - 1;
+    assert!(a.ask(&gateway.record(0, BLOB, &[nth])).await.unwrap().created);
+    assert_eq!(a.live().await, gateway.numbers(&[nth]));
+    assert_eq!(a.ask(&gateway.certify(1, nth + 1)).await, Err(RetryReason::LeaseClosed));
 }
 
 async fn a_silent_gateway_loses_its_uploads_and_not_its_blobs(db: &Scratch) {

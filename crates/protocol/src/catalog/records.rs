@@ -77,6 +77,8 @@ pub struct Multipart {
 
 impl Multipart {
     /// S3's limits. Parts are numbered from 1.
+    /// The header in which a gateway gives the size of part that fills a stripe.
+    pub const PART_SIZE_HEADER: &str = "shardtide-part-size";
     pub const MOST_PARTS: u32 = 10_000;
     pub const MOST_PART_BYTES: u64 = 5 << 30;
 }

@@ -226,6 +226,7 @@ impl ClusterDir {
                 set("tolerate", &parameters.tolerate);
                 set("code", &parameters.code);
                 set("grid-column", &parameters.grid_column);
+                set("stripe-size", &parameters.stripe_size);
                 set("repair-rate", &parameters.settings.repair_rate);
                 set("dead-after", &humantime::format_duration(parameters.settings.dead_after));
                 set("delete-after", &humantime::format_duration(self.shape().delete_after()));
@@ -233,6 +234,8 @@ impl ClusterDir {
             }
             Role::Gateway => {
                 set("coordinators", &self.coordinators().join(","));
+                // It doesn't have the machine to itself.
+                set("memory", &crate::memory::gateways_share()?.min(4_000_000_000));
                 set("s3-domain", &self.shape().s3_domains.s3_domain.join(","));
                 set("listen", &format!("127.0.0.1:{}", self.claim_port(index).await?));
             }

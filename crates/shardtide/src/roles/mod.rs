@@ -158,7 +158,7 @@ pub struct Gateway {
     #[command(flatten)]
     s3_domains: S3Domains,
     /// For the stripes in transit; transfers beyond it wait their turn
-    /// [default: a quarter of the machine's, up to 4GB]
+    /// [default: a quarter of the machine's]
     #[arg(long, value_name = "BYTES")]
     memory: Option<ByteSize>,
     /// Serve HTTPS, with this chain of certificates
@@ -202,8 +202,7 @@ impl Gateway {
             (None, None) => None,
             _ => return Err(usage("--tls-certificate and --tls-key go together")),
         };
-        let ram = nix::sys::sysinfo::sysinfo()?.ram_total();
-        let memory = memory.map_or((ram / 4).min(4_000_000_000), |bytes| bytes.0).try_into()?;
+        let memory = memory.map_or(memory::gateways_share()?, |bytes| bytes.0).try_into()?;
         let config = gateway::Config {
             name: name_or_default(name, listen)?,
             coordinators,

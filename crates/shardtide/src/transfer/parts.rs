@@ -4,13 +4,15 @@
 use std::{
     fs::File,
     io::{Read, Seek},
+    num::NonZeroU64,
     ops::Range,
     os::unix::fs::FileExt,
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream, stream::FuturesUnordered};
 use indicatif::ProgressBar;
 use protocol::{
     Certificate, ContentId,
@@ -22,15 +24,27 @@ use serde_json::json;
 
 use super::CHUNK;
 use crate::{
-    api::{Api, Gateway, send},
+    api::{Api, Gateway, json, send},
     failure::{is_conflict, is_not_found},
 };
 
-/// The most that an interruption loses of each request. It fits in one stripe.
-pub const PART: u64 = 16 << 20;
-
 /// A part's answer waits for the nodes' disks, and the others keep the network busy meanwhile.
-const AT_ONCE: usize = 6;
+const MOST_AT_ONCE: usize = 6;
+
+/// A gateway holds each part in memory while it arrives. Parts that take longer than this are
+/// sharing a slow line, which fewer of them would fill as well.
+const SLOW_PART: Duration = Duration::from_secs(4);
+
+/// How many parts to send at once, now that one has taken so long.
+fn adapt(at_once: usize, took: Duration) -> usize {
+    if took > SLOW_PART { (at_once - 1).max(1) } else { (at_once + 1).min(MOST_AT_ONCE) }
+}
+
+/// Whole stripes, and as few as the limit on parts allows: that is the most that an interruption
+/// loses of each request.
+fn part_len(file_size: u64, fills_a_stripe: NonZeroU64) -> u64 {
+    file_size.div_ceil(Multipart::MOST_PARTS.into()).next_multiple_of(fills_a_stripe.get())
+}
 
 pub async fn upload(api: &Api, file: File, size: u64, bar: &ProgressBar) -> Result<Saved> {
     let file = Arc::new(file);
@@ -38,7 +52,7 @@ pub async fn upload(api: &Api, file: File, size: u64, bar: &ProgressBar) -> Resu
     if let Some(saved) = hold(api, id).await? {
         return Ok(saved);
     }
-    let upload = Upload { api, file, size, id, bar };
+    let upload = Upload { api: &api.sticky(), file, size, id, bar };
     let outcome = match upload.resume().await {
         // Some parts were lost while the others were being sent.
         Err(error) if is_conflict(&error) => upload.resume().await,
@@ -88,36 +102,78 @@ struct Upload<'a> {
 impl Upload<'_> {
     async fn resume(&self) -> Result<Saved> {
         let path = format!("/v1/uploads/{}", self.id);
-        let saved: Vec<SavedPart> = self.api.get(&path).await?;
+        let (saved, fills_a_stripe) =
+            self.api.attempt(async |to| saved_parts(to, &path).await).await?;
         self.bar.reset();
-        let len = self.size.div_ceil(Multipart::MOST_PARTS.into()).next_multiple_of(PART);
-        let starts = (0..self.size).step_by(len as usize);
-        let parts = (1..).zip(starts.map(|start| start..self.size.min(start + len)));
-        let send_part = async |(number, range): (u32, Range<u64>)| {
-            let size = range.end - range.start;
-            if !saved.contains(&SavedPart { number, size }) {
-                self.send(&format!("{path}/parts/{number}"), range).await?;
+        let len = part_len(self.size, fills_a_stripe);
+        let (mut sending, mut at_once) = (FuturesUnordered::new(), 2);
+        for (number, start) in (1..).zip((0..self.size).step_by(len as usize)) {
+            let size = len.min(self.size - start);
+            if saved.contains(&SavedPart { number, size }) {
+                self.bar.inc(size);
+                continue;
             }
-            self.bar.inc(size);
-            anyhow::Ok(())
-        };
-        stream::iter(parts).map(send_part).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+            while sending.len() >= at_once
+                && let Some(took) = sending.next().await
+            {
+                at_once = adapt(at_once, took?);
+            }
+            sending.push(self.send(format!("{path}/parts/{number}"), start..start + size));
+        }
+        while let Some(took) = sending.next().await {
+            took?;
+        }
         self.api.post(&path, &json!({"parts": self.size.div_ceil(len)})).await
     }
 
-    async fn send(&self, path: &str, range: Range<u64>) -> Result<()> {
+    /// Returns how long it took.
+    async fn send(&self, path: String, range: Range<u64>) -> Result<Duration> {
+        let began = Instant::now();
         let send_once = async |to: &Gateway| {
             let (file, end) = (self.file.clone(), range.end);
             let chunks = stream::iter(range.clone().step_by(CHUNK as usize)).map(move |at| {
                 let mut chunk = vec![0; CHUNK.min(end - at) as usize];
                 file.read_exact_at(&mut chunk, at).map(|()| chunk)
             });
-            let request = to.request(Method::PUT, path).header(CONTENT_LENGTH, end - range.start);
+            let request = to.request(Method::PUT, &path).header(CONTENT_LENGTH, end - range.start);
             let answer = send(request.body(Body::wrap_stream(chunks))).await;
             // That also breaks the connection, but no retry will help.
             ensure!(self.file.metadata()?.len() >= end, "it has shrunk while it was being sent");
             answer.map(drop)
         };
-        self.api.attempt(send_once).await
+        self.api.attempt(send_once).await?;
+        self.bar.inc(range.end - range.start);
+        Ok(began.elapsed())
+    }
+}
+
+/// With the size of part that fills a stripe.
+async fn saved_parts(at: &Gateway, path: &str) -> Result<(Vec<SavedPart>, NonZeroU64)> {
+    let response = send(at.request(Method::GET, path)).await?;
+    let size = response.headers().get(Multipart::PART_SIZE_HEADER);
+    let size = size.and_then(|size| size.to_str().ok()?.parse().ok());
+    Ok((json(response).await?, size.context("the gateway didn't say how long a part should be")?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_are_whole_stripes_and_never_too_many() {
+        let stripe = 23_028_736;
+        for (size, stripes) in [(1 << 30, 1), (10_000 * stripe, 1), (10_000 * stripe + 1, 2)] {
+            assert_eq!(part_len(size, NonZeroU64::new(stripe).unwrap()), stripes * stripe);
+        }
+    }
+
+    #[test]
+    fn a_slow_line_carries_one_part_at_a_time_and_a_fast_one_six() {
+        for (megabytes_a_second, settled) in [(2.5, 1..=1), (20.0, 3..=4), (100.0, 6..=6)] {
+            let at_once = (0..20).fold(2, |at_once, _| {
+                adapt(at_once, Duration::from_secs_f64(at_once as f64 * 23.0 / megabytes_a_second))
+            });
+            assert!(settled.contains(&at_once), "{at_once} at {megabytes_a_second} MB/s");
+        }
     }
 }

@@ -12,10 +12,13 @@ use reqwest::{Body, Method, header::CONTENT_LENGTH};
 use super::{CHUNK, parts};
 use crate::api::Api;
 
+/// About a stripe. An interruption would lose as much of a part.
+const MOST_IN_ONE_REQUEST: u64 = 24_000_000;
+
 pub async fn upload(api: &Api, file: File, bar: &ProgressBar) -> Result<Saved> {
     let size = file.metadata()?.len();
     bar.set_length(size);
-    if size > parts::PART {
+    if size > MOST_IN_ONE_REQUEST {
         return parts::upload(api, file, size, bar).await;
     }
     let mut bytes = vec![0; size as usize];

@@ -16,9 +16,6 @@ use serde_json::json;
 
 use crate::harness::{Blob, Cluster, Running, assert_try_later, eventually, nodes, shell};
 
-/// As `put` cuts them.
-const PART: usize = 16 << 20;
-
 /// Empties the first nodes, and has them rejoin. Three leave every stripe readable, and eight none.
 fn empty(cluster: &Cluster, count: usize) {
     cluster.operate("repair-rate 20KB").ok();
@@ -35,7 +32,7 @@ struct Upload<'a> {
 
 impl Upload<'_> {
     fn new(cluster: &Cluster) -> Upload<'_> {
-        let blob = Blob::random(3 * PART);
+        let blob = Blob::random(3 * Blob::part());
         fs::write(cluster.path("master"), blob.bytes()).unwrap();
         Upload { cluster, blob }
     }
@@ -46,7 +43,7 @@ impl Upload<'_> {
 
     fn send(&self, number: usize) {
         let request = self.cluster.request(Method::PUT, &format!("{}/parts/{number}", self.path()));
-        let bytes = self.blob.bytes()[(number - 1) * PART..][..PART].to_vec();
+        let bytes = self.blob.bytes()[(number - 1) * Blob::part()..][..Blob::part()].to_vec();
         assert_eq!(request.body(bytes).send().unwrap().status(), 204);
     }
 

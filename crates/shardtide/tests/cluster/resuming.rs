@@ -18,8 +18,6 @@ use serde_json::json;
 
 use crate::harness::{Blob, Cluster, Ran, eventually, shell};
 
-const PART: u64 = 16 << 20;
-
 /// A way to a gateway that counts the bytes that pass, and stalls once they reach a limit.
 struct Line {
     url: String,
@@ -78,20 +76,21 @@ fn saved_bytes(cluster: &Cluster, blob: &Blob) -> u64 {
 #[test]
 fn put_and_get_send_nothing_again_that_was_saved() {
     let cluster = Cluster::up("--gateways 2");
-    let (gateways, size) = (cluster.listing().gateways, 9 * PART + 12_345);
+    let part = Blob::part() as u64;
+    let (gateways, size) = (cluster.listing().gateways, 9 * part + 12_345);
     let blob = Blob::random(size as usize);
     fs::write(cluster.path("master"), blob.bytes()).unwrap();
     let start = |args: &str| cluster.command(args).stdout(Stdio::null()).spawn().unwrap();
     let slack = 1 << 20;
 
     // Only six parts travel at once, so by this limit some have been answered.
-    let line = Line::to(&gateways[1], 8 * PART);
+    let line = Line::to(&gateways[1], 8 * part);
     let mut put = start(&format!("put master --endpoint {}", line.url));
-    eventually("the line has stalled", || line.passed() >= 8 * PART);
+    eventually("the line has stalled", || line.passed() >= 8 * part);
     put.kill().and_then(|()| put.wait()).unwrap();
     cluster.kill(&["gateway-1".into()]);
     let saved = saved_bytes(&cluster, &blob);
-    assert!(saved >= 2 * PART && cluster.get(&blob).status() == 404);
+    assert!(saved >= 2 * part && cluster.get(&blob).status() == 404);
 
     let line = Line::to(&gateways[0], u64::MAX);
     for _ in ["resumed", "with nothing left to send"] {
@@ -121,19 +120,20 @@ fn put_and_get_send_nothing_again_that_was_saved() {
 #[test]
 fn put_goes_on_through_another_gateway() {
     let cluster = Cluster::up("--gateways 2");
-    let (gateways, size) = (cluster.listing().gateways, 9 * PART);
+    let part = Blob::part() as u64;
+    let (gateways, size) = (cluster.listing().gateways, 9 * part);
     let blob = Blob::random(size as usize);
     fs::write(cluster.path("master"), blob.bytes()).unwrap();
-    let (dying, spare) = (Line::to(&gateways[1], 8 * PART), Line::to(&gateways[0], u64::MAX));
+    let (dying, spare) = (Line::to(&gateways[1], 8 * part), Line::to(&gateways[0], u64::MAX));
 
     cluster.freeze(&["gateway-0".into()]);
     let mut put = cluster.command(&format!("put master --endpoint {},{}", dying.url, spare.url));
     let put = thread::spawn(move || Ran::of(&mut put));
-    eventually("the line has stalled", || dying.passed() >= 8 * PART);
+    eventually("the line has stalled", || dying.passed() >= 8 * part);
     cluster.kill(&["gateway-1".into()]);
     cluster.thaw(&["gateway-0".into()]);
     assert_eq!(put.join().unwrap().ok().trim(), blob.id);
-    assert!(spare.passed() < 7 * PART + (1 << 20), "{}", spare.passed());
+    assert!(spare.passed() < 7 * part + (1 << 20), "{}", spare.passed());
     cluster.read_back(&[blob]);
 }
 

@@ -137,7 +137,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             unreachable: [].into(),
             next_upload: 0,
         };
-        let lease: Lease = ledger.call(&renew).await.unwrap().leases.into_keys().next().unwrap();
+        let lease: Lease = ledger.call(&renew).await.unwrap().leases.into_iter().next().unwrap();
         let id = StripeId { volume, number: lease.extent(0).stripe(0) };
         let stripe = Sealed::new(vec![1], None).named(id);
         let view =

@@ -7,9 +7,7 @@ use client::{Client, Error, Result};
 use futures::StreamExt;
 use protocol::{
     Certificate, ContentId, MultipartId,
-    catalog::{
-        AbortMultipart, BeginMultipart, CatalogError, CommitBlob, DropHolds, Multipart, Reference,
-    },
+    catalog::{BeginMultipart, CatalogError, CommitBlob, DropHolds, Multipart, Reference},
 };
 use testkit::history::{self, Answer, Body, Manner, Outcome, Request, Span};
 use tokio::time::sleep;
@@ -66,7 +64,7 @@ async fn carry_out(client: &Arc<Client>, content: &Content, request: Request) ->
             done(Body::Parts(parts.iter().map(|part| (part.number, part.size)).collect()))
         }
         Request::Abort { .. } => {
-            client.edit(AbortMultipart(content.multipart())).await?;
+            client.abort_multipart(content.multipart()).await?;
             done(Body::Nothing)
         }
         Request::Read { span, .. } => (read(client, content, span).await?, None),

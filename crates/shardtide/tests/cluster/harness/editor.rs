@@ -42,6 +42,11 @@ impl Blob {
         Stripe::capacity(Code::red_stuff(1000, 100).unwrap())
     }
 
+    /// The size of `put`'s parts.
+    pub fn part() -> usize {
+        Blob::stripe() / 1024 * 1024
+    }
+
     pub fn bytes(&self) -> Vec<u8> {
         let mut bytes = vec![0; self.len];
         blake3::Hasher::new_keyed(&self.seed).finalize_xof().fill(&mut bytes);

@@ -1,0 +1,70 @@
+//! How real clients' uploads are cut and placed, on a model of the archive at a 64th of its size.
+
+use std::{collections::BTreeMap, fs, thread};
+
+use protocol::{Certificate, Extent, Places, StripeSet, Volume, report::Saved};
+use reqwest::blocking::Client;
+use serde_json::json;
+
+use crate::harness::{Blob, Cluster};
+
+const SCALE: usize = 64;
+const MASTER: usize = 900_000_000 / SCALE;
+
+/// The AWS CLI sends parts of this size, ten at a time.
+const AWS_PART: usize = (8 << 20) / SCALE;
+
+/// Each extent's places. None of the uploads here has a hole in any.
+fn extents(certificate: &Certificate) -> Vec<(Extent, Places)> {
+    let mut volumes = BTreeMap::<Volume, StripeSet>::new();
+    for id in certificate.stripes.iter().map(|certified| certified.stripe.id) {
+        volumes.entry(id.volume).or_default().insert(id.number);
+    }
+    let extents = Vec::from_iter(volumes.values().flat_map(StripeSet::extents));
+    assert!(
+        extents.iter().all(|&(_, places)| places == Places::first(places.len())),
+        "{extents:?}"
+    );
+    extents
+}
+
+#[test]
+fn a_master_lies_in_few_extents_however_it_is_sent() {
+    let cluster = Cluster::unstarted();
+    // However busy the machine is, no session expires, and no upload seems to have been abandoned.
+    let shape = "--nodes 10 --shards 20 --tolerate 2 --gateways 8 --dead-after 5m";
+    cluster.local(&format!("up --detach {shape} --stripe-size {}", 23_040_000 / SCALE)).ok();
+    let listing = cluster.listing();
+
+    let whole = Blob::random(MASTER);
+    let certificate = cluster.put(&whole).certificate;
+    assert_eq!((certificate.stripes.len(), extents(&certificate).len()), (40, 2));
+
+    // Twice the size, since `put` sends less than 24 MB in one request.
+    let by_put = Blob::random(2 * MASTER);
+    fs::write(cluster.path("master"), by_put.bytes()).unwrap();
+    let endpoints = listing.gateways.join(",");
+    cluster.run(&format!("put master --endpoint {endpoints}")).ok();
+    let certificate =
+        cluster.request(reqwest::Method::GET, &format!("{}/certificate", by_put.path()));
+    let certificate: Certificate = certificate.send().unwrap().json().unwrap();
+    // The last stripe is the manifest.
+    assert_eq!((certificate.stripes.len(), extents(&certificate).len()), (79 + 1, 3));
+
+    let in_parts = Blob::random(MASTER);
+    let (bytes, http) = (in_parts.bytes(), Client::new());
+    let parts = Vec::from_iter((1..).zip(bytes.chunks(AWS_PART)));
+    let url = |turn: usize| format!("{}/v1/uploads/{}", listing.gateways[turn % 8], in_parts.id);
+    let send = |&(number, part): &(usize, &[u8])| {
+        let request = http.put(format!("{}/parts/{number}", url(number))).body(part.to_vec());
+        assert_eq!(request.bearer_auth(&listing.token).send().unwrap().status(), 204);
+    };
+    for ten in parts.chunks(10) {
+        thread::scope(|scope| ten.iter().for_each(|part| _ = scope.spawn(|| send(part))));
+    }
+    let finish = http.post(url(0)).bearer_auth(&listing.token).json(&json!({"parts": parts.len()}));
+    let saved: Saved = finish.send().unwrap().json().unwrap();
+    assert_eq!(extents(&saved.certificate).len(), 8);
+
+    cluster.read_back(&[whole, by_put, in_parts]);
+}
