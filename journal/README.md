@@ -11,10 +11,12 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [store](store.md): a node's disk, with one sync for an upload and little memory for a sliver.
 - [page-cache](page-cache.md): why the log is written through the page cache, and not around it.
 - [huge-pages](huge-pages.md): what halved uploads on one machine, and why nothing uses pages of 2 MiB.
+- [fsck](fsck.md): a job that resumes, and dating every blob's last check without a write for each.
 - [scrub](scrub.md): checking a disk in the order of its log, without trusting the log to be whole.
 - [sick-disks](sick-disks.md): a disk that fills with the logs on it, one that hangs on reads, and the space behind a lost index.
 - [full-disks](full-disks.md): where uploads stop, and how a full fleet always gets out.
 - [transport](transport.md): plain frames over TLS, and what a call, a byte and a connection cost.
+- [encoding](encoding.md): messages and records that neighbouring versions can both read.
 - [floods](floods.md): one rule for connections that never authenticate, and the memory of unfinished S3 requests.
 
 **Changing the fleet**
@@ -42,6 +44,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 
 - [s3](s3.md): objects as names for blobs, and parts as owners of stripes.
 - [s3-hosts](s3-hosts.md): buckets by host name, and why an unknown host is refused.
+- [extents](extents.md): keeping an upload's stripes together, sets of them at a byte an extent, and slow editors.
 - [stripe-size](stripe-size.md): 6, 12, 24 or 48 MB.
 - [hedging](hedging.md): when a read stops waiting for a holder.
 - [shared-disk](shared-disk.md): why uploads sometimes collapse on the test machine's disk, and four cures that weren't kept.

@@ -39,9 +39,7 @@ impl Client {
         self.session.check_renewed()?;
         if service == Service::Uploads {
             self.session.check_room()?;
-        }
-        if service == Service::Uploads && !self.session.has_numbers() {
-            return Err(Error::unavailable(Cause::Coordinator, "no stripe numbers are leased yet"));
+            self.session.check_numbers()?;
         }
         self.verdicts.0.lock()[service as usize].clone().map_or(Ok(()), Err)
     }
@@ -93,7 +91,7 @@ fn judge(fleet: &Fleet, unreachable: &BTreeSet<NodeId>, service: Service) -> Res
     let code = fleet.code;
     let (may_fail, done) = match service {
         Service::Uploads => (code.tolerance(), "written"),
-        Service::Reads => (code.shards() - code.rows(), "read"),
+        Service::Reads => (code.shards() - code.quorum().to_read(), "read"),
     };
     let fault = |assignment: &Assignment| match service {
         Service::Uploads if unreachable.contains(&assignment.holder) => Some("unreachable"),

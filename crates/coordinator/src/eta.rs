@@ -41,7 +41,7 @@ impl EtaEstimator {
     ) -> Left {
         let fleet = &cache.view().fleet;
         if self.epoch != fleet.epoch {
-            let slivers = 2.0 * cache.live_stripes().max(1) as f64;
+            let slivers = fleet.code.axes().len() as f64 * cache.live_stripes().max(1) as f64;
             let stored = cache.volume_bytes().iter().sum::<u64>() as f64;
             *self = EtaEstimator {
                 epoch: fleet.epoch,
@@ -51,7 +51,7 @@ impl EtaEstimator {
             };
         }
         let load = Load::of(fleet, self.slivers_per_slice, vitals);
-        let seconds = load.busiest * self.sliver_bytes / fleet.settings.repair_rate as f64;
+        let seconds = load.busiest * self.sliver_bytes / fleet.repair_rate() as f64;
         Left {
             to_copy: (load.to_copy * self.sliver_bytes) as u64,
             to_rebuild: (load.to_rebuild * self.sliver_bytes) as u64,
@@ -152,7 +152,7 @@ impl ObservedRate {
         let dead = previous_holders
             .filter(|&&previous_holder| !fleet.member(previous_holder).is_readable())
             .count();
-        let (circumstances, now) = ((fleet.settings.repair_rate, dead), now.as_secs_f64());
+        let (circumstances, now) = ((fleet.repair_rate(), dead), now.as_secs_f64());
         if circumstances != self.circumstances || seconds > self.first.1 {
             *self = ObservedRate {
                 circumstances,
@@ -195,12 +195,13 @@ mod tests {
     /// Ten nodes of four shards each, just after node 0 was replaced by node 10 and node 11.
     fn changing() -> Fleet {
         let settings = Settings {
-            repair_rate: 1,
+            repair_rate: Some(1),
             dead_after: Duration::ZERO,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         };
-        let mut fleet = Fleet::new(ClusterId([0; 16]), Code::new(40, 8).unwrap(), settings);
+        let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(40, 8).unwrap(), settings);
         for name in (0..12).map(|node| node.to_string()) {
             fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 });
         }

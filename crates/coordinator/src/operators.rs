@@ -3,16 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::{LedgerCache, Owner, Prefetch, Txn};
+use ledger::{LedgerCache, Prefetch, Txn};
 use protocol::{
-    ContentId, Epoch, RpcError, StripeSet,
+    Epoch, Extent, RpcError, StripeSet,
     catalog::{Edit, Idempotent},
-    check_stripe_count,
     fleet::{Evidence, Plan, Usage},
     report::Forecast,
     to_coordinator::{
-        Advance, BlobsOf, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken,
-        SetRepairRate,
+        Advance, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken, SetRepairRate,
     },
 };
 
@@ -119,21 +117,11 @@ impl Coordinator {
         self.apply_command(call, |txn, RevokeToken(name)| txn.access_mut().revoke(&name)).await
     }
 
-    pub(crate) async fn live(self: Arc<Self>, call: GetLive) -> Result<StripeSet, RpcError> {
-        self.current(|cache| cache.live(call.0)).await
-    }
-
-    pub(crate) async fn blobs_of(
+    pub(crate) async fn live(
         self: Arc<Self>,
-        call: BlobsOf,
-    ) -> Result<Vec<ContentId>, RpcError> {
-        check_stripe_count(call.1.len())?;
-        let found = self.ledger.reader().stripes(call.0, call.1).await?;
-        let blobs = found.into_iter().filter_map(|(_, owner)| match owner {
-            Owner::Blob(id) => Some(id),
-            _ => None,
-        });
-        Ok(blobs.collect())
+        call: GetLive,
+    ) -> Result<(StripeSet, Option<Extent>), RpcError> {
+        Ok(self.current(|cache| cache.live_page(call.volume, call.from)).await??)
     }
 }
 
@@ -160,7 +148,7 @@ fn maintain(txn: &mut Txn, command: Maintain, evidence: &Evidence) -> Result<(),
 }
 
 fn set_repair_rate(txn: &mut Txn, command: SetRepairRate) -> Result<(), RpcError> {
-    if command.bytes_per_second == 0 {
+    if command.bytes_per_second == Some(0) {
         return Err(RpcError::invalid("with a repair rate of 0 nothing would ever heal"));
     }
     let now = txn.now();

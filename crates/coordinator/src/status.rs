@@ -149,6 +149,8 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
         changing: change.is_some(),
         shards: fleet.code.shards(),
         tolerate: fleet.code.tolerance(),
+        code: fleet.code.scheme().name().into(),
+        grid_column: fleet.code.scheme().column(),
         nodes_can_fail,
         margin_shards,
         blobs,
@@ -157,7 +159,7 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
         refuse_uploads_at: Fleet::REFUSE_UPLOADS_AT,
         cluster: fleet.cluster,
         public_keys: fleet.keys.clone(),
-        repair_rate: fleet.settings.repair_rate,
+        repair_rate: fleet.repair_rate(),
         change,
         next_change_seconds: fleet
             .next_scheduled_change()

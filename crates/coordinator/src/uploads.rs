@@ -40,10 +40,11 @@ impl Coordinator {
         let wanted = self.ledger.cache().view().fleet.volumes().filter(|v| call.wanted.contains(v));
         let prefetches =
             wanted.map(Prefetch::last_lease).chain([Prefetch::uploads_of(call.session)]).collect();
-        let leases = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
+        let (leases, exhausted) = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
         let liveness = self.liveness();
         self.with_cache(|cache| Renewed {
             leases,
+            exhausted,
             volume_bytes: cache.volume_bytes(),
             fill: space::fill(cache, &liveness),
         })
@@ -97,7 +98,7 @@ impl Coordinator {
         if !fleet.keys.contains(&self.notary.public_key()) {
             return Err(RpcError::unavailable("this coordinator's key is not in the ledger yet"));
         }
-        Ok(self.notary.sign(fleet.cluster, fleet.code, blob))
+        Ok(self.notary.sign(fleet.cluster, fleet.code.quorum(), blob))
     }
 }
 
@@ -105,45 +106,45 @@ pub fn prefetches_of_blob(id: ContentId) -> Vec<Prefetch> {
     vec![Prefetch::blob(id), Prefetch::stripes_of(Owner::Blob(id))]
 }
 
-async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<BTreeMap<Lease, u32>> {
+/// Returns the open leases, and whether a volume had none left to give.
+async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<(BTreeSet<Lease>, bool)> {
     let Renew { session, leases: in_use, wanted, uploads, next_upload, .. } = call;
     txn.renew_session(session);
-    for upload @ UploadId { serial, .. } in txn.uploads_of(session).await? {
-        if serial < next_upload && !uploads.contains(&serial) {
-            txn.drop_stripes_of(upload.into()).await?;
-        }
-    }
-    let mut open = BTreeMap::new();
+    let mut abandoned = txn.uploads_of(session).await?;
+    abandoned.retain(|UploadId { serial, .. }| *serial < next_upload && !uploads.contains(serial));
+    txn.drop_uploads(&abandoned).await?;
     for lease in txn.leases_of(session) {
-        if in_use.contains(&lease) {
-            open.insert(lease, txn.live_stripes(lease).await?);
-        } else {
-            txn.close_lease(lease).await?;
+        match in_use.iter().find(|(kept, _)| *kept == lease) {
+            Some(&(_, finished)) => txn.close_extents(lease, finished).await?,
+            None => txn.close_lease(lease).await?,
         }
     }
+    let mut exhausted = false;
     for volume in txn.fleet().volumes().filter(|volume| wanted.contains(volume)) {
-        open.insert(txn.grant_lease(session, volume).await?, 0);
+        exhausted |= txn.grant_lease(session, volume).await?.is_none();
     }
-    Ok(open)
+    Ok((txn.leases_of(session).into_iter().collect(), exhausted))
 }
 
-/// The transaction's lock keeps out the switch and the lease's closing (rules 1 and 2).
+/// The transaction's lock keeps out the switch and the extent's closing (rules 1 and 2).
 pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), RetryReason>> {
     let Certify { upload, stripe, epoch, acks } = call;
     if txn.is_live(stripe.id).await? {
-        return Ok(Ok(())); // The first answer was lost.
+        // The first answer was lost, unless the number has been given twice.
+        let is_repeat = txn.stripe(stripe.id).await?.is_some_and(|(live, _)| live.stripe == stripe);
+        return Ok(if is_repeat { Ok(()) } else { Err(RetryReason::LeaseClosed) });
     }
-    if txn.lessee(Lease::of(stripe.id)).await? != Some(upload.session) {
+    if txn.lessee(stripe.id).await? != Some(upload.session) {
         return Ok(Err(RetryReason::LeaseClosed));
     }
     let shards = match txn.fleet().quorum(stripe.id.volume, epoch, &acks) {
-        Ok(shards) => shards,
+        Ok(shards) => shards.len() as u16,
         Err(NoQuorum::OtherEpoch) => return Ok(Err(RetryReason::Switched(txn.fleet().epoch))),
         Err(NoQuorum::TooFew(shards)) => {
             return Err(RpcError::Invalid(format!("only {shards} shards acknowledged")).into());
         }
     };
-    txn.add_stripe(upload.into(), &CertifiedStripe { stripe, epoch, shards }).await?;
+    txn.add_stripes(upload.into(), &[CertifiedStripe { stripe, epoch, shards }]).await?;
     Ok(Ok(()))
 }
 
@@ -163,16 +164,12 @@ pub async fn dedup_decision(
     id: ContentId,
     source: &Source,
 ) -> ledger::Result<DedupDecision> {
-    // A blob must fit in one answer, with room to spare. At n = 1,000 this allows a terabyte.
-    let most = wire::MAX_HEAD / 2 / (txn.fleet().code.shards() / 8 + 64);
-    if source.stripes.len() > most {
-        return Err(RpcError::Invalid(format!("a blob may have at most {most} stripes")).into());
-    }
+    Blob::check_stripe_count(source.stripes.len())?;
     let Some(old) = txn.blob(id).await? else { return Ok(DedupDecision::NewBlob) };
     let fleet = txn.fleet();
     let volumes = BTreeSet::from_iter(old.stripes.iter().map(|s| s.stripe.id.volume));
     match source.duplicate {
-        _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code)) => {
+        _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code.quorum())) => {
             Ok(DedupDecision::Replacement)
         }
         Duplicate::Lost(first) if first == old.stripes[0].stripe.id => {
@@ -185,38 +182,38 @@ pub async fn dedup_decision(
     }
 }
 
-/// Makes a blob of an upload's stripes, if the dedup decision says so. The caller must add a
+/// Makes a blob of an owner's stripes, if the dedup decision says so. The caller must add a
 /// reference to it.
 pub async fn enter_blob(
     txn: &mut Txn,
-    upload: UploadId,
+    from: Owner,
     id: ContentId,
     stripes: &[StripeId],
     dedup: DedupDecision,
 ) -> ledger::Result<()> {
     if dedup == DedupDecision::Dropped {
-        return txn.drop_stripes_of(upload.into()).await.map(drop);
+        return txn.drop_stripes_of(from).await.map(drop);
     }
     if stripes.is_empty() {
         return Err(RpcError::invalid("a blob has at least the stripe with its manifest").into());
     }
-    let stripes = choose_stripes(txn, upload, stripes).await?;
+    let stripes = choose_stripes(txn, from, stripes).await?;
     let size = stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
     let blob = Blob { id, size, stripes };
     if dedup == DedupDecision::Replacement {
-        return txn.replace_stripes(&blob, upload.into()).await;
+        return txn.replace_stripes(&blob, from).await;
     }
-    txn.add_blob(&blob, upload.into());
+    txn.add_blob(&blob, from);
     Ok(())
 }
 
-/// Leaves an upload with exactly these stripes, or refuses if it has lost any.
+/// Leaves an owner with exactly these stripes, or refuses if it has lost any.
 pub async fn choose_stripes(
     txn: &mut Txn,
-    upload: UploadId,
+    owner: Owner,
     stripes: &[StripeId],
 ) -> ledger::Result<Vec<CertifiedStripe>> {
-    let owned = txn.stripes_of(upload.into()).await?;
+    let owned = txn.stripes_of(owner).await?;
     let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
     let stripes: Option<Vec<_>> = stripes.iter().map(|id| owned.remove(id)).collect();
     let stripes = stripes.ok_or_else(expired)?;

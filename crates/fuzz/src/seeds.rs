@@ -5,10 +5,13 @@ use std::time::SystemTime;
 use protocol::{
     AckKey, Axis, Blob, Call, Certificate, CertifiedStripe, ClusterId, Code, CommitNumber,
     ContentId, Epoch, Grant, HighWaterMark, IdempotencyKey, Incarnation, Lease, Manifest, Many,
-    MultipartId, NodeId, Notary, Role, Sealed, Secret, Session, Shard, Stripe, StripeId, StripeSet,
-    SubtreeHasher, TokenHash, UploadId, Volume,
+    MultipartId, NodeId, Notary, Role, Sealed, Secret, Session, Shard, Stripe, StripeId,
+    StripeNumber, StripeSet, SubtreeHasher, TokenHash, UploadId, Volume,
     catalog::*,
+    encoding,
+    fixity::*,
     fleet::{Condition, Loss, Profile, Readiness},
+    fsck::*,
     to_coordinator::*,
     to_node::*,
 };
@@ -21,18 +24,16 @@ const BLOB: ContentId = ContentId([2; 32]);
 const UPLOAD: UploadId = UploadId { session: Session(1), serial: 0 };
 
 fn stripe() -> Stripe {
-    Sealed::new(vec![0; 1000], None).named(StripeId { volume: VOLUME, number: 0 })
+    Sealed::new(vec![0; 1000], None).named(StripeId { volume: VOLUME, number: StripeNumber(0) })
 }
 
 fn shards() -> Vec<Shard> {
     (0..4).map(Shard).collect()
 }
 
-/// With a run in it, and a list.
+/// With a regular extent in it, and an irregular one.
 fn numbers() -> StripeSet {
-    let mut numbers: StripeSet = (0..9).chain([70_000]).collect();
-    numbers.optimize();
-    numbers
+    (0..9).chain([70_000]).map(StripeNumber).collect()
 }
 
 pub fn inventory_query() -> InventoryQuery {
@@ -42,7 +43,7 @@ pub fn inventory_query() -> InventoryQuery {
 pub fn renew() -> Renew {
     Renew {
         session: UPLOAD.session,
-        leases: vec![Lease::of(stripe().id)],
+        leases: vec![(Lease::of(stripe().id), 0)],
         wanted: vec![VOLUME],
         uploads: vec![UPLOAD.serial],
         unreachable: [NodeId(9)].into(),
@@ -51,22 +52,22 @@ pub fn renew() -> Renew {
 }
 
 pub fn certificate() -> Certificate {
-    let shards = shards().into_iter().collect();
-    let stripes = vec![CertifiedStripe { stripe: stripe(), epoch: Epoch(1), shards }];
+    let stripes = vec![CertifiedStripe { stripe: stripe(), epoch: Epoch(1), shards: 3 }];
     let blob = Blob { id: BLOB, size: 1000, stripes };
-    Notary::new(&SECRET).sign(ClusterId([3; 16]), Code::new(4, 1).unwrap(), blob)
+    Notary::new(&SECRET).sign(ClusterId([3; 16]), protocol::Quorum::new(4, 1).unwrap(), blob)
 }
 
 fn spell<C: Call>(role: u8, call: C) -> Vec<u8> {
-    postcard::to_extend(&call, vec![role, C::KIND]).unwrap()
+    [vec![role, C::KIND], encoding::encode(&call)].concat()
 }
 
 fn to_node() -> Vec<Vec<u8>> {
-    let fetch = || Fetch { axis: Axis::Primary, wanted: vec![(stripe(), shards())] };
+    let fetch = || Fetch { portion: Portion::Primary, wanted: vec![(stripe(), shards())] };
     let symbols = Symbols {
         volume: VOLUME,
         axis: Axis::Secondary,
-        stripes: numbers().iter().collect(),
+        checksums_from: shards(),
+        stripes: numbers(),
         from: vec![Shard(0), Shard(1)],
         targets: vec![Shard(2)],
         lost: [3].into_iter().collect(),
@@ -75,12 +76,14 @@ fn to_node() -> Vec<Vec<u8>> {
     vec![
         spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before }),
         spell(b'n', fetch()),
+        spell(b'n', Recheck { stripe: stripe(), shards: shards() }),
         spell(b'n', DegradedRead { stripe: stripe(), shards: shards(), rows: vec![0, 1] }),
         spell(b'n', Handoff(fetch())),
         spell(b'n', FetchForDecode(fetch())),
         spell(b'n', Many(vec![inventory_query()])),
         spell(b'n', Many(vec![symbols])),
-        spell(b'n', Scrub),
+        spell(b'n', Scrub { since: CommitNumber(1) }),
+        spell(b'n', Check { stripes: vec![(VOLUME, numbers())], read: true }),
         spell(b'n', Audit(inventory_query())),
         spell(b'n', Probe("node-0".into())),
         spell(b'n', HasJoined("node-0".into())),
@@ -97,7 +100,7 @@ fn certify() -> Certify {
 fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let (epoch, incarnation, commit_number) = (Epoch(1), Incarnation(0), CommitNumber(0));
     let high_water_mark =
-        HighWaterMark { cluster, code: Code::new(4, 1).unwrap(), epoch, commit_number };
+        HighWaterMark { cluster, code: Code::red_stuff(4, 1).unwrap(), epoch, commit_number };
     let name = || "x".to_owned();
     let operator = || Operator { token: name(), request: Some(name()) };
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
@@ -108,7 +111,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         incarnation,
         high_water: commit_number,
         commit_number,
-        following: vec![VOLUME],
+        cursors: [(VOLUME, protocol::Cursor::Before(CommitNumber(1), 1))].into(),
         readiness: Readiness {
             version: 1,
             epoch,
@@ -158,11 +161,16 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             ),
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
-        edit(SetRepairRate { bytes_per_second: 1 << 40 }),
+        edit(SetRepairRate { bytes_per_second: Some(1 << 40) }),
         edit(GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
         edit(RevokeToken(name())),
-        spell(b'c', GetLive(VOLUME)),
-        spell(b'c', BlobsOf(VOLUME, numbers())),
+        spell(b'c', GetLive { volume: VOLUME, from: protocol::Extent(0) }),
+        spell(b'c', SyncScrubs { save: vec![(slice, ScrubRecord::default())], load: vec![slice] }),
+        edit(StartFsck { scope: FsckScope::Blobs(vec![BLOB]) }),
+        spell(b'c', GetFsck { id: 1 }),
+        spell(b'c', ListFscks {}),
+        spell(b'c', ListFindings { id: 1, from: 0 }),
+        edit(CancelFsck { id: 1 }),
     ]
 }
 
@@ -239,6 +247,8 @@ fn to_catalog() -> Vec<Vec<u8>> {
         spell(b'c', GetBucket(bucket())),
         spell(b'c', GetObject(name())),
         spell(b'c', ListObjects(walk())),
+        spell(b'c', GetFixity { id: BLOB }),
+        spell(b'c', ListFixity { walk: walk() }),
         spell(b'c', ListMultiparts(walk(), Some(id))),
         spell(b'c', GetMultipart { id, after: 0, limit: 10 }),
     ]
@@ -257,10 +267,10 @@ impl Rig {
         let manifest = Manifest { id: BLOB, size: 1000, earlier: vec![stripe().root] };
         let view = self.call(&self.coordinator, &Watch { known: CommitNumber(0), at_once: true });
         let files = [
-            postcard::to_stdvec(&manifest).unwrap(),
-            postcard::to_stdvec(&numbers()).unwrap(),
-            postcard::to_stdvec(&view.unwrap().unwrap().fleet).unwrap(),
-            postcard::to_stdvec(&certificate().stripes[0]).unwrap(),
+            encoding::encode(&manifest),
+            encoding::encode(&numbers()),
+            encoding::encode(&view.unwrap().unwrap().fleet),
+            encoding::encode(&certificate().stripes[0]),
             serde_json::to_vec(&certificate()).unwrap(),
             format!("{0}\n{0}\n", SECRET.reveal()).into(),
         ];

@@ -6,10 +6,10 @@ use cap::Cap;
 use fuzz::Rig;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
 use protocol::{
-    Axis, CommitNumber, Epoch, Incarnation, Many, RpcError, Runs, Sealed, Session, Shard, Stripe,
-    StripeId, StripeSet, Volume,
-    to_coordinator::{BlobsOf, Describe, GetStatus, Join, Renew, Watch},
-    to_node::{DegradedRead, Fetch, Handoff, Put, Symbols},
+    Axis, CommitNumber, Epoch, Extent, Incarnation, Many, Places, RpcError, Runs, Sealed, Session,
+    Shard, Stripe, StripeId, StripeNumber, StripeSet, Volume, encoding,
+    to_coordinator::{Describe, GetStatus, Join, Renew, Watch},
+    to_node::{DegradedRead, Fetch, Handoff, Portion, Put, Symbols},
 };
 
 /// For all the clusters here together. To go beyond it is to abort.
@@ -21,7 +21,7 @@ type Edit = (Index, Vec<u8>, usize);
 
 fn mutations() -> impl Strategy<Value = (Index, Vec<Edit>)> {
     let number = prop_oneof![any::<u64>(), (0..64u32).prop_map(|bits| u64::MAX >> bits), 0..5u64];
-    let varint = number.prop_map(|number| postcard::to_stdvec(&number).unwrap());
+    let varint = number.prop_map(|number| encoding::encode(&number));
     let insert = prop_oneof![3 => varint, 1 => vec(any::<u8>(), 0..4)];
     let delete = prop_oneof![3 => Just(1), 1 => 0..7usize];
     (any::<Index>(), vec((any::<Index>(), insert, delete), 0..3))
@@ -68,33 +68,59 @@ fn assert_invalid<T>(answer: Result<T, RpcError>) {
     assert!(matches!(answer.err(), Some(RpcError::Invalid(_))));
 }
 
+/// In 100 KB, which is as many as so few bytes can name.
+fn millions_of_stripes() -> StripeSet {
+    (0..100_000).map(|extent| (Extent(extent), Places::first(192))).collect()
+}
+
 #[test]
 fn a_small_call_cannot_make_a_node_do_unbounded_work() {
     let (rig, volume) = (Rig::start(), Volume(0));
-    let stripe = Sealed::new(vec![0; 10_000], None).named(StripeId { volume, number: 0 });
+    let stripe =
+        Sealed::new(vec![0; 10_000], None).named(StripeId { volume, number: StripeNumber(0) });
     let put = |stripe, sent| Put { epoch: Epoch(1), stripe, sent, sent_before: vec![] };
     rig.call(&rig.node, &put(stripe, vec![Shard(0)])).unwrap();
 
     let (again, axis) = (vec![Shard(0); 4 << 20], Axis::Primary);
     for wanted in [vec![(stripe, again.clone())], vec![(stripe, vec![Shard(0)]); 300_000]] {
-        assert_invalid(rig.call(&rig.node, &Fetch { axis, wanted: wanted.clone() }));
-        assert_invalid(rig.call(&rig.node, &Handoff(Fetch { axis, wanted })));
+        assert_invalid(
+            rig.call(&rig.node, &Fetch { portion: Portion::Whole(axis), wanted: wanted.clone() }),
+        );
+        assert_invalid(
+            rig.call(&rig.node, &Handoff(Fetch { portion: Portion::Whole(axis), wanted })),
+        );
     }
     assert_invalid(rig.call(&rig.node, &Put { sent_before: again.clone(), ..put(stripe, vec![]) }));
-    let all: Runs =
-        postcard::from_bytes(&postcard::to_stdvec(&vec![(0u32, u32::MAX)]).unwrap()).unwrap();
+    let all: Runs = encoding::decode(&encoding::encode(&vec![(0u32, u32::MAX)])).unwrap();
     for (stripes, targets, lost) in [
-        (all.clone(), vec![Shard(1)], Runs::default()),
-        (Runs::from_iter([0]), again, Runs::default()),
-        (Runs::from_iter([0]), vec![Shard(1)], all),
+        (millions_of_stripes(), vec![Shard(1)], Runs::default()),
+        ([StripeNumber(0)].into(), again, Runs::default()),
+        ([StripeNumber(0)].into(), vec![Shard(1)], all),
     ] {
         let from = vec![Shard(0)];
-        let call = Many(vec![Symbols { volume, axis, stripes, from, targets, lost }]);
+        let call = Many(vec![Symbols {
+            volume,
+            axis,
+            stripes,
+            from,
+            targets,
+            checksums_from: vec![],
+            lost,
+        }]);
         assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0));
     }
     // Each of these is allowed, but the lists of what the node lacks would add up to 2 GB.
-    let (stripes, from) = (Runs::from_iter(0..1 << 16), Vec::from_iter((0..4).map(Shard)));
-    let absent = Symbols { volume, axis, stripes, from, targets: vec![], lost: Runs::default() };
+    let (stripes, from) =
+        ((0..1 << 16).map(StripeNumber).collect(), Vec::from_iter((0..4).map(Shard)));
+    let absent = Symbols {
+        volume,
+        axis,
+        stripes,
+        from,
+        targets: vec![],
+        checksums_from: vec![],
+        lost: Runs::default(),
+    };
     assert_invalid(rig.call(&rig.node, &Many(vec![absent; 2048])));
     rig.assert_sound();
 }
@@ -102,8 +128,8 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
 #[test]
 fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
     let (rig, shards) = (Rig::start(), vec![Shard(0)]);
-    let stripe =
-        Sealed::new(vec![0; 10_000], None).named(StripeId { volume: Volume(0), number: 0 });
+    let stripe = Sealed::new(vec![0; 10_000], None)
+        .named(StripeId { volume: Volume(0), number: StripeNumber(0) });
     let put = Put { epoch: Epoch(1), stripe, sent: shards.clone(), sent_before: vec![] };
     rig.call(&rig.node, &put).unwrap();
 
@@ -118,8 +144,7 @@ fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
 #[test]
 fn a_small_call_cannot_make_a_coordinator_do_unbounded_work() {
     let (rig, volume) = (Rig::start(), Volume(0));
-    assert_invalid(rig.call(&rig.coordinator, &Describe(volume, StripeSet::full())));
-    assert_invalid(rig.call(&rig.coordinator, &BlobsOf(volume, StripeSet::full())));
+    assert_invalid(rig.call(&rig.coordinator, &Describe(volume, millions_of_stripes())));
     let (session, wanted) = (Session(2), vec![volume; 1 << 20]);
     let renew = Renew {
         session,

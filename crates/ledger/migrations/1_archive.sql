@@ -21,25 +21,19 @@ CREATE TABLE sessions (
     renewed_ms BIGINT NOT NULL
 );
 
--- Blocks of stripe numbers.
+-- Blocks of extents.
 CREATE TABLE leases (
     id            BIGINT PRIMARY KEY, -- volume << 32 | block
     session       BIGINT,             -- NULL once closed
-    live          BYTEA  NOT NULL,    -- a roaring bitmap of stripe numbers
+    live          BYTEA  NOT NULL,    -- a StripeSet
     bytes         BIGINT NOT NULL,    -- what those stripes take on the nodes
     commit_number BIGINT NOT NULL,    -- when this row last changed
-    dropped       BIGINT NOT NULL     -- how many stripes have been live and are no more
+    dropped       BIGINT NOT NULL,    -- how many stripes have been live and are no more
+    live_stripes  BIGINT NOT NULL,    -- how many are, so that a coordinator need not decode the set
+    finished      BIGINT NOT NULL DEFAULT 0 -- how many of its first extents closed while it was open
 );
 CREATE INDEX leases_by_commit ON leases (commit_number);
 CREATE INDEX open_leases ON leases (session) WHERE session IS NOT NULL;
-
--- Live stripes. Each has exactly one owner: first its upload, then its blob.
-CREATE TABLE stripes (
-    id        BIGINT PRIMARY KEY, -- volume << 32 | number
-    owner     BYTEA NOT NULL,
-    certified BYTEA NOT NULL
-);
-CREATE INDEX stripes_by_owner ON stripes (owner);
 
 CREATE TABLE blobs (
     id      BYTEA PRIMARY KEY,

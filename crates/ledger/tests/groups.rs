@@ -68,11 +68,11 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
         (ContentId([a; 32]), MultipartId([a; 16]), IdempotencyKey([a; 16]));
     match kind {
         0..=2 => {
-            let lease = txn.grant_lease(SESSION, Volume(b.into())).await?;
-            let id = StripeId { volume: lease.volume, number: *lease.numbers().start() };
+            let lease = txn.grant_lease(SESSION, Volume(b.into())).await?.unwrap();
+            let id = StripeId { volume: lease.volume, number: lease.extent(0).stripe(0) };
             let stripe = Sealed::new(vec![1], None).named(id);
-            let certified = CertifiedStripe { stripe, epoch: Epoch(1), shards: Default::default() };
-            txn.add_stripe(upload(a), &certified).await?;
+            let certified = CertifiedStripe { stripe, epoch: Epoch(1), shards: 3 };
+            txn.add_stripes(upload(a), &[certified]).await?;
             txn.close_lease(lease).await?;
         }
         3 if txn.blob(id).await?.is_none() => {
@@ -145,12 +145,13 @@ async fn answers(
     prefetches: Vec<Prefetch>,
 ) -> Vec<String> {
     let settings = Settings {
-        repair_rate: 1,
+        repair_rate: Some(1),
         dead_after: Duration::MAX,
         delete_after: Duration::ZERO,
         auto_epoch: None,
+        page_size: Default::default(),
     };
-    let fleet = Fleet::new(ClusterId([0; 16]), Code::new(4, 1).unwrap(), settings);
+    let fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
     let ledger = Ledger::open(&db.url(), fleet).await.unwrap();
     let mut all = vec![];
     for group in steps.chunks(at_once).map(<[_]>::to_vec) {

@@ -11,6 +11,7 @@ use crate::{Epoch, NodeId, Secret, Shard, Stripe};
 pub struct Ack {
     pub node: NodeId,
     pub shards: Vec<Shard>,
+    #[serde(with = "serde_bytes")]
     mac: [u8; 16],
 }
 
@@ -32,20 +33,26 @@ impl AckKey {
     }
 
     fn mac(&self, node: NodeId, epoch: Epoch, stripe: &Stripe, shards: &[Shard]) -> [u8; 16] {
-        let message = postcard::to_stdvec(&(node, epoch, stripe, shards)).expect("plain data");
-        *blake3::keyed_hash(&self.0, &message).as_bytes().first_chunk().expect("32 bytes")
+        let mut mac = blake3::Hasher::new_keyed(&self.0);
+        mac.update(&node.0.to_le_bytes()).update(&epoch.0.to_le_bytes());
+        mac.update(&stripe.canonical());
+        for shard in shards {
+            mac.update(&shard.0.to_le_bytes());
+        }
+        *mac.finalize().as_bytes().first_chunk().expect("32 bytes")
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Root, Sealed, StripeId, Volume};
+    use crate::{Root, Sealed, StripeId, StripeNumber, Volume};
 
     #[test]
     fn an_ack_holds_for_nothing_but_what_it_names() {
         let key = AckKey::new(&Secret([1; 32]));
-        let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 3 });
+        let stripe = Sealed::new(vec![1], None)
+            .named(StripeId { volume: Volume(0), number: StripeNumber(3) });
         let ack = key.vouch(NodeId(2), Epoch(5), &stripe, vec![Shard(9)]);
         assert!(key.made(&ack, Epoch(5), &stripe));
 

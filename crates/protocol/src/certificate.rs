@@ -4,21 +4,22 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ClusterId, Code, ContentId, Epoch, PublicKey, Secret, ShardSet, Stripe};
+use crate::{ClusterId, ContentId, Epoch, PublicKey, Quorum, RpcError, Secret, Stripe};
 
 /// A stripe, and the quorum that acknowledged it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CertifiedStripe {
     pub stripe: Stripe,
     pub epoch: Epoch,
-    pub shards: ShardSet,
+    /// How many shards acknowledged it in that epoch.
+    pub shards: u16,
 }
 
 impl CertifiedStripe {
     /// It has, unless ledger recovery found it on too few shards.
-    pub fn has_quorum(&self, code: Code) -> bool {
-        self.shards.len() >= code.columns()
+    pub fn has_quorum(&self, quorum: Quorum) -> bool {
+        usize::from(self.shards) >= quorum.to_write()
     }
 }
 
@@ -30,6 +31,17 @@ pub struct Blob {
     pub stripes: Vec<CertifiedStripe>,
 }
 
+impl Blob {
+    /// A blob is recorded in one transaction and looked up in one answer. In full stripes this is
+    /// over a terabyte.
+    pub const MOST_STRIPES: usize = 1 << 16;
+
+    pub fn check_stripe_count(stripes: usize) -> Result<(), RpcError> {
+        let refusal = || format!("a blob may have at most {} stripes", Blob::MOST_STRIPES);
+        if stripes <= Blob::MOST_STRIPES { Ok(()) } else { Err(RpcError::Invalid(refusal())) }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Certificate {
@@ -38,7 +50,7 @@ pub struct Certificate {
     pub cluster: ClusterId,
     /// n and f.
     #[schema(value_type = Vec<u16>)]
-    pub code: Code,
+    pub code: Quorum,
     pub stripes: Vec<CertifiedStripe>,
     pub key: PublicKey,
     #[serde(with = "hex")]
@@ -75,10 +87,18 @@ impl Certificate {
         Ok(())
     }
 
+    /// What is signed. Unlike a certificate's encoding, it is the same in every version.
     fn message(&self) -> Vec<u8> {
         let Certificate { id, size, cluster, code, stripes, key, signature: _ } = self;
-        postcard::to_stdvec(&("shardtide 1 certificate", id, size, cluster, code, stripes, key))
-            .expect("plain data")
+        let mut message = [&b"shardtide 2 certificate"[..], &id.0, &cluster.0, &key.0].concat();
+        let numbers = [*size, code.shards() as u64, code.tolerance() as u64];
+        message.extend(numbers.into_iter().flat_map(u64::to_le_bytes));
+        for CertifiedStripe { stripe, epoch, shards } in stripes {
+            message.extend(stripe.canonical());
+            message.extend(epoch.0.to_le_bytes());
+            message.extend(shards.to_le_bytes());
+        }
+        message
     }
 }
 
@@ -94,7 +114,7 @@ impl Notary {
         PublicKey(self.0.verifying_key().to_bytes())
     }
 
-    pub fn sign(&self, cluster: ClusterId, code: Code, blob: Blob) -> Certificate {
+    pub fn sign(&self, cluster: ClusterId, code: Quorum, blob: Blob) -> Certificate {
         let Blob { id, size, stripes } = blob;
         let key = self.public_key();
         let unsigned = Certificate { id, size, cluster, code, stripes, key, signature: vec![] };
@@ -105,14 +125,18 @@ impl Notary {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Sealed, Shard, StripeId, Volume};
+    use crate::{Sealed, StripeId, StripeNumber, Volume};
 
-    fn signed(secret: u8, acknowledged: u16) -> Certificate {
-        let stripe = Sealed::new(vec![1; 5], None).named(StripeId { volume: Volume(1), number: 3 });
-        let shards = (0..acknowledged).map(Shard).collect();
+    fn signed(secret: u8, shards: u16) -> Certificate {
+        let stripe = Sealed::new(vec![1; 5], None)
+            .named(StripeId { volume: Volume(1), number: StripeNumber(3) });
         let stripes = vec![CertifiedStripe { stripe, epoch: Epoch(2), shards }];
         let blob = Blob { id: ContentId([7; 32]), size: 5, stripes };
-        Notary::new(&Secret([secret; 32])).sign(ClusterId([9; 16]), Code::new(10, 2).unwrap(), blob)
+        Notary::new(&Secret([secret; 32])).sign(
+            ClusterId([9; 16]),
+            Quorum::new(10, 2).unwrap(),
+            blob,
+        )
     }
 
     #[test]

@@ -3,7 +3,10 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod catalog;
+pub mod encoding;
+pub mod fixity;
 pub mod fleet;
+pub mod fsck;
 pub mod processes;
 pub mod report;
 pub mod to_coordinator;
@@ -12,19 +15,23 @@ pub mod to_node;
 mod access;
 mod access_key;
 mod ack;
+mod bits;
 mod call;
 mod cause;
 mod certificate;
+mod extent;
 mod history;
 mod live_set;
 mod losses;
 mod names;
+mod page_size;
 pub mod planner;
 mod runs;
 mod secret;
 mod shard_set;
 mod space;
 mod stripe;
+mod stripe_set;
 mod subtrees;
 
 pub use access::{Access, Grant, Role, TokenHash, new_token};
@@ -33,14 +40,19 @@ pub use ack::{Ack, AckKey};
 pub use call::{Call, Many, Purpose, RpcError, check_stripe_count};
 pub use cause::Cause;
 pub use certificate::{BadCertificate, Blob, Certificate, CertifiedStripe, Notary};
+pub use erasure::{Axis, Code, Quorum, Scheme};
+pub use extent::{Extent, Places, StripeNumber};
 pub use history::{HighWaterMark, History, Moment};
-pub use live_set::{Lease, LiveSet, LiveSetDelta};
+pub use live_set::{
+    Applied, Baseline, Cursor, Lease, LeaseCounts, LeaseUpdate, LiveSet, LiveSetPage,
+};
 pub use losses::Losses;
 pub use names::*;
-pub use redstuff::{Axis, Code};
+pub use page_size::PageSize;
 pub use runs::Runs;
 pub use secret::{Secret, Secrets};
 pub use shard_set::ShardSet;
 pub use space::Space;
 pub use stripe::{Damaged, Manifest, Sealed, Stripe, Tree};
+pub use stripe_set::{BadStripeSet, StripeSet};
 pub use subtrees::{SubtreeHasher, Subtrees};

@@ -21,6 +21,10 @@ pub struct Status {
     pub changing: bool,
     pub shards: usize,
     pub tolerate: usize,
+    /// `grid` or `redstuff`.
+    pub code: String,
+    /// On the grid, the shards in a column.
+    pub grid_column: Option<u16>,
     /// How many more nodes, the worst ones, can fail within f.
     pub nodes_can_fail: usize,
     /// How many more shards can fail within f in the worst volume; negative beyond it.
@@ -165,18 +169,17 @@ pub struct Forecast {
     pub move_bytes: u64,
     /// To be rebuilt, since no living node has them.
     pub rebuild_bytes: u64,
+    /// At the repair rate or the disks' rate, whichever is less.
     pub bound_seconds: f64,
+    /// Why the change may not have finished when the next is due.
+    pub warning: Option<String>,
+    /// Bytes a second that each node may spend on it.
+    pub repair_rate: u64,
+    /// Bytes a second that the slower disks have been seen to deliver to repair.
+    pub disk_rate: Option<u64>,
     pub moved_slices: usize,
     pub joining: Vec<String>,
     pub leaving: Vec<String>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Fsck {
-    pub blobs: u64,
-    /// Blobs of which some shard lacks a sliver.
-    pub degraded: u64,
-    pub unreadable: u64,
 }
 
 /// How much the nodes have of one blob.

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// For each run of consecutive numbers, how many are skipped before it, and its length.
 ///
-/// A rebuilder sends each of a thousand helpers a few short lists. A bitmap of either kind would
-/// weigh as much as the symbols that they ask for.
+/// A rebuilder sends each of a thousand helpers a short list of shards. A bitmap would weigh as
+/// much as the symbols that it asks for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Runs(Vec<(u32, u32)>);
 
@@ -44,12 +44,13 @@ impl FromIterator<u32> for Runs {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::encoding;
 
     #[test]
     fn numbers_come_back_from_two_or_three_bytes_a_run() {
         let numbers: Vec<u32> = (0..40).chain(1024..1100).chain([1101]).collect();
-        let bytes = postcard::to_stdvec(&Runs::from_iter(numbers.clone())).unwrap();
-        let runs: Runs = postcard::from_bytes(&bytes).unwrap();
+        let bytes = encoding::encode(&Runs::from_iter(numbers.clone()));
+        let runs: Runs = encoding::decode(&bytes).unwrap();
         assert_eq!((runs.count(), bytes.len()), (117, 8));
         assert!(runs.iter().eq(numbers));
     }

@@ -10,22 +10,15 @@
 
 use std::ops::Range;
 
-use redstuff::{Axis, Code, JOB_BYTES, Job, Layout, SliverIndex, WorkerPool};
+use erasure::{Arrangement, Axis, Code, JOB_BYTES, Job, Layout, SliverIndex, WorkerPool};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ContentId, Root, Shard, StripeId};
+use crate::{ContentId, Root, Shard, StripeId, encoding};
 
 /// The unit of verification. A range fetches up to this much too much at each end, and the
 /// tree costs 32 bytes for each.
 const BLOCK: usize = 64 << 10;
-
-/// The most payload in a stripe; `journal/stripe-size.md` has the trade-off.
-const MOST_PAYLOAD: usize = 24_000_000;
-
-/// Sliver numbers turn by stripe, so that no shard always holds parity. There are only a few
-/// turns, since only stripes of the same turn can share a decode when they are rebuilt.
-const TURNS: usize = 10;
 
 /// All that is needed to find, decode and verify a stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -41,8 +34,15 @@ pub struct Stripe {
 impl Stripe {
     /// How much data fills a stripe.
     pub fn capacity(code: Code) -> usize {
-        let payload = code.exact_fit(MOST_PAYLOAD);
-        payload - tree_len(payload)
+        code.stripe_size() - tree_len(code.stripe_size())
+    }
+
+    /// What signatures and MACs cover. Unlike its encoding, it is the same in every version.
+    pub(crate) fn canonical(&self) -> Vec<u8> {
+        let Stripe { id: StripeId { volume, number }, root, data_len, manifest_len } = *self;
+        let (volume, number) = (volume.0.to_le_bytes(), number.0.to_le_bytes());
+        let (data_len, manifest_len) = (data_len.to_le_bytes(), manifest_len.to_le_bytes());
+        [&volume[..], &number, &root.0, &data_len, &manifest_len].concat()
     }
 
     pub fn body_len(&self) -> usize {
@@ -63,15 +63,25 @@ impl Stripe {
         code.layout(self.tree_range().end.max(1))
     }
 
-    /// The sliver pair that a shard holds of this stripe.
+    /// Which of this stripe's slivers a shard holds.
     pub fn sliver_on(&self, code: Code, shard: Shard) -> SliverIndex {
-        let n = code.shards();
-        SliverIndex(((shard.index() + n - self.turn(code)) % n) as u16)
+        self.arrangement(code).sliver_on(shard.0)
     }
 
-    /// The shard that holds a sliver pair of this stripe.
+    /// The shard that holds one of this stripe's slivers.
     pub fn shard_of(&self, code: Code, sliver: SliverIndex) -> Shard {
-        Shard(((usize::from(sliver.0) + self.turn(code)) % code.shards()) as u16)
+        Shard(self.arrangement(code).shard_of(sliver))
+    }
+
+    /// Checks a whole sliver against the checksums that the gateway gave it.
+    pub fn verify(
+        &self,
+        code: Code,
+        axis: Axis,
+        shard: Shard,
+        sliver: &[u8],
+    ) -> Result<(), erasure::Error> {
+        self.layout(code).verify(&self.root.0, axis, self.sliver_on(code, shard), sliver)
     }
 
     /// The size of these shards' slivers of one axis.
@@ -80,7 +90,7 @@ impl Stripe {
         shards.iter().map(|&shard| layout.sliver_len(axis, self.sliver_on(code, shard))).sum()
     }
 
-    /// Those of these shards whose slivers of one axis are more than padding.
+    /// Those of these shards whose slivers of one axis are more than padding and checksums.
     pub fn not_empty(
         &self,
         code: Code,
@@ -89,11 +99,11 @@ impl Stripe {
     ) -> impl Iterator<Item = Shard> {
         let layout = self.layout(code);
         let shards = shards.iter().copied();
-        shards.filter(move |&shard| layout.sliver_len(axis, self.sliver_on(code, shard)) > 0)
+        shards.filter(move |&shard| layout.body_len(axis, self.sliver_on(code, shard)) > 0)
     }
 
-    fn turn(&self, code: Code) -> usize {
-        self.id.number as usize % TURNS * code.shards() / TURNS
+    fn arrangement(&self, code: Code) -> Arrangement {
+        code.arrangement(self.id.volume.0.into(), self.id.number.extent().0)
     }
 }
 
@@ -145,10 +155,10 @@ impl Sealed {
 
     pub fn new(data: Vec<u8>, manifest: Option<&Manifest>) -> Sealed {
         let data_len = u32::try_from(data.len()).expect("a stripe is far under 4 GB");
-        let mut payload = match manifest {
-            Some(manifest) => postcard::to_extend(manifest, data).expect("a Vec takes any value"),
-            None => data,
-        };
+        let mut payload = data;
+        if let Some(manifest) = manifest {
+            encoding::append(manifest, &mut payload);
+        }
         let manifest_len = payload.len() as u32 - data_len;
         let tree = tree_of(&payload);
         payload.extend_from_slice(&tree);
@@ -208,10 +218,10 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Volume;
+    use crate::{Extent, Volume};
 
-    fn id(number: u32) -> StripeId {
-        StripeId { volume: Volume(0), number }
+    fn id(extent: u32) -> StripeId {
+        StripeId { volume: Volume(0), number: Extent(extent.into()).stripe(0) }
     }
 
     proptest! {
@@ -226,24 +236,6 @@ mod tests {
             let at = at.index(payload.len());
             payload[at] ^= 4;
             prop_assert!(Tree::check_payload(&stripe, &payload).unwrap_err().0.contains(&at));
-        }
-
-        #[test]
-        fn turning_is_undone(number: u32, shard in 0..97u16) {
-            let code = Code::new(97, 9).unwrap();
-            let stripe = Sealed::new(vec![1], None).named(id(number));
-            let sliver = stripe.sliver_on(code, Shard(shard));
-            prop_assert_eq!(stripe.shard_of(code, sliver), Shard(shard));
-        }
-    }
-
-    #[test]
-    fn every_shard_holds_parity_equally_often() {
-        let code = Code::new(1000, 100).unwrap();
-        let sealed = Sealed::new(vec![1], None);
-        for shard in (0..1000).map(Shard) {
-            let slivers = (0..10).map(|number| sealed.named(id(number)).sliver_on(code, shard));
-            assert_eq!(slivers.filter(|sliver| sliver.0 >= 800).count(), 2);
         }
     }
 }

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Epoch, Grant,
-    HighWaterMark, Incarnation, Lease, LiveSetDelta, Moment, NodeId, Purpose, Session, Slice,
-    Space, Stripe, StripeId, StripeSet, TokenHash, UploadId, Volume,
+    Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, Epoch,
+    Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Moment, NodeId, PageSize,
+    Purpose, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash, UploadId, Volume,
     call::calls,
     fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness},
     report::{Forecast, Status},
@@ -37,8 +37,7 @@ calls! {
     40: GetStatus => Status, Control;
     41: PlanEpoch => Forecast, Control;
     42: Advance => Epoch, Control;
-    47: GetLive => StripeSet, Control;
-    48: BlobsOf => Vec<ContentId>, Control;
+    47: GetLive => (StripeSet, Option<Extent>), Control;
 }
 
 /// A node's first call after it starts. If it doesn't name the node's next incarnation, it does
@@ -73,8 +72,8 @@ pub struct Heartbeat {
     pub high_water: CommitNumber,
     /// The commit number of its last heartbeat response.
     pub commit_number: CommitNumber,
-    /// The volumes whose live sets it has, as of that commit number.
-    pub following: Vec<Volume>,
+    /// How much it has of each volume's live set. Responses up to that one gave it all.
+    pub cursors: BTreeMap<Volume, Cursor>,
     pub readiness: Readiness,
     pub condition: Condition,
     pub vitals: Vitals,
@@ -85,6 +84,9 @@ pub struct Heartbeat {
 pub struct Vitals {
     pub stored_bytes: u64,
     pub space: Option<Space>,
+    /// Bytes a second that its disk has lately delivered to repair and the scrub, when they waited
+    /// only for the disk.
+    pub disk_rate: Option<u64>,
     /// Stripes that it saw live, and that the ledger has neither kept nor remembers dropping.
     pub forgotten_stripes: u64,
     /// The slivers that each unready slice lacks. In order.
@@ -106,8 +108,12 @@ pub struct HeartbeatResponse {
     /// Enough nodes have reported their high-water marks to show that the ledger is not a restored
     /// backup (rule 6).
     pub rollback_checked: bool,
-    /// Changes to the volumes that it follows, and the whole of those that it must begin to.
-    pub live_sets: Vec<(Volume, LiveSetDelta)>,
+    /// What follows its cursors, up to about `page_size` in all. A volume is whole as of this
+    /// snapshot only if it has a page here that says so.
+    pub live_sets: Vec<LiveSetPage>,
+    /// There is more, and it is this node's turn to ask for it at once.
+    pub ask_again: bool,
+    pub page_size: PageSize,
     pub repair_rate: u64,
     pub heartbeat: Duration,
     pub delete_after: Duration,
@@ -158,7 +164,8 @@ pub struct View {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
     pub session: Session,
-    pub leases: Vec<Lease>,
+    /// Each with how many of its first extents are finished with.
+    pub leases: Vec<(Lease, u32)>,
     /// Volumes in which it needs another lease.
     pub wanted: Vec<Volume>,
     pub uploads: Vec<u64>,
@@ -170,8 +177,10 @@ pub struct Renew {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Renewed {
-    /// All the session's open leases, and how many live stripes each has.
-    pub leases: BTreeMap<Lease, u32>,
+    /// All the session's open leases.
+    pub leases: BTreeSet<Lease>,
+    /// Some volume that was wanted has no block left to lease.
+    pub exhausted: bool,
     /// What each volume stores, so that the emptier ones can be favoured.
     pub volume_bytes: Vec<u64>,
     /// See [`Fleet::fill`].
@@ -192,7 +201,7 @@ pub struct Certify {
 pub enum RetryReason {
     /// The committee has changed, and this epoch's has to acknowledge.
     Switched(Epoch),
-    /// The stripe's slivers may be garbage by now. It needs a new number.
+    /// The stripe's slivers may be garbage by now, or its number is another's. It needs a new one.
     LeaseClosed,
 }
 
@@ -259,7 +268,10 @@ pub struct Maintain {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SetRepairRate {
-    pub bytes_per_second: u64,
+    /// With none, it is derived for each change, so that the bound fits the epoch.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    pub bytes_per_second: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -268,9 +280,10 @@ pub struct GrantToken(pub TokenHash, pub Grant);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevokeToken(pub String);
 
+/// A page of a volume's live stripes, and the extent from which to ask for the next, if there may
+/// be one. Each page is current when it is given, so together they are no snapshot.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct GetLive(pub Volume);
-
-/// The blobs that these stripes are part of.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct BlobsOf(pub Volume, pub StripeSet);
+pub struct GetLive {
+    pub volume: Volume,
+    pub from: Extent,
+}

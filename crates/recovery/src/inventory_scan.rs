@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use protocol::{
-    Axis, CertifiedStripe, HighWaterMark, NodeId, Shard, ShardSet, Slice, Stripe, StripeId,
-    StripeSet, Volume,
+    CertifiedStripe, HighWaterMark, NodeId, Shard, ShardSet, Slice, Stripe, StripeId, StripeSet,
+    Volume,
     fleet::Profile,
     to_node::{Identify, Inventory, TakeInventory},
 };
@@ -120,7 +120,7 @@ impl InventoryScan {
             let (profile, peer) = &self.nodes[node.index()];
             let unknown = (primaries | secondaries) - &known;
             for page in unknown.iter().collect::<Vec<_>>().chunks(PAGE) {
-                let found = peer.call(&Identify(slice, page.iter().collect())).await;
+                let found = peer.call(&Identify(slice, page.iter().copied().collect())).await;
                 let found = found.with_context(|| format!("{} went away", profile.name))?;
                 known.extend(found.iter().map(|stripe| stripe.id.number));
                 stripes.extend(found);
@@ -136,8 +136,8 @@ impl InventoryScan {
             copy.primaries.contains(stripe.id.number).then_some(slice.shard)
         };
         let shards: ShardSet = self.copies_in(stripe.id.volume).filter_map(having).collect();
-        let useful = stripe.not_empty(code, Axis::Primary, &Vec::from_iter(shards.iter())).count();
-        let readable = useful >= stripe.layout(code).primaries_needed();
-        readable.then_some(CertifiedStripe { stripe, epoch, shards })
+        let readable =
+            stripe.layout(code).can_decode(shards.iter().map(|it| stripe.sliver_on(code, it)));
+        readable.then_some(CertifiedStripe { stripe, epoch, shards: shards.len() as u16 })
     }
 }

@@ -2,18 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use bytesize::ByteSize;
-use protocol::{
-    report::Fsck,
-    to_coordinator::{Maintain, Retire, SetRepairRate},
-};
+use anyhow::Result;
+use protocol::to_coordinator::{Maintain, Retire, SetRepairRate};
 use reqwest::Method;
 
 use crate::{
     api::Connection,
     nodes::{self, Choice, Filter},
     output::{Output, few, size, time},
+    parameters::RepairRate,
     status, watch,
 };
 
@@ -67,15 +64,8 @@ pub enum Command {
     },
     /// Set what each node may spend a second on handoff and repair, also during a change
     RepairRate {
-        /// Such as 50MB
-        rate: ByteSize,
-        #[command(flatten)]
-        output: Output,
-        #[command(flatten)]
-        cluster: Connection,
-    },
-    /// Have the nodes read and check all that they hold
-    Fsck {
+        /// Such as 50MB, or `auto` for what makes each change fit the epoch
+        rate: RepairRate,
         #[command(flatten)]
         output: Output,
         #[command(flatten)]
@@ -122,21 +112,10 @@ impl Command {
             Command::RepairRate { rate, output, cluster } => {
                 let set = SetRepairRate { bytes_per_second: rate.0 };
                 cluster.open()?.tell(Method::PUT, "/v1/repair-rate", &set).await?;
-                output.show(&set, format!("Each node repairs at up to {}/s.", size(rate.0)))
-            }
-            Command::Fsck { output, cluster } => {
-                let found: Fsck = cluster.open()?.post("/v1/fsck", &()).await?;
-                output.show(&found, describe_fsck(found))?;
-                ensure!(
-                    found.degraded + found.unreadable == 0,
-                    "some blobs lack slivers; `shardtide nodes --unready` shows who is dead or healing"
-                );
-                Ok(())
+                let rate =
+                    rate.0.map_or("the derived rate".into(), |it| format!("up to {}/s", size(it)));
+                output.show(&set, format!("Each node repairs at {rate}."))
             }
         }
     }
-}
-
-pub fn describe_fsck(Fsck { blobs, degraded, unreadable }: Fsck) -> String {
-    format!("{blobs} blobs checked: {degraded} degraded, {unreadable} unreadable.")
 }

@@ -4,7 +4,7 @@ use std::{str::FromStr, time::Duration};
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use protocol::{Code, fleet::Settings};
+use protocol::{Code, Quorum, Scheme, fleet::Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::usage;
@@ -17,6 +17,15 @@ pub struct ClusterParameters {
     /// f: how many shards may fail within one epoch
     #[arg(long, default_value_t = 100, value_name = "F")]
     pub tolerate: usize,
+    /// The erasure code. The grid stores less, and Red Stuff moves less when many nodes crash at once
+    #[arg(long, value_enum, default_value_t = CodeName::Redstuff)]
+    pub code: CodeName,
+    /// The shards in a column of the grid. Taller columns store less, and read more to repair
+    #[arg(long, default_value_t = 5, value_name = "N")]
+    pub grid_column: u16,
+    /// The most data in a stripe, rounded to what the code needs. Less makes a scale model
+    #[arg(long, default_value = "24MB", value_name = "BYTES", value_parser = stripe_size)]
+    pub stripe_size: usize,
     #[command(flatten)]
     #[serde(flatten)]
     pub settings: SettingsArgs,
@@ -25,15 +34,42 @@ pub struct ClusterParameters {
 impl ClusterParameters {
     pub fn check(self, auto_epoch: Schedule) -> Result<(Code, Settings)> {
         let settings = self.settings.check(auto_epoch)?;
-        Ok((Code::new(self.shards, self.tolerate).map_err(usage)?, settings))
+        let quorum = Quorum::new(self.shards, self.tolerate).map_err(usage)?;
+        let scheme = match self.code {
+            CodeName::Grid => Scheme::Grid { column: self.grid_column },
+            CodeName::Redstuff => Scheme::RedStuff,
+        };
+        let code = Code::new(quorum, scheme).map_err(usage)?;
+        Ok((code.with_stripe_size(self.stripe_size), settings))
     }
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CodeName {
+    Grid,
+    Redstuff,
+}
+
+impl std::fmt::Display for CodeName {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+fn stripe_size(text: &str) -> Result<usize, String> {
+    let (least, most) = Code::STRIPE_SIZES.into_inner();
+    let bytes = usize::try_from(text.parse::<ByteSize>()?.0).ok();
+    (bytes.filter(|bytes| Code::STRIPE_SIZES.contains(bytes)))
+        .ok_or(format!("a stripe has from {least} to {most} bytes"))
 }
 
 #[derive(Clone, Copy, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct SettingsArgs {
-    /// What each node may spend a second on handoff and repair
-    #[arg(long, default_value = "50MB", value_name = "BYTES", value_parser = bytes)]
-    pub repair_rate: u64,
+    /// What each node may spend a second on handoff and repair. `auto` is what makes a change fit
+    /// the epoch, and at least 50MB
+    #[arg(long, default_value = "auto", value_name = "BYTES")]
+    pub repair_rate: RepairRate,
     /// The silence after which a node counts as gone
     #[arg(long, default_value = "10s", value_name = "TIME", value_parser = humantime::parse_duration)]
     pub dead_after: Duration,
@@ -46,16 +82,18 @@ pub struct SettingsArgs {
 /// A long weekend.
 const DELETE_AFTER: Duration = Duration::from_secs(3 * 24 * 3600);
 
-fn bytes(text: &str) -> Result<u64, String> {
-    text.parse::<ByteSize>().map(|size| size.0)
-}
-
 impl SettingsArgs {
     pub fn check(self, Schedule(auto_epoch): Schedule) -> Result<Settings> {
-        let SettingsArgs { repair_rate, dead_after, delete_after } = self;
+        let SettingsArgs { repair_rate: RepairRate(repair_rate), dead_after, delete_after } = self;
         let delete_after = delete_after.unwrap_or(DELETE_AFTER);
-        let settings = Settings { repair_rate, dead_after, delete_after, auto_epoch };
-        if repair_rate == 0 {
+        let settings = Settings {
+            repair_rate,
+            dead_after,
+            delete_after,
+            auto_epoch,
+            page_size: Default::default(),
+        };
+        if repair_rate == Some(0) {
             return Err(usage("with a repair rate of 0 nothing would ever heal"));
         }
         if dead_after < 4 * settings.heartbeat() {
@@ -81,6 +119,27 @@ impl std::fmt::Display for Schedule {
         match self.0 {
             Some(every) => humantime::format_duration(every).fmt(f),
             None => f.write_str("never"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct RepairRate(pub Option<u64>);
+
+impl FromStr for RepairRate {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<RepairRate, String> {
+        let fixed = (text != "auto").then(|| text.parse::<ByteSize>()).transpose()?;
+        Ok(RepairRate(fixed.map(|size| size.0)))
+    }
+}
+
+impl std::fmt::Display for RepairRate {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.0 {
+            Some(bytes) => bytes.fmt(f),
+            None => f.write_str("auto"),
         }
     }
 }

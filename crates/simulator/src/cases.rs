@@ -27,7 +27,7 @@ impl Case {
                 (scenario.changes.count, scenario.faults) = (1, FaultMix::default());
             }
             Case::FragileStripes => {
-                (scenario.code, scenario.nodes) = (Code::new(5, 1).expect("n is over 3f"), 6);
+                (scenario.code, scenario.nodes) = (Code::red_stuff(5, 1).expect("n is over 3f"), 6);
                 (scenario.domains, scenario.changes.count) = (None, 20);
                 // The ending waits for this, so that the last change's bound passes.
                 scenario.grace_seconds = 30;

@@ -2,9 +2,15 @@
 
 use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
+use client::Client;
 use futures::future::join_all;
 use protocol::{
-    Axis, Shard, StripeId, catalog::DropHolds, fleet::Fleet, report::Fsck, to_coordinator::GetLive,
+    Extent, Shard, StripeId,
+    catalog::DropHolds,
+    fixity::GetFixity,
+    fleet::Fleet,
+    fsck::{Fsck, FsckScope},
+    to_coordinator::{GetLive, SetRepairRate},
 };
 use testkit::{
     fault::{Kind, Role},
@@ -59,6 +65,34 @@ pub async fn check(cluster: &Rc<Cluster>, operator: &Operator, blobs: Vec<Rc<Blo
     let fleet =
         eventually(GARBAGE_GOES, WITHIN, async || compare_disks(cluster, &kept).await).await;
     cluster.truth.check_contents(cluster, &fleet);
+    // It takes a minute of every node's time.
+    if rand::random_bool(0.2) {
+        await_routine_scrub(cluster).await;
+    }
+}
+
+/// With nobody running `fsck`, a new blob comes to count as checked.
+async fn await_routine_scrub(cluster: &Rc<Cluster>) {
+    let save = async |client: Arc<Client>| {
+        client.edit(SetRepairRate { bytes_per_second: Some(1 << 30) }).await?;
+        let mut upload = client.upload().await?;
+        upload.write(rand::random::<[u8; 32]>().to_vec().into()).await?;
+        Ok(upload.stage(None).await?.hold("editor".into()).await?.0.id)
+    };
+    let id = eventually(HEALS, WITHIN, async || cluster.ask(save).await).await;
+    let last_checked = async || {
+        Ok(cluster.ask(async move |client| client.ask(&GetFixity { id }).await).await?.last_checked)
+    };
+    // A scrub begins a minute after a start, and then ever more seldom.
+    for node in cluster.all(Role::Node).iter().filter(|node| !node.is_beyond_repair()) {
+        node.stop();
+        sleep(seconds(0.01)).await;
+        node.start(cluster);
+    }
+    eventually("the routine scrub dates every blob", 2.0 * WITHIN, async || {
+        last_checked().await.and_then(|date| date.ok_or("it is unchecked".to_owned()))
+    })
+    .await;
 }
 
 /// Editors abort their unfinished uploads, and release the blobs that they don't mean to keep.
@@ -96,7 +130,7 @@ async fn replace_the_sick(cluster: &Cluster, operator: &Operator) {
 }
 
 async fn fsck(cluster: &Cluster) -> Result<Fsck, String> {
-    cluster.ask(async |client| client.fsck().await).await
+    Ok(cluster.fsck(FsckScope::Everything).await?.found)
 }
 
 /// The ledger must list only the stripes of the blobs that have references, and each working node
@@ -105,8 +139,13 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
     let fleet = cluster.ask(async |client| client.refresh_view().await).await?.fleet;
     let mut live = BTreeSet::new();
     for volume in fleet.volumes() {
-        let numbers = cluster.ask(async move |client| client.call(&GetLive(volume)).await).await?;
-        live.extend(numbers.iter().map(|number| StripeId { volume, number }));
+        let mut next = Some(Extent(0));
+        while let Some(from) = next {
+            let call = GetLive { volume, from };
+            let (numbers, rest) = cluster.ask(async move |client| client.call(&call).await).await?;
+            live.extend(numbers.iter().map(|number| StripeId { volume, number }));
+            next = rest;
+        }
     }
     let is_hopeless =
         |stripe| cluster.truth.is_fragile(stripe) && !cluster.truth.can_decode(cluster, stripe);
@@ -150,7 +189,7 @@ fn slivers_due(fleet: &Fleet, live: &BTreeSet<StripeId>, name: &str) -> BTreeSet
     for &stripe in live {
         let assignments = (0..).map(Shard).zip(fleet.assignments(stripe.volume));
         for (shard, _) in assignments.filter(|(_, assignment)| Some(assignment.holder) == node) {
-            due.extend(Axis::BOTH.map(|axis| Key::new(stripe, shard, axis)));
+            due.extend(fleet.code.axes().iter().map(|&axis| Key::new(stripe, shard, axis)));
         }
     }
     due

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::{Code, fleet::Settings};
+use protocol::{Code, PageSize, fleet::Settings};
 use rand::{random_bool, random_range, seq::IndexedRandom};
 use testkit::fault::Kind;
 
@@ -98,19 +98,29 @@ impl Scenario {
         };
         let beyond_f = random_bool(0.25);
         let loses_data = beyond_f && random_bool(0.3);
+        let largest_blob = one_of(&[2_000, 20_000, 20_000, 150_000]);
+        // Up to enough that an upload fills an extent, and begins another.
+        let stripe_size = largest_blob / one_of(&[1, 1, 4, 50]);
         Scenario {
-            code: Code::new(n, f).expect("n is over 3f"),
+            code: Code::red_stuff(n, f).expect("n is over 3f").with_stripe_size(stripe_size),
             nodes,
             domains: random_bool(0.4).then(|| random_range(2..=nodes)),
             size_spread: one_of(&[1, 1, 2, 8]),
             coordinators: random_range(1..=3),
             gateways: random_range(1..=3),
             settings: Settings {
-                repair_rate: one_of(&[100_000, 1 << 20, 1 << 30, 1 << 30]),
+                repair_rate: Some(one_of(&[100_000, 1 << 20, 1 << 30, 1 << 30])),
                 dead_after,
                 // Mostly none, since it would hide a deletion that should not have been decided.
                 delete_after: one_of(&[Duration::ZERO, Duration::ZERO, dead_after]),
                 auto_epoch,
+                // From a lease or an extent at a time.
+                page_size: one_of(&[
+                    PageSize(1),
+                    PageSize(200),
+                    PageSize(2000),
+                    PageSize::default(),
+                ]),
             },
             grace_seconds: random_range(0..=3),
             timing: Timing {
@@ -122,7 +132,7 @@ impl Scenario {
             },
             load: Load {
                 requests_per_second: one_of(&[1.0, 2.0, 5.0]),
-                largest_blob: one_of(&[2_000, 20_000, 20_000, 150_000]),
+                largest_blob,
                 blobs_kept: random_range(3..=12),
             },
             changes: Changes {
@@ -154,17 +164,18 @@ impl Scenario {
     pub fn archive(nodes: usize, weeks: u64) -> Scenario {
         let shards = (nodes / 2).clamp(10, 1000);
         Scenario {
-            code: Code::new(shards, shards / 10).expect("n is over 3f"),
+            code: Code::red_stuff(shards, shards / 10).expect("n is over 3f"),
             nodes,
             domains: Some(nodes.div_ceil(10).max(20)),
             size_spread: 1,
             coordinators: 2,
             gateways: 1,
             settings: Settings {
-                repair_rate: 1 << 20,
+                repair_rate: Some(1 << 20),
                 dead_after: Duration::from_secs(8),
                 delete_after: Duration::ZERO,
                 auto_epoch: None,
+                page_size: Default::default(),
             },
             grace_seconds: 1,
             timing: Timing {

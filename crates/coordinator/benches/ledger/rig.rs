@@ -23,7 +23,6 @@ use wire::{Network, Peer, Router};
 
 const SECRET: Secret = Secret([1; 32]);
 pub const NODES: usize = 2000;
-pub const STRIPES_OF_A_MASTER: usize = 39;
 
 /// Each has a lease in every volume, so few of a transaction's stripes share one.
 const GATEWAYS: u64 = 16;
@@ -68,12 +67,13 @@ impl Bench {
     pub async fn start(url: &str) -> Result<Bench> {
         let (secrets, dead_after) = (Secrets::from(SECRET), Duration::from_secs(3600));
         let settings = Settings {
-            repair_rate: 50_000_000,
+            repair_rate: Some(50_000_000),
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         };
-        let config = Config { ledger: url.into(), code: Code::new(1000, 100)?, settings };
+        let config = Config { ledger: url.into(), code: Code::red_stuff(1000, 100)?, settings };
         let coordinator = Coordinator::open(config, &secrets, Network::new(&secrets)).await?;
         let (listener, stop) = (TcpListener::bind("127.0.0.1:0").await?, CancellationToken::new());
         let peer = Network::new(&secrets).peer(&listener.local_addr()?.to_string());
@@ -123,20 +123,20 @@ impl Bench {
                 unreachable: [].into(),
                 next_upload: 0,
             };
-            let leases = self.peer.call(&renew).await?.leases.into_keys();
+            let leases = self.peer.call(&renew).await?.leases.into_iter();
             gateways.push((session, leases.map(|l| (l, 0)).collect::<Vec<(Lease, u32)>>()));
         }
         let mut certify = |serial: u64| {
             let (session, leases) = &mut gateways[(serial % GATEWAYS) as usize];
             let drawn = rand::random_range(..leases.len());
             let (lease, taken) = &mut leases[drawn];
-            let id = StripeId { volume: lease.volume, number: lease.numbers().start() + *taken };
+            let id = StripeId { volume: lease.volume, number: lease.extent(*taken).stripe(0) };
             *taken += 1;
             let data_len = Stripe::capacity(fleet.code) as u32;
             let stripe = Stripe { id, root: Root(rand::random()), data_len, manifest_len: 0 };
             let mut holders = BTreeMap::<NodeId, Vec<Shard>>::new();
             for (shard, assignment) in
-                (0..fleet.code.columns() as u16).zip(fleet.assignments(id.volume))
+                (0..fleet.code.quorum().to_write() as u16).zip(fleet.assignments(id.volume))
             {
                 holders.entry(assignment.holder).or_default().push(Shard(shard));
             }

@@ -9,8 +9,8 @@ use std::{
 use coordinator::{Config, Coordinator};
 use ledger::testing::Scratch;
 use protocol::{
-    AckKey, Call, Code, CommitNumber, ContentId, HighWaterMark, Incarnation, Lease, Root, RpcError,
-    Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
+    AckKey, Call, Code, CommitNumber, ContentId, Extent, HighWaterMark, Incarnation, Lease, Root,
+    RpcError, Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
     catalog::{CommitBlob, Idempotent, Reference, Source},
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
@@ -78,12 +78,13 @@ impl Desk {
     pub async fn open_at(ledger: String, dead_after: Duration) -> Desk {
         let secrets = Secrets::from(SECRET);
         let settings = Settings {
-            repair_rate: 1 << 20,
+            repair_rate: Some(1 << 20),
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         };
-        let config = Config { ledger, code: Code::new(NODES, 2).unwrap(), settings };
+        let config = Config { ledger, code: Code::red_stuff(NODES, 2).unwrap(), settings };
         let opened = Coordinator::open(config, &secrets, Network::new(&secrets)).await.unwrap();
         Desk::run(opened).await
     }
@@ -120,7 +121,12 @@ impl Desk {
     }
 
     pub async fn live(&self) -> StripeSet {
-        self.ask(&GetLive(VOLUME)).await
+        let (mut live, mut next) = (StripeSet::new(), Some(Extent(0)));
+        while let Some(from) = next {
+            let page = self.ask(&GetLive { volume: VOLUME, from }).await;
+            (live, next) = (live | page.0, page.1);
+        }
+        live
     }
 
     pub async fn join(
@@ -151,14 +157,14 @@ impl Desk {
 
     pub async fn heartbeat(&self, joined: Joined) -> Result<Option<HeartbeatResponse>, RpcError> {
         let Joined { cluster, node, incarnation, commit_number, .. } = joined;
-        let (following, readiness, condition, vitals) = Default::default();
+        let (cursors, readiness, condition, vitals) = Default::default();
         self.call(&Heartbeat {
             cluster,
             node,
             incarnation,
             high_water: commit_number,
             commit_number,
-            following,
+            cursors,
             readiness,
             condition,
             vitals,
@@ -178,7 +184,7 @@ impl Desk {
             next_upload: 0,
             unreachable: [].into(),
         };
-        let lease = self.ask(&renew).await.leases.into_keys().next().unwrap();
+        let lease = self.ask(&renew).await.leases.into_iter().next().unwrap();
         Gateway { session, lease, fleet: self.fleet().await }
     }
 }
@@ -193,7 +199,7 @@ pub struct Gateway {
 impl Gateway {
     /// The lease's `nth` stripe.
     pub fn stripe(&self, nth: u32) -> StripeId {
-        StripeId { volume: VOLUME, number: self.lease.numbers().start() + nth }
+        StripeId { volume: VOLUME, number: self.lease.extent(nth).stripe(0) }
     }
 
     pub fn numbers(&self, stripes: &[u32]) -> StripeSet {
@@ -202,11 +208,14 @@ impl Gateway {
 
     /// With the least that makes a quorum.
     pub fn certify(&self, serial: u64, nth: u32) -> Certify {
+        self.certify_root(serial, nth, Root([3; 32]))
+    }
+
+    pub fn certify_root(&self, serial: u64, nth: u32, root: Root) -> Certify {
         let Gateway { session, fleet, .. } = self;
-        let stripe =
-            Stripe { id: self.stripe(nth), root: Root([3; 32]), data_len: 9, manifest_len: 0 };
+        let stripe = Stripe { id: self.stripe(nth), root, data_len: 9, manifest_len: 0 };
         let assignments =
-            (0..).map(Shard).zip(fleet.assignments(VOLUME)).take(fleet.code.columns());
+            (0..).map(Shard).zip(fleet.assignments(VOLUME)).take(fleet.code.quorum().to_write());
         let key = AckKey::new(&SECRET);
         let acks = assignments.map(|(shard, assignment)| {
             key.vouch(assignment.holder, fleet.epoch, &stripe, vec![shard])
@@ -238,7 +247,7 @@ impl Gateway {
 
     /// A renewal that keeps the lease, and says nothing of uploads.
     pub fn renew(&self) -> Renew {
-        let (session, leases) = (self.session, vec![self.lease]);
+        let (session, leases) = (self.session, vec![(self.lease, 0)]);
         Renew {
             session,
             leases,

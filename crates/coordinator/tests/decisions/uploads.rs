@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use futures::future::join_all;
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    ContentId, Epoch, LiveSet, Moment, RpcError, StripeSet,
+    ContentId, Epoch, Lease, LiveSet, Moment, Root, RpcError, StripeSet,
     catalog::{CatalogError, DropHolds, GetReferences, Idempotent, ListBlobs, Reference},
     to_coordinator::*,
 };
@@ -25,6 +25,9 @@ on_both_databases!(
     a_holder_with_a_nul_is_refused_and_changes_nothing,
     a_certificate_waits_only_for_its_own_blobs_high_water_mark,
     an_abandoned_upload_becomes_garbage_once_its_lease_closes,
+    extents_close_from_the_first_and_for_good_while_their_lease_stays_open,
+    a_live_number_is_certified_again_only_for_the_same_bytes,
+    a_volume_that_has_run_out_of_numbers_says_so_and_does_not_wrap_round,
     a_silent_gateway_loses_its_uploads_and_not_its_blobs,
     coordinators_share_one_order,
     healers_are_told_of_exactly_the_live_stripes,
@@ -196,7 +199,9 @@ async fn a_certificate_waits_only_for_its_own_blobs_high_water_mark(db: &Scratch
 async fn garbage(desk: &Desk, gateway: &Gateway) -> StripeSet {
     let response = desk.heartbeat(desk.join(0, None).await.unwrap()).await.unwrap().unwrap();
     let mut live_set = LiveSet::default();
-    response.live_sets.iter().for_each(|(_, delta)| assert_eq!(live_set.apply(delta), 0));
+    let page = response.live_sets.iter().find(|page| page.volume == VOLUME).unwrap();
+    assert!(page.is_last());
+    assert_eq!(live_set.apply(page.decode().unwrap()).forgotten, 0);
     live_set.garbage(&gateway.numbers(&[0, 1, 2, 3]))
 }
 
@@ -219,6 +224,51 @@ async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch)
     // Its last stripe is live, so that only the one that was dropped stands in the way.
     assert!(a.call(&gateway.record_with(gateway.certify(5, 2), BLOB, &[0])).await.is_err());
     assert!(a.ask(&gateway.record(201, BLOB, &[2])).await.unwrap().created);
+}
+
+async fn extents_close_from_the_first_and_for_good_while_their_lease_stays_open(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    a.ask(&gateway.certify(0, 0)).await.unwrap();
+    // The second was held up on its way.
+    for finished in [2, 1] {
+        let renew = Renew { leases: vec![(gateway.lease, finished)], ..gateway.renew() };
+        assert_eq!(b.ask(&renew).await.leases, [gateway.lease].into());
+    }
+    assert_eq!(a.ask(&gateway.certify(0, 1)).await, Err(RetryReason::LeaseClosed));
+    assert_eq!(garbage(&a, &gateway).await, gateway.numbers(&[1]));
+    assert_eq!(a.ask(&gateway.certify(0, 2)).await, Ok(()));
+}
+
+async fn a_live_number_is_certified_again_only_for_the_same_bytes(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    a.ask(&gateway.certify(0, 0)).await.unwrap();
+    assert_eq!(b.ask(&gateway.certify(0, 0)).await, Ok(()));
+    let other = gateway.certify_root(0, 0, Root([4; 32]));
+    assert_eq!(b.ask(&other).await, Err(RetryReason::LeaseClosed));
+    let refused = CatalogError::Retry(RetryReason::LeaseClosed);
+    assert_eq!(b.ask(&gateway.record_with(other, BLOB, &[0])).await.err(), Some(refused));
+}
+
+async fn a_volume_that_has_run_out_of_numbers_says_so_and_does_not_wrap_round(db: &Scratch) {
+    let [a, _] = cluster(db, NEVER).await;
+    let gateway = a.gateway().await;
+    let nearly_last = u64::from(VOLUME.0) << 32 | u64::from(Lease::LAST_BLOCK - 1);
+    db.execute(&format!(
+        "INSERT INTO leases SELECT {nearly_last}, NULL, live, 0, 0, 0, 0, 0 FROM leases"
+    ));
+    let last = Lease { volume: VOLUME, block: Lease::LAST_BLOCK };
+    let renew = Renew { leases: vec![(last, 0)], wanted: vec![VOLUME], ..gateway.renew() };
+    for exhausted in [false, true] {
+        let renewed = a.ask(&renew).await;
+        assert_eq!((renewed.leases, renewed.exhausted), ([last].into(), exhausted));
+    }
+    let gateway = Gateway { lease: last, ..gateway };
+    let nth = Lease::EXTENTS - 1;
+    assert!(a.ask(&gateway.record(0, BLOB, &[nth])).await.unwrap().created);
+    assert_eq!(a.live().await, gateway.numbers(&[nth]));
+    assert_eq!(a.ask(&gateway.certify(1, nth + 1)).await, Err(RetryReason::LeaseClosed));
 }
 
 async fn a_silent_gateway_loses_its_uploads_and_not_its_blobs(db: &Scratch) {
@@ -262,7 +312,6 @@ async fn coordinators_share_one_order(db: &Scratch) {
     }
 }
 
-/// From the rows of an open lease, and then from the digest of a closed one.
 async fn healers_are_told_of_exactly_the_live_stripes(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let gateway = a.gateway().await;
@@ -277,19 +326,11 @@ async fn healers_are_told_of_exactly_the_live_stripes(db: &Scratch) {
     certify(0, 0..100).await;
     expect(0..2000, 0..100).await;
     certify(1, 100..200).await;
+    a.ask(&gateway.record(1, BLOB, &Vec::from_iter(100..200))).await.unwrap();
     let close = |uploads| Renew { leases: vec![], uploads, next_upload: 2, ..gateway.renew() };
-    a.ask(&close(vec![0, 1])).await;
+    a.ask(&close(vec![0])).await;
     expect(20..120, 20..120).await;
     expect(0..2000, 0..200).await;
-    a.ask(&close(vec![1])).await;
-    expect(0..2000, 100..200).await;
-
-    // With the rows out of sight, the digest answers.
-    db.execute("UPDATE stripes SET id = -1 - id");
-    expect(0..2000, 100..200).await;
-    // With the digest cut down to its first stripe's volume, 0, which reads as no stripes, they do.
-    db.execute(
-        "UPDATE stripes SET id = -1 - id; UPDATE digests SET stripes = substr(stripes, 3, 1)",
-    );
+    a.ask(&close(vec![])).await;
     expect(0..2000, 100..200).await;
 }

@@ -9,18 +9,19 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Epoch, Losses, NodeId, Runs, Shard, StripeSet, Volume,
+    Axis, Code, Epoch, Losses, NodeId, Runs, Shard, StripeNumber, StripeSet, Volume,
     to_coordinator::Roster,
     to_node::{Holding, InventoryQuery},
 };
 use tokio::time::{Instant, sleep, timeout};
 use wire::Peer;
 
-use super::{
-    findings::{Excused, Lost},
-    missing::MissingSet,
+use super::missing::MissingSet;
+use crate::{
+    Node,
+    helper_schedule::HelperSchedule,
+    volume::{Excused, Lost},
 };
-use crate::{Node, helper_schedule::HelperSchedule};
 
 /// Inventory queries are answered from memory, so when no answer has come for this long the rest
 /// won't come.
@@ -198,7 +199,7 @@ impl AvailabilityMap {
     pub fn having(
         &self,
         axis: Axis,
-        number: u32,
+        number: StripeNumber,
         even_if_busy: bool,
     ) -> impl Iterator<Item = (usize, &Source)> {
         self.sources.iter().enumerate().filter(move |(_, source)| {
@@ -247,7 +248,7 @@ impl AvailabilityMap {
     /// What a node that is full needn't fetch in this epoch. That is nothing while a change could
     /// finish without the nodes that can't write.
     pub fn excused(&self, code: Code, epoch: Epoch) -> Excused {
-        if self.roster.epoch != epoch || self.roster.healable >= code.columns() {
+        if self.roster.epoch != epoch || self.roster.healable >= code.quorum().to_write() {
             return Excused::default();
         }
         let (assignments, stripes) = (&self.roster.assignments, &self.inventory_query.stripes);
@@ -327,13 +328,14 @@ mod tests {
             addresses: [].into(),
             readable: nodes().collect(),
         };
-        let mut availability = AvailabilityMap::new(Volume(0), [1, 2].into(), roster);
+        let mut availability =
+            AvailabilityMap::new(Volume(0), [1, 2].map(StripeNumber).into(), roster);
         let network = Network::new(&Secret([1; 32]).into());
         for (node, lacks) in nodes().zip([&[1, 2][..], &[2], &[], &[]]) {
             let holding = Holding {
                 shards: vec![Shard(node.0 as u16)],
                 lacks_primary: StripeSet::new(),
-                lacks_secondary: lacks.iter().collect(),
+                lacks_secondary: lacks.iter().copied().map(StripeNumber).collect(),
             };
             let (peer, peer_health, told) =
                 (network.peer("nowhere"), PeerHealth::Sound.into(), false.into());
@@ -352,8 +354,9 @@ mod tests {
     fn excused_after(change: Change) -> Vec<u32> {
         let mut availability = availability();
         change(&mut availability);
-        let Excused { shards, stripes } = availability.excused(Code::new(4, 1).unwrap(), EPOCH);
-        stripes.into_iter().filter(|_| shards.contains(Shard(0))).collect()
+        let Excused { shards, stripes } =
+            availability.excused(Code::red_stuff(4, 1).unwrap(), EPOCH);
+        stripes.into_iter().filter(|_| shards.contains(Shard(0))).map(|it| it.0 as u32).collect()
     }
 
     #[tokio::test]

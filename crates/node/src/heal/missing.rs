@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Axis, Shard, StripeSet, Volume, fleet::NodeAssignments};
+use protocol::{Axis, Shard, StripeNumber, StripeSet, Volume, fleet::NodeAssignments};
 use store::Store;
 
 /// No set in it is empty.
@@ -12,13 +12,14 @@ pub struct MissingSet(BTreeMap<(Axis, Shard), StripeSet>);
 impl MissingSet {
     pub fn of(
         store: &Store,
+        axes: &[Axis],
         assignments: &NodeAssignments,
         volume: Volume,
         stripes: &StripeSet,
     ) -> MissingSet {
         let mut missing = MissingSet::default();
         for &slice in assignments.held.iter().filter(|slice| slice.volume == volume) {
-            for axis in Axis::BOTH {
+            for &axis in axes {
                 missing.add(axis, slice.shard, store.lacking(slice, axis, stripes));
             }
         }
@@ -63,9 +64,7 @@ impl MissingSet {
     }
 
     pub fn stripes(&self) -> StripeSet {
-        let mut stripes = self.0.values().fold(StripeSet::new(), |all, some| all | some);
-        stripes.optimize();
-        stripes
+        self.0.values().fold(StripeSet::new(), |all, some| all | some)
     }
 
     pub fn stripes_on(&self, axis: Axis) -> StripeSet {
@@ -73,7 +72,7 @@ impl MissingSet {
     }
 
     /// The shards that are missing this stripe's sliver, in order.
-    pub fn shards_of(&self, axis: Axis, number: u32) -> Vec<Shard> {
+    pub fn shards_of(&self, axis: Axis, number: StripeNumber) -> Vec<Shard> {
         self.on(axis)
             .filter(|(_, wanted)| wanted.contains(number))
             .map(|(shard, _)| shard)

@@ -20,26 +20,19 @@ use wire::Peer;
 use super::{
     PAUSES,
     availability::AvailabilityMap,
-    findings::Lost,
     log::Repair,
     missing::MissingSet,
     scheduler::{Reservation, Turn},
+    strategy::{self, Actions, QUERIES_A_PASS, State},
 };
-use crate::{Node, helper_schedule::HelperSchedule};
+use crate::{
+    Node,
+    helper_schedule::HelperSchedule,
+    volume::{Finding, Lost},
+};
 
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
-
-/// If an inventory query is slow, so is everything else. A pass then lasts as long as this many
-/// queries, or the network would carry nothing but queries.
-pub const QUERIES_A_PASS: u32 = 8;
-
-/// A peer that says it has slivers, and doesn't deliver them for this long, is no longer used.
-const COPY_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Nodes that are handing their shards over are spared, since their successors can give the same
-/// symbols from a repair rate that is otherwise idle. But not for longer than this.
-const SPARE_BUSY_FOR: Duration = Duration::from_secs(2);
 
 /// Stripes looked up in the ledger at a time.
 const PAGE: usize = 2048;
@@ -52,7 +45,7 @@ pub struct Pass<'a> {
     pub volume: Volume,
     /// How long earlier passes have made no progress on this volume, beyond what congestion
     /// explains.
-    pub stalled: Duration,
+    stalled: Duration,
     ends: Mutex<Instant>,
     /// Something has failed, so the plan may be wrong.
     upset: AtomicBool,
@@ -90,13 +83,9 @@ impl<'a> Pass<'a> {
             .iter()
             .all(|&previous_holder| availability.has_answered(previous_holder))
         {
-            self.node.healing.findings.note_no_copy(
-                self.repair.epoch,
-                self.volume,
-                missing.stripes(),
-            );
+            self.found(Finding::NoCopy(missing.stripes()));
         }
-        if self.stalled > COPY_TIMEOUT {
+        if self.actions(&availability).doubt_copies {
             // Copying still gets its try, in case it is rebuilding that can't be done.
             for (peer, has) in std::mem::take(&mut copies) {
                 self.copy(peer, &has).await;
@@ -117,9 +106,8 @@ impl<'a> Pass<'a> {
         mut missing: MissingSet,
         all: MissingSet,
     ) {
-        let findings = &self.node.healing.findings;
         if missing.is_empty() {
-            return findings.note_lost(self.repair.epoch, self.volume, Lost::default());
+            return self.found(Finding::Lost(Lost::default()));
         }
         availability
             .query_inventory(self.node, availability.everyone(), self.schedule(&availability))
@@ -131,27 +119,23 @@ impl<'a> Pass<'a> {
             .await;
         *self.ends.lock() =
             Instant::now() + PASS_FOR.max(QUERIES_A_PASS * availability.queried_in());
-        findings.note_lost(
-            self.repair.epoch,
-            self.volume,
-            availability.lost(all, 2 * self.code.tolerance()),
-        );
+        self.found(Finding::Lost(availability.lost(all, 2 * self.code.tolerance())));
         let excused = self
             .node
             .disk
             .condition()
             .full
             .then(|| availability.excused(self.code, self.repair.epoch));
-        findings.note_excused(self.repair.epoch, self.volume, excused.unwrap_or_default());
+        self.found(Finding::Excused(excused.unwrap_or_default()));
 
-        let copies = if self.stalled > COPY_TIMEOUT {
+        let copies = if self.actions(&availability).doubt_copies {
             vec![]
         } else {
             availability.take_copies(&mut missing)
         };
         // Also if a previous holder has not answered, since it may not be asked again for a long
         // time.
-        findings.note_no_copy(self.repair.epoch, self.volume, missing.stripes());
+        self.found(Finding::NoCopy(missing.stripes()));
         let rebuild = join_all(Axis::BOTH.map(|axis| self.rebuild(&availability, &missing, axis)));
         tokio::join!(self.copy_all(copies), rebuild);
     }
@@ -160,8 +144,12 @@ impl<'a> Pass<'a> {
         join_all(copies.iter().map(|(peer, has)| self.copy(peer.clone(), has))).await;
     }
 
-    pub fn may_ask_the_busy(&self) -> bool {
-        self.stalled >= SPARE_BUSY_FOR
+    pub fn actions(&self, availability: &AvailabilityMap) -> Actions {
+        strategy::next(State {
+            stalled: self.stalled,
+            queried_in: availability.queried_in(),
+            too_few_helpers: availability.healable_shards() < self.code.quorum().to_write(),
+        })
     }
 
     pub fn schedule(&self, availability: &AvailabilityMap) -> HelperSchedule {
@@ -174,6 +162,10 @@ impl<'a> Pass<'a> {
         {
             tracing::info!(volume = self.volume.0, "healing will start over: {why}");
         }
+    }
+
+    fn found(&self, finding: Finding) {
+        self.node.note_finding(self.repair.epoch, self.volume, finding);
     }
 
     fn is_void(&self) -> bool {

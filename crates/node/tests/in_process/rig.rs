@@ -29,12 +29,13 @@ pub async fn start_coordinator(
 ) -> Vec<String> {
     let config = coordinator::Config {
         ledger: format!("sqlite://{}/ledger", dir.display()),
-        code: Code::new(4, 1).unwrap(),
+        code: Code::red_stuff(4, 1).unwrap(),
         settings: Settings {
-            repair_rate: 1 << 30,
+            repair_rate: Some(1 << 30),
             dead_after,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         },
     };
     let (address, listener) = listen().await;

@@ -11,6 +11,7 @@ mod health;
 mod maintenance;
 mod margin;
 mod mark_replicas;
+mod pace;
 mod schedule;
 mod space;
 
@@ -21,13 +22,14 @@ pub use evidence::{Condition, DiskCondition, Evidence, Observation};
 pub use health::{Diagnosis, Fault};
 pub use margin::Share;
 pub use mark_replicas::{Outgoing, ReplicaSet};
+pub use pace::Pace;
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use space::Usage;
 
 use crate::{
-    Ack, ClusterId, Code, CommitNumber, Epoch, History, Incarnation, NodeId, PublicKey, RpcError,
-    Shard, ShardSet, Slice, Volume,
+    Ack, ClusterId, Code, CommitNumber, Epoch, History, Incarnation, NodeId, PageSize, PublicKey,
+    RpcError, Shard, ShardSet, Slice, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,8 +55,8 @@ pub struct Fleet {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Settings {
-    /// Bytes a second that each node may read, and may receive, for handoff and repair.
-    pub repair_rate: u64,
+    /// Fixes [`Fleet::repair_rate`], which is otherwise derived for each change.
+    pub repair_rate: Option<u64>,
     /// The silence after which a node counts as gone.
     pub dead_after: Duration,
     /// How long a node keeps what the ledger has condemned, in case the ledger has been rolled
@@ -62,6 +64,7 @@ pub struct Settings {
     pub delete_after: Duration,
     /// How often changes start by themselves, if they do.
     pub auto_epoch: Option<Duration>,
+    pub page_size: PageSize,
 }
 
 impl Settings {
@@ -244,7 +247,7 @@ impl Fleet {
         self.nodes().find(|(_, member)| member.profile.name == name).map(|(node, _)| node)
     }
 
-    fn find_all(&self, names: &[String]) -> Result<BTreeSet<NodeId>, RpcError> {
+    pub fn find_all(&self, names: &[String]) -> Result<BTreeSet<NodeId>, RpcError> {
         let unknown = |name| RpcError::Invalid(format!("no node is called {name}"));
         names.iter().map(|name| self.find(name).ok_or_else(|| unknown(name))).collect()
     }
@@ -357,7 +360,7 @@ impl Fleet {
             shards.extend(ack.shards.iter().copied().filter(held));
         }
         match shards.len() {
-            enough if enough >= self.code.columns() => Ok(shards),
+            enough if enough >= self.code.quorum().to_write() => Ok(shards),
             few => Err(NoQuorum::TooFew(few)),
         }
     }

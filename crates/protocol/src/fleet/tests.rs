@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::*;
-use crate::{AckKey, Sealed, Secret, StripeId, report::NodeState};
+use crate::{AckKey, Sealed, Secret, StripeId, StripeNumber, report::NodeState};
 
 pub const NOW: Duration = Duration::from_secs(100);
 const LATE: Duration = Duration::from_secs(10_000);
@@ -20,12 +20,13 @@ fn advance(fleet: &mut Fleet) {
 
 pub fn formed() -> Fleet {
     let settings = Settings {
-        repair_rate: 1000,
+        repair_rate: Some(1000),
         dead_after: Duration::from_secs(10),
         delete_after: Duration::ZERO,
         auto_epoch: Some(Duration::from_secs(1000)),
+        page_size: Default::default(),
     };
-    let mut fleet = Fleet::new(ClusterId([0; 16]), Code::new(20, 4).unwrap(), settings);
+    let mut fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(20, 4).unwrap(), settings);
     for i in 0..10 {
         add(&mut fleet, &format!("n{i}"));
     }
@@ -312,7 +313,8 @@ fn a_report_that_a_slow_coordinator_has_held_undoes_no_later_one() {
 #[test]
 fn acknowledgements_count_in_their_epoch_and_for_their_own_shards() {
     let fleet = changing();
-    let stripe = Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: 0 });
+    let stripe =
+        Sealed::new(vec![1], None).named(StripeId { volume: Volume(0), number: StripeNumber(0) });
     let key = AckKey::new(&Secret([0; 32]));
     let quorum = |epoch, nodes: std::ops::Range<u32>| {
         let everything = || (0..30).map(Shard).collect();

@@ -9,8 +9,8 @@ use std::{
 };
 
 use protocol::{
-    AckKey, ClusterId, Code, Epoch, Incarnation, LiveSet, NodeId, Root, Secret, Shard, Slice,
-    Stripe, StripeId, Volume,
+    AckKey, ClusterId, Code, Epoch, Incarnation, Lease, LeaseCounts, LeaseUpdate, LiveSet,
+    LiveSetPage, NodeId, Root, Secret, Shard, Slice, Stripe, StripeId, StripeNumber, Volume,
     fleet::{Diagnosis, Fault, Fleet, NodeAssignments, Plan, Profile, Readiness, Settings},
     report::Forecast,
 };
@@ -45,11 +45,21 @@ pub struct Books {
 
 impl Books {
     pub fn is_garbage(self) -> bool {
-        let set = |has: bool| has.then_some(0).into_iter().collect();
-        !LiveSet { live: set(self.live), closed: set(self.lease_closed) }
-            .garbage(&[0].into())
-            .is_empty()
+        static VERDICTS: LazyLock<[[bool; 2]; 2]> = LazyLock::new(|| {
+            [false, true].map(|live| [false, true].map(|closed| is_garbage(live, closed)))
+        });
+        VERDICTS[usize::from(self.live)][usize::from(self.lease_closed)]
     }
+}
+
+fn is_garbage(is_live: bool, is_closed: bool) -> bool {
+    let closed = if is_closed { Lease::EXTENTS } else { 0 };
+    let counts = LeaseCounts { live: is_live.into(), dropped: 0, closed };
+    let live = is_live.then_some(StripeNumber(0)).into_iter().collect();
+    let updates = vec![LeaseUpdate { block: 0, extents: 0..Lease::EXTENTS, live, counts }];
+    let mut live_set = LiveSet::default();
+    live_set.apply(LiveSetPage { volume: VOLUME, updates, next: Default::default() });
+    !live_set.garbage(&[StripeNumber(0)].into()).is_empty()
 }
 
 /// One snapshot of the ledger, as a node has it.
@@ -99,13 +109,18 @@ pub struct World {
 impl World {
     pub fn new(first: Committee, laggard: NodeId) -> World {
         let settings = Settings {
-            repair_rate: 1,
+            repair_rate: Some(1),
             dead_after: LATE,
             delete_after: Duration::ZERO,
             auto_epoch: None,
+            page_size: Default::default(),
         };
         let mut world = World {
-            fleet: Arc::new(Fleet::new(ClusterId([0; 16]), Code::new(4, 1).unwrap(), settings)),
+            fleet: Arc::new(Fleet::new(
+                ClusterId([0; 16]),
+                Code::red_stuff(4, 1).unwrap(),
+                settings,
+            )),
             books: Books::default(),
             live_at_switch: false,
             stored: [false; NODES],
@@ -169,7 +184,8 @@ impl World {
         let lacks = response.books.live
             && !response.assignments.held.is_empty()
             && !self.stored[node.index()];
-        lacks && (self.can_read(node) || self.readable_shards() >= self.fleet.code.rows())
+        lacks
+            && (self.can_read(node) || self.readable_shards() >= self.fleet.code.quorum().to_read())
     }
 
     pub fn readiness(
@@ -201,7 +217,7 @@ impl World {
     pub fn has_quorum(&self) -> bool {
         let (epoch, acknowledged) = self.gateway;
         let acknowledged = nodes().filter(|node| acknowledged[node.index()]);
-        let (id, key) = (StripeId { volume: VOLUME, number: 0 }, &*ACK_KEY);
+        let (id, key) = (StripeId { volume: VOLUME, number: StripeNumber(0) }, &*ACK_KEY);
         let stripe = &Stripe { id, root: Root([0; 32]), data_len: 1, manifest_len: 0 };
         let vouch = |node| key.vouch(node, epoch, stripe, vec![slice_of(node).shard]);
         self.fleet.quorum(VOLUME, epoch, &acknowledged.map(vouch).collect::<Vec<_>>()).is_ok()
@@ -209,7 +225,8 @@ impl World {
 
     pub fn switch(&mut self, committee: Committee) {
         let forecast = Forecast { bound_seconds: 100.0, ..Forecast::default() };
-        let plan = Plan { holders: vec![committee.map(NodeId).into()], forecast };
+        let plan =
+            Plan { holders: vec![committee.map(NodeId).into()], forecast, ..Plan::default() };
         self.fleet_mut().switch(&plan, EARLY);
         self.live_at_switch = self.books.live;
         let down = committee.map(NodeId).into_iter().find(|&node| !self.is_up(node));

@@ -9,11 +9,11 @@ use std::{
 
 use ledger::testing::Postgres;
 use protocol::{
-    AckKey, Axis, CommitNumber, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session,
-    Shard, StripeId, TokenHash, UploadId, Volume,
+    AckKey, CommitNumber, Epoch, Incarnation, Lease, Role, Sealed, Secret, Secrets, Session, Shard,
+    StripeId, TokenHash, UploadId, Volume, encoding,
     fleet::Profile,
     to_coordinator::{Certify, Join, Renew, Watch},
-    to_node::{Fetch, Put},
+    to_node::{Fetch, Portion, Put},
 };
 use reqwest::Method;
 use wire::{Error, Network};
@@ -58,6 +58,12 @@ fn every_route_takes_its_role() {
         (Method::POST, "/v1/nodes/maintenance", Role::Admin),
         (Method::PUT, "/v1/repair-rate", Role::Admin),
         (Method::POST, "/v1/fsck", Role::Admin),
+        (Method::GET, "/v1/fsck", Role::Admin),
+        (Method::GET, "/v1/fsck/1", Role::Admin),
+        (Method::DELETE, "/v1/fsck/1", Role::Admin),
+        (Method::GET, "/v1/fsck/1/findings", Role::Admin),
+        (Method::GET, &format!("{}/fixity", blob.path()), Role::Read),
+        (Method::GET, "/v1/buckets/reels/fixity", Role::Read),
         (Method::GET, "/v1/tokens", Role::Admin),
         (Method::POST, "/v1/tokens", Role::Admin),
         (Method::DELETE, "/v1/tokens/nobody", Role::Admin),
@@ -80,7 +86,7 @@ fn the_ledger_has_only_a_tokens_hash_and_every_gateway_hears_of_its_revocation()
     let stored = files(&cluster.path("cluster/ledger")).into_iter().map(|f| fs::read(f).unwrap());
     let stored = stored.collect::<Vec<_>>().concat();
     let has = |bytes: &[u8]| stored.windows(bytes.len()).any(|window| window == bytes);
-    assert!(has(&postcard::to_stdvec(&TokenHash::of(&token)).unwrap()));
+    assert!(has(&encoding::encode(&TokenHash::of(&token))));
     assert!(!has(token.as_bytes()) && !has(&hex::decode(&token).unwrap()));
 
     let gateways = cluster.listing().gateways;
@@ -112,7 +118,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             Join { profile, incarnation: Incarnation(0), high_water_mark: None, stored_bytes: 0 };
         turned_away(outsider.peer(&coordinator).call(&join).await.err());
 
-        let fetch = Fetch { axis: Axis::Primary, wanted: vec![(stripe, shards())] };
+        let fetch = Fetch { portion: Portion::Primary, wanted: vec![(stripe, shards())] };
         turned_away(outsider.peer(&node).call(&fetch).await.err());
         assert!(!member.peer(&node).exchange(&fetch, vec![]).await.unwrap().1.is_empty());
 
@@ -131,8 +137,8 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             unreachable: [].into(),
             next_upload: 0,
         };
-        let lease: Lease = ledger.call(&renew).await.unwrap().leases.into_keys().next().unwrap();
-        let id = StripeId { volume, number: *lease.numbers().start() };
+        let lease: Lease = ledger.call(&renew).await.unwrap().leases.into_iter().next().unwrap();
+        let id = StripeId { volume, number: lease.extent(0).stripe(0) };
         let stripe = Sealed::new(vec![1], None).named(id);
         let view =
             ledger.call(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap().unwrap();

@@ -39,7 +39,12 @@ impl Blob {
 
     /// The most that one stripe takes.
     pub fn stripe() -> usize {
-        Stripe::capacity(Code::new(1000, 100).unwrap())
+        Stripe::capacity(Code::red_stuff(1000, 100).unwrap())
+    }
+
+    /// The size of `put`'s parts.
+    pub fn part() -> usize {
+        Blob::stripe() / 1024 * 1024
     }
 
     pub fn bytes(&self) -> Vec<u8> {

@@ -1,0 +1,137 @@
+//! Rebuilding lost slivers from one symbol for each helper.
+//!
+//! A secondary takes symbols from n − 2f primaries, and a primary from n − f secondaries. When
+//! too few secondaries are left, a pass rebuilds only secondaries, and the next finds enough.
+//! One helper from each lost sliver's column also sends its checksum, which the result must match.
+
+mod gather;
+
+use std::collections::BTreeMap;
+
+use erasure::Plan;
+use futures::{StreamExt, stream};
+use protocol::{Axis, Code, Purpose, RpcError, Runs, Shard, ShardSet, Stripe};
+
+use self::gather::{Batch, Job, Rebuilt, decode};
+use super::{
+    availability::AvailabilityMap,
+    missing::MissingSet,
+    pass::{Pass, batches},
+    scheduler::Turn,
+};
+use crate::background;
+
+/// Batches in flight for each axis of each volume, so that helpers always have one waiting.
+const PIPELINE: usize = 3;
+
+/// An RPC's request and response cost about 150 bytes, which this many bytes of symbols make 4%.
+/// With more, a batch for a thousand helpers would be too large for three to be reserved at once.
+const BYTES_PER_HELPER: usize = 3600;
+
+/// The most that a batch asks any helper to read.
+const SCAN_BYTES: usize = 64 << 20;
+
+/// How often a batch that is short of helpers waits for silent ones, rather than waste the symbols
+/// that it has. A primary needs nearly every helper, and congestion silences a few each time.
+const RECALLS: usize = 3;
+
+impl Pass<'_> {
+    pub(super) async fn rebuild(
+        &self,
+        availability: &AvailabilityMap,
+        missing: &MissingSet,
+        axis: Axis,
+    ) {
+        // Margin goes by primaries, since those are what a read needs.
+        let survivable = 2 * self.code.tolerance();
+        let tiers = availability
+            .losses(Axis::Primary)
+            .least_margin_first(missing.stripes_on(axis), survivable);
+        let lost = Axis::BOTH.map(|axis| availability.losses(axis).shards());
+        let lost: ShardSet = lost.iter().flat_map(ShardSet::iter).collect();
+        let lost: &Runs = &lost.iter().map(|shard| shard.0.into()).collect();
+        let batches = self.pages(tiers).flat_map(|page| {
+            let mut alike = BTreeMap::<Vec<Shard>, Vec<Stripe>>::new();
+            for stripe in page {
+                alike.entry(missing.shards_of(axis, stripe.id.number)).or_default().push(stripe);
+            }
+            let cut = alike.into_iter().flat_map(|(shards, stripes)| {
+                let batches = self.cut(availability, stripes, shards.len());
+                batches.into_iter().map(move |batch| (shards.clone(), batch))
+            });
+            stream::iter(cut.collect::<Vec<_>>())
+        });
+        let rebuild = |(shards, stripes): (Vec<Shard>, Vec<Stripe>)| {
+            let bytes =
+                stripes.iter().map(|stripe| stripe.bytes_on(self.code, axis, &shards)).sum();
+            let batch = Batch { pass: self, availability, axis, shards, lost, jobs: vec![] };
+            self.batch(axis, bytes, |turn| self.rebuild_batch(batch, stripes, turn))
+        };
+        batches.for_each_concurrent(PIPELINE, rebuild).await;
+    }
+
+    fn cut(
+        &self,
+        availability: &AvailabilityMap,
+        stripes: Vec<Stripe>,
+        targets: usize,
+    ) -> Vec<Vec<Stripe>> {
+        let n = self.code.shards();
+        let helpers_shards = n.div_ceil(availability.peers().max(1));
+        let least = self.node.receiving.batch_bytes().max(BYTES_PER_HELPER * availability.peers());
+        let least = least.min(SCAN_BYTES * targets / helpers_shards);
+        batches(stripes, least, |stripe| stripe.layout(self.code).stored_len() * targets / (2 * n))
+    }
+
+    async fn rebuild_batch(
+        &self,
+        mut batch: Batch<'_>,
+        stripes: Vec<Stripe>,
+        turn: Turn<'_>,
+    ) -> Result<(), RpcError> {
+        let (code, axis, availability) = (self.code, batch.axis, batch.availability);
+        batch
+            .jobs
+            .extend(stripes.into_iter().map(|it| Job::new(code, axis, it, batch.shards.clone())));
+        // Only the first plan waits for a turn. The rest are small, and finish what is already
+        // reserved.
+        let mut turn = Some(turn);
+        for recalls in 0.. {
+            while let Some(asks) = batch.plan() {
+                let reservation = self.reserve(asks.bytes).await;
+                drop(turn.take());
+                batch.gather(asks, reservation).await;
+            }
+            drop(turn.take());
+            if recalls == RECALLS || batch.jobs.iter().all(Job::is_done) {
+                break;
+            }
+            availability.recall(self.node.network.timeout_allowance()).await;
+        }
+
+        let jobs = batch.jobs;
+        let Rebuilt { verified, wrong, short } =
+            background::run(move || decode(code, axis, jobs)).await?;
+        self.write(verified, Purpose::Rebuild).await?;
+        if let Some((first, _)) = wrong.first() {
+            tracing::warn!(stripes = wrong.len(), first = %first.id, "rebuilt slivers failed their checksums");
+        }
+        let actions = self.actions(availability);
+        for (stripe, targets) in wrong.into_iter().chain(short) {
+            if actions.full_decode
+                || actions.decode_unverified && has_helpers(code, availability, axis, &stripe)
+            {
+                self.full_decode(availability, stripe, axis, targets).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// If so, and yet a sliver was not rebuilt, then the symbols were wrong or its checksum is lost.
+fn has_helpers(code: Code, availability: &AvailabilityMap, axis: Axis, stripe: &Stripe) -> bool {
+    let sources = availability.having(axis.other(), stripe.id.number, true);
+    let shards = ShardSet::from_iter(sources.flat_map(|(_, it)| &it.holding.shards).copied());
+    let has = |_, index| shards.contains(stripe.shard_of(code, index));
+    matches!(stripe.layout(code).plan(axis, &[], has), Plan::Symbols(_))
+}
