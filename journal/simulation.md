@@ -30,12 +30,28 @@ eight changes peaked at 2.6 GB and not 3.9. It is no leak, and weekly changes wo
 
 ## The longest run
 
-On eeca871, seeds 0 to 5,499 ran 207,070 epochs with faults, not counting the four seeds that failed. That took 10 minutes on 26 cores.
+**On 4aaff78, seeds 0 to 8,399 ran 384,814 epochs, 320,063 of them with faults, and none failed.** That took three and a half minutes on fourteen VMs of eight cores.
+That commit is from before extents and the grid code. Earlier, two seeds gave the same traces on twelve VMs as on a machine of 32 cores.
 
-| seed | why |
-| --- | --- |
-| 1690, 2984, 3244 | The simulator's own faults, mended in the next commit: it didn't count a gateway's bad link against f, its operator waited for a change that couldn't be planned, and it counted slivers on a node that was gone for good. |
-| 2009 | **Open.** After two ledger recoveries a healthy holder stays unready, for stripes that too few nodes have to repair. They seem to be failed uploads that a recovery kept, as below. |
+| commit | seeds | failed | why |
+| --- | --- | --- | --- |
+| eeca871 | 5,500 | 4 | Three were the simulator's own faults, and one was seed 2009. |
+| 072cac9 | 5,520 | 1 | Seed 2009, below. |
+| cc88562, with narrower allowances and maintenance | 5,600 | 21 | Two bugs of the product, three false alarms, and 16 of a new check that forgot full disks. |
+| the next | 8,400 | 7 | One from the first fix for a wiped successor, and six false alarms. |
+
+Each of those runs had other code, and so other seeds. About one in a thousand met something new, so a clean run is no proof that the next commit's will be.
+
+**Seed 2009** was the judge's fault. A ledger recovery met stripes that were half deleted, one on 14 shards of 31. It can't tell those from blobs that need repair,
+so it keeps them, and a rollback six seconds later lost them. Their holders then rightly stay unready. The simulator now notes which stripes a recovery found on under
+n − f shards, and excuses only those. The case `fragile-stripes` fails for 3 seeds of 16 without that.
+
+## The year
+
+On 306d1f9 the year ended in what the simulator took for a hang. It was the judge, which went through all 1,560 faults for each of 2,000 nodes in each of 3,700 samples.
+With that mended the same watchdog lets it end. Looking up a stripe's copies and a machine's partitions by index took the year from 42 minutes to 26 of processor time.
+
+**The year fails on cc88562.** It ran its 52 changes and 1,560 crashes, and 50 of the changes took 10 to 14 s, of a bound of 17.5. Those to epochs 21 and 22 were late.
 
 ## Bugs that it found
 
@@ -45,48 +61,50 @@ On eeca871, seeds 0 to 5,499 ran 207,070 epochs with faults, not counting the fo
 | A heartbeat that found two coordinators cut off for a moment then waited 3 s for the third, though the first two were back. The node counted as dead, and was replaced. | A slow server's answer is still taken while the next is tried. | `a_late_answer_ends_the_wait_for_the_last_server` |
 | A successor said that no previous holder had a stripe only if all of them had answered its first query. Otherwise `status` overstated the margin until the next pass, which can be 30 s away. | It reports whatever nobody has offered. | `a_successor_counts_against_f_for_what_nobody_offers_though_its_predecessor_is_silent` |
 | A disk fault showed for half of dead-after beyond its end, so one of a little under half got its node replaced. | A short fault ends with its first success. | `successes_end_a_streak_of_failures_only_until_it_has_lasted_dead_after` |
+| A successor that was wiped late in a change was waited for as if it were only slow: 24.5 s, of a bound of 21.5. | It is given up on a second before the bound. The first fix did that to any node that had ever lost a disk, and so cut a healthy one short. | `a_successor_that_has_lost_its_disk_is_waited_for_only_until_the_bound` |
+| A leaver that had missed uploads stopped counting against f at the switch, until its successor had found that out again. | The switch marks its slices as lacking. | `what_a_leaver_was_behind_with_counts_against_f_until_its_successor_has_healed` |
+| A gateway whose lookup took over 20 ms served a deleted blob from its cache. | It waits, unless the ledger is known to be away. | the judge, in `a_read_may_be_cut_as_its_blob_is_deleted_but_not_long_after` |
 
 It also showed these, which stay:
 
 - A ledger recovery keeps whatever it can read, even a failed upload's stripe on exactly n − 2f shards. The next fault loses that, and it stays lost in `status`.
 - After a recovery, garbage on a disk that is then rolled back has no lease, and is never collected.
 - A recovered certificate names the shards that have a primary sliver, whether or not they have the secondary.
-- A gateway whose lookup takes over 20 ms serves a deleted blob from its cache, however long ago that was deleted.
+- An upload that needs a hung disk, because other holders have failed, waits up to 20 s for it even if those come back. That is beyond f.
+- A plan moves shards off a full disk even if its node is in maintenance. A wrong guess blamed the planner's lower bounds, until all twelve of the unexplained seeds turned out to have a full disk.
 - An operator's change during a partition replaces the nodes that are cut off. One that starts by itself doesn't.
-
-On 072cac9, seeds 0 to 5,519 ran 207,884 epochs with faults on twelve VMs of eight cores, in under three minutes. Only 2009 failed.
-Two seeds gave the same traces on each of those VMs as on a machine of 32 cores.
-
-**The year failed on 306d1f9,** with `--weeks 53`. After 42 minutes, at 743.6 virtual seconds, virtual time stood still for 30 s of real time, which the
-simulator takes for a hang. At about 14 s a change that is near the end of the run, so the final checks may merely be slow at that size. That is not confirmed.
 
 ## False alarms
 
 Most failures were the checks' own. The judge was written for drills, whose faults don't overlap. Each of these is now allowed for in it:
 
 - A recovery loses uploads in parts, recovers certificates with fewer shards, and forgets holders that had nothing yet.
-- A read may be cut when its blob's grace period ends, or if a gateway began it from its cache after that.
+- A read may be cut when its blob's grace period ends.
 - A restart, a partition or a hang hides a node's other faults, whose evidence is gathered anew. Four restarts are a crash loop, however short each is.
 - A disk that is full at a switch loses its shards. A sick node stays if the others have no room.
 - A slow disk or a partial partition may make a change late, up to twice its bound.
+- A node can't be seen to restart while its disk keeps it from joining, or during an outage. An outage that is too short to be noticed adds to its silence.
+- A part may be told that there is no such upload, if the ledger goes back while it is being sent.
 - `status` doesn't tell a holder from a previous one, so the simulator's samples do.
 
 The simulator's own were in counting f. Its faults keep within f at each moment, and a change's bound holds only if all since its start are within f. An old committee counts until it has heard of the switch, and a restored ledger can't say who holds what.
 
-An independent review found that these allowances go further than they must. They are yet to be narrowed, so a clean run proves that much less.
+Its other mistakes were to call a request gentle in the millisecond of a restore, and to trust a certificate while an earlier try of the same upload was still running, which then replaced its stripes.
 
-| where | what it excuses | what it should |
-| --- | --- | --- |
-| `testkit/src/judge/stalls.rs` | a cut read of a blob that was deleted however long ago | nothing, once a gateway's cache keeps to a second |
-| `simulator/src/monitor.rs` | any refusal, while any disk is full | uploads, while full or failed nodes hold over f |
-| `simulator/src/monitor.rs` | the whole cluster, for a gateway's bad link and one failed shard | that gateway's requests, by the shards that it can't reach |
-| `simulator/src/operator.rs` | a scheduled change that never starts | one that can't be planned |
-| `testkit/src/fault.rs` | a dead node that isn't counted, for as long as it is also partitioned | a heartbeat that arrives as the partition heals |
-| `simulator/src/ending.rs` | after a recovery, any previous holder that is kept | one that is away, or has lost a disk |
-| `testkit/src/judge/changes.rs` | a late change, for any node's partition | a partial one, and that is a miss of the product |
-| `simulator/src/faults/budget.rs` | timing, when the old and the new committee's failures together pass f | when either's do |
+An independent review found that eight allowances went further than they must. All are now narrower, and the full disks hid nothing.
 
-The planted bugs were last run before most of those were made.
+| what was excused | what is now |
+| --- | --- |
+| a cut read of a blob that was deleted however long ago | one within 2 s of the deletion |
+| any refusal, while any disk was full | none, unless full or failed nodes hold over f |
+| the whole cluster, for a gateway's bad link and one failed shard | that gateway's requests, while over f shards are out of its reach |
+| a scheduled change that never started | one that can't be planned, once the faults pause |
+| a dead node that wasn't counted, for as long as it was also partitioned | from when the partition heals, since a heartbeat may arrive then |
+| after a recovery, any previous holder that was kept | one that has lost a disk, for a stripe that the recovery found weak |
+| a late change, for any node's partition | for a partial one. Drills don't record which theirs was |
+| timing, when the old and the new committee's failures together passed f | when either's do. Faults are still dealt by both together |
+
+The partial partition stays a miss of the product. A change could give up at its bound on every holder that is behind, but so is each one that is rebuilding, and a node takes over 5 s to say so.
 
 ## Planted bugs
 
