@@ -4,7 +4,7 @@ use std::{
     fs,
     os::unix::{fs::MetadataExt, process::CommandExt},
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
 };
 
 use tempfile::TempDir;
@@ -145,6 +145,13 @@ impl Postgres {
         work();
         // Unlike `start`, this uses the options of the last run.
         self.run("pg_ctl", &["restart", "--wait", "--log=log"]);
+    }
+
+    /// Takes a physical backup, for the load that it makes, and throws it away.
+    pub fn discard_a_base_backup(&self) {
+        let args =
+            ["-D-", "--format=tar", "--wal-method=none", "--checkpoint=fast", "-d", &self.url()];
+        succeed(self.command("pg_basebackup").args(args).stdout(Stdio::null()));
     }
 
     pub fn promote(&self) {
