@@ -39,7 +39,8 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
             })
         })
         .call(|me, get: GetMultipart| {
-            me.consult(vec![Prefetch::multipart(get.id)], |txn| multipart(txn, get).boxed())
+            let prefetches = vec![Prefetch::multipart(get.id), Prefetch::first_part(get.id)];
+            me.consult(prefetches, |txn| multipart(txn, get).boxed())
         })
         .call(Coordinator::list_blobs)
         .call(Coordinator::list_objects)

@@ -35,7 +35,7 @@ impl Txn {
     pub fn note_answer(&mut self, idempotency_key: IdempotencyKey, answer: &impl Serialize) {
         let (now, answer) = (self.ms_ago(Duration::ZERO), encode(answer));
         self.db
-            .write_keys(sql!(
+            .write_row(sql!(
                 "INSERT INTO idempotency_keys VALUES ($1, $2, $3)",
                 idempotency_key.0,
                 now,

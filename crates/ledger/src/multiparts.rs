@@ -27,6 +27,11 @@ impl Prefetch {
         Prefetch::keyed("parts", sql!(select, id.0, i64::from(number)))
     }
 
+    pub fn first_part(id: MultipartId) -> Prefetch {
+        let select = "SELECT body, number FROM parts WHERE multipart = $1 ORDER BY number LIMIT 1";
+        Prefetch::keyed("parts", sql!(select, id.0))
+    }
+
     pub fn longest_silent_multipart() -> Prefetch {
         let select = "SELECT id, touched_ms FROM multiparts ORDER BY touched_ms LIMIT 1";
         Prefetch::broad("multiparts", sql!(select))
@@ -51,6 +56,11 @@ impl Txn {
     }
 
     pub async fn parts(&mut self, id: MultipartId, after: u32, limit: usize) -> Result<Vec<Part>> {
+        // A gateway asks this much before every part, so it must take no round trip.
+        if after == 0 && limit <= 1 {
+            let first = self.value(Prefetch::first_part(id)).await?;
+            return Ok(first.into_iter().take(limit).collect());
+        }
         let rows = self.db.query(sql!(
             "SELECT body FROM parts WHERE multipart = $1 AND number > $2 ORDER BY number LIMIT $3",
             id.0,
@@ -72,18 +82,26 @@ impl Txn {
         for certified in replaced {
             self.drop_stripe(&certified.stripe).await?;
         }
+        let row = (encode(part), i64::from(part.number));
         let upsert = sql!(
             "INSERT INTO parts VALUES ($1, $2, $3)
              ON CONFLICT (multipart, number) DO UPDATE SET body = excluded.body",
             id.0,
-            i64::from(part.number),
-            encode(part),
+            row.1,
+            &row.0[..],
         );
-        self.db.write_keys(upsert).forget(&prefetch);
+        let mut known = self.db.overwrite_row(2, upsert);
+        known.amend(&prefetch, |rows| *rows = vec![row.clone()]);
+        known.amend(&Prefetch::first_part(id), |rows| {
+            if rows.first().is_none_or(|(_, first)| row.1 <= *first) {
+                *rows = vec![row];
+            }
+        });
         let now = self.ms_ago(Duration::ZERO);
-        let touch = "UPDATE multiparts SET touched_ms = $2, stripes = $3 WHERE id = $1";
+        let touch = "UPDATE multiparts SET touched_ms = touch.column2, stripes = touch.column3
+                     FROM (VALUES ($1, $2, $3)) AS touch WHERE id = touch.column1";
         self.db
-            .write_keys(sql!(touch, id.0, now, owned))
+            .overwrite_row(1, sql!(touch, id.0, now, owned))
             .amend(&Prefetch::multipart(id), |rows| rows[0].1 = owned);
         self.transfer_stripes(&part.stripes, from, Owner::Multipart(id));
         Ok(())

@@ -56,7 +56,34 @@ impl Sql {
     }
 
     pub fn spell(&self, dialect: &Dialect) -> String {
-        let text = dialect.translate(self.text);
+        self.spell_part(self.text, dialect)
+    }
+
+    /// One statement for several `SELECT`s of the same text. Each row gets a last column, which
+    /// says whose it is.
+    pub fn spell_together(selects: &[&Sql], dialect: &Dialect) -> String {
+        let (mut select, mut rows) = (dialect.translate(selects[0].text), vec![]);
+        for nth in 1..=selects[0].values.len() {
+            select = select.replace(&format!("${nth}"), &format!("wanted.column{}", nth + 1));
+        }
+        for (nth, Sql { values, .. }) in selects.iter().enumerate() {
+            let mut row = format!("({nth}");
+            for value in values {
+                row.push(',');
+                value.spell(dialect, &mut row);
+            }
+            rows.push(row + ")");
+        }
+        // The offset keeps the planner from making it a join, for which it might scan the table.
+        format!(
+            "SELECT found.*, wanted.column1 FROM (VALUES {}) wanted, LATERAL ({select} OFFSET 0) found",
+            rows.join(",")
+        )
+    }
+
+    /// Puts its values into a part of its text.
+    pub fn spell_part(&self, part: &str, dialect: &Dialect) -> String {
+        let text = dialect.translate(part);
         let mut pieces = text.split('$');
         let mut out = String::from_iter(pieces.next());
         for piece in pieces {

@@ -8,9 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use sqlx::{AssertSqlSafe, Either, FromRow, any::AnyRow, raw_sql};
+use sqlx::{AssertSqlSafe, Either, FromRow, Row, any::AnyRow, raw_sql};
 
-use crate::{Result, connection::SqlConnection, dialect::Dialect, sql::Sql};
+use crate::{Result, connection::SqlConnection, dialect::Dialect, sql::Sql, unsent::Unsent};
 
 /// A read that a decision can declare in advance. To declare too few or too many costs only time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,11 +38,7 @@ impl Prefetch {
 pub struct StatementBatch {
     db: SqlConnection,
     dialect: &'static Dialect,
-    unsent: String,
-    /// How many that has.
-    statements: usize,
-    /// The last of them, if more rows may be added to it.
-    open_insert: Option<&'static str>,
+    unsent: Unsent,
     /// As they will be once the unsent writes have been made.
     known: BTreeMap<Prefetch, Rows>,
     /// What has been named, and not yet read.
@@ -57,24 +53,12 @@ impl Known<'_> {
     pub fn amend(&mut self, prefetch: &Prefetch, change: impl FnOnce(&mut Rows)) {
         self.0.get_mut(prefetch).map(change);
     }
-
-    pub fn forget(&mut self, prefetch: &Prefetch) {
-        self.0.remove(prefetch);
-    }
 }
 
 impl StatementBatch {
     pub fn new(db: SqlConnection) -> StatementBatch {
-        let (unsent, statements, open_insert, known, declared) = Default::default();
-        StatementBatch {
-            dialect: Dialect::of(&db),
-            db,
-            unsent,
-            statements,
-            open_insert,
-            known,
-            declared,
-        }
+        let (unsent, known, declared) = Default::default();
+        StatementBatch { dialect: Dialect::of(&db), db, unsent, known, declared }
     }
 
     /// Has these fetched with whatever is next sent.
@@ -93,8 +77,8 @@ impl StatementBatch {
 
     /// Buffers a write, and invalidates the prefetched reads of its table.
     pub fn write(&mut self, sql: Sql) {
-        let table = sql.target();
-        self.known.retain(|prefetch, _| Some(prefetch.table) != table);
+        self.forget(sql.target(), true);
+        self.forget(sql.target(), false);
         self.push(&sql);
     }
 
@@ -107,24 +91,31 @@ impl StatementBatch {
     /// The same for an `INSERT … VALUES (…)`, whose key no other row of this transaction has.
     /// Such rows share a statement, which spares the database from planning each.
     pub fn write_row(&mut self, sql: Sql) -> Known<'_> {
-        match sql.text.split_once(" VALUES ").filter(|_| self.open_insert == Some(sql.text)) {
-            Some((_, row)) => {
-                // What follows the row moves behind the new one.
-                let tail = row.split_once(')').map_or("", |(_, tail)| tail);
-                self.unsent.truncate(self.unsent.len() - tail.len() - ";".len());
-                let row = Sql { text: row, values: sql.values.clone() };
-                self.unsent.extend([",", &row.spell(self.dialect), ";"]);
-            }
-            None => self.push(&sql),
-        }
-        self.open_insert = Some(sql.text);
+        self.unsent.push_row(&sql, None, self.dialect);
+        self.keys_of(&sql)
+    }
+
+    /// The same for any statement with a `VALUES (…)`, whose row makes needless an earlier one with
+    /// the same key. That is its first `key_len` values.
+    pub fn overwrite_row(&mut self, key_len: usize, sql: Sql) -> Known<'_> {
+        self.unsent.push_row(&sql, Some(key_len), self.dialect);
         self.keys_of(&sql)
     }
 
     fn keys_of(&mut self, write: &Sql) -> Known<'_> {
-        let table = write.target();
-        self.known.retain(|prefetch, _| prefetch.keyed || Some(prefetch.table) != table);
+        self.forget(write.target(), false);
+        self.known()
+    }
+
+    pub fn known(&mut self) -> Known<'_> {
         Known(&mut self.known)
+    }
+
+    /// Invalidates a table's prefetched reads of one sort.
+    fn forget(&mut self, table: Option<&'static str>, keyed: bool) {
+        let Some(table) = table else { return };
+        let bound = |text| Prefetch { table, keyed, select: Sql { text, values: vec![] } };
+        self.known.extract_if(bound("")..bound("~"), |_, _| true).for_each(drop);
     }
 
     /// Runs a statement whose rows are needed, which takes a round trip.
@@ -139,23 +130,37 @@ impl StatementBatch {
     /// One round trip: the buffered writes, these statements, and the prefetches that have been
     /// declared. Gives the rows of each of these statements.
     pub async fn exchange(&mut self, statements: Vec<Sql>) -> Result<Vec<Vec<AnyRow>>> {
-        let first = self.statements;
+        let first = self.unsent.statements();
         statements.into_iter().for_each(|sql| self.write(sql));
-        let last = self.statements;
+        let last = self.unsent.statements();
         let unknown = self.declared.iter().filter(|prefetch| !self.known.contains_key(prefetch));
         let unknown: Vec<_> = unknown.cloned().collect();
-        unknown.iter().for_each(|prefetch| self.push(&prefetch.select));
+        // Reads of one kind share a statement, as rows do.
+        let can_share = self.dialect.joins_laterally;
+        let kinds = unknown.chunk_by(|a, b| can_share && a.select.text == b.select.text);
+        for kind in kinds.clone() {
+            let spelled = match Vec::from_iter(kind.iter().map(|it| &it.select))[..] {
+                [one] => one.spell(self.dialect),
+                ref many => Sql::spell_together(many, self.dialect),
+            };
+            self.unsent.push(kind[0].select.text, spelled);
+        }
 
         let mut answers = self.send().await?;
-        for (prefetch, rows) in unknown.into_iter().zip(&answers[last..]) {
-            self.known.insert(prefetch, parse(rows)?);
+        for (kind, rows) in kinds.zip(&answers[last..]) {
+            let mut found = vec![Rows::new(); kind.len()];
+            for row in rows {
+                let whose: i64 = if kind.len() > 1 { row.try_get(2)? } else { 0 };
+                found[whose as usize].push(FromRow::from_row(row)?);
+            }
+            self.known.extend(kind.iter().cloned().zip(found));
         }
         Ok(answers.drain(first..last).collect())
     }
 
     /// For a transaction that writes without end.
     pub async fn send_if_long(&mut self) -> Result<()> {
-        if self.unsent.len() > 1 << 16 {
+        if self.unsent.bytes() > 1 << 16 {
             self.send().await?;
         }
         Ok(())
@@ -176,13 +181,12 @@ impl StatementBatch {
     }
 
     fn push(&mut self, sql: &Sql) {
-        self.unsent.extend([&sql.spell(self.dialect), ";"]);
-        (self.statements, self.open_insert) = (self.statements + 1, None);
+        self.unsent.push(sql.text, sql.spell(self.dialect));
     }
 
     async fn send(&mut self) -> Result<Vec<Vec<AnyRow>>> {
-        (self.statements, self.open_insert) = (0, None);
-        let message = raw_sql(AssertSqlSafe(std::mem::take(&mut self.unsent)));
+        let message = std::mem::take(&mut self.unsent).into_message(self.dialect);
+        let message = raw_sql(AssertSqlSafe(message));
         let mut replies = message.fetch_many(&mut self.db);
         let (mut answers, mut rows) = (vec![], vec![]);
         while let Some(reply) = replies.try_next().await? {

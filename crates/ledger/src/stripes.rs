@@ -33,18 +33,21 @@ struct Table {
 }
 
 macro_rules! table {
-    ($name:literal) => {
+    ($name:literal, $on_conflict:literal) => {
         &Table {
             name: $name,
             select_owned: concat!("SELECT body, 0 FROM ", $name, " WHERE owner = $1"),
             delete_owned: concat!("DELETE FROM ", $name, " WHERE owner = $1"),
-            insert: concat!("INSERT INTO ", $name, " VALUES ($1, $2, $3, $4)"),
+            insert: concat!("INSERT INTO ", $name, " VALUES ($1, $2, $3, $4)", $on_conflict),
         }
     };
 }
 
 fn table_of(owner: Owner) -> &'static Table {
-    if let Owner::Blob(_) = owner { table!("extents") } else { table!("stripes") }
+    match owner {
+        Owner::Blob(_) => table!("extents", ""),
+        _ => table!("stripes", " ON CONFLICT (extent, place) DO UPDATE SET owner = excluded.owner"),
+    }
 }
 
 /// Every row of these extents. One statement is one snapshot, so it misses none that is being folded.
@@ -164,7 +167,12 @@ impl Txn {
     /// Gives `to` these stripes, which must be exactly those that `from` owns.
     pub fn transfer_stripes(&mut self, stripes: &[CertifiedStripe], from: Owner, to: Owner) {
         self.changes();
-        self.delete_rows(from);
+        if matches!(from, Owner::Blob(_)) || matches!(to, Owner::Blob(_)) {
+            self.delete_rows(from);
+        } else {
+            // The new rows take their place.
+            self.db.known().amend(&Prefetch::stripes_of(from), Vec::clear);
+        }
         self.insert_rows(to, stripes);
     }
 
@@ -199,9 +207,12 @@ impl Txn {
         let owned = Prefetch::stripes_of(owner);
         for row in rows {
             let ((extent, place), body) = (row.primary_key(), encode(&row));
-            self.db
-                .write_row(sql!(table_of(owner).insert, extent, place, owner.key(), &body[..]))
-                .amend(&owned, |rows| rows.push((body, 0)));
+            let insert = sql!(table_of(owner).insert, extent, place, owner.key(), &body[..]);
+            let mut known = match owner {
+                Owner::Blob(_) => self.db.write_row(insert),
+                _ => self.db.overwrite_row(2, insert),
+            };
+            known.amend(&owned, |rows| rows.push((body, 0)));
         }
     }
 

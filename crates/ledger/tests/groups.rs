@@ -48,6 +48,7 @@ fn every_prefetch() -> Vec<Prefetch> {
             Prefetch::answer_to(IdempotencyKey([n; 16])),
             Prefetch::multipart(multipart),
             Prefetch::part(multipart, 1),
+            Prefetch::first_part(multipart),
             Prefetch::last_lease(Volume(n.into())),
         ];
         owners.map(Prefetch::stripes_of).into_iter().chain(others)
@@ -110,8 +111,8 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             let (stripes, subtrees) =
                 (stripes_of(txn, upload(b)).await?, SubtreeHasher::new(0, 0).finish());
             let part = Part {
-                number: 1,
-                size: 0,
+                number: 1 + serial % 2,
+                size: serial.into(),
                 modified: EPOCH,
                 md5: None,
                 checksum: None,
@@ -132,6 +133,7 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             txn.answer_to::<u32>(idempotency_key).await?,
         ),
         (stripes_of(txn, upload(b)).await?, stripes_of(txn, Owner::Multipart(multipart)).await?),
+        txn.parts(multipart, 0, 1).await?,
         (txn.multipart(multipart).await.is_ok(), txn.require_bucket("b").await.is_ok(), uploads),
     );
     Ok(format!("{seen:?}"))
