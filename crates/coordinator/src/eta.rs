@@ -1,14 +1,14 @@
 //! How long the running change has left. `journal/time-left.md` has the measurements.
 //!
 //! A change ends when its busiest node is done, and that is often not one of those that fetch. An
-//! old holder may feed many, and one crash makes every node of the volume read all that it has. So
+//! old holder may feed many, and after a crash the volume's other nodes read for the rebuild. So
 //! the work is charged to whoever pays for it, and then corrected by the observed rate.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledger::LedgerCache;
 use protocol::{
-    Epoch, NodeId, Shard, Slice,
+    Code, Epoch, NodeId, RebuildCost, Scheme, Shard, ShardSet, Slice, Volume,
     fleet::{Assignment, Fleet},
     to_coordinator::Vitals,
 };
@@ -31,6 +31,22 @@ pub struct EtaEstimator {
     sliver_bytes: f64,
     slivers_per_slice: f64,
     observed_rate: ObservedRate,
+    helpers_reads: HelpersReads,
+}
+
+/// For each volume, its lost shards and the slices that are read to rebuild them. That takes
+/// milliseconds to work out, so it is kept while the same shards are lost.
+#[derive(Default)]
+struct HelpersReads(BTreeMap<Volume, (ShardSet, f64)>);
+
+impl HelpersReads {
+    fn of(&mut self, code: Code, volume: Volume, lost: ShardSet) -> f64 {
+        let known = self.0.entry(volume).or_default();
+        if known.0 != lost {
+            *known = (lost.clone(), RebuildCost::of(code, volume, &lost).read);
+        }
+        known.1
+    }
 }
 
 impl EtaEstimator {
@@ -47,10 +63,10 @@ impl EtaEstimator {
                 epoch: fleet.epoch,
                 sliver_bytes: stored / slivers / fleet.code.shards() as f64,
                 slivers_per_slice: slivers / fleet.committee.len() as f64,
-                observed_rate: ObservedRate::default(),
+                ..EtaEstimator::default()
             };
         }
-        let load = Load::of(fleet, self.slivers_per_slice, vitals);
+        let load = Load::of(fleet, self.slivers_per_slice, &mut self.helpers_reads, vitals);
         let seconds = load.busiest * self.sliver_bytes / fleet.repair_rate() as f64;
         Left {
             to_copy: (load.to_copy * self.sliver_bytes) as u64,
@@ -74,6 +90,7 @@ impl Load {
     fn of<'a>(
         fleet: &Fleet,
         whole_slice: f64,
+        helpers_reads: &mut HelpersReads,
         vitals: impl Fn(NodeId) -> Option<&'a Vitals>,
     ) -> Load {
         let alive = |node: &NodeId| fleet.member(*node).is_readable();
@@ -97,7 +114,7 @@ impl Load {
         let mut receives = reads.clone();
         for (volume, assignments) in fleet.volumes().zip(&fleet.committee) {
             // Rebuilders share the helpers' reads, so the one furthest behind decides them.
-            let mut scan = 0.0_f64;
+            let (mut scan, mut lost) = (0.0_f64, ShardSet::default());
             for (shard, assignment) in
                 (0..).map(Shard).zip(assignments).filter(|(_, assignment)| awaited(assignment))
             {
@@ -108,15 +125,24 @@ impl Load {
                     load.to_copy += lacks;
                 } else {
                     scan = scan.max(lacks);
+                    lost.insert(shard);
                     load.to_rebuild += lacks;
                 }
             }
-            for assignment in assignments
-                .iter()
-                .filter(|assignment| assignment.is_ready() && alive(&assignment.holder))
-            {
-                reads[assignment.holder.index()] += scan;
-            }
+            let helpers = assignments.iter().filter_map(|assignment| match fleet.code.scheme() {
+                _ if assignment.is_ready() => Some(assignment.holder).filter(alive),
+                Scheme::Grid { .. } => previous_holder(assignment),
+                Scheme::RedStuff => None,
+            });
+            let helpers = Vec::from_iter(helpers);
+            let share = match fleet.code.scheme() {
+                Scheme::Grid { .. } => {
+                    helpers_reads.of(fleet.code, volume, lost) / helpers.len() as f64
+                }
+                // Every rebuilder asks the same helpers first, and those read all that they have.
+                Scheme::RedStuff => 1.0,
+            };
+            helpers.iter().for_each(|helper| reads[helper.index()] += scan * share.min(1.0));
         }
         load.busiest = reads.into_iter().chain(receives).fold(0.0, f64::max);
         load
@@ -184,7 +210,7 @@ impl ObservedRate {
 #[cfg(test)]
 mod tests {
     use protocol::{
-        ClusterId, Code, Volume,
+        ClusterId,
         fleet::{Contents, Diagnosis, Fault, Profile, Settings},
     };
 
@@ -234,10 +260,26 @@ mod tests {
         });
         let vitals_of = |node: NodeId| vitals.get(node.index() - 10);
         let load = |to_copy, to_rebuild, busiest| Load { to_copy, to_rebuild, busiest };
-        assert_eq!(Load::of(&fleet, 50.0, |_| None), load(200.0, 0.0, 200.0));
-        assert_eq!(Load::of(&fleet, 50.0, vitals_of), load(80.0, 0.0, 80.0));
+        assert_eq!(
+            Load::of(&fleet, 50.0, &mut Default::default(), |_| None),
+            load(200.0, 0.0, 200.0)
+        );
+        assert_eq!(
+            Load::of(&fleet, 50.0, &mut Default::default(), vitals_of),
+            load(80.0, 0.0, 80.0)
+        );
         fleet.members[0].diagnosis = Some(DEAD);
-        assert_eq!(Load::of(&fleet, 50.0, vitals_of), load(0.0, 80.0, 120.0));
+        assert_eq!(
+            Load::of(&fleet, 50.0, &mut Default::default(), vitals_of),
+            load(0.0, 80.0, 120.0)
+        );
+
+        // On the grid each lost sliver takes four reads of 36 helpers, so a successor is the busiest.
+        fleet.code = Code::grid(40, 8, 5).unwrap();
+        assert_eq!(
+            Load::of(&fleet, 50.0, &mut Default::default(), vitals_of),
+            load(0.0, 80.0, 60.0)
+        );
     }
 
     #[test]

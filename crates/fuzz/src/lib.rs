@@ -15,10 +15,11 @@ macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{
             Many, HighWaterMark, catalog::*, fixity::*, fsck::*, processes::Announce, to_coordinator::*, to_node::*,
+            to_survivor::*,
         };
         $apply! {
             node: Put, Fetch, DegradedRead, Recheck, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, Audit,
-                HighWaterMark, Probe, HasJoined, TakeInventory, Identify;
+                HighWaterMark, Probe, HasJoined, TakeInventory, Identify, AddUp, Decode, Deliver;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, Announce;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<SetRepairRate>, Idempotent<GrantToken>,

@@ -17,6 +17,7 @@ use protocol::{
     encoding,
     fleet::Settings,
     to_coordinator::{Advance, Attest, GetStatus, Heartbeat, Join, Renew},
+    to_survivor::AddUp,
 };
 use tempfile::TempDir;
 use tokio::{
@@ -47,10 +48,14 @@ pub struct Rig {
 impl Rig {
     /// The cluster has a committee, and an open lease for the seeds' session.
     pub fn start() -> Rig {
+        Rig::start_with(Code::red_stuff(4, 1).unwrap())
+    }
+
+    pub fn start_with(code: Code) -> Rig {
         count_panics();
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let dir = TempDir::with_prefix("shardtide-fuzz-").unwrap();
-        let (coordinator, node) = runtime.block_on(found(&dir));
+        let (coordinator, node) = runtime.block_on(found(&dir, code));
         let rig =
             Rig { coordinator, node, panics_before: PANICS.load(Relaxed), runtime, _dir: dir };
         rig.call(&rig.coordinator, &Advance::default()).unwrap();
@@ -122,10 +127,13 @@ fn claims_a_later_commit(kind: u8, head: &[u8]) -> bool {
     commit_number.is_some_and(|commit_number| commit_number.0 > 0)
 }
 
-/// A node that joins is probed, and no test may call out to wherever a mutation points.
+/// A node that joins is probed, and a survivor fetches from the addresses that it is given. No test
+/// may call out to wherever a mutation points.
 fn names_a_real_address(kind: u8, head: &[u8]) -> bool {
-    kind == Join::KIND
-        && encoding::decode(head).is_ok_and(|join: Join| join.profile.address.contains(':'))
+    let is_real = |address: &String| address.contains(':');
+    kind == Join::KIND && encoding::decode(head).is_ok_and(|it: Join| is_real(&it.profile.address))
+        || kind == AddUp::KIND
+            && encoding::decode(head).is_ok_and(|it: AddUp| it.addresses.values().any(is_real))
 }
 
 /// A mutated edit that kept its seed's idempotency key would be taken for a retry, and never
@@ -154,7 +162,7 @@ fn count_panics() {
     });
 }
 
-async fn found(dir: &TempDir) -> (Peer, Peer) {
+async fn found(dir: &TempDir, code: Code) -> (Peer, Peer) {
     let secrets = Secrets::from(seeds::SECRET);
     let (network, stop) = (Network::new(&secrets), CancellationToken::new());
     let listen = async || {
@@ -163,7 +171,7 @@ async fn found(dir: &TempDir) -> (Peer, Peer) {
     };
     let config = coordinator::Config {
         ledger: format!("sqlite://{}/ledger", dir.path().display()),
-        code: Code::red_stuff(4, 1).unwrap(),
+        code,
         settings: Settings {
             repair_rate: Some(1 << 40),
             dead_after: Duration::from_secs(3600),

@@ -14,6 +14,7 @@ use protocol::{
     fsck::*,
     to_coordinator::*,
     to_node::*,
+    to_survivor::*,
 };
 
 use crate::Rig;
@@ -72,6 +73,16 @@ fn to_node() -> Vec<Vec<u8>> {
         targets: vec![Shard(2)],
         lost: [3].into_iter().collect(),
     };
+    let (terms, checksums_from) = (vec![(Shard(0), NodeId(0))], (Shard(1), NodeId(1)));
+    let recipe = Recipe { stripe: stripe(), target: Shard(2), terms, checksums_from };
+    let decode = Decode {
+        epoch: Epoch(1),
+        stripe: stripe(),
+        caller: NodeId(1),
+        wanted: vec![Shard(1)],
+        lost: [Shard(1), Shard(3)].into_iter().collect(),
+        silent: [NodeId(9)].into(),
+    };
     let (sent, sent_before) = (shards()[..3].into(), vec![Shard(3)]);
     vec![
         spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before }),
@@ -84,6 +95,9 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Many(vec![symbols])),
         spell(b'n', Scrub { since: CommitNumber(1) }),
         spell(b'n', Check { stripes: vec![(VOLUME, numbers())], read: true }),
+        spell(b'n', AddUp { recipes: vec![recipe], addresses: [(NodeId(1), "x".into())].into() }),
+        spell(b'n', decode),
+        spell(b'n', Deliver { stripe: stripe(), shards: vec![Shard(0)] }),
         spell(b'n', Audit(inventory_query())),
         spell(b'n', Probe("node-0".into())),
         spell(b'n', HasJoined("node-0".into())),

@@ -6,8 +6,8 @@ use cap::Cap;
 use fuzz::Rig;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::TestRunner};
 use protocol::{
-    Axis, CommitNumber, Epoch, Extent, Incarnation, Many, Places, RpcError, Runs, Sealed, Session,
-    Shard, Stripe, StripeId, StripeNumber, StripeSet, Volume, encoding,
+    Axis, Code, CommitNumber, Epoch, Extent, Incarnation, Many, Places, RpcError, Runs, Sealed,
+    Session, Shard, Stripe, StripeId, StripeNumber, StripeSet, Volume, encoding,
     to_coordinator::{Describe, GetStatus, Join, Renew, Watch},
     to_node::{DegradedRead, Fetch, Handoff, Portion, Put, Symbols},
 };
@@ -53,7 +53,15 @@ fn no_parser_panics() {
 
 #[test]
 fn no_call_panics_a_server() {
-    let rig = Rig::start();
+    try_calls(Rig::start());
+}
+
+#[test]
+fn no_call_panics_a_server_of_the_grid() {
+    try_calls(Rig::start_with(Code::grid(4, 1, 2).unwrap()));
+}
+
+fn try_calls(rig: Rig) {
     let calls = rig.calls();
     for call in &calls {
         while rig.offer(call).is_none() {} // Each is safe to repeat.

@@ -35,7 +35,8 @@ async function preview() {
     ["Leaving", few(plan.leaving, 6)],
     ["Slices to move", number(plan.moved_slices)],
     ["To copy", size(plan.move_bytes)],
-    ["To rebuild", size(plan.rebuild_bytes)],
+    ["To rebuild", size(plan.rebuild_bytes) + (plan.rebuild_bytes
+      ? `, for which nodes read ${size(plan.rebuild_read_bytes)} and send ${size(plan.rebuild_network_bytes)}` : "")],
     ["Repair rate", `${size(plan.repair_rate)}/s a node`],
     ["Takes at most", time(plan.bound_seconds)],
     ...plan.warning ? [["Warning", plan.warning]] : [],

@@ -18,6 +18,7 @@ pub struct Counts {
     /// When the last pass ended, or else when the node started.
     scrubbed: Mutex<Instant>,
     whole_stripe_decodes: AtomicU64,
+    survivor_decodes: AtomicU64,
     /// The latest epoch, and the bytes that had been copied and rebuilt before it.
     healed_before: Mutex<(Epoch, [u64; 2])>,
 }
@@ -28,6 +29,7 @@ impl Default for Counts {
             scrubs: AtomicU64::default(),
             scrubbed: Mutex::new(Instant::now()),
             whole_stripe_decodes: AtomicU64::default(),
+            survivor_decodes: AtomicU64::default(),
             healed_before: Mutex::default(),
         }
     }
@@ -37,6 +39,10 @@ impl Counts {
     pub fn scrubbed(&self) {
         self.scrubs.fetch_add(1, Relaxed);
         *self.scrubbed.lock() = Instant::now();
+    }
+
+    pub fn decoded_for_holders(&self) {
+        self.survivor_decodes.fetch_add(1, Relaxed);
     }
 
     pub fn decoded_whole_stripe(&self) {
@@ -116,8 +122,13 @@ impl Node {
         sink.counter("scrubs", "Finished passes over the disk", self.counts.scrubs.load(Relaxed));
         sink.counter(
             "whole_stripe_decodes",
-            "Stripes fetched whole, since symbols could not rebuild them",
+            "Stripes fetched whole by their holder, as a last resort",
             self.counts.whole_stripe_decodes.load(Relaxed),
+        );
+        sink.counter(
+            "survivor_decodes",
+            "Stripes of the grid decoded here for all the holders that lacked them",
+            self.counts.survivor_decodes.load(Relaxed),
         );
     }
 }

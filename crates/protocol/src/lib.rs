@@ -8,9 +8,11 @@ pub mod fixity;
 pub mod fleet;
 pub mod fsck;
 pub mod processes;
+mod rebuild_cost;
 pub mod report;
 pub mod to_coordinator;
 pub mod to_node;
+pub mod to_survivor;
 
 mod access;
 mod access_key;
@@ -49,6 +51,7 @@ pub use live_set::{
 pub use losses::Losses;
 pub use names::*;
 pub use page_size::PageSize;
+pub use rebuild_cost::RebuildCost;
 pub use runs::Runs;
 pub use secret::{Secret, Secrets};
 pub use shard_set::ShardSet;

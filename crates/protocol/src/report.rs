@@ -169,6 +169,9 @@ pub struct Forecast {
     pub move_bytes: u64,
     /// To be rebuilt, since no living node has them.
     pub rebuild_bytes: u64,
+    /// What all nodes together receive to rebuild those, and what they read from their disks.
+    pub rebuild_network_bytes: u64,
+    pub rebuild_read_bytes: u64,
     /// At the repair rate or the disks' rate, whichever is less.
     pub bound_seconds: f64,
     /// Why the change may not have finished when the next is due.

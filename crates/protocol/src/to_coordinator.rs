@@ -124,7 +124,7 @@ pub struct HeartbeatResponse {
 pub struct GetRoster(pub Volume);
 
 /// Who has each shard of a volume, and the addresses of those that are alive.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Roster {
     pub epoch: Epoch,
     pub assignments: Vec<Assignment>,

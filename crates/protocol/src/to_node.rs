@@ -47,7 +47,7 @@ impl Put {
 }
 
 /// Reads slivers for an editor.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
     pub portion: Portion,
     pub wanted: Vec<(Stripe, Vec<Shard>)>,

@@ -161,7 +161,7 @@ pub fn describe_forecast(forecast: &Forecast) -> String {
         ("Leaving", list(&forecast.leaving)),
         ("Slices to move", forecast.moved_slices.to_string()),
         ("To copy", size(forecast.move_bytes)),
-        ("To rebuild", size(forecast.rebuild_bytes)),
+        ("To rebuild", describe_rebuild(forecast)),
         ("Repair rate", format!("{}/s a node", size(forecast.repair_rate))),
         (
             "Disks deliver",
@@ -175,4 +175,14 @@ pub fn describe_forecast(forecast: &Forecast) -> String {
             .warning
             .as_ref()
             .map_or(String::new(), |warning| format!("\n\nWarning: {warning}"))
+}
+
+fn describe_rebuild(forecast: &Forecast) -> String {
+    let [stored, sent, read] =
+        [forecast.rebuild_bytes, forecast.rebuild_network_bytes, forecast.rebuild_read_bytes]
+            .map(size);
+    match forecast.rebuild_bytes {
+        0 => stored,
+        _ => format!("{stored}, for which nodes read {read} and send {sent}"),
+    }
 }

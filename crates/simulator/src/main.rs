@@ -8,6 +8,7 @@
 //! | [`scenario`], [`cases`] | what a seed draws |
 //! | [`workload`], [`operator`], [`faults`] | what is done to the cluster |
 //! | [`monitor`], [`truth`], [`ending`] | what is seen of it, and the checks that only a simulator can make |
+//! | [`storm`] | one change, with what its repair costs |
 //! | [`run`], [`batch`], [`report`] | one seed, many, and how each ended |
 
 mod batch;
@@ -22,6 +23,7 @@ mod report;
 mod run;
 mod scenario;
 mod server;
+mod storm;
 mod truth;
 mod workload;
 mod world;
@@ -29,10 +31,11 @@ mod world;
 use std::{num::NonZero, ops::Range, process::ExitCode, thread, time::Duration};
 
 use clap::{Parser, ValueEnum};
+use protocol::Scheme;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
-use crate::{cases::Case, scenario::Scenario, world::trace};
+use crate::{cases::Case, scenario::Scenario, storm::Storm, world::trace};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -62,6 +65,12 @@ struct Options {
     /// In place of a drawn scenario, this many of the archive's weekly changes
     #[arg(long)]
     weeks: Option<u64>,
+    /// In place of a drawn scenario, one change in which leavers fail. Prints what repair cost
+    #[arg(long, conflicts_with_all = ["weeks", "case"])]
+    storm: Option<Storm>,
+    /// The archive or the storm uses Red Stuff, and not the grid
+    #[arg(long)]
+    red_stuff: bool,
     /// The archive's nodes
     #[arg(long, default_value = "2000", requires = "weeks")]
     nodes: usize,
@@ -88,18 +97,22 @@ fn main() -> ExitCode {
     match options.seeds.clone() {
         Seeds::One(seed) => simulate(seed, options),
         Seeds::Many(seeds) => {
-            let Options { jobs, until_failure, case, weeks, nodes, .. } = options;
+            let Options { jobs, until_failure, case, weeks, storm, red_stuff, nodes, .. } = options;
             let jobs = jobs.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
             let archive =
                 weeks.map(|weeks| [format!("--weeks={weeks}"), format!("--nodes={nodes}")]);
             let case = case
                 .and_then(|case| case.to_possible_value())
                 .map(|it| format!("--case={}", it.get_name()));
+            let storm = storm
+                .and_then(|storm| storm.to_possible_value())
+                .map(|it| format!("--storm={}", it.get_name()));
+            let others = [case, storm, red_stuff.then(|| "--red-stuff".into())];
             batch::run(
                 seeds,
                 jobs,
                 until_failure,
-                &Vec::from_iter(archive.into_iter().flatten().chain(case)),
+                &Vec::from_iter(archive.into_iter().flatten().chain(others.into_iter().flatten())),
             )
         }
     }
@@ -112,7 +125,8 @@ fn keep_to_one_core() {
     sched_setaffinity(None, &core).ok();
 }
 
-fn simulate(seed: u64, Options { log, case, weeks, nodes, job, .. }: Options) -> ! {
+fn simulate(seed: u64, options: Options) -> ! {
+    let Options { log, case, weeks, storm, red_stuff, nodes, job, .. } = options;
     if let Some(filter) = log {
         let clock: fn(&mut Writer) -> _ = |to| {
             let host = host::simulated();
@@ -125,12 +139,17 @@ fn simulate(seed: u64, Options { log, case, weeks, nodes, job, .. }: Options) ->
         keep_to_one_core();
     }
     report::begin(seed, job);
+    let scheme = if red_stuff { Scheme::RedStuff } else { Scheme::Grid { column: 5 } };
     let draw = move || match (weeks, case) {
-        (Some(weeks), _) => Scenario::archive(nodes, weeks),
+        (Some(weeks), _) => Scenario::archive(scheme, nodes, weeks),
         (None, Some(case)) => case.narrow(Scenario::draw()),
         (None, None) => Scenario::draw(),
     };
-    thread::spawn(move || report::end(world::run(seed, async || run::run(draw()).await)));
+    let run = async move || match storm {
+        Some(storm) => storm.run(scheme).await,
+        None => run::run(draw()).await,
+    };
+    thread::spawn(move || report::end(world::run(seed, run)));
     loop {
         let before = trace::last_step();
         thread::sleep(HUNG_AFTER);

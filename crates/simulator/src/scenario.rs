@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::{Code, PageSize, fleet::Settings};
+use protocol::{Code, PageSize, Quorum, Scheme, fleet::Settings};
 use rand::{random_bool, random_range, seq::IndexedRandom};
 use testkit::fault::Kind;
 
@@ -79,11 +79,43 @@ pub fn one_of<T: Clone>(choices: &[T]) -> T {
     choices.choose(&mut rand::rng()).expect("there is a choice").clone()
 }
 
+pub fn code(n: usize, f: usize, scheme: Scheme) -> Code {
+    Quorum::new(n, f)
+        .and_then(|quorum| Code::new(quorum, scheme))
+        .unwrap_or_else(|why| panic!("{why}"))
+}
+
 impl Scenario {
     /// Each seed leaves out about half the kinds of fault, so that the others meet more often.
     pub fn draw() -> Scenario {
-        let (n, f): (usize, usize) =
-            one_of(&[(4, 1), (5, 1), (7, 2), (7, 2), (10, 2), (10, 3), (13, 4), (20, 4), (31, 10)]);
+        let code = if random_bool(0.5) {
+            let (n, f) = one_of(&[
+                (4, 1),
+                (5, 1),
+                (7, 2),
+                (7, 2),
+                (10, 2),
+                (10, 3),
+                (13, 4),
+                (20, 4),
+                (31, 10),
+            ]);
+            code(n, f, Scheme::RedStuff)
+        } else {
+            // The last has rows as well as columns.
+            let (n, f, column) = one_of(&[
+                (4, 1, 2),
+                (6, 1, 3),
+                (8, 2, 2),
+                (8, 2, 4),
+                (10, 2, 5),
+                (12, 3, 3),
+                (20, 4, 5),
+                (50, 10, 5),
+            ]);
+            code(n, f, Scheme::Grid { column })
+        };
+        let (n, f) = (code.shards(), code.tolerance());
         let nodes = n.div_ceil(f) + random_range(1..=6);
         let dead_after = seconds(one_of(&[2.0, 2.0, 3.0, 5.0]));
         let kinds = KINDS.into_iter().filter(|_| random_bool(0.5));
@@ -98,7 +130,7 @@ impl Scenario {
         // Up to enough that an upload fills an extent, and begins another.
         let stripe_size = largest_blob / one_of(&[1, 1, 4, 50]);
         Scenario {
-            code: Code::red_stuff(n, f).expect("n is over 3f").with_stripe_size(stripe_size),
+            code: code.with_stripe_size(stripe_size),
             nodes,
             domains: random_bool(0.4).then(|| random_range(2..=nodes)),
             size_spread: one_of(&[1, 1, 2, 8]),
@@ -155,10 +187,10 @@ impl Scenario {
 
     /// The archive's weekly changes, back to back. Each replaces 8% of the nodes, and on 2,000
     /// nodes 30 of the leavers crash in the middle of it.
-    pub fn archive(nodes: usize, weeks: u64) -> Scenario {
+    pub fn archive(scheme: Scheme, nodes: usize, weeks: u64) -> Scenario {
         let shards = (nodes / 2).clamp(10, 1000);
         Scenario {
-            code: Code::red_stuff(shards, shards / 10).expect("n is over 3f"),
+            code: code(shards, shards / 10, scheme),
             nodes,
             domains: Some(nodes.div_ceil(10).max(20)),
             size_spread: 1,

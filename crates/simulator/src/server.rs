@@ -13,6 +13,7 @@ use client::Client;
 use coordinator::Coordinator;
 use node::Node;
 use parking_lot::Mutex;
+use prometheus_client::{encoding::text, registry::Registry};
 use protocol::{Secret, Secrets};
 use store::{Store, memory::MemoryDisk};
 use testkit::{
@@ -84,6 +85,7 @@ struct Fault {
 #[derive(Default)]
 struct Handles {
     store: Option<Store>,
+    metrics: Registry,
     client: Option<Arc<Client>>,
 }
 
@@ -124,6 +126,13 @@ impl Server {
     /// That of the last process, which still shows what was durable when that ended.
     pub fn store(&self) -> Option<Store> {
         self.handles.lock().store.clone()
+    }
+
+    /// A running node's, as Prometheus would get them.
+    pub fn metrics(&self) -> String {
+        let mut page = String::new();
+        text::encode(&mut page, &self.handles.lock().metrics).expect("a string takes any text");
+        page
     }
 
     pub fn client(&self) -> Option<Arc<Client>> {
@@ -191,6 +200,7 @@ impl Server {
     pub fn stop(&self) {
         self.stops.set(self.stops.get() + 1);
         self.handles.lock().client = None;
+        self.handles.lock().metrics = Registry::default();
         if let Some(process) = self.process.take() {
             process.kill();
         }
@@ -251,6 +261,7 @@ impl Server {
                         node::Config { name, data_dir, address, domain, capacity, coordinators };
                     let node = Node::open_on(machine.disk.clone(), config, &secrets(), network)?;
                     handles.lock().store = Some(node.store().clone());
+                    node.register(&mut handles.lock().metrics);
                     node.run(listener, never).await
                 }
                 Program::Coordinator => {

@@ -1,7 +1,7 @@
 //! The availability map: which peers have which of the stripes that a pass is repairing.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
@@ -9,7 +9,8 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Epoch, Losses, NodeId, Runs, Shard, StripeNumber, StripeSet, Volume,
+    Axis, Code, Epoch, Losses, NodeId, Runs, Shard, ShardSet, StripeNumber, StripeSet, Volume,
+    fleet::{Assignment, Contents},
     to_coordinator::Roster,
     to_node::{Holding, InventoryQuery},
 };
@@ -33,6 +34,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 pub struct AvailabilityMap {
     inventory_query: InventoryQuery,
     roster: Roster,
+    asked: BTreeSet<NodeId>,
     answered: BTreeSet<NodeId>,
     queried_in: Duration,
     /// In the order in which they are asked for help, which is the same for every rebuilder.
@@ -44,10 +46,21 @@ pub struct Source {
     pub peer: Peer,
     pub holding: Holding,
     pub node: NodeId,
-    /// The node's repair rate is being spent on handing these shards over.
-    handing_over: bool,
+    pub role: Role,
     peer_health: Mutex<PeerHealth>,
     told: AtomicBool,
+}
+
+/// A source's part in the change. Work for others goes to the first of these that there is, so that
+/// a new holder receives only what it stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// It held these shards before the switch, and still does.
+    Staying,
+    /// Its repair rate is being spent on handing them over.
+    Leaving,
+    /// It has been given them, or has finished handing them over.
+    Moved,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -77,6 +90,7 @@ impl AvailabilityMap {
         AvailabilityMap {
             inventory_query: InventoryQuery { volume, stripes },
             roster,
+            asked: BTreeSet::new(),
             answered: BTreeSet::new(),
             queried_in: Duration::ZERO,
             sources: vec![],
@@ -102,7 +116,8 @@ impl AvailabilityMap {
         nodes: BTreeSet<NodeId>,
         schedule: HelperSchedule,
     ) {
-        let (inventory_query, began) = (&self.inventory_query, Instant::now());
+        let (inventory_query, began) = (&self.inventory_query.clone(), Instant::now());
+        self.asked.extend(&nodes);
         let mut answers = FuturesUnordered::new();
         for node in &nodes - &self.answered {
             let Some(address) = self.roster.addresses.get(&node) else { continue };
@@ -124,22 +139,65 @@ impl AvailabilityMap {
             };
             last = Instant::now();
             self.answered.insert(node);
-            for holding in holdings {
-                let assignments =
-                    holding.shards.iter().map(|shard| self.roster.assignments.get(shard.index()));
-                let Some(assignments) = assignments.collect::<Option<Vec<_>>>() else { continue };
-                let handing_over = assignments.iter().all(|assignment| {
-                    assignment.holder != node
-                        && !assignment.is_ready()
-                        && self.roster.addresses.contains_key(&assignment.holder)
-                });
-                let (peer, peer_health, told) =
-                    (peer.clone(), PeerHealth::Sound.into(), false.into());
-                self.sources.push(Source { peer, holding, node, handing_over, peer_health, told });
+            holdings.into_iter().for_each(|holding| self.add_source(node, &peer, holding));
+        }
+        self.sort_sources();
+        self.queried_in += began.elapsed();
+    }
+
+    /// Asks only about the shards that are moving, lacking, unreachable or `suspect`, and presumes
+    /// that every other holder has everything. The `silent` are not waited for again.
+    pub async fn query_unsettled(
+        &mut self,
+        me: &Node,
+        suspect: &ShardSet,
+        silent: &BTreeSet<NodeId>,
+    ) {
+        let is_settled = |shard, Assignment { holder, contents, .. }: &Assignment| {
+            let address = self.roster.addresses.get(holder);
+            matches!(contents, Contents::Complete | Contents::Unconfirmed)
+                && !suspect.contains(shard)
+                && self.roster.readable.contains(holder)
+                && address.is_some_and(|address| !me.network.peer(address).is_down())
+        };
+        let (mut unsettled, mut presumed) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+        for (shard, assignment) in (0..).map(Shard).zip(&self.roster.assignments) {
+            match is_settled(shard, assignment) {
+                true => presumed.entry(assignment.holder).or_default().push(shard),
+                false => unsettled.extend(assignment.nodes()),
             }
         }
-        self.sources.sort_by_key(|source| (source.handing_over, source.node));
-        self.queried_in += began.elapsed();
+        self.asked.extend(silent);
+        self.query_inventory(me, &unsettled - &self.asked, HelperSchedule::AT_ONCE).await;
+        presumed.retain(|node, _| !self.asked.contains(node));
+        for (node, shards) in presumed {
+            let (lacks_primary, lacks_secondary) = Default::default();
+            let peer = me.network.peer(self.address(node));
+            self.add_source(node, &peer, Holding { shards, lacks_primary, lacks_secondary });
+        }
+        self.sort_sources();
+    }
+
+    fn add_source(&mut self, node: NodeId, peer: &Peer, holding: Holding) {
+        let Roster { epoch, assignments, addresses, .. } = &self.roster;
+        let assignments = holding.shards.iter().map(|shard| assignments.get(shard.index()));
+        let Some(assignments) = assignments.collect::<Option<Vec<_>>>() else { return };
+        let is_handed_over = |it: &&Assignment| {
+            it.holder != node && !it.is_ready() && addresses.contains_key(&it.holder)
+        };
+        let role = if assignments.iter().all(is_handed_over) {
+            Role::Leaving
+        } else if assignments.iter().any(|it| it.holder == node && it.since < *epoch) {
+            Role::Staying
+        } else {
+            Role::Moved
+        };
+        let (peer, peer_health, told) = (peer.clone(), PeerHealth::Sound.into(), false.into());
+        self.sources.push(Source { peer, holding, node, role, peer_health, told });
+    }
+
+    fn sort_sources(&mut self) {
+        self.sources.sort_by_key(|source| (source.role == Role::Leaving, source.node));
     }
 
     /// The nodes that can be reached now, whatever became of earlier calls.
@@ -150,6 +208,71 @@ impl AvailabilityMap {
 
     pub fn has_answered(&self, node: NodeId) -> bool {
         self.answered.contains(&node)
+    }
+
+    pub fn answered(&self) -> &BTreeSet<NodeId> {
+        &self.answered
+    }
+
+    /// The nodes that the roster calls alive, and that gave no answer.
+    pub fn silent(&self) -> BTreeSet<NodeId> {
+        let silent = self.asked.difference(&self.answered).copied();
+        silent.filter(|node| self.roster.addresses.contains_key(node)).collect()
+    }
+
+    pub fn holder(&self, shard: Shard) -> NodeId {
+        self.roster.assignments[shard.index()].holder
+    }
+
+    /// # Panics
+    /// Unless the node is a source, or has answered.
+    pub fn address(&self, node: NodeId) -> &str {
+        &self.roster.addresses[&node]
+    }
+
+    /// Whether a shard's holder has answered, and lacks this stripe.
+    pub fn awaits(&self, shard: Shard, number: StripeNumber) -> bool {
+        let holder = self.holder(shard);
+        let mut sources = self.having(Axis::Primary, number, true);
+        self.has_answered(holder)
+            && !sources.any(|(_, it)| it.node == holder && it.holding.shards.contains(&shard))
+    }
+
+    /// The nodes of these shards that are not known to have failed, in the same order, but with
+    /// the holders that stay first and the new ones last.
+    pub fn staying_first(
+        &self,
+        shards: impl Iterator<Item = Shard> + Clone,
+    ) -> impl Iterator<Item = NodeId> {
+        let assignments = shards.map(|shard| &self.roster.assignments[shard.index()]);
+        let staying = assignments.clone().filter(|it| it.since < self.roster.epoch);
+        let previous = assignments.clone().flat_map(|it| it.previous_holders.iter().copied());
+        let nodes = staying.map(|it| it.holder).chain(previous);
+        let mut passed = self.silent();
+        nodes.chain(assignments.map(|it| it.holder)).filter(move |node| {
+            self.roster.readable.contains(node)
+                && self.roster.addresses.contains_key(node)
+                && passed.insert(*node)
+        })
+    }
+
+    /// By shard, the first source that has this stripe's primary sliver and is not `left_out`.
+    pub fn best_sources(
+        &self,
+        number: StripeNumber,
+        left_out: &BTreeSet<NodeId>,
+    ) -> Vec<Option<&Source>> {
+        let mut best = vec![None; self.roster.assignments.len()];
+        for (_, source) in self.having(Axis::Primary, number, true) {
+            if !left_out.contains(&source.node) {
+                source
+                    .holding
+                    .shards
+                    .iter()
+                    .for_each(|shard| _ = best[shard.index()].get_or_insert(source));
+            }
+        }
+        best
     }
 
     pub fn queried_in(&self) -> Duration {
@@ -203,7 +326,7 @@ impl AvailabilityMap {
         even_if_busy: bool,
     ) -> impl Iterator<Item = (usize, &Source)> {
         self.sources.iter().enumerate().filter(move |(_, source)| {
-            (even_if_busy || !source.handing_over)
+            (even_if_busy || source.role != Role::Leaving)
                 && *source.peer_health.lock() == PeerHealth::Sound
                 && !source.holding.lacks(axis).contains(number)
         })
@@ -299,10 +422,7 @@ impl AvailabilityMap {
 
 #[cfg(test)]
 mod tests {
-    use protocol::{
-        Secret,
-        fleet::{Assignment, Contents},
-    };
+    use protocol::Secret;
     use wire::Network;
 
     use super::*;
@@ -343,7 +463,7 @@ mod tests {
                 peer,
                 holding,
                 node,
-                handing_over: false,
+                role: Role::Staying,
                 peer_health,
                 told,
             });

@@ -23,9 +23,13 @@ const PIPELINE: usize = 4;
 const LEAST_BYTES: usize = 128 << 10;
 
 impl Pass<'_> {
+    pub(super) fn copy_batch_bytes(&self) -> usize {
+        self.node.receiving.batch_bytes().max(LEAST_BYTES)
+    }
+
     pub(super) async fn copy(&self, peer: Peer, missing: &MissingSet) {
         let code = self.code;
-        let least = self.node.receiving.batch_bytes().max(LEAST_BYTES);
+        let least = self.copy_batch_bytes();
         let fetches = self.pages(vec![missing.stripes()]).flat_map(|page| {
             let [primaries, secondaries] =
                 Axis::BOTH.map(|axis| fetches(code, axis, &page, missing, least));

@@ -1,14 +1,25 @@
-//! The last resort: fetching a whole stripe to get a few slivers of it.
+//! Fetching a whole stripe to get a few slivers of it. A survivor of the grid does that for all the
+//! stripe's holders. For a holder to do it alone is the last resort of either code.
 
-use futures::future::try_join_all;
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use erasure::{SliverIndex, WorkerPool};
+use futures::future::join_all;
 use protocol::{
-    Axis, Purpose, RpcError, Shard, ShardSet, Stripe, Tree,
+    Axis, Code, NodeId, Purpose, RpcError, Shard, Stripe, Tree,
     to_node::{Fetch, FetchForDecode, Portion},
 };
 use store::Sliver;
+use wire::Peer;
 
-use super::{availability::AvailabilityMap, pass::Pass};
-use crate::background;
+use super::{
+    availability::{AvailabilityMap, Role, Source},
+    pass::Pass,
+};
+use crate::{Node, background};
+
+type Primaries = BTreeMap<Shard, Bytes>;
 
 impl Pass<'_> {
     pub(super) async fn full_decode(
@@ -18,63 +29,108 @@ impl Pass<'_> {
         axis: Axis,
         targets: Vec<Shard>,
     ) -> Result<(), RpcError> {
-        let code = self.code;
-        if self.is_over() {
-            return Ok(());
-        }
-        let layout = stripe.layout(code);
-        let (mut calls, mut covered) = (vec![], ShardSet::default());
-        for (_, source) in availability.having(Axis::Primary, stripe.id.number, true) {
-            let shards = source.holding.shards.iter().copied();
-            let shards = shards.filter(|&it| layout.primary_len(stripe.sliver_on(code, it)) > 0);
-            let fresh = shards.filter(|&shard| !covered.contains(shard));
-            let shards = Vec::from_iter(fresh.take(layout.primaries_needed() - covered.len()));
-            if !shards.is_empty() {
-                covered.extend(shards.iter().copied());
-                calls.push((
-                    &source.peer,
-                    FetchForDecode(Fetch {
-                        portion: Portion::Primary,
-                        wanted: vec![(stripe, shards)],
-                    }),
-                ));
-            }
-        }
-        if covered.len() < layout.primaries_needed() {
+        let none = (Primaries::new(), BTreeSet::new());
+        if self.is_over() || choose(self.code, availability, stripe, &none.0, &none.1).is_none() {
             return Ok(()); // Not until some node comes back.
         }
-
-        let reservation =
-            self.reserve(calls.iter().map(|(_, call)| call.0.bytes(code)).sum()).await;
-        let fetches = calls.iter().map(async |(peer, call)| {
-            let (fetched, body) = peer.exchange(call, vec![]).await?;
-            call.0.unpack(code, &fetched, body)
-        });
-        let primaries = try_join_all(fetches).await?.concat();
+        let reservation = self.reserve(stripe.tree_range().end).await;
+        let slivers = self.node.decode_whole(availability, stripe, axis, targets).await?;
         drop(reservation);
-        let slivers = background::run(move || {
-            let numbered = primaries
-                .iter()
-                .map(|(_, shard, bytes)| (stripe.sliver_on(code, *shard), &bytes[..]));
-            let payload = layout.decode(numbered).map_err(RpcError::unavailable)?;
-            Tree::check_payload(&stripe, &payload).map_err(RpcError::unavailable)?;
-            let alone = |&shard| vec![(axis, stripe.sliver_on(code, shard))];
-            let made = layout.encode(
-                &stripe.root.0,
-                &payload,
-                &Vec::from_iter(targets.iter().map(alone)),
-                erasure::WorkerPool::ALONE,
-            );
-            let slivers = targets.into_iter().zip(made).map(|(shard, bytes)| Sliver {
-                stripe,
-                shard,
-                axis,
-                bytes: bytes.into(),
-            });
-            Ok::<_, RpcError>(slivers.collect())
-        });
-        let slivers = slivers.await?;
         self.node.counts.decoded_whole_stripe();
         self.write(slivers, Purpose::Rebuild).await
     }
+}
+
+impl Node {
+    /// The payload is checked against the stripe's root before anything is made from it.
+    pub(super) async fn decode_whole(
+        &self,
+        availability: &AvailabilityMap,
+        stripe: Stripe,
+        axis: Axis,
+        targets: Vec<Shard>,
+    ) -> Result<Vec<Sliver>, RpcError> {
+        let code = self.joined()?.code;
+        let primaries = self.fetch_primaries(code, availability, stripe).await?;
+        let _turn = self.healing.decoding.lock().await;
+        background::run(move || {
+            let (layout, index) = (stripe.layout(code), |shard| stripe.sliver_on(code, shard));
+            let numbered = primaries.iter().map(|(&shard, bytes)| (index(shard), &bytes[..]));
+            let payload = layout.decode(numbered).map_err(RpcError::unavailable)?;
+            drop(primaries);
+            Tree::check_payload(&stripe, &payload).map_err(RpcError::unavailable)?;
+            let lists = Vec::from_iter(targets.iter().map(|&shard| vec![(axis, index(shard))]));
+            let made = layout.encode(&stripe.root.0, &payload, &lists, WorkerPool::ALONE);
+            let sliver =
+                |(shard, bytes): (_, Vec<u8>)| Sliver { stripe, shard, axis, bytes: bytes.into() };
+            Ok(targets.into_iter().zip(made).map(sliver).collect())
+        })
+        .await
+    }
+
+    /// Asks for just enough, and then others for what some didn't give.
+    async fn fetch_primaries(
+        &self,
+        code: Code,
+        availability: &AvailabilityMap,
+        stripe: Stripe,
+    ) -> Result<Primaries, RpcError> {
+        let (mut primaries, mut failed) = (Primaries::new(), BTreeSet::new());
+        while primaries.len() < stripe.layout(code).primaries_needed() {
+            let chosen = choose(code, availability, stripe, &primaries, &failed)
+                .ok_or_else(|| RpcError::unavailable("too few nodes gave their primaries"))?;
+            let fetches = chosen.into_iter().map(async |(node, (peer, shards))| {
+                let asked = shards.len();
+                let fetch = Fetch { portion: Portion::Primary, wanted: vec![(stripe, shards)] };
+                (node, asked, self.fetch_to_rebuild(node, &peer, fetch).await.unwrap_or_default())
+            });
+            for (node, asked, given) in join_all(fetches).await {
+                failed.extend((given.len() < asked).then_some(node));
+                primaries.extend(given.into_iter().map(|(_, shard, bytes)| (shard, bytes)));
+            }
+        }
+        Ok(primaries)
+    }
+
+    /// Fetches from a helper, which may be this node.
+    pub(super) async fn fetch_to_rebuild(
+        &self,
+        helper: NodeId,
+        peer: &Peer,
+        fetch: Fetch,
+    ) -> Result<Vec<(Stripe, Shard, Bytes)>, RpcError> {
+        let (joined, call) = (self.joined()?, FetchForDecode(fetch));
+        let (fetched, body) = if helper == joined.node {
+            let (fetched, body) = self.fetch_for_repair(call.0.clone(), Purpose::Rebuild).await?;
+            (fetched, body.concat().into())
+        } else {
+            peer.exchange(&call, vec![]).await?
+        };
+        call.0.unpack(joined.code, &fetched, body)
+    }
+}
+
+/// Whom to ask for the primaries that are still needed, if there are enough. Leavers come last. The
+/// choice is the same throughout an extent, so a helper that reads ahead does so for a reason.
+fn choose(
+    code: Code,
+    availability: &AvailabilityMap,
+    stripe: Stripe,
+    have: &Primaries,
+    failed: &BTreeSet<NodeId>,
+) -> Option<BTreeMap<NodeId, (Peer, Vec<Shard>)>> {
+    let (layout, sources) =
+        (stripe.layout(code), availability.best_sources(stripe.id.number, failed));
+    let offer = |index: SliverIndex| -> Option<(Shard, &Source)> {
+        let shard = stripe.shard_of(code, index);
+        let is_of_use = layout.primary_len(index) > 0 && !have.contains_key(&shard);
+        sources[shard.index()].filter(|_| is_of_use).map(|source| (shard, source))
+    };
+    let mut offers = Vec::from_iter(code.indices().filter_map(offer));
+    offers.sort_by_key(|(_, source)| source.role == Role::Leaving);
+    let mut chosen = BTreeMap::new();
+    for (shard, source) in offers.get(..layout.primaries_needed() - have.len())? {
+        chosen.entry(source.node).or_insert_with(|| (source.peer.clone(), vec![])).1.push(*shard);
+    }
+    Some(chosen)
 }

@@ -10,7 +10,7 @@ use std::{
 use futures::{Stream, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, NodeId, Purpose, RpcError, Stripe, StripeSet, Volume,
+    Axis, Code, Epoch, NodeId, Purpose, RpcError, Scheme, Stripe, StripeSet, Volume,
     to_coordinator::{Describe, GetRoster, Joined},
 };
 use store::Sliver;
@@ -39,7 +39,7 @@ const PAGE: usize = 2048;
 
 pub struct Pass<'a> {
     pub node: &'a Node,
-    me: NodeId,
+    pub me: NodeId,
     pub code: Code,
     repair: &'a Repair,
     pub volume: Volume,
@@ -49,23 +49,52 @@ pub struct Pass<'a> {
     ends: Mutex<Instant>,
     /// Something has failed, so the plan may be wrong.
     upset: AtomicBool,
+    misled: AtomicBool,
+    /// Survivors that have failed to give a sum.
+    shunned: Mutex<BTreeSet<NodeId>>,
     progressed: AtomicBool,
 }
 
 impl<'a> Pass<'a> {
     pub fn new(node: &'a Node, joined: Joined, repair: &'a Repair, stalled: Duration) -> Self {
         let (me, code, ends) = (joined.node, joined.code, Mutex::new(Instant::now() + PASS_FOR));
-        let (upset, progressed) = Default::default();
-        Pass { node, me, code, repair, volume: repair.volume, stalled, ends, upset, progressed }
+        let (upset, misled, shunned, progressed) = Default::default();
+        Pass {
+            node,
+            me,
+            code,
+            repair,
+            volume: repair.volume,
+            stalled,
+            ends,
+            upset,
+            misled,
+            shunned,
+            progressed,
+        }
     }
 
     /// Returns whether it wrote anything.
     pub async fn run(self, missing: MissingSet) -> bool {
-        self.note(self.fetch(missing).await);
+        let stripes = missing.stripes();
+        let presumed = self.fetch(missing).await.inspect_err(|why| self.note(Err(why.clone())));
+        if presumed == Ok(true) && self.misled.load(Relaxed) {
+            self.upset.store(false, Relaxed);
+            let assignments = self.node.state.lock().assignments.clone();
+            let left = MissingSet::of(
+                &self.node.store,
+                self.code.axes(),
+                &assignments,
+                self.volume,
+                &stripes,
+            );
+            self.note(self.fetch(left).await.map(drop));
+        }
         self.progressed.into_inner()
     }
 
-    async fn fetch(&self, mut missing: MissingSet) -> Result<(), RpcError> {
+    /// Returns whether it presumed what some nodes have.
+    async fn fetch(&self, mut missing: MissingSet) -> Result<bool, RpcError> {
         let roster = self.node.coordinators.call(&GetRoster(self.volume)).await?;
         let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster);
 
@@ -95,12 +124,13 @@ impl<'a> Pass<'a> {
                 }
             }
         }
-        tokio::join!(self.copy_all(copies), self.ask_everyone(availability, missing, all));
-        Ok(())
+        let presumes = !self.actions(&availability).ask_everyone;
+        tokio::join!(self.copy_all(copies), self.ask_others(availability, missing, all));
+        Ok(presumes)
     }
 
     /// Gets what the previous holders didn't offer, of `all` that the pass is for.
-    async fn ask_everyone(
+    async fn ask_others(
         &self,
         mut availability: AvailabilityMap,
         mut missing: MissingSet,
@@ -109,22 +139,17 @@ impl<'a> Pass<'a> {
         if missing.is_empty() {
             return self.found(Finding::Lost(Lost::default()));
         }
-        availability
-            .query_inventory(self.node, availability.everyone(), self.schedule(&availability))
-            .await;
-        // Those that were only slow to reach are back by now, and a previous holder may be among
-        // them.
-        availability
-            .query_inventory(self.node, availability.reachable(self.node), HelperSchedule::AT_ONCE)
-            .await;
+        let asks_everyone = self.actions(&availability).ask_everyone;
+        if asks_everyone {
+            self.ask_everyone(&mut availability).await;
+            self.found(Finding::Lost(availability.lost(all, 2 * self.code.tolerance())));
+        } else {
+            let suspect = missing.shards().collect();
+            availability.query_unsettled(self.node, &suspect, &BTreeSet::new()).await;
+        }
         *self.ends.lock() =
             Instant::now() + PASS_FOR.max(QUERIES_A_PASS * availability.queried_in());
-        self.found(Finding::Lost(availability.lost(all, 2 * self.code.tolerance())));
-        let excused = self
-            .node
-            .disk
-            .condition()
-            .full
+        let excused = (asks_everyone && self.node.disk.condition().full)
             .then(|| availability.excused(self.code, self.repair.epoch));
         self.found(Finding::Excused(excused.unwrap_or_default()));
 
@@ -136,8 +161,31 @@ impl<'a> Pass<'a> {
         // Also if a previous holder has not answered, since it may not be asked again for a long
         // time.
         self.found(Finding::NoCopy(missing.stripes()));
-        let rebuild = join_all(Axis::BOTH.map(|axis| self.rebuild(&availability, &missing, axis)));
-        tokio::join!(self.copy_all(copies), rebuild);
+        tokio::join!(self.copy_all(copies), self.rebuild(&availability, &missing));
+        if !asks_everyone && !self.misled.load(Relaxed) {
+            self.found(Finding::Lost(Lost::default()));
+        }
+    }
+
+    async fn ask_everyone(&self, availability: &mut AvailabilityMap) {
+        availability
+            .query_inventory(self.node, availability.everyone(), self.schedule(availability))
+            .await;
+        // Those that were only slow to reach are back by now, and a previous holder may be among
+        // them.
+        availability
+            .query_inventory(self.node, availability.reachable(self.node), HelperSchedule::AT_ONCE)
+            .await;
+    }
+
+    async fn rebuild(&self, availability: &AvailabilityMap, missing: &MissingSet) {
+        match self.code.scheme() {
+            Scheme::Grid { .. } => self.rebuild_by_survivors(availability, missing).await,
+            Scheme::RedStuff => {
+                let on = |axis| self.rebuild_from_symbols(availability, missing, axis);
+                join_all(Axis::BOTH.map(on)).await;
+            }
+        }
     }
 
     async fn copy_all(&self, copies: Vec<(Peer, MissingSet)>) {
@@ -145,18 +193,43 @@ impl<'a> Pass<'a> {
     }
 
     pub fn actions(&self, availability: &AvailabilityMap) -> Actions {
-        strategy::next(State {
+        strategy::next(self.state(availability))
+    }
+
+    pub fn state(&self, availability: &AvailabilityMap) -> State {
+        State {
+            copy_step: Duration::ZERO,
+            scheme: self.code.scheme(),
             stalled: self.stalled,
+            misled: self.misled.load(Relaxed),
+            disk_is_full: self.node.disk.condition().full,
             queried_in: availability.queried_in(),
-            too_few_helpers: availability.healable_shards() < self.code.quorum().to_write(),
-        })
+            beyond_f: availability.healable_shards() < self.code.quorum().to_write(),
+        }
     }
 
     pub fn schedule(&self, availability: &AvailabilityMap) -> HelperSchedule {
         HelperSchedule::new(availability.peers(), self.node.receiving.rate())
     }
 
-    fn note(&self, outcome: Result<(), RpcError>) {
+    pub fn epoch(&self) -> Epoch {
+        self.repair.epoch
+    }
+
+    /// Notes that what the pass believes of its peers is wrong, or is not enough.
+    pub fn note_misled(&self) {
+        self.misled.store(true, Relaxed);
+    }
+
+    pub fn shun(&self, survivor: NodeId) {
+        self.shunned.lock().insert(survivor);
+    }
+
+    pub fn shunned(&self) -> BTreeSet<NodeId> {
+        self.shunned.lock().clone()
+    }
+
+    pub fn note(&self, outcome: Result<(), RpcError>) {
         if let Err(why) = outcome
             && !self.upset.swap(true, Relaxed)
         {
@@ -227,11 +300,15 @@ impl<'a> Pass<'a> {
         if !slivers.is_empty() {
             let bytes = slivers.iter().map(|sliver| sliver.bytes.len()).sum();
             self.node.write(slivers, purpose).await?;
-            self.repair.note_written(purpose, bytes);
-            self.progressed.store(true, Relaxed);
-            self.node.healing.stall.set(false);
+            self.note_written(purpose, bytes);
         }
         Ok(())
+    }
+
+    pub fn note_written(&self, purpose: Purpose, bytes: usize) {
+        self.repair.note_written(purpose, bytes);
+        self.progressed.store(true, Relaxed);
+        self.node.healing.stall.set(false);
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use protocol::Scheme;
+
 /// If an inventory query is slow, so is everything else. A pass then lasts as long as this many
 /// queries, or the network would carry nothing but queries.
 pub const QUERIES_A_PASS: u32 = 8;
@@ -22,17 +24,26 @@ const STUCK_AFTER: Duration = Duration::from_secs(30);
 /// What a pass knows about how the repair of its volume is going.
 #[derive(Clone, Copy, Debug)]
 pub struct State {
+    pub scheme: Scheme,
     /// The time since the last progress, beyond what congestion explains.
     pub stalled: Duration,
     /// How long its inventory queries have taken.
     pub queried_in: Duration,
-    /// The code's own way to rebuild needs more shards than have a holder that can heal.
-    pub too_few_helpers: bool,
+    /// How long a healthy copy of this volume may take to show progress, at a low repair rate.
+    pub copy_step: Duration,
+    /// Over f shards have no holder that can heal.
+    pub beyond_f: bool,
+    /// A rebuild has failed that its availability map said would work.
+    pub misled: bool,
+    pub disk_is_full: bool,
 }
 
 /// The fallbacks that a pass may use.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Actions {
+    /// Ask every node of the volume what it has, and not just those that the roster shows in doubt.
+    /// Only that can show a stripe to be lost, or a full node to be excused it.
+    pub ask_everyone: bool,
     /// Ask leavers for help that their successors could give later.
     pub ask_leavers: bool,
     /// Rebuild what a peer offers, if one try at copying it brings nothing.
@@ -43,14 +54,17 @@ pub struct Actions {
     pub decode_unverified: bool,
 }
 
-pub fn next(State { stalled, queried_in, too_few_helpers }: State) -> Actions {
-    let decode_after = match too_few_helpers {
+pub fn next(state: State) -> Actions {
+    let State { scheme, stalled, queried_in, copy_step, beyond_f, misled, disk_is_full } = state;
+    let needs_nearly_all = scheme == Scheme::RedStuff;
+    let decode_after = match needs_nearly_all && beyond_f {
         true => HOPELESS_AFTER,
         // Congestion hides helpers, and whole stripes are the last thing that it needs.
         false => STUCK_AFTER.max(QUERIES_A_PASS * queried_in),
     };
     Actions {
-        ask_leavers: stalled >= SPARE_LEAVERS_FOR,
+        ask_everyone: needs_nearly_all || misled || disk_is_full,
+        ask_leavers: stalled >= SPARE_LEAVERS_FOR + copy_step,
         doubt_copies: stalled > COPY_TIMEOUT,
         full_decode: stalled >= decode_after,
         decode_unverified: stalled >= HOPELESS_AFTER,
@@ -61,10 +75,42 @@ pub fn next(State { stalled, queried_in, too_few_helpers }: State) -> Actions {
 mod tests {
     use super::*;
 
+    fn calm(scheme: Scheme) -> State {
+        let (stalled, queried_in, copy_step, beyond_f, misled, disk_is_full) = Default::default();
+        State { scheme, stalled, queried_in, copy_step, beyond_f, misled, disk_is_full }
+    }
+
+    #[test]
+    fn leavers_are_spared_for_as_long_as_their_next_batch_may_take() {
+        let [copy_step, early, late] = [10, 11, 12].map(Duration::from_secs);
+        let state = |stalled| State { stalled, copy_step, ..calm(Scheme::Grid { column: 5 }) };
+        assert_eq!([early, late].map(|it| next(state(it)).ask_leavers), [false, true]);
+    }
+
+    #[test]
+    fn the_grid_asks_everyone_only_for_a_reason_and_needs_no_quorum_of_helpers() {
+        let (grid, stalled) = (calm(Scheme::Grid { column: 5 }), Duration::from_secs(10));
+        for (state, ask_everyone, full_decode) in [
+            (calm(Scheme::RedStuff), true, false),
+            (grid, false, false),
+            (State { misled: true, ..grid }, true, false),
+            (State { disk_is_full: true, ..grid }, true, false),
+            (State { stalled, beyond_f: true, ..grid }, false, false),
+            (State { stalled: 3 * stalled, ..grid }, false, true),
+        ] {
+            let actions = next(state);
+            assert_eq!(
+                (actions.ask_everyone, actions.full_decode),
+                (ask_everyone, full_decode),
+                "{state:?}"
+            );
+        }
+    }
+
     #[test]
     fn costlier_methods_are_allowed_one_by_one_as_a_stall_goes_on() {
-        // Seconds stalled and querying, too few helpers; ask leavers, doubt copies, full decode.
-        for (stalled, queried_in, too_few_helpers, allowed) in [
+        // Seconds stalled and querying, beyond f; ask leavers, doubt copies, full decode.
+        for (stalled, queried_in, beyond_f, allowed) in [
             (0, 0, false, [false, false, false]),
             (1, 0, true, [false, false, false]),
             (2, 0, false, [true, false, false]),
@@ -77,8 +123,9 @@ mod tests {
             (80, 10, false, [true, true, true]),
         ] {
             let [stalled, queried_in] = [stalled, queried_in].map(Duration::from_secs);
-            let state = State { stalled, queried_in, too_few_helpers };
-            let Actions { ask_leavers, doubt_copies, full_decode, decode_unverified } = next(state);
+            let state = State { stalled, queried_in, beyond_f, ..calm(Scheme::RedStuff) };
+            let Actions { ask_leavers, doubt_copies, full_decode, decode_unverified, .. } =
+                next(state);
             assert_eq!(decode_unverified, stalled.as_secs() >= 4);
             assert_eq!([ask_leavers, doubt_copies, full_decode], allowed, "{state:?}");
         }

@@ -1,4 +1,4 @@
-//! Giving symbols to nodes that rebuild.
+//! Giving symbols to nodes that rebuild under Red Stuff.
 //!
 //! A symbol takes a read of the whole sliver that it comes from. So the first rebuilder to ask
 //! about a stripe has symbols computed for all the lost shards, and the others, who walk the
@@ -11,7 +11,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{
-    Code, Many, RpcError, Shard, StripeId, check_stripe_count,
+    Code, Many, RpcError, Scheme, Shard, StripeId, check_stripe_count,
     to_node::{Gave, Symbols},
 };
 
@@ -41,6 +41,9 @@ impl Node {
 
     async fn give_symbols(&self, call: Symbols) -> Answer<Gave> {
         let code = self.joined()?.code;
+        if code.scheme() != Scheme::RedStuff {
+            return Err(RpcError::invalid("the code has no symbols"));
+        }
         let named = call.targets.iter().chain(&call.from).map(|shard| shard.0.into());
         if named.chain(call.lost.iter()).any(|shard| shard as usize >= code.shards()) {
             return Err(RpcError::invalid("there is no such shard"));

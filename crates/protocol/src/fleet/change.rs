@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Assignment, Contents, Fleet, Member, Pace};
 use crate::{
-    Epoch, Incarnation, NodeId, Shard, Slice, Volume,
+    Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
     report::Forecast,
 };
@@ -157,9 +157,11 @@ impl Fleet {
         let mut after = before.clone();
         let add = |load: &mut Option<u64>, bytes| *load.get_or_insert(0) += bytes;
         for (volume, holders) in (0..).map(Volume).zip(&holders) {
-            let bytes = bytes(volume);
+            let (bytes, mut lost) = (bytes(volume), ShardSet::default());
             holders.iter().for_each(|holder| add(&mut after[holder.index()], bytes));
-            for (assignment, holder) in self.assignments(volume).iter().zip(holders) {
+            for ((shard, assignment), holder) in
+                (0..).map(Shard).zip(self.assignments(volume)).zip(holders)
+            {
                 add(&mut before[assignment.holder.index()], bytes);
                 if assignment.holder == *holder {
                     continue;
@@ -169,8 +171,12 @@ impl Fleet {
                     forecast.move_bytes += bytes;
                 } else {
                     forecast.rebuild_bytes += bytes;
+                    lost.insert(shard);
                 }
             }
+            let cost = RebuildCost::of(self.code, volume, &lost);
+            forecast.rebuild_network_bytes += (cost.received * bytes as f64) as u64;
+            forecast.rebuild_read_bytes += (cost.read * bytes as f64) as u64;
         }
         for (node, member) in self.nodes() {
             match (before[node.index()], after[node.index()]) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Fleet;
+use crate::Scheme;
 
 /// A derived rate is never less, so that a small fleet doesn't spread an hour's work over a week.
 const LEAST_DERIVED_RATE: u64 = 50_000_000;
@@ -69,11 +70,16 @@ impl Fleet {
         Some(format!("This change may not fit the epoch: {why}."))
     }
 
-    /// How many times over the bound allows for the fullest node to be read: once to copy or to
-    /// help rebuild, and once more if a second wave of crashes needs another scan. The rest is a
-    /// safety margin.
+    /// How many times over the bound allows for the fullest node to be read.
     fn scans(&self) -> f64 {
-        2.8
+        match self.code.scheme() {
+            // Once to copy or to help rebuild, and once more if a second wave of crashes needs
+            // another scan. The rest is a safety margin.
+            Scheme::RedStuff => 2.8,
+            // A leaver is read once to be copied, and about a quarter more for sums. With more
+            // losses it is spared, and the others are read less than once.
+            Scheme::Grid { .. } => 1.5,
+        }
     }
 
     /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and

@@ -36,7 +36,7 @@ const SCAN_BYTES: usize = 64 << 20;
 const RECALLS: usize = 3;
 
 impl Pass<'_> {
-    pub(super) async fn rebuild(
+    pub(super) async fn rebuild_from_symbols(
         &self,
         availability: &AvailabilityMap,
         missing: &MissingSet,

@@ -1,0 +1,179 @@
+//! A survivor's side of a decode: it decodes a stripe once, for all the holders that lack it.
+//!
+//! It keeps nothing afterwards. Holders drift hours apart, so no cache would be large enough.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use erasure::Plan;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use protocol::{
+    Axis, Code, NodeId, RpcError, Stripe, StripeId, StripeSet, Volume,
+    to_coordinator::{GetRoster, Roster},
+    to_survivor::{Decode, Decoded, Deliver},
+};
+use store::Sliver;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit, watch},
+    time::{Instant, timeout},
+};
+
+use super::state_of;
+use crate::{Node, background, heal::availability::AvailabilityMap};
+
+/// What a survivor may have fetched for others. In a storm that is about three stripes, at times
+/// eight. The largest sum is a row of 50 slivers, or a few rows.
+const MEMORY: usize = 256 << 20;
+
+/// A holder that takes longer to store its slivers may have a disk that hangs.
+const DELIVER_WITHIN: Duration = Duration::from_secs(10);
+
+/// Within an epoch a roster changes little, and callers say which of its nodes have gone silent.
+const ROSTER_FOR: Duration = Duration::from_secs(60);
+
+/// What a node has in hand for others.
+pub struct Survivor {
+    memory: Semaphore,
+    decoding: Mutex<BTreeMap<StripeId, watch::Receiver<Option<Outcome>>>>,
+    rosters: tokio::sync::Mutex<BTreeMap<Volume, (Instant, Roster)>>,
+}
+
+type Outcome = Result<Served, RpcError>;
+
+#[derive(Clone)]
+struct Served {
+    /// The nodes that said what they lack.
+    answered: BTreeSet<NodeId>,
+    /// Those of them that are sent slivers.
+    sent_to: BTreeSet<NodeId>,
+}
+
+impl Default for Survivor {
+    fn default() -> Survivor {
+        let (decoding, rosters) = Default::default();
+        Survivor { memory: Semaphore::new(MEMORY), decoding, rosters }
+    }
+}
+
+impl Survivor {
+    pub(super) async fn memory(&self, bytes: usize) -> Result<SemaphorePermit<'_>, RpcError> {
+        if bytes > MEMORY {
+            return Err(RpcError::invalid("that is too much to ask for in one call"));
+        }
+        Ok(self.memory.acquire_many(bytes as u32).await.expect("it is never closed"))
+    }
+}
+
+impl Node {
+    /// Callers who ask for a stripe that is in hand wait for that decode.
+    pub(crate) async fn decode(self: Arc<Self>, call: Decode) -> Result<Decoded, RpcError> {
+        let code = self.grid()?;
+        super::check_shards(code, &call.wanted)?;
+        let (id, caller) = (call.stripe.id, call.caller);
+        let start = || {
+            let (tell, outcome) = watch::channel(None);
+            let node = self.clone();
+            host::spawn_on(background::runtime, async move {
+                let _in_hand = scopeguard::guard((), |()| {
+                    node.healing.survivor.decoding.lock().remove(&id);
+                });
+                let tell = |outcome| _ = tell.send_replace(Some(outcome));
+                if let Err(why) = node.decode_for_all(code, &call, |it| tell(Ok(it))).await {
+                    node.healing.survivor.rosters.lock().await.remove(&id.volume);
+                    tell(Err(why));
+                }
+            });
+            outcome
+        };
+        let mut outcome =
+            self.healing.survivor.decoding.lock().entry(id).or_insert_with(start).clone();
+        let outcome = outcome.wait_for(Option::is_some).await.map_err(RpcError::unavailable)?;
+        match outcome.as_ref().expect("it waited for one") {
+            Ok(served) if served.answered.contains(&caller) => {
+                Ok(Decoded { sent_to_caller: served.sent_to.contains(&caller) })
+            }
+            Ok(_) => Err(RpcError::unavailable("the decoder could not call back")),
+            Err(why) => Err(why.clone()),
+        }
+    }
+
+    /// Calls `answer` once nine tenths of the holders have stored their slivers. That keeps the
+    /// callers to the pace of the rest, and yet one slow disk holds up nobody. It falls behind
+    /// alone, and a lone loss costs only a sum.
+    async fn decode_for_all(
+        &self,
+        code: Code,
+        call: &Decode,
+        answer: impl FnOnce(Served),
+    ) -> Result<(), RpcError> {
+        let Decode { stripe, lost, silent, .. } = call;
+        let memory = self.healing.survivor.memory(stripe.tree_range().end).await?;
+        let stripes = StripeSet::from_iter([stripe.id.number]);
+        let mut availability =
+            AvailabilityMap::new(stripe.id.volume, stripes, self.roster_for(call).await?);
+        availability.query_unsettled(self, lost, silent).await;
+
+        let mut state = state_of(&availability, stripe.id.number);
+        state.wanted.extend(
+            call.wanted.iter().copied().filter(|&it| availability.awaits(it, stripe.id.number)),
+        );
+        let slivers = match state.plan(code, *stripe) {
+            Plan::Decode => {
+                let wanted = state.wanted.iter().collect();
+                let slivers =
+                    self.decode_whole(&availability, *stripe, Axis::Primary, wanted).await?;
+                self.counts.decoded_for_holders();
+                slivers
+            }
+            Plan::Sums(_) | Plan::Symbols(_) => vec![],
+            Plan::TooFew => return Err(RpcError::unavailable("too few nodes have the stripe")),
+        };
+
+        let mut by_holder = BTreeMap::<NodeId, Vec<Sliver>>::new();
+        for sliver in slivers {
+            by_holder.entry(availability.holder(sliver.shard)).or_default().push(sliver);
+        }
+        let served = Served {
+            answered: availability.answered().clone(),
+            sent_to: by_holder.keys().copied().collect(),
+        };
+        let mut deliveries =
+            FuturesUnordered::from_iter(by_holder.into_iter().map(|(holder, slivers)| {
+                self.send(availability.address(holder), *stripe, slivers)
+            }));
+        while deliveries.len() > served.sent_to.len() / 10 {
+            deliveries.next().await;
+        }
+        drop(memory);
+        answer(served);
+        deliveries.count().await;
+        Ok(())
+    }
+
+    /// A holder that doesn't get its slivers goes on lacking them, and asks again.
+    async fn send(&self, address: &str, stripe: Stripe, slivers: Vec<Sliver>) {
+        let (shards, body) = slivers.into_iter().map(|it| (it.shard, it.bytes)).unzip();
+        let (peer, call) = (self.network.peer(address), Deliver { stripe, shards });
+        timeout(DELIVER_WITHIN + self.network.timeout_allowance(), peer.exchange(&call, body))
+            .await
+            .ok();
+    }
+
+    async fn roster_for(&self, call: &Decode) -> Result<Roster, RpcError> {
+        let volume = call.stripe.id.volume;
+        let mut rosters = self.healing.survivor.rosters.lock().await;
+        rosters.retain(|_, (fetched, _)| fetched.elapsed() < ROSTER_FOR);
+        let serves = |roster: &Roster| {
+            roster.epoch >= call.epoch && roster.addresses.contains_key(&call.caller)
+        };
+        if !rosters.get(&volume).is_some_and(|(_, roster)| serves(roster)) {
+            let roster = self.coordinators.call(&GetRoster(volume)).await?;
+            rosters.insert(volume, (Instant::now(), roster));
+        }
+        Ok(rosters[&volume].1.clone())
+    }
+}

@@ -1,0 +1,249 @@
+//! What a holder does about one stripe, given who has which of its slivers.
+//!
+//! Every holder plans for all the stripe's losses and not just its own. So they agree on whether
+//! it is decoded, and none makes a sum of what a decode is about to give it.
+
+use std::{
+    collections::BTreeSet,
+    hash::{DefaultHasher, Hash, Hasher},
+};
+
+use erasure::{Plan, SliverIndex, Sum};
+use protocol::{Axis, Code, NodeId, Shard, ShardSet, Stripe, to_survivor::Recipe};
+
+use crate::heal::availability::Role;
+
+/// Leavers help with a stripe whose sums have at most one term for this many shards. So they read
+/// about a quarter more than they hand over, which the bound allows for.
+const SHARDS_A_TERM: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Giver {
+    pub node: NodeId,
+    pub role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct State {
+    /// By shard, the best node to fetch its sliver from.
+    pub givers: Vec<Option<Giver>>,
+    /// The shards whose holders are waiting for their slivers. A dead holder's is lost, but unwanted.
+    pub wanted: ShardSet,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Ask each of these survivors for a sum.
+    AddUp(Vec<(NodeId, Recipe)>),
+    Decode,
+    /// It would ask too much of leavers, who are busy being copied. Their successors can soon help.
+    Wait,
+    TooFew,
+}
+
+/// `mine` are among the wanted shards. A `shunned` survivor is chosen only if there is no other.
+pub fn next(
+    code: Code,
+    stripe: Stripe,
+    state: &State,
+    mine: &[Shard],
+    shunned: &BTreeSet<NodeId>,
+    ask_leavers: bool,
+) -> Action {
+    match state.plan(code, stripe) {
+        plan if !ask_leavers && state.burdens_leavers(code, stripe, &plan) => Action::Wait,
+        Plan::Sums(sums) => {
+            let ours = sums.iter().filter(|sum| mine.contains(&stripe.shard_of(code, sum.target)));
+            Action::AddUp(ours.map(|sum| state.assign(code, stripe, sum, shunned)).collect())
+        }
+        Plan::Decode => Action::Decode,
+        Plan::TooFew | Plan::Symbols(_) => Action::TooFew,
+    }
+}
+
+/// The shards whose holders may decode a stripe, in an order that every holder agrees on. The
+/// stripes of an extent begin at different shards.
+pub fn decoders(code: Code, stripe: Stripe) -> impl Iterator<Item = Shard> + Clone {
+    let first = usize::from(stripe.id.number.place()) * code.shards().div_ceil(32);
+    let indices = code.indices().cycle().skip(first % code.shards()).take(code.shards());
+    indices.map(move |index| stripe.shard_of(code, index))
+}
+
+impl State {
+    pub fn plan(&self, code: Code, stripe: Stripe) -> Plan {
+        let wanted = Vec::from_iter(self.wanted.iter().map(|shard| stripe.sliver_on(code, shard)));
+        let has = |_, index| self.giver(stripe.shard_of(code, index)).is_some();
+        stripe.layout(code).plan(Axis::Primary, &wanted, has)
+    }
+
+    pub fn lost(&self) -> ShardSet {
+        (0..self.givers.len() as u16).map(Shard).filter(|&it| self.giver(it).is_none()).collect()
+    }
+
+    fn giver(&self, shard: Shard) -> Option<Giver> {
+        self.givers[shard.index()].filter(|_| !self.wanted.contains(shard))
+    }
+
+    /// A leaver's rate goes on being copied, so all that it reads for others lengthens the change.
+    fn burdens_leavers(&self, code: Code, stripe: Stripe, plan: &Plan) -> bool {
+        let role = |index: SliverIndex| self.giver(stripe.shard_of(code, index)).map(|it| it.role);
+        match plan {
+            Plan::Sums(sums) => {
+                let terms = || sums.iter().flat_map(|sum| &sum.terms);
+                terms().count() * SHARDS_A_TERM > code.shards()
+                    && terms().any(|&term| role(term) == Some(Role::Leaving))
+            }
+            Plan::Decode => {
+                let stays = |&index: &_| role(index).is_some_and(|role| role != Role::Leaving);
+                !stripe.layout(code).can_decode(code.indices().filter(stays))
+            }
+            Plan::TooFew | Plan::Symbols(_) => false,
+        }
+    }
+
+    /// The survivor is a node that has one of the terms, so one fewer crosses the network. Nodes
+    /// rank alike throughout an extent, which keeps its sums in few calls.
+    fn assign(
+        &self,
+        code: Code,
+        stripe: Stripe,
+        sum: &Sum,
+        shunned: &BTreeSet<NodeId>,
+    ) -> (NodeId, Recipe) {
+        let giver = |index| self.giver(stripe.shard_of(code, index)).expect("the plan uses it");
+        let input = |index| (stripe.shard_of(code, index), giver(index).node);
+        let rank = |it: &Giver| {
+            let mut draw = DefaultHasher::new();
+            (stripe.id.volume, stripe.id.number.extent(), it.node).hash(&mut draw);
+            (shunned.contains(&it.node), it.role, draw.finish())
+        };
+        let survivor = sum.terms.iter().map(|&term| giver(term)).min_by_key(rank);
+        let recipe = Recipe {
+            stripe,
+            target: stripe.shard_of(code, sum.target),
+            terms: sum.terms.iter().map(|&term| input(term)).collect(),
+            checksums_from: input(sum.checksums_from),
+        };
+        (survivor.expect("a sum has terms").node, recipe)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Extent, Root, StripeId, Volume};
+
+    use super::*;
+
+    const FULL: u32 = 23_000_000;
+
+    fn code() -> Code {
+        Code::grid(1000, 100, 5).unwrap()
+    }
+
+    fn stripe(place: u8) -> Stripe {
+        let id = StripeId { volume: Volume(3), number: Extent(77).stripe(place) };
+        Stripe { id, root: Root([0; 32]), data_len: FULL, manifest_len: 0 }
+    }
+
+    /// A case, by the places of slivers in the grid. Each has a node with the same number.
+    #[derive(Default)]
+    struct Case {
+        /// The first is the planning holder's.
+        wanted: Vec<u16>,
+        unwanted: Vec<u16>,
+        leaving: Vec<u16>,
+        moved: Vec<u16>,
+        shunned: Vec<u32>,
+        ask_leavers: bool,
+    }
+
+    #[derive(Debug, PartialEq)]
+    enum Does {
+        /// With this many terms, by this survivor.
+        Sum(usize, u32),
+        Other(Action),
+    }
+
+    impl Case {
+        fn wanting(wanted: &[u16]) -> Case {
+            Case { wanted: wanted.into(), ..Case::default() }
+        }
+
+        fn plan(&self) -> Does {
+            let shard = |place: &u16| stripe(0).shard_of(code(), SliverIndex(*place));
+            let mut givers = vec![None; 1000];
+            for place in (0..1000).filter(|it| !self.unwanted.contains(it)) {
+                let role = match (self.leaving.contains(&place), self.moved.contains(&place)) {
+                    (true, _) => Role::Leaving,
+                    (_, true) => Role::Moved,
+                    _ => Role::Staying,
+                };
+                givers[shard(&place).index()] = Some(Giver { node: NodeId(place.into()), role });
+            }
+            let state = State { givers, wanted: self.wanted.iter().map(shard).collect() };
+            let (mine, shunned) =
+                ([shard(&self.wanted[0])], self.shunned.iter().copied().map(NodeId));
+            match next(code(), stripe(0), &state, &mine, &shunned.collect(), self.ask_leavers) {
+                Action::AddUp(sums) => {
+                    let [(survivor, recipe)] = &sums[..] else { panic!("{sums:?}") };
+                    assert_eq!(recipe.target, mine[0]);
+                    Does::Sum(recipe.terms.len(), survivor.0)
+                }
+                other => Does::Other(other),
+            }
+        }
+    }
+
+    #[test]
+    fn a_holder_plans_for_all_of_a_stripes_losses() {
+        use {Action::*, Does::*};
+        // The column of 7 is 207, 407, 607 and 807.
+        let lone = || Case { leaving: vec![207], moved: vec![407, 807], ..Case::wanting(&[7]) };
+        let rectangle = [50, 51, 250, 251];
+        let storm = |leavers: u16| Case {
+            leaving: (300..300 + leavers).collect(),
+            ..Case::wanting(&[&[7], &rectangle[..]].concat())
+        };
+        let many = |losses: u16, leaver| Case {
+            leaving: vec![leaver],
+            moved: vec![207, 407, 807],
+            ..Case::wanting(&Vec::from_iter(7..7 + losses))
+        };
+        let others = |but: u16| Vec::from_iter((0..1000).filter(|&it| it != but));
+        let table = [
+            ("a survivor that stays", lone(), Sum(4, 607)),
+            ("then a leaver", Case { shunned: vec![607], ..lone() }, Sum(4, 207)),
+            ("then a new holder", Case { shunned: vec![607, 207, 807], ..lone() }, Sum(4, 407)),
+            (
+                "if all have failed, any",
+                Case { shunned: vec![207, 407, 607, 807], ..lone() },
+                Sum(4, 607),
+            ),
+            ("along the row", Case { moved: others(9), ..Case::wanting(&[7, 207]) }, Sum(24, 9)),
+            ("leavers help with 248 terms", many(62, 207), Sum(4, 607)),
+            ("but not with 252", many(63, 207), Other(Wait)),
+            ("nor do the others go on", many(63, 208), Other(Wait)),
+            ("unless no leaver has a term", many(63, 300), Sum(4, 607)),
+            ("others need a decode", storm(0), Other(Decode)),
+            (
+                "nobody is waiting for it",
+                Case { unwanted: rectangle.into(), ..lone() },
+                Sum(4, 607),
+            ),
+            ("just enough stay", storm(195), Other(Decode)),
+            ("too many leave", storm(196), Other(Wait)),
+            ("and nothing is copied", Case { ask_leavers: true, ..storm(196) }, Other(Decode)),
+            ("over 2f", Case { unwanted: (100..300).collect(), ..storm(0) }, Other(TooFew)),
+        ];
+        for (name, case, does) in table {
+            assert_eq!(case.plan(), does, "{name}");
+        }
+    }
+
+    #[test]
+    fn the_stripes_of_an_extent_have_different_decoders_and_any_shard_can_stand_in() {
+        let first = |place| decoders(code(), stripe(place)).next().unwrap();
+        assert_eq!(ShardSet::from_iter((0..32).map(first)).len(), 32);
+        assert_eq!(ShardSet::from_iter(decoders(code(), stripe(200))).len(), 1000);
+    }
+}

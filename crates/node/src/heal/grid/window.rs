@@ -1,0 +1,69 @@
+//! How much of a volume a holder has asked for and not yet stored.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+
+/// A node's windows add up to this long of its repair rate. A decode waits for the slowest of 800
+/// disks, so less would leave the rate unused. More would add to the time that a change takes.
+const SPAN: Duration = Duration::from_secs(2);
+
+/// And to no more than this.
+pub const MOST_BYTES: usize = 96 << 20;
+
+/// Each slice of a node gets an equal part, whether or not the others lack anything. So all the
+/// holders of a volume have about as many stripes in flight, and one with little to rebuild can't
+/// have stripes decoded faster than the rest can store them.
+pub struct Window {
+    /// The part of the node's slices that are in this volume.
+    share: f64,
+    in_flight: watch::Sender<usize>,
+}
+
+/// Bytes that count as in flight until this is dropped.
+#[must_use]
+pub struct Slot<'a>(&'a Window, usize);
+
+impl Window {
+    pub fn new(share: f64) -> Window {
+        Window { share, in_flight: watch::Sender::new(0) }
+    }
+
+    pub fn bytes(&self, rate: u64) -> usize {
+        ((rate as f64 * SPAN.as_secs_f64()).min(MOST_BYTES as f64) * self.share) as usize
+    }
+
+    /// Waits until there is any room, however many the bytes are. The rate may change meanwhile.
+    pub async fn admit(&self, bytes: usize, rate: impl Fn() -> u64) -> Slot<'_> {
+        let has_room = |&in_flight: &usize| in_flight <= self.bytes(rate());
+        self.in_flight.subscribe().wait_for(has_room).await.expect("the sender is here");
+        self.in_flight.send_modify(|in_flight| *in_flight += bytes);
+        Slot(self, bytes)
+    }
+}
+
+impl Drop for Slot<'_> {
+    fn drop(&mut self) {
+        self.0.in_flight.send_modify(|in_flight| *in_flight -= self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_slice_has_its_part_of_two_seconds_and_a_large_request_is_never_stuck() {
+        let (window, sliver) = (Window::new(1.0 / 16.0), 37_500);
+        let admit = |bytes, rate| window.admit(bytes, move || rate).now_or_never();
+        let mut slots = Vec::from_iter(std::iter::from_fn(|| admit(sliver, 50_000_000)));
+        assert_eq!(slots.len(), 167);
+        slots.pop();
+        assert!(admit(sliver, 50_000_000).is_some());
+        assert!(admit(sliver, 1000).is_none(), "the rate was lowered");
+        slots.clear();
+        assert!(admit(MOST_BYTES, 1).is_some());
+    }
+}

@@ -1,0 +1,309 @@
+//! One change in which nodes fail, with what its repair costs measured by the nodes' counters.
+//!
+//! Virtual time has no noise, so these bytes and seconds are exact. They leave out what computing
+//! and a full network would add.
+
+use std::{rc::Rc, time::Duration};
+
+use bytes::Bytes;
+use clap::ValueEnum;
+use erasure::Plan;
+use protocol::{
+    Axis, Certificate, Code, Scheme, Shard, Stripe,
+    fleet::Fleet,
+    report::{NodeStatus, Status},
+    to_coordinator::{Advance, GetStatus, Retire},
+};
+use rand::{Rng, seq::SliceRandom};
+use testkit::fault::Role;
+use tokio::time::sleep;
+
+use crate::{
+    cluster::{Cluster, eventually},
+    report::Failure,
+    scenario::{Scenario, code},
+    server::Server,
+    world::{now, seconds},
+};
+
+/// About T, the fullest node's bytes over the repair rate. It is long, so that slack hides little.
+const SCAN_SECONDS: f64 = 60.0;
+
+const DEAD_AFTER: f64 = 5.0;
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Storm {
+    /// Of 20 nodes two leave, and one of those crashes
+    Handoff,
+    /// Of 2,000 nodes 160 leave, and 30 of those crash
+    Week,
+    /// Of 400 nodes 32 leave, and 30 of those crash
+    Thirty,
+    /// Leavers with f shards crash at once
+    AtOnce,
+    /// They crash in three waves
+    InWaves,
+    /// They freeze, so no call is refused
+    Frozen,
+    /// They are dead before the change begins, and the nodes that stay take their shards
+    Unreplaced,
+    /// They crash while the whole fleet is being replaced
+    AllLeave,
+    /// Fewer crash, and then of the nodes that work for their successors one crashes and one freezes
+    SurvivorsFail,
+}
+
+struct Shape {
+    nodes: usize,
+    /// A tenth of them may fail.
+    shards: usize,
+    leavers: usize,
+    newcomers: usize,
+    waves: Vec<Wave>,
+    blobs: usize,
+    blob_bytes: usize,
+    /// The grid's limit on bytes received, and on bytes read, for each byte rebuilt.
+    most_traffic: f64,
+}
+
+struct Wave {
+    /// As a part of T since the switch. `None` is long enough before it to count as dead.
+    when: Option<f64>,
+    leavers: usize,
+    stayers: usize,
+    freeze: bool,
+}
+
+impl Storm {
+    fn shape(self) -> Shape {
+        let crash = |when, leavers| Wave { when: Some(when), leavers, stayers: 0, freeze: false };
+        let stayer = |when, freeze| Wave { stayers: 1, freeze, ..crash(when, 0) };
+        let small = |leavers, waves| Shape {
+            nodes: 50,
+            shards: 100,
+            leavers,
+            newcomers: leavers,
+            waves,
+            blobs: 150,
+            blob_bytes: 1_000_000,
+            most_traffic: 11.0,
+        };
+        let wide = |nodes, leavers, crashes, blobs, most_traffic| Shape {
+            nodes,
+            shards: 1000,
+            blobs,
+            blob_bytes: 8_000_000,
+            most_traffic,
+            ..small(leavers, vec![crash(0.1, crashes)])
+        };
+        match self {
+            Storm::Handoff => wide(20, 2, 1, 20, 4.5),
+            Storm::Week => wide(2000, 160, 30, 256, 6.5),
+            Storm::Thirty => wide(400, 32, 30, 140, 11.0),
+            Storm::AtOnce => small(7, vec![crash(0.0, 5)]),
+            Storm::InWaves => small(7, vec![crash(0.0, 2), crash(0.3, 2), crash(0.7, 1)]),
+            Storm::Frozen => small(7, vec![Wave { freeze: true, ..crash(0.0, 5) }]),
+            Storm::Unreplaced => {
+                Shape { newcomers: 0, ..small(5, vec![Wave { when: None, ..crash(0.0, 5) }]) }
+            }
+            Storm::AllLeave => small(50, vec![crash(0.0, 5)]),
+            Storm::SurvivorsFail => {
+                small(5, vec![crash(0.0, 3), stayer(0.2, false), stayer(0.5, true)])
+            }
+        }
+    }
+
+    /// Prints what it measured, and gives the first limit that was broken.
+    pub async fn run(self, scheme: Scheme) -> Option<Failure> {
+        let shape = self.shape();
+        let cluster = Cluster::start(shape.scenario(scheme));
+        let (code, stripes) = (cluster.scenario.code, shape.fill(&cluster).await);
+        let (fleet, mut fullest) =
+            (cluster.fleet().expect("it has uploaded"), fullest_node(&cluster));
+        let rate = shape.rate(code) as f64;
+
+        let mut nodes = cluster.all(Role::Node);
+        nodes.shuffle(&mut rand::rng());
+        let (leavers, stayers) = nodes.split_at(shape.leavers);
+        let newcomers = Vec::from_iter((0..shape.newcomers).map(|_| cluster.add_node()));
+        await_status(&cluster, |it| it.nodes.len() == shape.nodes + shape.newcomers).await;
+        let retire =
+            Retire { names: leavers.iter().map(|it| it.name().into()).collect(), undo: false };
+        cluster.ask(async |client| client.command(retire).await).await.expect("all is well");
+
+        let (mut leavers, mut stayers) = (leavers.iter(), stayers.iter());
+        let (mut began, mut failed, mut needed_decodes) = (None, vec![], 0);
+        for wave in &shape.waves {
+            if let Some(when) = wave.when {
+                let began = advance_once(&cluster, &mut began).await;
+                sleep(seconds((began + when * fullest / rate - now()).max(0.0))).await;
+            }
+            for node in
+                leavers.by_ref().take(wave.leavers).chain(stayers.by_ref().take(wave.stayers))
+            {
+                if wave.freeze {
+                    node.machine.freeze()
+                } else {
+                    node.stop()
+                }
+                failed.push(node.name());
+            }
+            needed_decodes += stripes.iter().filter(|it| needs_decode(&fleet, it, &failed)).count();
+            if wave.when.is_none() {
+                await_status(&cluster, |status| status.margin_shards == 0).await;
+            }
+        }
+        let began = advance_once(&cluster, &mut began).await;
+        let is_ready = |it: &NodeStatus| it.unready_slices == 0 || failed.contains(&&*it.name);
+        let status =
+            await_status(&cluster, |it| !it.changing && it.nodes.iter().all(is_ready)).await;
+        let (took, bound) =
+            (now() - began, status.changes.last().expect("it was made").bound_seconds);
+
+        fullest = fullest.max(fullest_node(&cluster));
+        let (all, new) = (Counters::of(&cluster.all(Role::Node)), Counters::of(&newcomers));
+        let (scan, stored) = (fullest / rate, (new.rebuilt + new.copied).max(1.0));
+        let (traffic, scans) = match scheme {
+            Scheme::Grid { .. } => (shape.most_traffic, 1.5),
+            Scheme::RedStuff => (f64::INFINITY, 2.8),
+        };
+        println!("T is {scan:.1} s, and {:.0} MB were rebuilt", all.rebuilt / 1e6);
+        judge(&[
+            ("bytes received for each byte rebuilt", all.received / all.rebuilt, traffic),
+            ("bytes read for each byte rebuilt", all.read / all.rebuilt, traffic),
+            (
+                "bytes received by new holders for each stored",
+                (new.received + new.received_copies) / stored,
+                1.15,
+            ),
+            ("stripes decoded by a survivor", all.decodes, needed_decodes as f64),
+            ("stripes decoded by a holder", all.full_decodes, 0.0),
+            ("seconds until every successor was ready", took, DEAD_AFTER + 1.5 * scan + 5.0),
+            ("seconds in the bound", bound, DEAD_AFTER + scans * scan + 10.0),
+        ])
+    }
+}
+
+/// Prints figures, each with its limit.
+fn judge(figures: &[(&str, f64, f64)]) -> Option<Failure> {
+    figures.iter().for_each(|(what, is, most)| println!("{what}: {is:.2}, of at most {most:.2}"));
+    let (what, is, most) = figures.iter().find(|(_, is, most)| is > most || is.is_nan())?;
+    let detail = format!("{is:.2} {what}, of at most {most:.2}");
+    Some(Failure { check: "repair keeps to its costs".into(), detail })
+}
+
+/// Whether the grid would decode a stripe, had nothing been copied from these nodes.
+fn needs_decode(fleet: &Fleet, stripe: &Stripe, failed: &[&str]) -> bool {
+    let has_failed = |Shard(shard)| {
+        let holder = fleet.assignments(stripe.id.volume)[usize::from(shard)].holder;
+        failed.contains(&&*fleet.member(holder).profile.name)
+    };
+    let lost = Vec::from_iter(
+        fleet.code.indices().filter(|&it| has_failed(stripe.shard_of(fleet.code, it))),
+    );
+    stripe.layout(fleet.code).plan(Axis::Primary, &lost, |_, it| !lost.contains(&it))
+        == Plan::Decode
+}
+
+fn fullest_node(cluster: &Cluster) -> f64 {
+    let stores = cluster.all(Role::Node).into_iter().filter_map(|node| node.store());
+    stores.map(|store| store.stats().stored_bytes).max().unwrap_or(0) as f64
+}
+
+impl Shape {
+    fn scenario(&self, scheme: Scheme) -> Scenario {
+        let code = code(self.shards, self.shards / 10, scheme);
+        let mut scenario =
+            Scenario { code, domains: None, ..Scenario::archive(scheme, self.nodes, 1) };
+        scenario.settings.repair_rate = Some(self.rate(code));
+        scenario.settings.dead_after = seconds(DEAD_AFTER);
+        scenario
+    }
+
+    fn rate(&self, code: Code) -> u64 {
+        let stored = self.blobs * code.layout(self.blob_bytes).stored_len();
+        (stored as f64 / self.nodes as f64 / SCAN_SECONDS) as u64
+    }
+
+    /// Makes the first committee, and uploads the blobs.
+    async fn fill(&self, cluster: &Cluster) -> Vec<Stripe> {
+        await_status(cluster, |status| status.nodes.len() == self.nodes).await;
+        advance_once(cluster, &mut None).await;
+        await_status(cluster, |status| !status.changing).await;
+        let mut stripes = vec![];
+        for _ in 0..self.blobs {
+            stripes
+                .extend(upload(cluster, self.blob_bytes).await.stripes.iter().map(|it| it.stripe));
+        }
+        // For the slivers that follow the quorum.
+        sleep(Duration::from_secs(5)).await;
+        stripes
+    }
+}
+
+/// Added up over some nodes. Unless the name says otherwise, they are about rebuilding.
+struct Counters {
+    received: f64,
+    received_copies: f64,
+    read: f64,
+    rebuilt: f64,
+    copied: f64,
+    decodes: f64,
+    full_decodes: f64,
+}
+
+impl Counters {
+    fn of(nodes: &[Rc<Server>]) -> Counters {
+        let pages = String::from_iter(nodes.iter().map(|node| node.metrics()));
+        let sum = |name: &str, label: &str| {
+            let series = pages.lines().filter(|it| it.starts_with(name) && it.contains(label));
+            series.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok()).sum()
+        };
+        Counters {
+            received: sum("network_received_bytes", "rebuild"),
+            received_copies: sum("network_received_bytes", "copy"),
+            read: sum("disk_read_bytes", "rebuild"),
+            rebuilt: sum("sliver_written_bytes", "rebuild"),
+            copied: sum("sliver_written_bytes", "copy"),
+            decodes: sum("survivor_decodes", ""),
+            full_decodes: sum("whole_stripe_decodes", ""),
+        }
+    }
+}
+
+/// Starts a change unless `began` has the time of one, and gives that time.
+async fn advance_once(cluster: &Cluster, began: &mut Option<f64>) -> f64 {
+    if began.is_none() {
+        eventually("a change can be started", 60.0, async || {
+            *began = Some(now());
+            cluster.ask(async |client| client.call(&Advance::default()).await).await
+        })
+        .await;
+    }
+    began.expect("it has now")
+}
+
+async fn upload(cluster: &Cluster, len: usize) -> Certificate {
+    let mut bytes = vec![0; len];
+    rand::rng().fill_bytes(&mut bytes);
+    let bytes = Bytes::from(bytes);
+    eventually("uploads succeed", 60.0, async || {
+        let bytes = bytes.clone();
+        let saved = cluster.ask(async move |client| {
+            let mut upload = client.upload().await?;
+            upload.write(bytes).await?;
+            upload.stage(None).await?.hold("editor".into()).await
+        });
+        saved.await.map(|(certificate, _)| certificate)
+    })
+    .await
+}
+
+async fn await_status(cluster: &Cluster, wanted: impl Fn(&Status) -> bool) -> Status {
+    eventually("a change ends", 10.0 * SCAN_SECONDS, async || {
+        let status = cluster.ask(async |client| client.call(&GetStatus).await).await?;
+        let why = format!("{:?}", status.change);
+        wanted(&status).then_some(status).ok_or(why)
+    })
+    .await
+}
