@@ -199,7 +199,7 @@ impl Blob {
         (number, name_of(number))
     }
 
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         Arc::strong_count(&self.uploads) == 1
     }
 

@@ -11,7 +11,11 @@ use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 
 pub use self::blob::Blob;
-use crate::{cluster::Cluster, scenario::one_of, world::seconds};
+use crate::{
+    cluster::{Cluster, eventually},
+    scenario::one_of,
+    world::seconds,
+};
 
 /// Requests are due whether or not others have been answered, but no more than this many wait.
 const EDITORS: usize = 8;
@@ -53,6 +57,12 @@ impl Workload {
     pub async fn finish(&self) -> Vec<Rc<Blob>> {
         self.editors.close();
         self.editors.wait().await;
+        // One whose editor gave up on a frozen gateway may yet succeed, and undo a later release.
+        eventually("once faults stop, uploads end", 60.0, async || {
+            let busy = self.blobs.borrow().iter().find(|blob| !blob.is_idle()).map(|it| it.id());
+            busy.map_or(Ok(()), |id| Err(format!("a gateway is still saving {id}")))
+        })
+        .await;
         self.blobs.take()
     }
 
