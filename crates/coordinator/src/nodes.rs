@@ -13,6 +13,10 @@ use tokio::time::Instant;
 
 use crate::{Coordinator, rollback_check::RollbackCheck};
 
+/// Joins that may be in the ledger's queue. Each walks the committee, so when the whole fleet
+/// restarts, editors would otherwise wait for seconds behind thousands of them.
+pub const JOINS_AT_ONCE: usize = 32;
+
 /// Every node's assignments, worked out once for each view and not once for each heartbeat.
 #[derive(Default)]
 pub struct AssignmentsCache {
@@ -35,12 +39,18 @@ impl Coordinator {
         self: Arc<Self>,
         call: Join,
     ) -> Result<Result<Joined, Incarnation>, RpcError> {
+        // A node that has just started always names the first, and can be told from the cache.
+        let next = self.with_cache(|it| it.view().fleet.next_incarnation(&call.profile.name));
+        if let (Incarnation(0), Ok(next @ Incarnation(1..))) = (call.incarnation, next) {
+            return Ok(Err(next));
+        }
         // Nobody else would call a newcomer before it had been given shards.
         let (fleet, liveness) = (self.ledger.cache().view().fleet.clone(), self.liveness());
         let known = fleet.find(&call.profile.name).map(|node| &fleet.member(node).profile);
         let is_unreachable = known.is_none_or(|known| known.address != call.profile.address)
             && !self.prober.probe(&call.profile).await;
         let name_is_free = self.check_name(&call, &fleet, &liveness).await;
+        let _turn = self.joins.acquire().await;
         let admit = self.ledger.decide(move |txn| {
             if let Some(seen) = call.high_water_mark {
                 let fleet = txn.fleet();

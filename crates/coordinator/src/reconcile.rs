@@ -39,6 +39,8 @@ pub struct Reconciler {
     readiness: Reports,
     commits_on_disk: BTreeMap<NodeId, CommitNumber>,
     pub liveness: Arc<Liveness>,
+    /// As of that liveness update. It takes a walk of the committee, and every renewal wants it.
+    pub fill: f64,
     liveness_due: Instant,
     /// Planning takes too long to repeat in every pass, when no plan will do.
     may_plan_from: Instant,
@@ -52,6 +54,7 @@ impl Reconciler {
             readiness: BTreeMap::new(),
             commits_on_disk: BTreeMap::new(),
             liveness: Arc::default(),
+            fill: 0.0,
             liveness_due: Instant::now(),
             may_plan_from: Instant::now(),
             rollback_check: RollbackCheck::default(),
@@ -154,7 +157,9 @@ impl Coordinator {
             self.ledger.transact(pass.prefetches(), |txn| pass.decide(txn).boxed()).await?;
         if updates_liveness {
             self.progress(&self.ledger.cache(), &liveness);
+            let fill = space::fill(&self.ledger.cache(), &liveness);
             let mut reconciler = self.reconciler.lock();
+            reconciler.fill = fill;
             (reconciler.liveness, reconciler.rollback_check) = (liveness, rollback_check);
             if planned_in_vain {
                 reconciler.may_plan_from = Instant::now() + settings.dead_after;

@@ -16,7 +16,7 @@ use protocol::{
     to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, RetryReason, View, Watch},
 };
 
-use crate::{Coordinator, STALE_AFTER, space};
+use crate::{Coordinator, STALE_AFTER};
 
 /// Short enough that a gateway soon leaves a coordinator that has lost the ledger.
 const WATCH_FOR: Duration = STALE_AFTER;
@@ -41,12 +41,12 @@ impl Coordinator {
         let prefetches =
             wanted.map(Prefetch::last_lease).chain([Prefetch::uploads_of(call.session)]).collect();
         let (leases, exhausted) = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
-        let liveness = self.liveness();
+        let fill = self.reconciler.lock().fill;
         self.with_cache(|cache| Renewed {
             leases,
             exhausted,
             volume_bytes: cache.volume_bytes(),
-            fill: space::fill(cache, &liveness),
+            fill,
         })
     }
 

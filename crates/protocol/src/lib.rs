@@ -35,6 +35,7 @@ mod space;
 mod stripe;
 mod stripe_set;
 mod subtrees;
+mod varint;
 
 pub use access::{Access, Grant, Role, TokenHash, new_token};
 pub use access_key::AccessKey;

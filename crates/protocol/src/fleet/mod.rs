@@ -12,6 +12,7 @@ mod maintenance;
 mod margin;
 mod mark_replicas;
 mod pace;
+mod packed;
 mod schedule;
 mod space;
 
@@ -46,6 +47,7 @@ pub struct Fleet {
     /// When a node was last forgotten.
     pub forgot: CommitNumber,
     /// By [`Volume`], then by [`Shard`].
+    #[serde(with = "packed")]
     pub committee: Vec<Vec<Assignment>>,
     /// The most recent changes, oldest first. Only the last can be running.
     pub changes: Vec<Change>,

@@ -10,7 +10,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::StripeSet;
-use crate::{Extent, Places};
+use crate::{Extent, Places, varint};
 
 const SHORT_GAP: u8 = 192;
 const LONG_GAP: u8 = 254;
@@ -64,7 +64,7 @@ impl Writer {
             gap @ ..LEAST_LONG_GAP => self.bytes.push(SHORT_GAP + (gap - 1) as u8),
             gap => {
                 self.bytes.push(LONG_GAP);
-                self.varint(gap - LEAST_LONG_GAP);
+                varint::push(&mut self.bytes, gap - LEAST_LONG_GAP);
             }
         }
         self.next = extent.0 + 1;
@@ -75,14 +75,6 @@ impl Writer {
                 self.bytes.extend(places.runs().flat_map(|run| [*run.start(), *run.end()]));
             }
         }
-    }
-
-    fn varint(&mut self, mut number: u64) {
-        while number >= 0x80 {
-            self.bytes.push(number as u8 | 0x80);
-            number >>= 7;
-        }
-        self.bytes.push(number as u8);
     }
 }
 
@@ -98,7 +90,7 @@ impl Reader<'_> {
             let gap = match self.byte()? {
                 last @ ..SHORT_GAP => break Places::from(0..=last),
                 gap @ SHORT_GAP..LONG_GAP => u64::from(gap - SHORT_GAP) + 1,
-                LONG_GAP => self.varint()?.checked_add(LEAST_LONG_GAP)?,
+                LONG_GAP => varint::pop(&mut self.bytes)?.checked_add(LEAST_LONG_GAP)?,
                 RUNS => break self.runs()?,
             };
             self.next = self.next.checked_add(gap)?;
@@ -116,18 +108,6 @@ impl Reader<'_> {
 
     fn byte(&mut self) -> Option<u8> {
         self.bytes.split_off_first().copied()
-    }
-
-    fn varint(&mut self) -> Option<u64> {
-        let mut number = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = self.byte()?;
-            number |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Some(number);
-            }
-        }
-        None
     }
 }
 

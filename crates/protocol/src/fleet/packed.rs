@@ -1,0 +1,75 @@
+//! The committee as bytes.
+//!
+//! Whenever a node joins or reports, one coordinator encodes the fleet and the others decode it,
+//! each while it holds the ledger's lock. Field by field, the archive's 64,000 assignments would
+//! keep uploads waiting for tens of milliseconds.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+use super::{Assignment, Contents};
+use crate::{Epoch, NodeId, varint};
+
+/// In the order of their numbers.
+const CONTENTS: [Contents; 5] = {
+    use Contents::*;
+    [Unconfirmed, Complete, Lacking, Arriving, AllButLost]
+};
+
+/// What a later version adds to an assignment goes in a field of its own.
+#[derive(Serialize, Deserialize)]
+struct PackedVolume {
+    /// For each shard: its holder, since when, its contents, how many previous holders, and those.
+    #[serde(with = "serde_bytes")]
+    assignments: Vec<u8>,
+}
+
+pub fn serialize<S: Serializer>(committee: &[Vec<Assignment>], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(committee.iter().map(|assignments| pack(assignments)))
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Vec<Assignment>>, D::Error> {
+    let committee: Option<_> = Vec::deserialize(from)?.iter().map(unpack).collect();
+    committee.ok_or_else(|| D::Error::custom("not the encoding of a committee"))
+}
+
+fn pack(volume: &[Assignment]) -> PackedVolume {
+    let mut assignments = vec![];
+    for Assignment { holder, since, contents, previous_holders } in volume {
+        let fixed = [holder.0, since.0, *contents as u32, previous_holders.len() as u32];
+        for number in fixed.into_iter().chain(previous_holders.iter().map(|node| node.0)) {
+            varint::push(&mut assignments, number.into());
+        }
+    }
+    PackedVolume { assignments }
+}
+
+fn unpack(packed: &PackedVolume) -> Option<Vec<Assignment>> {
+    let (mut bytes, mut volume) = (&packed.assignments[..], vec![]);
+    while !bytes.is_empty() {
+        let mut pop = || u32::try_from(varint::pop(&mut bytes)?).ok();
+        let (holder, since) = (NodeId(pop()?), Epoch(pop()?));
+        let contents = *CONTENTS.get(pop()? as usize)?;
+        let previous_holders = (0..pop()?).map(|_| pop().map(NodeId)).collect::<Option<_>>()?;
+        volume.push(Assignment { holder, since, contents, previous_holders });
+    }
+    Some(volume)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_kind_of_assignment_comes_back_and_one_that_is_cut_short_is_refused() {
+        let volume = Vec::from_iter((0..).zip(CONTENTS).map(|(nth, contents)| Assignment {
+            holder: NodeId(u32::MAX >> (7 * nth)),
+            since: Epoch(100 * nth),
+            contents,
+            previous_holders: (0..nth).map(|it| NodeId(4000 + it)).collect(),
+        }));
+        let mut packed = pack(&volume);
+        assert_eq!(unpack(&packed), Some(volume));
+        packed.assignments.pop();
+        assert_eq!(unpack(&packed), None);
+    }
+}
