@@ -146,6 +146,11 @@ impl LiveSet {
         &self.live
     }
 
+    /// Saves most of its memory where the store holds the same stripes. Nothing else changes.
+    pub fn share(&mut self, held: &StripeSet) {
+        self.live.share(held);
+    }
+
     pub fn apply(&mut self, page: LiveSetPage<StripeSet>) -> Applied {
         let mut applied = Applied::default();
         for LeaseUpdate { block, extents, live, counts } in page.updates {

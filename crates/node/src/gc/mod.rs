@@ -141,6 +141,9 @@ impl GarbageCollector {
             let step = state.lock().page_size.step_from(first);
             let held = axes.iter().fold(StripeSet::new(), |all, it| all | it.within(step.clone()));
             stripes += held.len();
+            if let Some(volume) = state.lock().volumes.get_mut(&slice.volume) {
+                volume.share(&held);
+            }
             condemned |= Some(state.lock()).filter(|it| it.may_delete())?.condemned(slice, &held);
             next = first_from(step.end);
             if next.is_some() {

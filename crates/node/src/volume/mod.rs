@@ -69,6 +69,11 @@ impl FollowedVolume {
         &self.live_set
     }
 
+    /// See [`LiveSet::share`].
+    pub fn share(&mut self, held: &StripeSet) {
+        self.live_set.share(held);
+    }
+
     /// `held` are the slices of this volume that the node has to keep complete.
     pub fn begin_epoch(&mut self, held: Vec<Slice>) {
         (self.required, self.windows) = (None, Windows::default());

@@ -158,8 +158,9 @@ impl StripeSet {
     /// Frees memory by using the other set's wherever the two agree, and changes no member. It is
     /// for a set that was built apart, as from a message, and has few extents that the other lacks.
     pub fn share(&mut self, other: &StripeSet) {
-        for (key, ours) in &mut self.chunks {
-            let Some(theirs) = other.chunks.get(key) else { continue };
+        for (key, theirs) in &other.chunks {
+            let ours = self.chunks.get_mut(key).filter(|ours| !Arc::ptr_eq(ours, theirs));
+            let Some(ours) = ours else { continue };
             if ours.len() == theirs.len() && ours.difference(theirs).is_empty() {
                 *ours = theirs.clone();
             } else if let Some(sharing) = ours.sharing(theirs) {
