@@ -189,6 +189,7 @@ async fn found(dir: &TempDir, code: Code) -> (Peer, Peer) {
         let (address, listener) = listen().await;
         addresses.push(address.clone());
         let config = node::Config {
+            disk_kind: None,
             name: name.into(),
             data_dir: dir.path().join(name),
             address,

@@ -257,8 +257,15 @@ impl Server {
             match program {
                 Program::Node { domain, capacity } => {
                     let (data_dir, capacity) = (name.clone().into(), Some(capacity));
-                    let config =
-                        node::Config { name, data_dir, address, domain, capacity, coordinators };
+                    let config = node::Config {
+                        name,
+                        data_dir,
+                        address,
+                        domain,
+                        capacity,
+                        disk_kind: None,
+                        coordinators,
+                    };
                     let node = Node::open_on(machine.disk.clone(), config, &secrets(), network)?;
                     handles.lock().store = Some(node.store().clone());
                     node.register(&mut handles.lock().metrics);

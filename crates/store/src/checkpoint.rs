@@ -1,29 +1,34 @@
-//! Checkpoints, which bound both the entries in memory and the log that a restart replays.
+//! Checkpoints, which bound the memtables, and the log that a restart replays.
 //!
-//! One starts as a snapshot of the bitmaps. Then each slice's entries are saved, a slice to a
-//! step, and the snapshot goes last. Commits go on meanwhile: they are after its position.
+//! One flushes the extents that are due, then saves the slice files' changes to the index, and
+//! last says where replay starts. That takes many steps, and commits go on between them.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, mem, sync::Arc};
 
-use protocol::Slice;
+use protocol::encoding;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Limits, Shared,
-    data_dir::{DataDir, Name},
-    index::{Holdings, Index},
-    reclaim::Reclaimer,
+    Shared,
+    data_dir::Name,
+    flush::Flush,
+    index_file::IndexFile,
+    key::Partition,
     record::{Change, Position, Record},
     register::Register,
+    salvage::Lost,
 };
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// Where replay starts.
+    /// The oldest record of a sliver in a memtable.
+    pub replay_from: Position,
+    /// The index has the slice files as they were here.
     pub position: Position,
-    pub slices: Vec<(Slice, Holdings)>,
+    pub index: IndexFile,
     /// Records that may still have space to give.
     pub to_reclaim: Vec<Position>,
+    pub to_salvage: Lost,
 }
 
 /// The log since the last checkpoint.
@@ -32,103 +37,167 @@ struct Tail {
     records: usize,
     slivers: usize,
     removals: usize,
-}
-
-struct Underway {
-    snapshot: Vec<u8>,
-    covers: Tail,
-    unsaved: Vec<Slice>,
+    /// In segments that aren't kept.
+    bytes: u64,
 }
 
 pub struct Checkpoints {
+    shared: Arc<Shared>,
     register: Register,
-    limits: Limits,
+    index: IndexFile,
+    /// The one that the last checkpoint named.
+    saved_index: Name,
+    /// The slice files that the index lacks as they are now.
+    changed: BTreeSet<Partition>,
+    /// Since the one under way began, and before.
     tail: Tail,
-    /// The tail's records of removals, which are needed until a checkpoint has passed them.
-    removals: Vec<Position>,
-    underway: Option<Underway>,
+    underway: Option<(Flush, Tail)>,
+    /// The records in kept segments that only a replay needs: those of slice files until the next
+    /// checkpoint, and those of removals until replay starts after them.
+    file_records: Vec<Position>,
+    removal_records: Vec<Position>,
     /// After a failure, wait for a commit to show that the disk works.
     paused: bool,
 }
 
 impl Checkpoints {
-    /// With the newest checkpoint. Without one, the whole log is the tail.
-    pub fn open(data_dir: Arc<DataDir>, limits: Limits) -> io::Result<(Checkpoints, Checkpoint)> {
-        let (register, saved) = Register::open(data_dir, Name::Checkpoint)?;
-        let newest = saved.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default();
-        let (tail, removals) = Default::default();
-        Ok((
-            Checkpoints { register, limits, tail, removals, underway: None, paused: false },
-            newest,
-        ))
+    /// With the newest checkpoint, if there is one.
+    pub fn open(shared: Arc<Shared>) -> io::Result<(Checkpoints, Option<Checkpoint>)> {
+        let (register, saved) = Register::open(shared.data_dir.clone(), Name::Checkpoint)?;
+        let newest: Option<Checkpoint> = saved.and_then(|bytes| encoding::decode(&bytes).ok());
+        let index = newest.as_ref().map(|newest| newest.index).unwrap_or_default();
+        let (changed, tail, underway, file_records, removal_records, paused) = Default::default();
+        let saved_index = index.name();
+        let checkpoints = Checkpoints {
+            shared,
+            register,
+            index,
+            saved_index,
+            changed,
+            tail,
+            underway,
+            file_records,
+            removal_records,
+            paused,
+        };
+        Ok((checkpoints, newest))
+    }
+
+    /// For a new store, so that having none always means damage.
+    pub fn save_first(&mut self) -> io::Result<()> {
+        self.finish(Position::default(), Vec::new(), Lost::default()).map(drop)
     }
 
     pub fn note(&mut self, record: &Record) {
         self.paused = false;
         self.tail.records += 1;
         self.tail.slivers += record.entries().count();
-        if let Change::Forget { .. } = record.header.change {
-            self.tail.removals += 1;
-            self.removals.push(record.position);
+        self.tail.removals += usize::from(matches!(record.header.change, Change::Forget { .. }));
+        if !record.position.segment.is_kept {
+            self.tail.bytes += record.range().end - record.range().start;
+            return;
+        }
+        match record.header.change {
+            Change::Put(_) => {}
+            Change::File(_) => self.file_records.push(record.position),
+            Change::Forget { .. } => self.removal_records.push(record.position),
         }
     }
 
-    pub fn has_work(&self, index: &Index) -> bool {
-        !self.paused && (self.underway.is_some() || self.lateness(index) >= 1)
+    pub fn note_changed(&mut self, partition: Partition) {
+        self.changed.insert(partition);
     }
 
-    /// Takes one step, or all that are left if commits have been outrunning them.
-    pub fn step(&mut self, shared: &Shared, end: Position, reclaimer: &mut Reclaimer) {
-        while self.has_work(&shared.index) {
-            if let Err(error) = self.try_step(shared, end, reclaimer) {
-                tracing::warn!(%error, "couldn't write a checkpoint");
-                self.paused = true;
-            }
-            if self.lateness(&shared.index) < 3 {
-                return;
-            }
+    /// Begins a new generation of the index, and makes a checkpoint due.
+    pub fn rewrite_index(&mut self) {
+        self.index = self.index.next_generation();
+        self.changed = self.shared.index.read().files().map(|file| file.partition).collect();
+        if self.underway.is_none() {
+            self.tail.records += self.shared.limits.tail_records;
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.paused && (self.underway.is_some() || self.lateness() >= 1)
+    }
+
+    /// Commits have been outrunning it, and must wait.
+    pub fn is_overdue(&self) -> bool {
+        self.lateness() >= 3
+    }
+
+    /// The flush of the checkpoint under way, which begins here if there is none. `end` is the log's.
+    pub fn flush(&mut self, end: Position) -> &mut Flush {
+        let Checkpoints { shared, underway, tail, .. } = self;
+        let begin = || {
+            let flush = Flush::plan(&shared.index.read(), end.segment.number, &shared.limits);
+            (flush, mem::take(tail))
+        };
+        &mut underway.get_or_insert_with(begin).0
+    }
+
+    /// A step has failed.
+    pub fn abandon(&mut self) {
+        self.paused = true;
+        self.tail = self.whole_tail();
+        self.underway = None;
+    }
+
+    /// Takes a step after the flush. True once the index has every slice file as it is now.
+    pub fn save_index(&mut self) -> io::Result<bool> {
+        if self.index.is_worth_rewriting(&self.shared) {
+            self.rewrite_index();
+        }
+        if !self.changed.is_empty() {
+            self.index.append(&self.shared, &mut self.changed)?;
+        }
+        Ok(self.changed.is_empty())
+    }
+
+    /// Ends it. Gives where replay now starts, and the records that have expired.
+    pub fn finish(
+        &mut self,
+        position: Position,
+        mut to_reclaim: Vec<Position>,
+        to_salvage: Lost,
+    ) -> io::Result<(Position, Vec<Position>)> {
+        let oldest =
+            self.shared.index.read().unflushed().filter_map(|it| it.1.entry.record()).min();
+        let (replay_from, index) = (oldest.unwrap_or(position), self.index.completed());
+        let expired = self.removal_records.partition_point(|&record| record < replay_from);
+        to_reclaim.extend(self.file_records.iter().chain(&self.removal_records[..expired]));
+        let checkpoint = Checkpoint { replay_from, position, index, to_reclaim, to_salvage };
+        let bytes = encoding::encode(&checkpoint);
+        self.shared.data_dir.disk.sync_names()?;
+        // In both files, since what the last checkpoint needed is about to go.
+        self.register.save(&bytes)?;
+        self.register.save(&bytes)?;
+        if self.saved_index != index.name() {
+            self.shared.data_dir.discard(self.saved_index);
+        }
+        (self.index, self.saved_index, self.underway) = (index, index.name(), None);
+        Ok((
+            replay_from,
+            self.file_records.drain(..).chain(self.removal_records.drain(..expired)).collect(),
+        ))
+    }
+
+    fn whole_tail(&self) -> Tail {
+        let (new, old) = (self.tail, self.underway.as_ref().map(|it| it.1).unwrap_or_default());
+        Tail {
+            records: new.records + old.records,
+            slivers: new.slivers + old.slivers,
+            removals: new.removals + old.removals,
+            bytes: new.bytes + old.bytes,
         }
     }
 
     /// How many times over the tail has reached a limit.
-    fn lateness(&self, index: &Index) -> usize {
-        let Limits { tail_records, tail_slivers, tail_removals, slivers_per_sync, .. } =
-            self.limits;
-        let tail_slivers = tail_slivers.max(slivers_per_sync * index.slice_count());
-        (self.tail.records / tail_records)
-            .max(self.tail.slivers / tail_slivers)
-            .max(self.tail.removals / tail_removals)
-    }
-
-    fn try_step(
-        &mut self,
-        shared: &Shared,
-        end: Position,
-        reclaimer: &mut Reclaimer,
-    ) -> io::Result<()> {
-        let underway = self.underway.get_or_insert_with(|| {
-            let to_reclaim = reclaimer.unfinished().chain(self.removals.iter().copied()).collect();
-            let snapshot =
-                Checkpoint { position: end, slices: shared.index.snapshot(), to_reclaim };
-            Underway {
-                snapshot: postcard::to_stdvec(&snapshot).expect("plain data"),
-                covers: self.tail,
-                unsaved: shared.index.slices(),
-            }
-        });
-        if let Some(&slice) = underway.unsaved.last() {
-            shared.index.save(slice)?;
-            underway.unsaved.pop();
-            return Ok(());
-        }
-        shared.data_dir.disk.sync_names()?;
-        self.register.save(&underway.snapshot)?;
-        let covered = underway.covers;
-        self.underway = None;
-        self.tail.records -= covered.records;
-        self.tail.slivers -= covered.slivers;
-        self.tail.removals -= covered.removals;
-        reclaimer.examine(self.removals.drain(..covered.removals));
-        Ok(())
+    fn lateness(&self) -> usize {
+        let (tail, limits) = (self.whole_tail(), &self.shared.limits);
+        (tail.records / limits.tail_records)
+            .max(tail.slivers / limits.tail_slivers)
+            .max(tail.removals / limits.tail_removals)
+            .max((tail.bytes / limits.segment_bytes) as usize)
     }
 }

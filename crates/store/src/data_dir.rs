@@ -1,25 +1,32 @@
 //! The files of a store, by name, with a bounded number kept open.
 
-use std::{collections::HashMap, fmt, io, mem, sync::Arc, time::Duration};
+use std::{collections::HashMap, fmt, io, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use protocol::{Shard, Slice, Volume};
+use protocol::{Axis, Purpose, Shard, Slice, Volume};
 
 use crate::{
-    disk::{Cache, Disk, File, empty_if_lost},
-    stopwatch::Stopwatch,
+    Advice, Cache, Disk, DiskKind, File, Limits,
+    disk::empty_if_lost,
+    gate::{Gate, Operation, Request},
+    key::Partition,
+    record::Segment,
 };
 
-/// Enough for every slice of a node and its newest segments, well within the usual limit of 1,024.
+/// Well within the usual limit of 1,024, though each may take two descriptors.
 const OPEN_FILES: usize = 256;
+/// Above any sliver. A longer read can only come of a forged length.
+const LONGEST_READ: u64 = 1 << 30;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Name {
     Identity(u8),
     Checkpoint(u8),
-    Segment(u32),
-    Index(Slice),
+    Segment(Segment),
+    /// With its generation.
+    Slice(Partition, u32),
+    Index(u32),
     Reserve,
 }
 
@@ -28,27 +35,36 @@ impl fmt::Display for Name {
         match self {
             Name::Identity(side) => write!(f, "identity-{side}"),
             Name::Checkpoint(side) => write!(f, "checkpoint-{side}"),
-            Name::Segment(number) => write!(f, "log-{number:08}"),
-            Name::Index(Slice { volume, shard }) => write!(f, "index-{volume}-{shard}"),
+            Name::Segment(Segment { number, is_kept: true }) => write!(f, "log-{number:08}"),
+            Name::Segment(Segment { number, is_kept: false }) => write!(f, "wal-{number:08}"),
+            Name::Slice(Partition { slice: Slice { volume, shard }, axis, number }, generation) => {
+                write!(f, "slice-{volume}-{shard}-{}-{number}-{generation}", *axis as u8)
+            }
+            Name::Index(generation) => write!(f, "index-{generation}"),
             Name::Reserve => write!(f, "reserve"),
         }
     }
 }
 
 impl Name {
-    pub fn segment(self) -> Option<u32> {
-        if let Name::Segment(number) = self { Some(number) } else { None }
+    pub fn segment(self) -> Option<Segment> {
+        if let Name::Segment(segment) = self { Some(segment) } else { None }
     }
 
     fn parse(text: &str) -> Option<Name> {
         let name = match text.split('-').collect::<Vec<_>>()[..] {
             ["identity", side] => Name::Identity(side.parse().ok()?),
             ["checkpoint", side] => Name::Checkpoint(side.parse().ok()?),
-            ["log", number] => Name::Segment(number.parse().ok()?),
-            ["index", volume, shard] => Name::Index(Slice {
-                volume: Volume(volume.parse().ok()?),
-                shard: Shard(shard.parse().ok()?),
-            }),
+            [kind @ ("log" | "wal"), number] => {
+                Name::Segment(Segment { number: number.parse().ok()?, is_kept: kind == "log" })
+            }
+            ["slice", volume, shard, axis, number, generation] => {
+                let (volume, shard) = (Volume(volume.parse().ok()?), Shard(shard.parse().ok()?));
+                let (axis, number) = (axis.parse::<usize>().ok()?, number.parse().ok()?);
+                let (slice, axis) = (Slice { volume, shard }, *Axis::BOTH.get(axis)?);
+                Name::Slice(Partition { slice, axis, number }, generation.parse().ok()?)
+            }
+            ["index", generation] => Name::Index(generation.parse().ok()?),
             ["reserve"] => Name::Reserve,
             _ => return None,
         };
@@ -58,14 +74,20 @@ impl Name {
 
 pub struct DataDir {
     pub disk: Box<dyn Disk>,
-    pub reads: Stopwatch,
+    pub limits: Limits,
+    pub gate: Gate,
     /// Locked across opening and deleting, so that it never holds a file that we have deleted.
     open: Mutex<HashMap<Name, Arc<dyn File>>>,
 }
 
 impl DataDir {
     pub fn new(disk: impl Disk) -> DataDir {
-        DataDir { disk: Box::new(disk), reads: Stopwatch::default(), open: Mutex::default() }
+        DataDir {
+            limits: disk.limits(),
+            disk: Box::new(disk),
+            gate: Gate::default(),
+            open: Mutex::default(),
+        }
     }
 
     /// Our files. Others, such as `lost+found`, are left alone.
@@ -73,49 +95,97 @@ impl DataDir {
         Ok(self.disk.list()?.iter().filter_map(|text| Name::parse(text)).collect())
     }
 
-    /// A file to write to: never one that somebody else has deleted while we had it open.
+    /// A file to write to.
     pub fn create(&self, name: Name) -> io::Result<Arc<dyn File>> {
-        let file = self.get(name, true)?;
-        if file.has_name()? {
-            return Ok(file);
-        }
-        self.open.lock().remove(&name);
-        self.get(name, true)
+        self.get_named(name, true)
     }
 
     pub fn open(&self, name: Name) -> io::Result<Option<Arc<dyn File>>> {
         unless_missing(self.get(name, false))
     }
 
-    /// Whether the file is there, and isn't only being held open by us.
-    pub fn has(&self, name: Name) -> io::Result<bool> {
-        self.open(name)?.map_or(Ok(false), |file| file.has_name())
-    }
-
     /// Bytes that are missing or damaged are left out, for the caller's checksum to notice.
     ///
     /// A bad sector and a disk that is briefly away give the same error, and the first has slivers
     /// forgotten. So an error means damage only if it comes again after the disk has answered.
-    pub fn read(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
-        if cache == Cache::Only {
-            return empty_if_lost(
-                self.get_at_once(name).and_then(|it| it.read(offset, len, cache)),
-            );
+    pub fn read(
+        &self,
+        name: Name,
+        range: Range<u64>,
+        cache: Cache,
+        purpose: Purpose,
+    ) -> io::Result<Bytes> {
+        let len = range.end.saturating_sub(range.start);
+        if len > LONGEST_READ || range.end > i64::MAX as u64 {
+            return Ok(Bytes::new());
         }
-        match self.read_once(name, offset, len, cache) {
+        if cache == Cache::Only {
+            // Asking the page cache for what it lacks starts a read, and that would be a seek for a
+            // part of a piece which the caller is about to read whole.
+            if self.limits.kind == DiskKind::Hdd {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+            let file = self.get_at_once(name)?;
+            return empty_if_lost(file.read(range.start, len as usize, cache));
+        }
+        let read = || self.read_once(name, range.start, len as usize, cache, purpose);
+        match read() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
-            Err(_) if self.answers() => empty_if_lost(self.read_once(name, offset, len, cache)),
+            Err(_) if self.answers(purpose) => empty_if_lost(read()),
             outcome => outcome,
         }
     }
 
-    /// Whether the disk itself, and not the page cache, gives a byte of either identity file.
-    pub fn answers(&self) -> bool {
-        (0..2).any(|side| self.read_once(Name::Identity(side), 0, 1, Cache::Bypass).is_ok())
+    pub fn read_ahead(&self, name: Name, range: Range<u64>, purpose: Purpose) {
+        let bytes = range.end.saturating_sub(range.start) as usize;
+        if let Ok(file) = self.get(name, false) {
+            let request = Request { purpose, operation: Operation::ReadAhead, bytes };
+            self.gate.pass(request, || file.advise(range, Advice::WillRead));
+        }
     }
 
-    fn read_once(&self, name: Name, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
-        self.reads.time(|| self.get(name, false)?.read(offset, len, cache))
+    /// Whether the disk itself, and not the page cache, gives a byte of either identity file.
+    pub fn answers(&self, purpose: Purpose) -> bool {
+        (0..2)
+            .any(|side| self.read_once(Name::Identity(side), 0, 1, Cache::Bypass, purpose).is_ok())
+    }
+
+    fn read_once(
+        &self,
+        name: Name,
+        offset: u64,
+        bytes: usize,
+        cache: Cache,
+        purpose: Purpose,
+    ) -> io::Result<Bytes> {
+        self.gate.pass(Request { purpose, operation: Operation::Read, bytes }, || {
+            // Who asks for the disk itself wants to know what a restart would find.
+            let is_exact = cache == Cache::Bypass && !matches!(name, Name::Identity(_));
+            let file = if is_exact { self.get_named(name, false) } else { self.get(name, false) };
+            file?.read(offset, bytes, cache)
+        })
+    }
+
+    /// Gives back those of these blocks that aren't holes already, which is far cheaper to ask.
+    pub fn punch(&self, file: &dyn File, holes: &[Range<u64>]) -> io::Result<()> {
+        let punch = |hole: &Range<u64>| match file.next_data(hole.start)? {
+            Some(data) if data < hole.end => file.punch(hole.clone()),
+            _ => Ok(()),
+        };
+        self.gate.write(Purpose::Control, 0, || holes.iter().try_for_each(punch))
+    }
+
+    pub fn rename(&self, from: Name, to: Name) -> io::Result<()> {
+        let mut open = self.open.lock();
+        open.remove(&from);
+        unless_missing(self.disk.rename(&from.to_string(), &to.to_string())).map(drop)
+    }
+
+    /// Deletes a file that nothing needs. If that fails, the next start tries again.
+    pub fn discard(&self, name: Name) {
+        if let Err(error) = self.delete(name) {
+            tracing::warn!(%error, "couldn't delete {name}");
+        }
     }
 
     pub fn delete(&self, name: Name) -> io::Result<()> {
@@ -128,10 +198,14 @@ impl DataDir {
         deleted.map(drop)
     }
 
-    /// From here on, a file that somebody else has deleted is missing to us too.
-    pub fn close_all(&self) {
-        let last_uses = mem::take(&mut *self.open.lock());
-        drop(last_uses);
+    /// Never a file that somebody else has deleted while we had it open.
+    fn get_named(&self, name: Name, create: bool) -> io::Result<Arc<dyn File>> {
+        let file = self.get(name, create)?;
+        if file.has_name()? {
+            return Ok(file);
+        }
+        self.open.lock().remove(&name);
+        self.get(name, create)
     }
 
     /// Opening a file can wait for the disk, and so can whoever has the lock.

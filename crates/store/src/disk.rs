@@ -5,6 +5,8 @@ use std::{io, ops::Range, sync::Arc};
 use bytes::Bytes;
 use rustix::io::Errno;
 
+use crate::Limits;
+
 /// The unit in which space is taken and given back.
 pub const BLOCK: u64 = 4096;
 
@@ -15,12 +17,15 @@ pub trait Disk: Send + Sync + 'static {
     fn list(&self) -> io::Result<Vec<String>>;
     fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>>;
     fn delete(&self, name: &str) -> io::Result<()>;
-    /// Makes creations and deletions durable.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Makes creations, renamings and deletions durable.
     fn sync_names(&self) -> io::Result<()>;
     /// The size of the file system.
     fn capacity(&self) -> io::Result<u64>;
     /// How much more of it we may use. It doesn't wait for the disk.
     fn available(&self) -> io::Result<u64>;
+    /// How to use it. This is asked once, after the lock is taken.
+    fn limits(&self) -> Limits;
 }
 
 pub trait File: Send + Sync {
@@ -41,6 +46,18 @@ pub trait File: Send + Sync {
     fn punch(&self, range: Range<u64>) -> io::Result<()>;
     /// The first offset, from `offset` on, that is not in a hole.
     fn next_data(&self, offset: u64) -> io::Result<Option<u64>>;
+    /// Changes nothing that can be read, and so can't fail.
+    fn advise(&self, _range: Range<u64>, _advice: Advice) {}
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// Starts reading it into the page cache.
+    WillRead,
+    /// Starts writing it if it is dirty, and otherwise drops it from the page cache.
+    WontRead,
+    /// Takes its space, in one piece if possible, without making the file longer.
+    WillWrite,
 }
 
 /// Whether a read may be served by the page cache.

@@ -12,6 +12,8 @@ pub enum Error {
     OtherNode(String),
     #[error("the data directory belongs to another cluster, {0}")]
     OtherCluster(ClusterId),
+    #[error("the data directory is from Shardtide 0.1, whose format this version can't read")]
+    FromFirstRelease,
     #[error("the data directory has format version {0}, which this program doesn't know")]
     UnknownVersion(u32),
     #[error("the data directory has lost its identity; empty it, and the node will heal")]
@@ -20,8 +22,6 @@ pub enum Error {
     OtherRoot(StripeId),
     #[error("a sliver of {0} bytes is too large to store")]
     TooLarge(usize),
-    #[error("the number of stripe {0} is too high to store")]
-    NumberTooHigh(StripeId),
     #[error("the disk is full")]
     Full,
     #[error("the disk failed: {0}")]

@@ -1,11 +1,18 @@
-//! How everything but slivers and index entries is written: twice, so that rot in one copy
+//! How everything but slivers is written: twice, so that rot in one copy
 //! costs nothing.
 //!
 //! ```text
 //! length | length | checksum, body | checksum, body
 //! ```
 
+use std::io;
+
+use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
+use protocol::encoding;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::BLOCK;
 
 /// Goes into a checksum without being written, so that bytes are valid only in their own place.
 pub type Seed = u128;
@@ -14,7 +21,7 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-pub fn seeded_checksum(seed: Seed, bytes: &[u8]) -> u32 {
+fn seeded_checksum(seed: Seed, bytes: &[u8]) -> u32 {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     digest.update(&seed.to_le_bytes());
     digest.update(bytes);
@@ -27,13 +34,21 @@ pub fn encode(seed: Seed, body: &[u8]) -> Vec<u8> {
     [&len, &len, &sum, body, &sum, body].concat()
 }
 
+pub fn of(seed: Seed, value: &impl Serialize) -> Vec<u8> {
+    encode(seed, &encoding::encode(value))
+}
+
+pub fn parse<T: DeserializeOwned>(seed: Seed, bytes: &[u8]) -> Option<T> {
+    encoding::decode(decode(seed, bytes)?).ok()
+}
+
 /// The bytes that a frame takes, for a body of this length.
-pub fn size(body_len: usize) -> usize {
+fn size(body_len: usize) -> usize {
     16 + 2 * body_len
 }
 
 /// The body's length, as each copy has it. Zeros are what a hole reads as, and so no frame.
-pub fn claimed_lens(frame: &[u8]) -> impl Iterator<Item = usize> {
+fn claimed_lens(frame: &[u8]) -> impl Iterator<Item = usize> {
     let lens = frame.as_chunks().0.iter().take(2);
     lens.map(|len| u32::from_le_bytes(*len) as usize).filter(|&len| len > 0)
 }
@@ -45,4 +60,20 @@ pub fn decode(seed: Seed, bytes: &[u8]) -> Option<&[u8]> {
         let body = rest.get(..len)?;
         (u32::from_le_bytes(*sum) == seeded_checksum(seed, body)).then_some(body)
     })
+}
+
+/// The value in a frame of unknown length, and the frame's size. `read` gives so many bytes from
+/// its start. A length over `most` is garbage, and isn't read.
+pub fn read<T: DeserializeOwned>(
+    seed: Seed,
+    most: usize,
+    mut read: impl FnMut(u64) -> io::Result<Bytes>,
+) -> io::Result<Option<(T, usize)>> {
+    let mut bytes = read(BLOCK)?;
+    let longest = claimed_lens(&bytes).filter(|&len| len <= most).max();
+    if let Some(size) = longest.map(size).filter(|&size| size > bytes.len()) {
+        bytes = read(size as u64)?;
+    }
+    let body = decode(seed, &bytes);
+    Ok(body.and_then(|body| Some((encoding::decode(body).ok()?, size(body.len())))))
 }

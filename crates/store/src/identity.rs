@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Of the whole data directory. Every version starts its identity with this number.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -24,7 +24,7 @@ struct Saved {
 
 pub struct Identity {
     node: String,
-    /// Drawn when the data directory is made. See [`crate::log::Log`].
+    /// Drawn when the data directory is made. See [`crate::record::Position::seed`].
     pub salt: u64,
     register: Mutex<Register>,
     /// Apart from the register, so that looking at it never waits for a sync.
@@ -90,6 +90,7 @@ impl Saved {
     fn decode(bytes: &[u8]) -> Result<Saved, Error> {
         let saved = match encoding::decode(bytes).map_err(|_| Error::NoIdentity)? {
             VERSION => encoding::decode::<(u32, Saved)>(bytes).map(|(_, saved)| saved),
+            1 => return Err(Error::FromFirstRelease),
             other => return Err(Error::UnknownVersion(other)),
         };
         saved.map_err(|_| Error::NoIdentity)

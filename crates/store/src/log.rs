@@ -3,50 +3,77 @@
 //! Only a segment's last commit can be torn. A restart begins a new segment, and a commit that
 //! fails is cut off before the next is written.
 
-use std::{io, sync::Arc};
+use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+
+use protocol::Purpose;
 
 use crate::{
-    Sliver,
-    data_dir::{DataDir, Name},
-    disk::{BLOCK, Cache, File},
+    Advice, BLOCK, DiskKind, File, Shared, Sliver,
+    data_dir::Name,
     frame,
-    record::{Change, Header, Position, Record},
+    record::{Change, Header, Position, Record, Segment},
 };
 
 static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
 
+/// Writing over an old segment changes nothing that the file system must sync, and so saves a
+/// seek in each commit. Checkpoints free about one for each that is begun.
+const SPARE_SEGMENTS: usize = 2;
+
 pub struct Log {
-    data_dir: Arc<DataDir>,
-    salt: u64,
-    segment_bytes: u64,
+    shared: Arc<Shared>,
     /// Everything before this is durable.
     end: Position,
     /// The segment that `end` is in, once its name is durable.
     file: Option<Arc<dyn File>>,
     /// A failed commit may have left something after `end`.
     ragged: bool,
+    /// The closed segments that aren't kept, oldest first, and those that are no longer needed.
+    closed: VecDeque<Segment>,
+    spare: Vec<Segment>,
+    /// The commits that are in the page cache, oldest first.
+    cached: VecDeque<(Segment, Range<u64>)>,
+    cached_bytes: u64,
 }
 
 impl Log {
-    /// A log that will append to `segment`, which doesn't exist yet.
-    pub fn new(data_dir: Arc<DataDir>, salt: u64, segment: u32, segment_bytes: u64) -> Log {
-        let end = Position { segment, block: 0 };
-        Log { data_dir, salt, segment_bytes, end, file: None, ragged: false }
+    /// A log that has these segments, and will append to a new one with this number.
+    pub fn new(shared: Arc<Shared>, segments: &[Segment], number: u32) -> Log {
+        let segment = Segment { number, is_kept: shared.limits.kind == DiskKind::Flash };
+        Log {
+            shared,
+            end: Position { segment, block: 0 },
+            file: None,
+            ragged: false,
+            closed: segments.iter().copied().filter(|segment| !segment.is_kept).collect(),
+            spare: Vec::new(),
+            cached: VecDeque::new(),
+            cached_bytes: 0,
+        }
     }
 
     pub fn end(&self) -> Position {
         self.end
     }
 
+    /// Whether a commit that failed may yet come back in a replay.
+    pub fn is_ragged(&self) -> bool {
+        self.ragged
+    }
+
     /// Appends a record for each change and its slivers, and syncs them. Even with no changes,
     /// success means that no commit which failed earlier can come back in a replay.
-    pub fn commit(&mut self, changes: Vec<(Change, &[Sliver])>) -> io::Result<Vec<Record>> {
+    pub fn commit(
+        &mut self,
+        changes: Vec<(Change, &[Sliver])>,
+        purpose: Purpose,
+    ) -> io::Result<Vec<Record>> {
         self.trim()?;
         if changes.is_empty() {
             return Ok(Vec::new());
         }
         let file = self.segment()?;
-        let committed = self.append(&*file, changes);
+        let committed = self.append(&*file, changes, purpose);
         if committed.is_err() {
             self.ragged = true;
             // At once if possible, since a full disk needs the space.
@@ -60,22 +87,30 @@ impl Log {
         self.trim()?;
         let file = self.segment()?;
         self.ragged = true;
-        file.write(self.end.offset(), &[&PADDING])?;
-        file.sync()?;
+        self.shared.data_dir.gate.write(Purpose::Control, PADDING.len(), || {
+            file.write(self.end.offset(), &[&PADDING])?;
+            file.sync()
+        })?;
         self.trim()
     }
 
-    /// The record at `position`, if a sound header is there.
-    pub fn read(&self, position: Position, cache: Cache) -> io::Result<Option<Record>> {
-        let name = Name::Segment(position.segment);
-        let read = |len| self.data_dir.read(name, position.offset(), len, cache);
-        Record::parse(self.salt, position, read)
+    /// No replay will begin before this segment.
+    pub fn release_before(&mut self, first_needed: Segment) {
+        while let Some(segment) = self.closed.pop_front_if(|segment| *segment < first_needed) {
+            if self.spare.len() < SPARE_SEGMENTS && !self.end.segment.is_kept {
+                self.spare.push(segment);
+            } else {
+                self.shared.data_dir.discard(Name::Segment(segment));
+            }
+        }
     }
 
     fn trim(&mut self) -> io::Result<()> {
         if let (true, Some(file)) = (self.ragged, &self.file) {
-            file.truncate(self.end.offset())?;
-            file.sync()?;
+            self.shared.data_dir.gate.write(Purpose::Control, 0, || {
+                file.truncate(self.end.offset())?;
+                file.sync()
+            })?;
             self.ragged = false;
         }
         Ok(())
@@ -89,13 +124,20 @@ impl Log {
             // Somebody has deleted it, so whatever we added would be lost too.
             self.close_segment();
         }
-        let file = self.data_dir.create(Name::Segment(self.end.segment))?;
-        self.data_dir.disk.sync_names()?;
+        let (data_dir, name) = (&self.shared.data_dir, Name::Segment(self.end.segment));
+        if let Some(spare) = self.spare.pop() {
+            data_dir.rename(Name::Segment(spare), name)?;
+        }
+        let file = data_dir.create(name)?;
+        data_dir.disk.sync_names()?;
         Ok(self.file.insert(file).clone())
     }
 
     fn close_segment(&mut self) {
-        self.end = Position { segment: self.end.segment + 1, block: 0 };
+        let segment = self.end.segment;
+        self.closed.extend(Some(segment).filter(|segment| !segment.is_kept));
+        self.end =
+            Position { segment: Segment { number: segment.number + 1, ..segment }, block: 0 };
         self.file = None;
     }
 
@@ -103,15 +145,15 @@ impl Log {
         &mut self,
         file: &dyn File,
         changes: Vec<(Change, &[Sliver])>,
+        purpose: Purpose,
     ) -> io::Result<Vec<Record>> {
         let mut position = self.end;
         let mut drafts = Vec::with_capacity(changes.len());
         for (change, slivers) in changes {
             let header = Header { commit: self.end.block, change };
-            let body = postcard::to_stdvec(&header).expect("plain data");
-            let frame = frame::encode(position.seed(self.salt), &body);
+            let frame = frame::of(position.seed(self.shared.salt), &header);
             let record = Record::new(position, header, frame.len()).expect("puts are cut up");
-            position.block = (record.extent().end / BLOCK) as u32;
+            position.block = (record.range().end / BLOCK) as u32;
             drafts.push((record, frame, slivers));
         }
         let mut parts = Vec::new();
@@ -121,12 +163,30 @@ impl Log {
             let size = u64::from(record.size);
             parts.push(&PADDING[..(size.next_multiple_of(BLOCK) - size) as usize]);
         }
-        file.write(self.end.offset(), &parts)?;
-        file.sync()?;
+        let range = self.end.offset()..position.offset();
+        self.shared.data_dir.gate.write(purpose, (range.end - range.start) as usize, || {
+            file.write(range.start, &parts)?;
+            file.sync()
+        })?;
+        self.bound_cache(range);
         self.end = position;
-        if self.end.offset() >= self.segment_bytes {
+        if self.end.offset() >= self.shared.limits.segment_bytes {
             self.close_segment();
         }
         Ok(drafts.into_iter().map(|(record, ..)| record).collect())
+    }
+
+    /// Drops the oldest commits from the page cache, to make room for this one.
+    fn bound_cache(&mut self, range: Range<u64>) {
+        self.cached_bytes += range.end - range.start;
+        self.cached.push_back((self.end.segment, range));
+        while self.cached_bytes > self.shared.limits.cached_bytes
+            && let Some((segment, range)) = self.cached.pop_front()
+        {
+            self.cached_bytes -= range.end - range.start;
+            if let Ok(Some(file)) = self.shared.data_dir.open(Name::Segment(segment)) {
+                file.advise(range, Advice::WontRead);
+            }
+        }
     }
 }

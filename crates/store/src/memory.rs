@@ -13,7 +13,7 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
 
-use crate::{BLOCK, Cache, Disk, File};
+use crate::{BLOCK, Cache, Disk, DiskKind, File, Limits};
 
 const SECTOR: usize = 512;
 
@@ -75,6 +75,9 @@ pub struct State {
     pub steps: u64,
     /// Counts the reads that went around the cache.
     pub direct_reads: usize,
+    pub written_bytes: u64,
+    /// Writes fail to the files whose names start so.
+    pub unwritable: Option<&'static str>,
     /// This step fails, and the ones after it work.
     pub fail_at: Option<u64>,
     /// The process is dead from this step on.
@@ -89,6 +92,8 @@ pub struct State {
     pub fails_reads: bool,
     /// No read can be served without waiting for the disk.
     pub is_cold: bool,
+    /// For the next store that opens it.
+    pub limits: Limits,
 }
 
 impl State {
@@ -165,6 +170,8 @@ impl MemoryDisk {
             rng: SmallRng::seed_from_u64(seed),
             steps: 0,
             direct_reads: 0,
+            written_bytes: 0,
+            unwritable: None,
             fail_at: None,
             halt_at: None,
             room: usize::MAX,
@@ -172,7 +179,18 @@ impl MemoryDisk {
             fails_writes: false,
             fails_reads: false,
             is_cold: false,
+            limits: Limits::FLASH,
         })))
+    }
+
+    /// Of either kind, and mostly with limits that a few slivers reach.
+    pub fn drawn(seed: u64) -> MemoryDisk {
+        let (disk, kind) =
+            (MemoryDisk::new(seed), [DiskKind::Flash, DiskKind::Hdd][seed as usize % 2]);
+        let real = Limits::of(kind);
+        let tiny = Limits { commit_interval: real.commit_interval, ..Limits::tiny(kind) };
+        disk.state().limits = if seed % 8 < 2 { real } else { tiny };
+        disk
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -209,6 +227,18 @@ impl Disk for MemoryDisk {
         let mut state = self.state();
         state.step()?;
         state.names.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.state();
+        state.step()?;
+        let inode = state.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        state.names.insert(to.into(), inode);
+        Ok(())
+    }
+
+    fn limits(&self) -> Limits {
+        self.state().limits
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -279,8 +309,12 @@ impl File for MemoryFile {
 
     fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
         let mut state = self.disk.state();
+        if state.unwritable.is_some_and(|start| self.name.starts_with(start)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let outcome = state.step();
         let bytes = parts.concat();
+        state.written_bytes += bytes.len() as u64;
         let mut left = &bytes[..];
         if outcome.is_err() {
             // Only the write that was interrupted gets part of the way.

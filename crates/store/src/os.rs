@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{self, IoSlice, IoSliceMut},
+    num::NonZero,
     ops::Range,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::PathBuf,
@@ -12,11 +13,11 @@ use std::{
 use bytes::Bytes;
 use rustix::{
     buffer::spare_capacity,
-    fs::{Advice, FallocateFlags, FsWord, OFlags, SeekFrom},
+    fs::{FallocateFlags, FsWord, OFlags, SeekFrom},
     io::{Errno, ReadWriteFlags, pread, preadv2, pwritev, retry_on_intr},
 };
 
-use crate::disk::{BLOCK, Cache, Disk, File};
+use crate::{Advice, BLOCK, Cache, Disk, File, Limits, detect::detect};
 
 const TMPFS: FsWord = 0x0102_1994;
 
@@ -24,16 +25,23 @@ const TMPFS: FsWord = 0x0102_1994;
 /// machine gives those back to its host when they are free, and is slow to get them again
 /// (`journal/huge-pages.md`).
 const WRITE_AT_ONCE: usize = 1 << 20;
+const READ_AHEAD_AT_ONCE: u64 = 256 << 10;
 
 pub struct OsDisk {
     path: PathBuf,
     /// The lock is on the directory itself, so that no copy of the directory can carry it.
     lock: Option<fs::File>,
+    limits: Option<Limits>,
 }
 
 impl OsDisk {
     pub fn new(path: impl Into<PathBuf>) -> OsDisk {
-        OsDisk { path: path.into(), lock: None }
+        OsDisk { path: path.into(), lock: None, limits: None }
+    }
+
+    /// With `None` it finds out what kind of disk it has.
+    pub fn with_limits(self, limits: Option<Limits>) -> OsDisk {
+        OsDisk { limits, ..self }
     }
 }
 
@@ -60,13 +68,21 @@ impl Disk for OsDisk {
         let path = self.path.join(name);
         let cached = fs::File::options().read(true).write(true).create(create).open(&path)?;
         // Every read names all that it wants. What follows is usually the other axis.
-        rustix::fs::fadvise(&cached, 0, None, Advice::Random)?;
+        rustix::fs::fadvise(&cached, 0, None, rustix::fs::Advice::Random)?;
         let is_in_memory = rustix::fs::fstatfs(&cached)?.f_type == TMPFS;
         Ok(Arc::new(OsFile { path, cached, is_in_memory, direct: OnceLock::new() }))
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn limits(&self) -> Limits {
+        self.limits.unwrap_or_else(|| Limits::of(detect(&self.path)))
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -166,6 +182,22 @@ impl File for OsFile {
             Err(Errno::NXIO) => Ok(None),
             found => Ok(Some(found?)),
         }
+    }
+
+    fn advise(&self, Range { start, end }: Range<u64>, advice: Advice) {
+        use rustix::fs::{Advice::*, fadvise, fallocate};
+        let Some(len) = NonZero::new(end.saturating_sub(start)) else { return };
+        let file = &self.cached;
+        _ = match advice {
+            // Linux cuts advice short at the device's largest request, which is usually more.
+            Advice::WillRead => {
+                (start..end).step_by(READ_AHEAD_AT_ONCE as usize).try_for_each(|at| {
+                    fadvise(file, at, NonZero::new(READ_AHEAD_AT_ONCE.min(end - at)), WillNeed)
+                })
+            }
+            Advice::WontRead => fadvise(file, start, Some(len), DontNeed),
+            Advice::WillWrite => fallocate(file, FallocateFlags::KEEP_SIZE, start, len.get()),
+        };
     }
 }
 

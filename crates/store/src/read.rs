@@ -1,176 +1,338 @@
-//! Reading, on the caller's thread.
+//! Reading, on the caller's thread: a table, a piece's header, and then the sliver.
 
-use std::io;
+use std::{io, mem, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use protocol::{Axis, Purpose, Shard, Slice, Stripe, StripeNumber, StripeSet};
+use protocol::{Axis, Purpose, Slice, StripeNumber};
+use serde::de::DeserializeOwned;
 
 use crate::{
-    Shared, Verified,
+    BLOCK, Cache, Shared,
+    cache::{ListCache, Place},
     data_dir::Name,
-    disk::Cache,
-    index::{Entry, Key, Lookup},
+    frame,
+    index::{Source, Version},
+    key::{Entry, Item, Key},
+    record::Position,
+    slice_file::{Piece, SliceFile},
+    window::Window,
 };
+
+/// A disk passes over this much in less time than it takes to seek.
+const LONGEST_GAP: u64 = 1 << 20;
+/// A sliver moves when it is flushed and when it is compacted, so a reader may miss it twice.
+const TRIES: usize = 3;
+
+pub enum Lookup {
+    Absent,
+    Found(Found),
+    /// Held, but its entry is damaged.
+    Lost(Version),
+}
+
+pub struct Found {
+    pub entry: Entry,
+    pub name: Name,
+    pub range: Range<u64>,
+    in_memory: Option<Bytes>,
+    version: Version,
+}
+
+/// A sliver that seemed damaged. If it has moved or gone since, it wasn't.
+pub struct Suspect {
+    pub key: Key,
+    pub version: Version,
+    /// The sliver itself may be sound.
+    pub is_entry_lost: bool,
+}
 
 /// One call's reading, and the damage that it has met.
 pub struct Reader<'a> {
     shared: &'a Shared,
     purpose: Purpose,
-    cache: Cache,
-    /// Bytes of slivers.
-    fetched: usize,
-    suspects: Vec<(Key, Lookup)>,
+    window: Window<'a>,
+    reads_ahead: bool,
+    skips_log: bool,
+    /// The last of each, even if it was lost: a bad sector can take seconds to fail.
+    table: Option<(Place, Arc<[Piece]>)>,
+    header: Option<(Place, Arc<[Entry]>)>,
+    pub suspects: Vec<Suspect>,
     /// What kept it from reading something, without being a sign of damage.
-    error: Option<io::Error>,
+    pub error: Option<io::Error>,
 }
 
-struct Wanted {
-    /// Its place in the answer.
-    place: usize,
-    key: Key,
-    entry: Entry,
-}
-
-impl Reader<'_> {
-    pub fn new(shared: &Shared, purpose: Purpose) -> Reader<'_> {
+impl<'a> Reader<'a> {
+    pub fn new(shared: &'a Shared, purpose: Purpose) -> Reader<'a> {
         // A scrub is there to check the disk, and a copy in memory would hide it.
         let cache = if purpose == Purpose::Scrub { Cache::Bypass } else { Cache::Use };
-        Reader { shared, purpose, cache, fetched: 0, suspects: Vec::new(), error: None }
+        Reader {
+            shared,
+            purpose,
+            window: Window::new(&shared.data_dir, cache, purpose),
+            reads_ahead: false,
+            skips_log: false,
+            table: None,
+            header: None,
+            suspects: Vec::new(),
+            error: None,
+        }
     }
 
-    pub fn describe(mut self, slice: Slice, number: StripeNumber) -> Option<Stripe> {
-        let found = Axis::BOTH.into_iter().find_map(|axis| self.find(Key { slice, number, axis }));
-        self.report();
-        found.map(|entry| entry.stripe)
+    /// Whether it pulls the whole of each piece that it touches into the page cache.
+    pub fn reading_ahead(self, reads_ahead: bool) -> Reader<'a> {
+        Reader { reads_ahead, ..self }
     }
 
-    pub fn read(mut self, stripe: &Stripe, axis: Axis, shards: &[Shard]) -> Vec<Option<Bytes>> {
-        let slivers = self.slivers(stripe, axis, shards);
-        self.report();
-        slivers
+    /// It fails rather than wait for the disk.
+    pub fn never_waiting(mut self) -> Reader<'a> {
+        self.window.cache = Cache::Only;
+        self
     }
 
-    pub fn read_cached(
-        mut self,
-        stripe: &Stripe,
-        axis: Axis,
-        shards: &[Shard],
-    ) -> Option<Vec<Option<Bytes>>> {
-        self.cache = Cache::Only;
-        let slivers = self.slivers(stripe, axis, shards);
-        (self.error.is_none() && self.suspects.is_empty()).then_some(slivers)
+    /// It gives only the entries of slivers that are in the log.
+    pub fn skipping_log(self) -> Reader<'a> {
+        Reader { skips_log: true, ..self }
     }
 
-    /// Reads these for the sake of their checksums, until it has read `enough`. Says how much.
-    pub fn check(mut self, keys: impl IntoIterator<Item = Key>, enough: usize) -> usize {
-        for key in keys {
-            if let Some(entry) = self.find(key) {
-                self.fetch(&[Wanted { place: 0, key, entry }], &mut [None]);
+    /// Runs `read`, and waits for the writer to forget what is rotten. It runs again if a sliver
+    /// had only moved. The writer itself can't call this.
+    pub fn run<T>(mut self, mut read: impl FnMut(&mut Reader) -> T) -> T {
+        let mut tries = 0;
+        loop {
+            let outcome = read(&mut self);
+            if let Some(error) = self.error.take() {
+                self.shared.warn(format_args!("couldn't read: {error}"));
+                self.shared.counters.read_errors.add(1);
             }
-            if self.fetched >= enough {
-                break;
+            let keys = Vec::from_iter(self.suspects.iter().map(|suspect| suspect.key));
+            if !keys.is_empty() {
+                self.shared.queue.doubt(mem::take(&mut self.suspects));
+            }
+            tries += 1;
+            if tries == TRIES || !keys.iter().any(|&key| self.shared.index.read().holds(key)) {
+                return outcome;
             }
         }
-        let fetched = self.fetched;
-        self.report();
-        fetched
     }
 
-    pub fn verify_stripes(mut self, slice: Slice, stripes: &StripeSet, enough: usize) -> Verified {
-        let (mut verified, mut first_error) = (Verified::default(), None);
-        for number in stripes.iter() {
-            if self.fetched >= enough.max(1) {
-                verified.rest = Some(number);
-                break;
-            }
-            let suspects = self.suspects.len();
-            for key in Axis::BOTH.map(|axis| Key { slice, number, axis }) {
-                if let Some(entry) = self.find(key) {
-                    self.fetch(&[Wanted { place: 0, key, entry }], &mut [None]);
+    pub fn is_clean(&self) -> bool {
+        self.error.is_none() && self.suspects.is_empty()
+    }
+
+    /// Each of these slivers that is held and sound.
+    pub fn read(&mut self, keys: impl IntoIterator<Item = Key>) -> Vec<Option<Item>> {
+        self.read_if(keys, |_| true)
+    }
+
+    pub fn read_if(
+        &mut self,
+        keys: impl IntoIterator<Item = Key>,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Vec<Option<Item>> {
+        let (mut items, mut wanted) = (Vec::new(), Vec::new());
+        for (place, key) in keys.into_iter().enumerate() {
+            items.push(match self.find(key).filter(|found| is_wanted(&found.entry)) {
+                Some(Found { entry, .. }) if self.skips_log && entry.in_log.is_some() => {
+                    Some(Item { entry, bytes: None })
                 }
+                Some(Found { entry, in_memory: bytes @ Some(_), .. }) => {
+                    Some(Item { entry, bytes })
+                }
+                found => {
+                    wanted.extend(found.map(|found| (place, key, found)));
+                    None
+                }
+            });
+        }
+        wanted.sort_by_key(|(.., found)| (found.name, found.range.start));
+        for run in
+            wanted.chunk_by(|(.., a), (.., b)| a.name == b.name && a.range.end == b.range.start)
+        {
+            if let [(.., first), .., (.., last)] = run {
+                self.window.load(first.name, first.range.start..last.range.end, self.window.cache);
             }
-            if self.suspects.len() > suspects || self.error.is_some() {
-                verified.failed.insert(number);
+            for (place, key, found) in run {
+                items[*place] = self.fetch(*key, found);
             }
-            first_error = first_error.or(self.error.take());
         }
-        (verified.bytes, self.error) = (self.fetched, first_error);
-        self.report();
-        verified
+        let bytes = items.iter().flatten().map(Item::bytes_in_memory).sum();
+        self.shared.counters.read(self.purpose).add(bytes);
+        items
     }
 
-    /// Whether a sliver can be read and is sound. One that has just been removed passes.
-    pub fn verify(mut self, key: Key) -> bool {
-        if let Some(entry) = self.find(key) {
-            self.fetch(&[Wanted { place: 0, key, entry }], &mut [None]);
+    /// The first of these slivers, up to about `most_bytes`, and the first number that is left.
+    /// Pieces that lie close together are fetched in one read, around the page cache.
+    pub fn read_in_order(
+        &mut self,
+        (slice, axis): (Slice, Axis),
+        mut numbers: impl Iterator<Item = StripeNumber>,
+        most_bytes: usize,
+    ) -> (Vec<Item>, Option<StripeNumber>) {
+        let (mut planned, mut bytes) = (Vec::new(), 0);
+        while bytes < most_bytes.max(1) as u64
+            && let Some(number) = numbers.next()
+        {
+            let plan = self.plan(Key { slice, axis, number });
+            bytes += plan.bytes.max(size_of::<Entry>() as u64);
+            planned.push(plan);
         }
-        let is_sound = self.error.is_none() && self.suspects.is_empty();
-        self.report();
-        is_sound
+        planned.sort_by_key(|plan| plan.piece.as_ref().map(|(name, range)| (*name, range.start)));
+        let mut items = Vec::with_capacity(planned.len());
+        for run in planned.chunk_by(Plan::is_near) {
+            if let Some((name, range)) = Plan::long_read(run) {
+                self.window.load(name, range, Cache::Bypass);
+            }
+            items.extend(self.read(run.iter().map(|plan| plan.key)).into_iter().flatten());
+        }
+        items.sort_by_key(Item::number);
+        (items, numbers.next())
     }
 
-    fn slivers(&mut self, stripe: &Stripe, axis: Axis, shards: &[Shard]) -> Vec<Option<Bytes>> {
-        let mut wanted = Vec::with_capacity(shards.len());
-        for (place, &shard) in shards.iter().enumerate() {
-            let key = Key::new(stripe.id, shard, axis);
-            let entry = self.find(key).filter(|entry| entry.stripe == *stripe);
-            wanted.extend(entry.map(|entry| Wanted { place, key, entry }));
-        }
-        wanted.sort_unstable_by_key(|Wanted { entry, .. }| (entry.record, entry.offset, entry.len));
-        let mut slivers = vec![None; shards.len()];
-        for run in wanted.chunk_by(|a, b| adjoin(&a.entry, &b.entry)) {
-            self.fetch(run, &mut slivers);
-        }
-        slivers
-    }
-
-    fn find(&mut self, key: Key) -> Option<Entry> {
-        let cache = if self.cache == Cache::Only { Cache::Only } else { Cache::Use };
-        match self.shared.index.find(key, cache, self.shared.counters.read(self.purpose)) {
-            Ok(Lookup::Found(entry)) => return Some(entry),
+    pub fn find(&mut self, key: Key) -> Option<Found> {
+        match self.look_up(key) {
+            Ok(Lookup::Found(found)) => return Some(found),
             Ok(Lookup::Absent) => {}
-            Ok(Lookup::Rotten) => self.suspects.push((key, Lookup::Rotten)),
+            Ok(Lookup::Lost(version)) => {
+                self.suspects.push(Suspect { key, version, is_entry_lost: true });
+            }
             Err(error) => self.error = Some(error),
         }
         None
     }
 
-    /// Fetches slivers that lie end to end in one read.
-    fn fetch(&mut self, run: &[Wanted], slivers: &mut [Option<Bytes>]) {
-        let name = Name::Segment(run[0].entry.record.segment);
-        let (start, end) = (run[0].entry.extent().start, run[run.len() - 1].entry.extent().end);
-        let bytes = match self.shared.data_dir.read(name, start, (end - start) as usize, self.cache)
-        {
-            Ok(bytes) => bytes,
-            Err(error) => return self.error = Some(error),
-        };
-        self.shared.counters.read(self.purpose).add(bytes.len() as u64);
-        self.fetched += bytes.len();
-        for wanted @ Wanted { place, key, entry } in run {
-            let from = (entry.extent().start - start) as usize;
-            match bytes.get(from..from + entry.len as usize) {
-                Some(sliver) if entry.matches(sliver) => {
-                    slivers[*place] = Some(bytes.slice_ref(sliver));
-                }
-                // One bad sector fails a whole read, and shouldn't cost the neighbours.
-                None if run.len() > 1 => self.fetch(std::slice::from_ref(wanted), slivers),
-                _ => self.suspects.push((*key, Lookup::Found(*entry))),
+    pub fn look_up(&mut self, key: Key) -> io::Result<Lookup> {
+        let Some(source) = self.shared.index.read().source(key) else { return Ok(Lookup::Absent) };
+        let version = source.version();
+        let (entry, in_file, in_memory) = match source {
+            Source::Memtable(Item { entry, bytes }) => {
+                (entry, None, bytes.filter(|_| self.window.cache != Cache::Bypass))
             }
+            Source::File(file) => match self.entry(&file, key.number)? {
+                Some((entry, offset)) => (entry, Some((file.name(), offset)), None),
+                None => return Ok(Lookup::Lost(version)),
+            },
+        };
+        let in_log = |(record, offset): (Position, u32)| {
+            (Name::Segment(record.segment), record.offset() + u64::from(offset))
+        };
+        let (name, start) = entry.in_log.map(in_log).or(in_file).expect("a memtable's are logged");
+        let range = start..start.saturating_add(entry.len.into());
+        Ok(Lookup::Found(Found { entry, name, range, in_memory, version }))
+    }
+
+    /// Empty if it is lost.
+    pub fn table(&mut self, file: &SliceFile) -> io::Result<Arc<[Piece]>> {
+        let last = self.table.take();
+        let table = self.list(file, file.table.clone(), last, &self.shared.tables)?;
+        Ok(self.table.insert(table).1.clone())
+    }
+
+    /// Empty if it is lost.
+    pub fn header(&mut self, file: &SliceFile, piece: &Piece) -> io::Result<Arc<[Entry]>> {
+        let last = self.header.take();
+        let header = self.list(file, piece.header(), last, &self.shared.headers)?;
+        Ok(self.header.insert(header).1.clone())
+    }
+
+    fn piece(&mut self, file: &SliceFile, number: StripeNumber) -> io::Result<Option<Piece>> {
+        let newest = |pieces: &[Piece]| pieces.iter().rfind(|it| it.contains(number)).copied();
+        match newest(&file.recent) {
+            None => Ok(newest(&self.table(file)?)),
+            found => Ok(found),
         }
     }
 
-    /// Waits for the writer, so that `held` has dropped the rotten by the time we return.
-    fn report(self) {
-        if let Some(error) = self.error {
-            tracing::warn!(%error, "couldn't read");
-            self.shared.counters.read_errors.add(1);
+    fn entry(
+        &mut self,
+        file: &SliceFile,
+        number: StripeNumber,
+    ) -> io::Result<Option<(Entry, u64)>> {
+        let Some(piece) = self.piece(file, number)? else { return Ok(None) };
+        let place = (file.name(), piece.header().start);
+        let is_new = self.header.as_ref().is_none_or(|(last, _)| *last != place);
+        if self.reads_ahead && piece.has_slivers && is_new {
+            self.window.read_ahead(file.name(), piece.range());
         }
-        if !self.suspects.is_empty() {
-            self.shared.queue.doubt(self.suspects);
+        Ok(piece.find(&self.header(file, &piece)?, number))
+    }
+
+    fn list<T: DeserializeOwned>(
+        &self,
+        file: &SliceFile,
+        range: Range<u64>,
+        last: Option<(Place, Arc<[T]>)>,
+        cache: &ListCache<T>,
+    ) -> io::Result<(Place, Arc<[T]>)> {
+        let place = (file.name(), range.start);
+        if range.is_empty() {
+            return Ok(((file.name(), u64::MAX), Arc::new([])));
+        }
+        if let Some(last) = last.filter(|last| last.0 == place) {
+            return Ok(last);
+        }
+        let may_cache = self.window.cache != Cache::Bypass;
+        if may_cache && let Some(list) = cache.get(place) {
+            return Ok((place, list));
+        }
+        let bytes = self.window.read(file.name(), range)?;
+        self.shared.counters.read(self.purpose).add(bytes.len() as u64);
+        let list: Option<Vec<T>> = frame::parse(file.seed(self.shared.salt, place.1), &bytes);
+        let list: Arc<[T]> = list.unwrap_or_default().into();
+        if may_cache && !list.is_empty() {
+            cache.insert(place, list.clone());
+        }
+        Ok((place, list))
+    }
+
+    fn fetch(&mut self, key: Key, found: &Found) -> Option<Item> {
+        let Found { entry, version, .. } = *found;
+        match self.window.read(found.name, found.range.clone()) {
+            Ok(sliver) if entry.matches(&sliver) => {
+                return Some(Item { entry, bytes: Some(sliver) });
+            }
+            Ok(_) => self.suspects.push(Suspect { key, version, is_entry_lost: false }),
+            Err(error) => self.error = Some(error),
+        }
+        None
+    }
+
+    /// From the table alone. Whatever goes wrong is left for the read to meet.
+    fn plan(&mut self, key: Key) -> Plan {
+        let source = self.shared.index.read().source(key);
+        match source {
+            Some(Source::Memtable(item)) => Plan { key, bytes: item.entry.len.into(), piece: None },
+            Some(Source::File(file)) if let Ok(Some(piece)) = self.piece(&file, key.number) => {
+                let Range { start, end } = piece.range();
+                let is_skipped = self.skips_log && !piece.has_slivers;
+                let bytes = if is_skipped { end - start } else { piece.bytes.into() };
+                let bytes = bytes / piece.places().len().max(1) as u64;
+                Plan { key, bytes, piece: Some((file.name(), start..end)) }
+            }
+            _ => Plan { key, bytes: BLOCK, piece: None },
         }
     }
 }
 
-fn adjoin(a: &Entry, b: &Entry) -> bool {
-    a.record == b.record && a.extent().end == b.extent().start
+/// About how long a sliver is, and the piece that has it or its entry.
+struct Plan {
+    key: Key,
+    bytes: u64,
+    piece: Option<(Name, Range<u64>)>,
+}
+
+impl Plan {
+    fn is_near(&self, next: &Plan) -> bool {
+        match (&self.piece, &next.piece) {
+            (Some(a), Some(b)) => a.0 == b.0 && b.1.start.saturating_sub(a.1.end) <= LONGEST_GAP,
+            (a, b) => a == b,
+        }
+    }
+
+    /// What spans a run, if a fair part of that is wanted.
+    fn long_read(run: &[Plan]) -> Option<(Name, Range<u64>)> {
+        let ((name, first), (_, last)) = (run.first()?.piece.clone()?, run.last()?.piece.clone()?);
+        let wanted: u64 = run.iter().map(|plan| plan.bytes).sum();
+        (wanted >= last.end.saturating_sub(first.start) / 4)
+            .then_some((name, first.start..last.end))
+    }
 }

@@ -8,12 +8,12 @@ use std::{collections::BTreeSet, io, ops::Range};
 use protocol::Purpose;
 
 use crate::{
-    Shared,
+    BLOCK, Cache, Shared,
     data_dir::Name,
-    disk::{BLOCK, Cache, File},
-    index::Lookup,
-    log::Log,
+    read::{Lookup, Reader},
     record::{Position, Record},
+    salvage::Salvage,
+    window::Window,
 };
 
 /// What an upload may have to wait behind. With one, a busy store would free too slowly.
@@ -43,33 +43,39 @@ impl Reclaimer {
         self.waiting.iter().chain(&self.unsynced).chain(&self.failed).copied()
     }
 
-    pub fn step(&mut self, shared: &Shared, log: &Log) {
+    /// `end` is the log's.
+    pub fn step(&mut self, shared: &Shared, end: Position, salvage: &Salvage) {
         for _ in 0..RECORDS_PER_STEP {
             let Some(position) = self.waiting.pop_first() else { return };
             self.unsynced.push(position);
-            if let Err(error) = self.reclaim(shared, log, position) {
+            if let Err(error) = self.reclaim(shared, end, salvage, position) {
                 tracing::warn!(%error, "couldn't give space back");
                 self.failed.extend(self.unsynced.drain(..));
             }
         }
     }
 
-    fn reclaim(&mut self, shared: &Shared, log: &Log, position: Position) -> io::Result<()> {
-        let name = Name::Segment(position.segment);
-        let file = shared.data_dir.open(name)?;
-        if let (Some(file), Some(record)) = (&file, log.read(position, Cache::Use)?) {
-            for hole in unused_blocks(shared, &record)? {
-                punch(&**file, hole)?;
-            }
+    fn reclaim(
+        &mut self,
+        shared: &Shared,
+        end: Position,
+        salvage: &Salvage,
+        position: Position,
+    ) -> io::Result<()> {
+        let (data_dir, name) = (&shared.data_dir, Name::Segment(position.segment));
+        let (file, window) =
+            (data_dir.open(name)?, Window::new(data_dir, Cache::Use, Purpose::Control));
+        if let (Some(file), Some(record)) = (&file, Record::read(&window, shared.salt, position)?) {
+            data_dir.punch(&**file, &unused_blocks(shared, salvage, &record)?)?;
         }
         if self.waiting.first().is_some_and(|next| next.segment == position.segment) {
             return Ok(());
         }
         if let Some(file) = file {
-            if position.segment < log.end().segment && file.next_data(0)?.is_none() {
-                shared.data_dir.delete(name)?;
+            if position.segment < end.segment && file.next_data(0)?.is_none() {
+                data_dir.delete(name)?;
             } else {
-                file.sync()?;
+                data_dir.gate.write(Purpose::Control, 0, || file.sync())?;
             }
         }
         // An earlier segment can cut in, and leave a later one's holes waiting for their sync.
@@ -78,43 +84,37 @@ impl Reclaimer {
     }
 }
 
-/// Whether examining the record would punch anything out of its segment, `file`.
-pub fn has_space_to_give(shared: &Shared, file: &dyn File, record: &Record) -> io::Result<bool> {
-    for hole in unused_blocks(shared, record)? {
-        if has_data(file, &hole)? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// Asking is far cheaper than punching, even where there is a hole already.
-fn punch(file: &dyn File, hole: Range<u64>) -> io::Result<()> {
-    if has_data(file, &hole)? { file.punch(hole) } else { Ok(()) }
-}
-
-fn has_data(file: &dyn File, blocks: &Range<u64>) -> io::Result<bool> {
-    Ok(file.next_data(blocks.start)?.is_some_and(|data| data < blocks.end))
-}
-
 /// The runs of blocks that no held sliver touches. The header stays until the last one goes.
-fn unused_blocks(shared: &Shared, record: &Record) -> io::Result<Vec<Range<u64>>> {
-    let mut needed = Vec::new();
-    for (key, ours) in record.entries() {
-        match shared.find(key, Purpose::Control)? {
-            Lookup::Absent => {}
-            Lookup::Found(entry) if entry.record != record.position => {}
-            Lookup::Found(_) | Lookup::Rotten => needed.push(ours.extent()),
-        }
+fn unused_blocks(
+    shared: &Shared,
+    salvage: &Salvage,
+    record: &Record,
+) -> io::Result<Vec<Range<u64>>> {
+    let (mut reader, mut needed) = (Reader::new(shared, Purpose::Control), Vec::new());
+    for (key, _, range) in record.entries() {
+        let is_needed = match reader.look_up(key)? {
+            Lookup::Absent => salvage.wants(key),
+            Lookup::Found(found) => found.entry.record() == Some(record.position),
+            Lookup::Lost(_) => true,
+        };
+        needed.extend(is_needed.then_some(range));
     }
-    let Range { start, end } = record.extent();
-    let mut free_from =
-        if needed.is_empty() { start } else { start + u64::from(record.header_size) };
-    let mut holes = Vec::new();
-    for next in needed.into_iter().filter(|extent| !extent.is_empty()).chain(Some(end..end)) {
-        holes.push(free_from.next_multiple_of(BLOCK)..next.start / BLOCK * BLOCK);
-        free_from = next.end;
+    let all = record.range();
+    if !needed.is_empty() {
+        needed.push(all.start..all.start + u64::from(record.header_size));
+    }
+    Ok(holes(all, needed))
+}
+
+/// The runs of whole blocks within `all` that touch nothing `needed`.
+pub fn holes(all: Range<u64>, mut needed: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    needed.retain(|range| !range.is_empty() && range.start < all.end);
+    needed.sort_by_key(|range| range.start);
+    let (mut holes, mut free_from) = (Vec::new(), all.start);
+    for next in needed.into_iter().chain(Some(all.end..all.end)) {
+        holes.push(free_from.div_ceil(BLOCK).saturating_mul(BLOCK)..next.start / BLOCK * BLOCK);
+        free_from = free_from.max(next.end);
     }
     holes.retain(|hole| !hole.is_empty());
-    Ok(holes)
+    holes
 }

@@ -6,24 +6,34 @@
 
 use std::{io, ops::Range};
 
-use bytes::Bytes;
-use protocol::{Axis, Shard, Slice, Stripe, StripeSet};
+use protocol::{Axis, Shard, Stripe, StripeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Sliver,
-    disk::BLOCK,
+    BLOCK, Sliver,
+    data_dir::Name,
     frame::{self, Seed},
-    index::{Entry, Key},
+    key::{Entry, Key, Partition},
+    slice_file::SliceFile,
+    window::Window,
 };
 
-/// Several times what the queue's limits allow. A greater length is garbage, and isn't read.
-const MAX_HEADER_BYTES: usize = 2 << 20;
+/// Several times what the queue's limits allow.
+const MAX_HEADER_BYTES: usize = 4 << 20;
+
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Segment {
+    pub number: u32,
+    /// Its slivers stay in it. Otherwise they move to slice files, and it is used again.
+    pub is_kept: bool,
+}
 
 /// Where a record starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
-    pub segment: u32,
+    pub segment: Segment,
     pub block: u32,
 }
 
@@ -33,9 +43,10 @@ impl Position {
     }
 
     /// Replay looks for headers among slivers, which may hold anything, even another store's
-    /// log. So a header is valid only with this store's salt and at its own position.
+    /// log, and in what a recycled segment held before. So a header is valid only with this
+    /// store's salt and at its own position.
     pub fn seed(self, salt: u64) -> Seed {
-        Seed::from(salt) << 64 | Seed::from(self.segment) << 32 | Seed::from(self.block)
+        Seed::from(salt) << 64 | Seed::from(self.segment.number) << 32 | Seed::from(self.block)
     }
 }
 
@@ -54,7 +65,11 @@ pub enum Change {
         removals: Vec<Removal>,
         /// Where the forgotten slivers lie, so that a crash doesn't leak their space.
         records: Vec<Position>,
+        /// Only their entries are lost, so they may be salvaged.
+        is_entry_lost: bool,
     },
+    /// A slice file has been written and synced.
+    File(SliceFile),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,31 +82,34 @@ pub struct Listed {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Removal {
-    pub slice: Slice,
-    /// By axis.
-    pub numbers: [StripeSet; 2],
-    /// What the slice holds afterwards. A difference wouldn't replay, since the records
-    /// that added those bytes may have been punched out.
-    pub bytes_left: u64,
+    pub partition: Partition,
+    pub numbers: StripeSet,
+    /// What the slice file loses of its `bytes`, and adds to its `dead`.
+    pub bytes: u64,
+    pub dead: u64,
 }
 
 impl Change {
     pub fn put(slivers: &[Sliver]) -> Change {
-        let list = |sliver: &Sliver| Listed {
-            shard: sliver.shard,
-            axis: sliver.axis,
-            len: sliver.bytes.len() as u32,
-            checksum: frame::checksum(&sliver.bytes),
+        let list = |sliver: &Sliver| {
+            let Entry { len, checksum, .. } = Entry::of(sliver);
+            Listed { shard: sliver.shard, axis: sliver.axis, len, checksum }
         };
         let runs = slivers.chunk_by(|a, b| a.stripe == b.stripe);
         Change::Put(runs.map(|run| (run[0].stripe, run.iter().map(list).collect())).collect())
     }
 
+    /// Those whose slice file it may change.
+    pub fn partitions(&self) -> Vec<Partition> {
+        match self {
+            Change::Put(_) => Vec::new(),
+            Change::Forget { removals, .. } => removals.iter().map(|it| it.partition).collect(),
+            Change::File(file) => vec![file.partition],
+        }
+    }
+
     fn listed(&self) -> impl Iterator<Item = (&Stripe, &Listed)> {
-        let runs = match self {
-            Change::Put(runs) => &runs[..],
-            Change::Forget { .. } => &[],
-        };
+        let runs = if let Change::Put(runs) = self { &runs[..] } else { &[] };
         runs.iter().flat_map(|(stripe, run)| run.iter().map(move |listed| (stripe, listed)))
     }
 }
@@ -116,34 +134,28 @@ impl Record {
         Some(Record { position, header, header_size, size })
     }
 
-    /// The record at `position`, if a sound header is there. `read` gives so many bytes from there.
-    pub fn parse(
-        salt: u64,
-        position: Position,
-        mut read: impl FnMut(usize) -> io::Result<Bytes>,
-    ) -> io::Result<Option<Record>> {
-        let mut bytes = read(BLOCK as usize)?;
-        let longest = frame::claimed_lens(&bytes).filter(|&len| len <= MAX_HEADER_BYTES).max();
-        if let Some(size) = longest.map(frame::size).filter(|&size| size > bytes.len()) {
-            bytes = read(size)?;
-        }
-        Ok(frame::decode(position.seed(salt), &bytes).and_then(|body| {
-            Record::new(position, postcard::from_bytes(body).ok()?, frame::size(body.len()))
-        }))
+    /// The record at `position`, if a sound header is there.
+    pub fn read(window: &Window, salt: u64, position: Position) -> io::Result<Option<Record>> {
+        let (name, start) = (Name::Segment(position.segment), position.offset());
+        let read = |len| window.read(name, start..start + len);
+        let found = frame::read(position.seed(salt), MAX_HEADER_BYTES, read)?;
+        Ok(found.and_then(|(header, size)| Record::new(position, header, size)))
     }
 
     /// Its blocks, as offsets in the segment.
-    pub fn extent(&self) -> Range<u64> {
+    pub fn range(&self) -> Range<u64> {
         let start = self.position.offset();
         start..start + u64::from(self.size).next_multiple_of(BLOCK)
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = (Key, Entry)> {
+    /// Each sliver, with its offsets in the segment.
+    pub fn entries(&self) -> impl Iterator<Item = (Key, Entry, Range<u64>)> {
         let mut offset = self.header_size;
         self.header.change.listed().map(move |(&stripe, &Listed { shard, axis, len, checksum })| {
-            let entry = Entry { stripe, record: self.position, offset, len, checksum };
+            let entry = Entry { stripe, len, checksum, in_log: Some((self.position, offset)) };
+            let start = self.position.offset() + u64::from(offset);
             offset += len;
-            (Key::new(stripe.id, shard, axis), entry)
+            (Key::new(stripe.id, shard, axis), entry, start..start + u64::from(len))
         })
     }
 }

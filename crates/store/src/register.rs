@@ -5,6 +5,8 @@
 
 use std::{io, sync::Arc};
 
+use protocol::Purpose;
+
 use crate::{
     data_dir::{DataDir, Name},
     disk::Cache,
@@ -38,11 +40,13 @@ impl Register {
     pub fn save(&mut self, value: &[u8]) -> io::Result<()> {
         let frame = frame::encode(0, &[&self.generation.to_le_bytes(), value].concat());
         let file = self.data_dir.create((self.name)((self.generation % 2) as u8))?;
-        file.write(0, &[&frame])?;
-        if file.size()? > frame.len() as u64 {
-            file.truncate(frame.len() as u64)?;
-        }
-        file.sync()?;
+        self.data_dir.gate.write(Purpose::Control, frame.len(), || {
+            file.write(0, &[&frame])?;
+            if file.size()? > frame.len() as u64 {
+                file.truncate(frame.len() as u64)?;
+            }
+            file.sync()
+        })?;
         if self.generation < 2 {
             self.data_dir.disk.sync_names()?;
         }
@@ -63,7 +67,7 @@ fn load(data_dir: &DataDir, name: Name) -> io::Result<Option<Found>> {
     let Some(file) = data_dir.open(name)? else { return Ok(None) };
     // A killed process leaves writes in the cache. Believe only what has reached the disk.
     file.sync()?;
-    let bytes = data_dir.read(name, 0, file.size()? as usize, Cache::Bypass)?;
+    let bytes = data_dir.read(name, 0..file.size()?, Cache::Bypass, Purpose::Control)?;
     Ok(frame::decode(0, &bytes).and_then(|body| {
         let (generation, value) = body.split_first_chunk()?;
         let whole = bytes.starts_with(&frame::encode(0, body));

@@ -22,10 +22,15 @@ pub fn start(writer: Writer) -> io::Result<Option<thread::JoinHandle<()>>> {
 async fn run_as_task(host: Arc<dyn Simulated>, shared: Arc<Shared>, writer: Arc<Mutex<Writer>>) {
     loop {
         poll_fn(|cx| shared.queue.poll_turn(cx, writer.lock().chores())).await;
+        if let Some(until) = shared.queue.paused_until() {
+            tokio::time::sleep_until(until).await;
+        }
         host.disk_delay().await;
         // A reader may have taken the turn meanwhile, and then another would block.
         let mut writer = writer.lock();
-        if shared.queue.has_turn(writer.chores()) && !writer.take_turn() {
+        let is_due =
+            shared.queue.has_turn(writer.chores()) && shared.queue.paused_until().is_none();
+        if is_due && !writer.take_turn() {
             return;
         }
     }

@@ -20,7 +20,7 @@ pub struct Stats {
 }
 
 impl Stats {
-    /// Bytes read from files, cached or not, the index included.
+    /// Bytes of slivers and of their entries, cached or not. Reading ahead isn't counted.
     pub fn read_bytes(&self, purpose: Purpose) -> u64 {
         self.read[purpose as usize]
     }

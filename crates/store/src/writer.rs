@@ -1,23 +1,30 @@
-//! The one thread that changes the log and the index. Between commits it does its background work
-//! (checkpoints and reclaiming space) in steps short enough for an upload to wait behind.
+//! The one thread that changes the disk and the index. Every change takes effect by a record in the
+//! log. Between commits it does its [chores](crate::chores).
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    io, mem,
+    collections::{BTreeMap, HashMap},
+    io,
     sync::Arc,
 };
 
-use protocol::{Axis, Purpose, Root, Slice, StripeSet};
+use bytes::Bytes;
+use protocol::{Axis, Purpose, Root};
 
 use crate::{
     BLOCK, Error, Shared, Sliver,
+    append::append,
     checkpoint::Checkpoints,
-    index::{Holdings, Key, Lookup},
+    compact::{self, Rewrite, Space},
+    key::{Entry, Item, Key, Partition},
     log::Log,
-    queue::{Chores, Doubt, Put, Remove, Reply},
+    queue::{Doubt, Put, Remove, Reply},
+    read::{Lookup, Reader, Suspect},
     reclaim::Reclaimer,
-    record::{Change, Position, Record, Removal},
+    record::{Change, Record, Removal},
+    removal::{Unwanted, locate},
     reserve::Reserve,
+    salvage::{Lost, Salvage},
+    slice_file::SliceFile,
 };
 
 pub struct Writer {
@@ -25,13 +32,16 @@ pub struct Writer {
     pub log: Log,
     pub checkpoints: Checkpoints,
     pub reclaimer: Reclaimer,
+    pub salvage: Salvage,
+    pub rewrite: Option<Rewrite>,
     pub reserve: Reserve,
-    /// Removals that are durable, and are answered once their space is back.
+    /// Removals that are durable, and are answered once the reclaimer is done.
     pub removed: Vec<Reply>,
+    /// The highest that any slice file has had.
+    pub generation: u32,
+    /// Compaction and salvage have nothing to do, or have failed, and wait for the next call.
+    pub is_resting: bool,
 }
-
-/// The stripe numbers to forget, by slice and axis.
-type Unwanted = BTreeMap<Slice, [StripeSet; 2]>;
 
 impl Writer {
     pub fn run(mut self) {
@@ -41,10 +51,14 @@ impl Writer {
     /// Waits until there is something to do. False once the store is closed.
     pub fn take_turn(&mut self) -> bool {
         let Some(turn) = self.shared.queue.next_turn(self.chores()) else { return false };
-        turn.doubts.into_iter().for_each(|doubt| self.settle(doubt));
-        self.reclaimer.examine(turn.to_examine);
+        for Doubt { suspects, settled } in turn.doubts {
+            self.settle(suspects);
+            drop(settled);
+        }
         self.put(turn.uploads);
-        self.put(turn.repairs);
+        let (bulk, small) = turn.repairs.into_iter().partition(|put| put.is_bulk);
+        self.put(small);
+        self.put(bulk);
         self.remove(turn.removals);
         if !turn.checks.is_empty() {
             answer(turn.checks, &self.log.check().map_err(Error::from));
@@ -53,81 +67,146 @@ impl Writer {
         true
     }
 
-    /// Takes in a record that is durable. Of its slivers, only the `sound` ones count.
-    pub fn apply(&mut self, record: &Record, sound: impl Fn(Key) -> bool) {
-        let index = &self.shared.index;
+    /// Takes in a record that is durable, with those of its slivers that count.
+    pub fn apply(&mut self, record: &Record, items: Vec<(Key, Item)>) {
         self.checkpoints.note(record);
+        self.is_resting = false;
         match &record.header.change {
-            Change::Put(_) => index.insert(record.entries().filter(|&(key, _)| sound(key))),
-            Change::Forget { removals, records } => {
-                for removal in removals {
-                    index.remove(removal);
-                    if let Err(error) = index.shrink(removal) {
-                        tracing::warn!(%error, "couldn't shrink the index");
-                    }
-                }
+            Change::Put(_) => {
+                let mut index = self.shared.index.write();
+                items.into_iter().for_each(|(key, item)| index.insert(key, item));
+            }
+            Change::Forget { removals, records, is_entry_lost } => {
+                self.stop_holding(removals, *is_entry_lost);
                 self.reclaimer.examine(records.iter().copied());
+            }
+            Change::File(file) => self.set_file(file.partition, Some(file.clone())),
+        }
+    }
+
+    pub fn set_file(&mut self, partition: Partition, file: Option<SliceFile>) {
+        self.checkpoints.note_changed(partition);
+        self.shared.index.write().set_file(partition, file);
+    }
+
+    fn stop_holding(&mut self, removals: &[Removal], is_entry_lost: bool) {
+        for removal @ Removal { partition, numbers, .. } in removals {
+            let mut index = self.shared.index.write();
+            if index.file(*partition).is_some() {
+                self.checkpoints.note_changed(*partition);
+            }
+            index.remove(removal);
+            self.rewrite.iter_mut().for_each(|rewrite| rewrite.note(removal));
+            if is_entry_lost {
+                self.salvage.look_for(Lost::of(*partition, numbers.clone()));
             }
         }
     }
 
-    pub fn chores(&self) -> Chores {
-        if !self.reclaimer.is_done() {
-            Chores::Pressing
-        } else if self.checkpoints.has_work(&self.shared.index) {
-            Chores::Some
-        } else {
-            Chores::None
+    /// Commits and applies. Only then does it delete the slice files that the changes leave unused:
+    /// in the other order, a crash would leave us vouching for slivers that are gone.
+    pub fn commit(
+        &mut self,
+        changes: Vec<(Change, &[Sliver])>,
+        purpose: Purpose,
+    ) -> io::Result<()> {
+        let slivers = Vec::from_iter(changes.iter().map(|&(_, slivers)| slivers));
+        for (record, slivers) in self.log.commit(changes, purpose)?.iter().zip(slivers) {
+            let file = |shared: &Shared, it| shared.index.read().file(it).map(|file| file.name());
+            let touched = record.header.change.partitions();
+            let before = Vec::from_iter(touched.iter().map(|&it| file(&self.shared, it)));
+            // A copy, since a sliver may be a small part of a large message.
+            let is_gathered = !record.position.segment.is_kept;
+            let items = record.entries().zip(slivers).map(|((key, entry, _), sliver)| {
+                (
+                    key,
+                    Item {
+                        entry,
+                        bytes: is_gathered.then(|| Bytes::copy_from_slice(&sliver.bytes)),
+                    },
+                )
+            });
+            self.apply(record, items.collect());
+            for (partition, before) in touched.into_iter().zip(before) {
+                if let Some(unused) = before.filter(|&it| file(&self.shared, partition) != Some(it))
+                {
+                    self.shared.data_dir.discard(unused);
+                }
+            }
         }
+        Ok(())
     }
 
-    fn do_chores(&mut self) {
-        self.reclaimer.step(&self.shared, &self.log);
-        self.reserve.refill(&self.shared.data_dir, self.shared.index.stored_bytes());
-        if self.reclaimer.is_done() {
-            answer(mem::take(&mut self.removed), &Ok(()));
-        }
-        self.checkpoints.step(&self.shared, self.log.end(), &mut self.reclaimer);
+    /// Adds these, which are in order, to their partitions' files.
+    pub fn write_files(
+        &mut self,
+        items: BTreeMap<Partition, Vec<Item>>,
+        purpose: Purpose,
+    ) -> io::Result<()> {
+        let mut with_file = |(partition, items)| {
+            let file = self.shared.index.read().file(partition).map(Arc::unwrap_or_clone);
+            (file.unwrap_or_else(|| SliceFile::new(partition, self.next_generation())), items)
+        };
+        let batches = Vec::from_iter(items.into_iter().map(&mut with_file));
+        let appended = append(&self.shared, &batches, purpose)?;
+        let changes = appended.files().map(|file| (Change::File(file), &[][..])).collect();
+        self.commit(changes, purpose).inspect_err(|_| {
+            if !self.log.is_ragged() {
+                appended.undo(&self.shared);
+            }
+        })
     }
 
+    pub fn next_generation(&mut self) -> u32 {
+        self.generation = self.generation.wrapping_add(1);
+        self.generation
+    }
+
+    /// Either all of them are bulk, or none.
     fn put(&mut self, puts: Vec<Put>) {
+        let Some(&Put { is_bulk, purpose, .. }) = puts.first() else { return };
         let mut staged = HashMap::new();
-        let (mut accepted, mut replies) = (Vec::new(), Vec::new());
-        for Put { slivers, purpose, reply } in puts {
+        let (mut accepted, mut sizes, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+        for Put { slivers, purpose, reply, .. } in puts {
             match self.keep_new(slivers, purpose, &mut staged) {
                 Ok(slivers) => {
-                    accepted.push((slivers, purpose));
+                    sizes.push((purpose, slivers.iter().map(|it| it.bytes.len() as u64).sum()));
+                    accepted.extend(Some(slivers).filter(|slivers| !slivers.is_empty()));
                     replies.push(reply);
                 }
                 Err(error) => answer([reply], &Err(error)),
             }
         }
-        if !replies.is_empty() {
-            accepted.retain(|(slivers, _)| !slivers.is_empty());
-            answer(replies, &self.write(&accepted).map_err(Error::from));
+        let written = self.write(&accepted, is_bulk, purpose).map_err(Error::from);
+        for (purpose, bytes) in sizes.into_iter().filter(|_| written.is_ok()) {
+            self.shared.counters.written(purpose).add(bytes);
         }
+        // A full disk may have garbage to give up.
+        self.is_resting = false;
+        answer(replies, &written);
     }
 
     /// Drops the slivers that are held, or `staged` for this commit, and stages the rest.
-    fn keep_new(
+    pub fn keep_new(
         &self,
         mut slivers: Vec<Sliver>,
         purpose: Purpose,
         staged: &mut HashMap<Key, Root>,
     ) -> Result<Vec<Sliver>, Error> {
+        let mut reader = Reader::new(&self.shared, purpose);
         let mut ours = HashMap::with_capacity(slivers.len());
         let mut is_new = Vec::with_capacity(slivers.len());
-        for Sliver { stripe, shard, axis, .. } in &slivers {
-            let root_of = |key: Key| -> io::Result<Option<Root>> {
+        for sliver @ Sliver { stripe, axis, .. } in &slivers {
+            let mut root_of = |key: Key| -> io::Result<Option<Root>> {
                 if let Some(&root) = ours.get(&key).or_else(|| staged.get(&key)) {
                     return Ok(Some(root));
                 }
-                Ok(match self.shared.find(key, purpose)? {
-                    Lookup::Found(entry) => Some(entry.stripe.root),
-                    Lookup::Absent | Lookup::Rotten => None,
+                Ok(match reader.look_up(key)? {
+                    Lookup::Found(found) => Some(found.entry.stripe.root),
+                    Lookup::Absent | Lookup::Lost(_) => None,
                 })
             };
-            let key = Key::new(stripe.id, *shard, *axis);
+            let key = Key::of(sliver);
             let (same, partner) = (root_of(key)?, root_of(Key { axis: axis.other(), ..key })?);
             if same.iter().chain(&partner).any(|&root| root != stripe.root) {
                 return Err(Error::OtherRoot(stripe.id));
@@ -141,104 +220,106 @@ impl Writer {
         Ok(slivers)
     }
 
-    fn write(&mut self, puts: &[(Vec<Sliver>, Purpose)]) -> io::Result<()> {
-        if !puts.is_empty() {
-            self.reserve.fill(&self.shared.data_dir, self.shared.index.stored_bytes())?;
+    pub fn write(
+        &mut self,
+        puts: &[Vec<Sliver>],
+        is_bulk: bool,
+        purpose: Purpose,
+    ) -> io::Result<()> {
+        if puts.is_empty() {
+            return self.commit(Vec::new(), purpose);
         }
-        let changes = puts.iter().map(|(slivers, _)| (Change::put(slivers), &slivers[..]));
-        for (record, (_, purpose)) in self.log.commit(changes.collect())?.iter().zip(puts) {
-            self.apply(record, |_| true);
-            self.shared.counters.written(*purpose).add((record.size - record.header_size).into());
+        self.reserve.fill(&self.shared.data_dir, self.shared.stored_bytes())?;
+        self.catch_up()?;
+        if !is_bulk {
+            return self
+                .commit(puts.iter().map(|it| (Change::put(it), &it[..])).collect(), purpose);
         }
-        Ok(())
+        let mut items = BTreeMap::<_, Vec<_>>::new();
+        for sliver in puts.iter().flatten() {
+            let item = Item { entry: Entry::of(sliver), bytes: Some(sliver.bytes.clone()) };
+            items.entry(Key::of(sliver).partition()).or_default().push(item);
+        }
+        items.values_mut().for_each(|items| items.sort_by_key(Item::number));
+        self.write_files(items, purpose)
     }
 
     fn remove(&mut self, removals: Vec<Remove>) {
         if removals.is_empty() {
             return;
         }
-        let mut unwanted = Unwanted::new();
-        let mut replies = Vec::new();
+        let (mut unwanted, mut replies) = (Unwanted::new(), Vec::new());
         for Remove { slice, numbers, reply } in removals {
-            unwanted.entry(slice).or_default().iter_mut().for_each(|axis| *axis |= &numbers);
+            let extent = numbers.min().expect("the queue makes no empty removal").extent();
+            for axis in Axis::BOTH {
+                *unwanted.entry(Partition::of(slice, axis, extent)).or_default() |= &numbers;
+            }
             replies.push(reply);
         }
-        match self.forget(&unwanted) {
+        match self.forget(&unwanted, false) {
             Ok(()) => self.removed.extend(replies),
             failed => answer(replies, &failed),
         }
     }
 
-    /// Forgets the suspects whose entries haven't changed. The others were not rotten: the
-    /// reader raced their removal.
-    fn settle(&mut self, Doubt { suspects, settled }: Doubt) {
-        let (mut rotten, mut keys) = (Unwanted::new(), Vec::new());
-        for (key, seen) in suspects {
-            if self.shared.find(key, Purpose::Control).is_ok_and(|now| now == seen)
-                && rotten.entry(key.slice).or_default()[key.axis as usize].insert(key.number)
+    /// Forgets the suspects that haven't moved. The others were not rotten: the reader raced us.
+    pub fn settle(&mut self, mut suspects: Vec<Suspect>) {
+        suspects.retain(|it| {
+            self.shared.index.read().source(it.key).is_some_and(|now| now.version() == it.version)
+        });
+        if let Some(first) = suspects.first() {
+            tracing::warn!(count = suspects.len(), first = ?first.key, "forgetting rotten slivers");
+        }
+        for is_entry_lost in [true, false] {
+            let mut rotten = Unwanted::new();
+            for Suspect { key, .. } in
+                suspects.iter().filter(|it| it.is_entry_lost == is_entry_lost)
             {
-                keys.push(key);
+                let is_new = rotten.entry(key.partition()).or_default().insert(key.number);
+                self.shared.counters.rotten.add(is_new.into());
+            }
+            if !rotten.is_empty() {
+                self.forget_damaged(&rotten, is_entry_lost);
             }
         }
-        if let Some(first) = keys.first() {
-            tracing::warn!(count = keys.len(), ?first, "forgetting rotten slivers");
-            self.shared.counters.rotten.add(keys.len() as u64);
-        }
-        // Even if the log can't say so, stop vouching for them.
-        if self.forget(&rotten).is_err()
-            && let Ok((removals, _)) = self.locate(&rotten)
-        {
-            removals.iter().for_each(|removal| self.shared.index.remove(removal));
-        }
-        drop(settled);
     }
 
-    /// Records the removal before any space is given back. In the other order, a crash between
-    /// the two would leave us vouching for slivers that are gone.
-    fn forget(&mut self, unwanted: &Unwanted) -> Result<(), Error> {
-        let (removals, records) = self.locate(unwanted)?;
+    /// Even if the log can't say so, it stops vouching for them.
+    pub fn forget_damaged(&mut self, damaged: &Unwanted, is_entry_lost: bool) {
+        if self.forget(damaged, is_entry_lost).is_err()
+            && let Ok((removals, _)) = locate(&self.shared, damaged)
+        {
+            self.stop_holding(&removals, is_entry_lost);
+        }
+    }
+
+    fn forget(&mut self, unwanted: &Unwanted, is_entry_lost: bool) -> Result<(), Error> {
+        let (removals, mut records) = locate(&self.shared, unwanted)?;
+        let is_short = Space::of(&self.shared)?.is_short(&self.shared.limits);
+        // A segment that isn't kept will be used again, and is better without holes.
+        records.retain(|record| !is_entry_lost && (record.segment.is_kept || is_short));
         // With nothing to forget we commit all the same, so that no failed put can come back.
-        let change = (!removals.is_empty()).then_some(Change::Forget { removals, records });
+        let records = Vec::from_iter(records);
+        let change =
+            (!removals.is_empty()).then_some(Change::Forget { removals, records, is_entry_lost });
         let mut needed = BLOCK;
-        let committed = loop {
+        loop {
             let changes = change.iter().map(|change| (change.clone(), &[][..]));
-            match self.log.commit(changes.collect()).map_err(Error::from) {
+            match self.commit(changes.collect(), Purpose::Control).map_err(Error::from) {
                 Err(Error::Full) if self.reserve.spend(&self.shared.data_dir, needed)? => {
                     needed *= 2
                 }
                 outcome => break outcome?,
             }
-        };
-        committed.iter().for_each(|record| self.apply(record, |_| true));
-        Ok(())
-    }
-
-    /// Which of the unwanted slivers are held, and the records that they lie in.
-    fn locate(&self, unwanted: &Unwanted) -> io::Result<(Vec<Removal>, Vec<Position>)> {
-        let (mut removals, mut records) = (Vec::new(), BTreeSet::new());
-        for (&slice, numbers) in unwanted {
-            let mut removal = self.shared.index.with(slice, |holdings| Removal {
-                slice,
-                numbers: [0, 1].map(|axis| &numbers[axis] & &holdings.held[axis]),
-                bytes_left: holdings.bytes,
-            });
-            let mean_len = self.shared.index.with(slice, Holdings::mean_len);
-            for (axis, numbers) in Axis::BOTH.into_iter().zip(&mut removal.numbers) {
-                for key in numbers.iter().map(|number| Key { slice, number, axis }) {
-                    // A lost entry doesn't say how long its sliver was, nor where.
-                    let mut len = mean_len;
-                    if let Lookup::Found(entry) = self.shared.find(key, Purpose::Control)? {
-                        len = entry.len.into();
-                        records.insert(entry.record);
-                    }
-                    removal.bytes_left = removal.bytes_left.saturating_sub(len);
-                }
-            }
-            if !removal.numbers.iter().all(StripeSet::is_empty) {
-                removals.push(removal);
+        }
+        // At once, so that the reserve gets back what this took.
+        for &partition in unwanted.keys().filter(|_| is_short) {
+            let file = self.shared.index.read().file(partition);
+            if let Some(Ok(file)) = file.map(|file| compact::punch(&self.shared, &file)) {
+                self.set_file(partition, Some(file));
             }
         }
-        Ok((removals, records.into_iter().collect()))
+        Ok(())
     }
 }
 
@@ -249,7 +330,7 @@ impl Drop for Writer {
     }
 }
 
-fn answer(replies: impl IntoIterator<Item = Reply>, result: &Result<(), Error>) {
+pub fn answer(replies: impl IntoIterator<Item = Reply>, result: &Result<(), Error>) {
     for reply in replies {
         // The caller may have stopped waiting.
         reply.send(result.clone()).ok();

@@ -8,7 +8,7 @@ use protocol::{
     Stripe, StripeId, StripeNumber, StripeSet, Volume,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use store::{Error, OsDisk, Sliver, Store};
+use store::{DiskKind, Error, Limits, OsDisk, Sliver, Store};
 use tempfile::TempDir;
 
 /// A directory on the build's disk, and one on tmpfs.
@@ -17,7 +17,7 @@ fn dirs() -> [TempDir; 2] {
 }
 
 fn open(path: impl AsRef<Path>) -> Store {
-    Store::open(OsDisk::new(path.as_ref()), "node-1").unwrap()
+    Store::open(OsDisk::new(path.as_ref()).with_limits(Some(Limits::FLASH)), "node-1").unwrap()
 }
 
 /// Consecutive ones are in consecutive extents, up to a point.
@@ -69,10 +69,15 @@ fn allocated(data_dir: &TempDir) -> u64 {
 fn slivers_of_every_size_come_back_after_a_restart_and_from_a_copy() {
     let lens = [0, 1, 1600, 4095, 4096, 4097, 29_000, 5_000_000];
     let all: Vec<_> = (0..).zip(lens).map(|(n, len)| slivers(n << 29, 0..3, len)).collect();
-    for data_dir in dirs() {
+    let kinds = [DiskKind::Flash, DiskKind::Hdd];
+    for (kind, data_dir) in kinds.into_iter().flat_map(|kind| dirs().map(|dir| (kind, dir))) {
         let (original, copy) = (data_dir.path().join("a/b"), data_dir.path().join("copy"));
-        let store = open(&original);
-        all.iter().for_each(|slivers| put(&store, slivers.clone()));
+        let store =
+            Store::open(OsDisk::new(&original).with_limits(Some(Limits::of(kind))), "node-1")
+                .unwrap();
+        for (slivers, purpose) in all.iter().zip([Purpose::Upload, Purpose::Copy].repeat(4)) {
+            block_on(store.put(slivers.clone(), purpose)).unwrap();
+        }
         assert!(Command::new("cp").arg("-a").args([&original, &copy]).status().unwrap().success());
         assert_reads(&store, &all.concat());
         drop(store);
@@ -93,7 +98,8 @@ fn little_space_is_wasted_and_removal_gives_it_back() {
         let store = open(&data_dir);
         (0..stripes).for_each(|number| put(&store, slivers(number, 0..50, len)));
         let full = store.stats().stored_bytes;
-        assert!(allocated(&data_dir) < full * 103 / 100, "{} for {full}", allocated(&data_dir));
+        // 250 bytes for each sliver, though each is an extent by itself.
+        assert!(allocated(&data_dir) < full * 105 / 100, "{} for {full}", allocated(&data_dir));
 
         let remove = |shards: Vec<u16>| {
             let calls = shards
@@ -112,7 +118,7 @@ fn little_space_is_wasted_and_removal_gives_it_back() {
         assert_eq!((store.slices(), store.stats().stored_bytes), (vec![], 0));
         assert!(allocated(&data_dir) < 300_000, "{} left", allocated(&data_dir));
         let mut names = fs::read_dir(&data_dir).unwrap().map(|file| file.unwrap().file_name());
-        assert!(!names.any(|name| name.to_string_lossy().starts_with("index")));
+        assert!(!names.any(|name| name.to_string_lossy().starts_with("slice")));
     }
 }
 

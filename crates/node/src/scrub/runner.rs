@@ -105,11 +105,6 @@ impl Runner<'_> {
         let was_round = scrubber.schedule.lock().end_round();
         if std::mem::take(&mut self.has_read) || was_round {
             self.node.counts.scrubbed();
-            // Only a walk of the log finds the old copies of slivers whose index was lost.
-            let store = self.node.store.clone();
-            if store.stats().rotten > 0 {
-                crate::background::run(move || store.scrub(LONGEST_READ).count()).await;
-            }
         }
         if was_round {
             let rotten = self.node.store.stats().rotten;

@@ -94,6 +94,14 @@ impl Disk for Gated<OsDisk> {
         self.inner.delete(name)
     }
 
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.inner.rename(from, to)
+    }
+
+    fn limits(&self) -> store::Limits {
+        self.inner.limits()
+    }
+
     fn sync_names(&self) -> io::Result<()> {
         self.inner.sync_names()
     }

@@ -52,7 +52,18 @@ pub async fn place_node(
 ) -> (node::Config, TcpListener) {
     let (address, listener) = listen().await;
     let (data_dir, domain) = (dir.join(&name), name.clone());
-    (node::Config { name, data_dir, address, domain, capacity: None, coordinators }, listener)
+    (
+        node::Config {
+            name,
+            data_dir,
+            address,
+            domain,
+            capacity: None,
+            disk_kind: None,
+            coordinators,
+        },
+        listener,
+    )
 }
 
 /// Waits until this many of the nodes, the first to have joined, are retired.

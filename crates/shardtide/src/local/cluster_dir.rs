@@ -17,6 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
 use protocol::{AccessKey, TokenHash, new_token};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
@@ -247,6 +248,8 @@ impl ClusterDir {
                     None => set("domain", &self.process(index).name),
                 }
                 set("data-dir", &self.data_dir(index).display());
+                let disk_kind = self.shape().disk_kind.to_possible_value().expect("none is hidden");
+                set("disk-kind", &disk_kind.get_name());
                 // Threads count against the machine's limit on pids, often 32,768.
                 set("threads", &(4 * cores() / self.shape().nodes).clamp(1, cores()));
             }

@@ -24,7 +24,7 @@ use crate::{
     coordinators::{Coordinators, LEDGER_TIMEOUT},
     parameters::{ClusterParameters, Schedule},
     process::interruption,
-    roles::S3Domains,
+    roles::{DiskKind, S3Domains},
 };
 
 /// For thousands of processes to start on a busy machine.
@@ -83,6 +83,9 @@ pub struct Shape {
     /// Put the nodes in failure domains of this many [default: each in its own]
     #[arg(long, value_name = "COUNT")]
     rack_size: Option<NonZero<usize>>,
+    /// Whether the nodes' disks seek
+    #[arg(long, value_enum, default_value_t, value_name = "KIND")]
+    disk_kind: DiskKind,
     /// postgres://USER@HOST/DATABASE [default: SQLite, in the directory]
     #[arg(long, value_name = "URL")]
     ledger: Option<String>,

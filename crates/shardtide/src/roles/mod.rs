@@ -44,6 +44,17 @@ impl Command {
     }
 }
 
+#[derive(
+    Clone, Copy, Default, PartialEq, clap::ValueEnum, serde::Serialize, serde::Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskKind {
+    #[default]
+    Auto,
+    Hdd,
+    Flash,
+}
+
 #[derive(clap::Args)]
 pub struct Node {
     #[arg(long, value_name = "DIR")]
@@ -67,6 +78,9 @@ pub struct Node {
     /// How much it may store, such as 18TB [default: the size of its disk]
     #[arg(long, value_name = "BYTES")]
     capacity: Option<ByteSize>,
+    /// Whether its disk seeks
+    #[arg(long, value_enum, default_value_t, value_name = "KIND")]
+    disk_kind: DiskKind,
     #[command(flatten)]
     service: Service,
 }
@@ -77,7 +91,16 @@ impl Node {
             mount::require(&self.data_dir)?;
         }
         let Node {
-            data_dir, coordinators, name, listen, advertise, domain, capacity, service, ..
+            data_dir,
+            coordinators,
+            name,
+            listen,
+            advertise,
+            domain,
+            capacity,
+            disk_kind,
+            service,
+            ..
         } = self;
         let host = nix::unistd::gethostname()?.to_string_lossy().into_owned();
         let address = advertise.unwrap_or_else(|| match listen.ip().is_unspecified() {
@@ -90,6 +113,11 @@ impl Node {
             address,
             domain: domain.unwrap_or(host),
             capacity: capacity.map(|capacity| capacity.0),
+            disk_kind: match disk_kind {
+                DiskKind::Auto => None,
+                DiskKind::Hdd => Some(node::DiskKind::Hdd),
+                DiskKind::Flash => Some(node::DiskKind::Flash),
+            },
             coordinators,
         };
         let mut runtime = service.runtime();

@@ -193,7 +193,7 @@ impl Faults {
     async fn swap_disk(&self, node: &Rc<Server>, disk: Option<MemoryDisk>, term: Term) {
         let swap = async {
             self.cluster.truth.note_destroyed(&self.cluster, node);
-            node.replace_disk(disk.unwrap_or_else(|| MemoryDisk::new(random())));
+            node.replace_disk(disk.unwrap_or_else(|| MemoryDisk::drawn(random())));
             term.over().await;
         };
         self.keep_down(node, swap).await;

@@ -48,7 +48,7 @@ pub struct Condition {
 
 impl Machine {
     pub fn new(world: &Arc<World>, name: &str) -> Arc<Machine> {
-        let (disk, condition) = (MemoryDisk::new(random()), Mutex::default());
+        let (disk, condition) = (MemoryDisk::drawn(random()), Mutex::default());
         Arc::new(Machine { name: name.into(), disk, world: world.clone(), condition })
     }
 

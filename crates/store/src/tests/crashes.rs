@@ -1,22 +1,29 @@
 //! Power cuts, kills and failed calls at every step, and a full disk.
 
 use std::{
+    cell::Cell,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
     thread,
 };
 
 use super::*;
 use crate::{
-    BLOCK, Cache, Disk, data_dir::DataDir, log::Log, record::Change, recover::recover,
-    writer::Writer,
+    BLOCK, Cache,
+    log::Log,
+    record::{Change, Record},
+    window::Window,
 };
 
-const SEEDS: u64 = 8;
+/// Eight on each kind of disk, and then some whose disk is taken for the other kind at each start.
+const SEEDS: u64 = 18;
 const ACTIONS: usize = 40;
 /// About what `ACTIONS` take. It varies with how the writer's chores fall between them.
 const STEPS: u64 = 500;
+
+thread_local! {
+    static CHANGES_KIND: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Runs `trial` with a fresh disk for every seed and step. A trial says how many steps its first
 /// life took, and the search goes on past the longest. A failure names the seed and step.
@@ -24,9 +31,10 @@ fn at_every_step(trial: fn(&MemoryDisk, &mut Model, u64) -> u64) {
     thread::scope(|scope| {
         for seed in 0..SEEDS {
             let sweep = move || {
+                CHANGES_KIND.set(seed >= 16);
                 let (mut step, mut longest) = (0, STEPS);
                 while step <= longest {
-                    let disk = MemoryDisk::new(seed * STEPS + step);
+                    let disk = disk_of(KINDS[seed as usize % 2], seed * STEPS + step);
                     let run = AssertUnwindSafe(|| trial(&disk, &mut Model::new(seed), step));
                     let taken =
                         catch_unwind(run).unwrap_or_else(|_| panic!("seed {seed}, step {step}"));
@@ -42,6 +50,10 @@ fn at_every_step(trial: fn(&MemoryDisk, &mut Model, u64) -> u64) {
 /// One life of a process: it starts, finds its promises kept, and works until it is halted.
 /// Gives the number of steps that it took.
 fn live(disk: &MemoryDisk, model: &mut Model, actions: usize, halt_after: Option<u64>) -> u64 {
+    if CHANGES_KIND.get() {
+        let limits = &mut disk.state().limits;
+        *limits = Limits::tiny(if limits.kind == Hdd { Flash } else { Hdd });
+    }
     let start = disk.state().steps;
     disk.state().halt_at = halt_after.map(|steps| start + steps);
     let is_faulty = || disk.state().is_halted() || disk.state().fail_at >= Some(start);
@@ -59,20 +71,23 @@ fn live(disk: &MemoryDisk, model: &mut Model, actions: usize, halt_after: Option
     disk.state().steps - start
 }
 
-/// The store still works, and once everything is removed no sliver's bytes are left.
+/// The store still works, and once everything is removed no sliver's bytes are left, but
+/// in segments that are waiting to be used again.
 fn assert_recovers(disk: &MemoryDisk, model: &mut Model) {
     disk.state().fail_at = None;
     live(disk, model, 5, None);
     disk.state().cut_power();
-    let store = open(disk).unwrap();
+    let store = Stepped::open(disk);
     model.check(&store);
     // So that the removal has something to do, and waits for all the space to be back.
     model.put(&store, &[keys(&[0])]).unwrap();
     model.remove(&store, &SHARDS, &NUMBERS).unwrap();
-    drop(store);
+    store.finish_chores();
+    // Those that are spare, and those since the last checkpoint.
+    assert!(names(disk, "wal").len() <= 8);
     let extents = disk.state().extents();
     for (name, Range { start, .. }) in extents {
-        assert!(!name.starts_with("index"), "{name} is left");
+        assert!(!name.starts_with("slice"), "{name} is left");
         if name.starts_with("log") {
             // A removal's record is short, and the rest of its block is zeros.
             let block = disk.open(&name, false).unwrap().read(start, BLOCK as usize, Cache::Use);
@@ -131,8 +146,9 @@ fn a_failed_sync_is_not_believed_by_the_next_process() {
 /// Then the opposite call finds nothing to do, and must still not be undone.
 #[test]
 fn a_failed_commit_cannot_undo_a_later_call() {
-    for (seed, put_fails) in (0..40).flat_map(|seed| [(seed, true), (seed, false)]) {
-        let (disk, mut model) = (MemoryDisk::new(seed), Model::new(seed));
+    for (seed, put_fails) in (0..80).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let (disk, mut model) = (disk_of(KINDS[seed as usize % 2], seed), Model::new(seed));
+        make_lazy(&disk);
         let store = open(&disk).unwrap();
         model.put(&store, &[keys(&[0])]).unwrap();
         let sync = disk.state().steps + 1;
@@ -158,28 +174,31 @@ fn a_failed_commit_cannot_undo_a_later_call() {
 #[test]
 fn turning_to_an_earlier_segment_leaks_no_record() {
     for (seed, step) in (0..20).flat_map(|seed| (0..6).map(move |step| (seed, step))) {
-        let disk = MemoryDisk::new(seed);
-        let data_dir = Arc::new(DataDir::new(disk.clone()));
-        let Writer { shared, log, reclaimer, .. } =
-            &mut recover(data_dir.clone(), 0, TINY).unwrap();
+        let disk = disk_of(Flash, seed);
+        make_lazy(&disk);
+        let store = Stepped::open(&disk);
+        let Writer { shared, reclaimer, salvage, .. } = &mut *store.1.lock();
+        let end = Default::default();
         // The index never hears of these records, so all of their space is to be given back.
         let slivers = slivers(&keys(&[0]));
         let [earlier, later] = [(1, 1), (2, 5)].map(|(segment, count)| {
             let puts = (0..count).map(|_| (Change::put(&slivers), &slivers[..])).collect();
-            let records = Log::new(data_dir.clone(), 0, segment, u64::MAX).commit(puts).unwrap();
+            let records =
+                Log::new(shared.clone(), &[], segment).commit(puts, Purpose::Upload).unwrap();
             records.iter().map(|record| record.position).collect::<Vec<_>>()
         });
         reclaimer.examine(later.clone());
-        reclaimer.step(shared, log);
+        reclaimer.step(shared, end, salvage);
         assert!(!reclaimer.is_done());
         reclaimer.examine(earlier.clone());
         let failing = disk.state().steps + step;
         disk.state().fail_at = Some(failing);
-        reclaimer.step(shared, log);
+        reclaimer.step(shared, end, salvage);
         disk.state().cut_power();
+        let window = Window::new(&shared.data_dir, Cache::Use, Purpose::Control);
         for position in earlier.into_iter().chain(later) {
             let is_listed = reclaimer.unfinished().any(|listed| listed == position);
-            let is_gone = log.read(position, Cache::Use).unwrap().is_none();
+            let is_gone = Record::read(&window, shared.salt, position).unwrap().is_none();
             assert!(is_listed || is_gone, "seed {seed}, step {step}: {position:?}");
         }
     }
@@ -187,8 +206,8 @@ fn turning_to_an_earlier_segment_leaks_no_record() {
 
 #[test]
 fn a_full_disk_refuses_puts_and_nothing_else() {
-    for room in 22..64 {
-        let (disk, mut model) = (MemoryDisk::new(0), Model::new(0));
+    for (kind, room) in KINDS.into_iter().flat_map(|kind| (24..64).map(move |room| (kind, room))) {
+        let (disk, mut model) = (disk_of(kind, 0), Model::new(0));
         disk.state().room = room;
         let mut store = open(&disk).unwrap();
         let all = keys(&NUMBERS);
@@ -220,8 +239,9 @@ fn a_full_disk_refuses_puts_and_nothing_else() {
 /// by somebody else.
 #[test]
 fn a_disk_that_stays_full_can_be_emptied_a_stripe_at_a_time() {
-    for restart_every in [1, 7, u32::MAX] {
-        let disk = MemoryDisk::new(0);
+    for (kind, restart_every) in KINDS.into_iter().flat_map(|it| [1, 7, u32::MAX].map(|n| (it, n)))
+    {
+        let disk = disk_of(kind, 0);
         disk.state().room = 600;
         let mut store = open(&disk).unwrap();
         let put =

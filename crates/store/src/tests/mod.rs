@@ -2,31 +2,34 @@
 
 mod crashes;
 mod damage;
-mod lost_index;
+mod layout;
+mod lost_entries;
 mod order;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Deref, pin::pin, sync::Arc};
 
-use futures::{executor::block_on, future::join_all};
+use futures::{FutureExt, executor::block_on, future::join_all};
+use parking_lot::Mutex;
 use protocol::{
-    Axis, ClusterId, Code, CommitNumber, Epoch, HighWaterMark, Purpose, Root, Shard, Slice, Stripe,
-    StripeId, StripeNumber, StripeSet, Volume,
+    Axis, ClusterId, Code, CommitNumber, Epoch, Extent, HighWaterMark, Purpose, Root, Shard, Slice,
+    Stripe, StripeId, StripeNumber, StripeSet, Volume,
 };
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-use crate::{Error, Limits, Sliver, Store, index::Key, memory::MemoryDisk};
-
-/// A new segment and a checkpoint every few commits.
-const TINY: Limits = Limits {
-    segment_bytes: 64 << 10,
-    tail_records: 7,
-    tail_slivers: 40,
-    tail_removals: 3,
-    slivers_per_sync: 0,
+use crate::{
+    Disk,
+    DiskKind::{self, Flash, Hdd},
+    Error, Limits, Open, Sliver, Store,
+    key::Key,
+    memory::MemoryDisk,
+    queue::Chores,
+    writer::Writer,
 };
+
+const KINDS: [DiskKind; 2] = [Flash, Hdd];
 const SHARDS: [u16; 3] = [0, 1, 2];
-/// Some share a block of the index, and some don't.
-const NUMBERS: [u32; 8] = [0, 1, 2, 31, 32, 1024, 1025, u32::MAX];
+/// Some share an extent, some only a file, and some neither.
+const NUMBERS: [u32; 8] = [0, 1, 2, 3, 31, 32, 33, u32::MAX];
 
 fn high_water_mark(commit_number: u64) -> HighWaterMark {
     let code = Code::red_stuff(10, 2).unwrap();
@@ -38,17 +41,34 @@ fn high_water_mark(commit_number: u64) -> HighWaterMark {
     }
 }
 
+/// With a new segment and a checkpoint every few commits.
+fn disk_of(kind: DiskKind, seed: u64) -> MemoryDisk {
+    let disk = MemoryDisk::new(seed);
+    disk.state().limits = Limits::tiny(kind);
+    disk
+}
+
+/// From the next start on it makes no checkpoint, and compacts nothing.
+fn make_lazy(disk: &MemoryDisk) {
+    let limits = &mut disk.state().limits;
+    *limits = Limits { commit_interval: limits.commit_interval, ..Limits::of(limits.kind) };
+}
+
 fn open(disk: &MemoryDisk) -> Result<Store, Error> {
-    Store::open_with(disk.clone(), "node", TINY)
+    Store::open(disk.clone(), "node")
+}
+
+fn names(disk: &MemoryDisk, kind: &str) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with(kind)).collect()
 }
 
 fn slice(shard: u16) -> Slice {
     Slice { volume: Volume(1), shard: Shard(shard) }
 }
 
-/// The stripe that comes in this row of the index.
-fn numbered(row: u32) -> StripeNumber {
-    crate::index::number_in(row.into())
+/// Four to an extent.
+fn numbered(number: u32) -> StripeNumber {
+    Extent(u64::from(number / 4)).stripe((number % 4) as u8)
 }
 
 fn keys(numbers: &[u32]) -> Vec<Key> {
@@ -61,13 +81,14 @@ fn keys(numbers: &[u32]) -> Vec<Key> {
 
 /// The one sliver that goes by this name.
 fn sliver(Key { slice, number, axis }: Key) -> Sliver {
-    let row = crate::index::row(number);
+    let row = 4 * number.extent().0 + u64::from(number.place());
     let seed = row << 8 | u64::from(slice.shard.0) << 1 | axis as u64;
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut bytes = vec![0; *[0, 30, 1600, 3000, 4096, 9000].choose(&mut rng).unwrap()];
     rng.fill_bytes(&mut bytes);
     let id = StripeId { volume: slice.volume, number };
-    let stripe = Stripe { id, root: Root([row as u8; 32]), data_len: row as u32, manifest_len: 1 };
+    let manifest_len = u32::from(row % 8 == 7);
+    let stripe = Stripe { id, root: Root([row as u8; 32]), data_len: row as u32, manifest_len };
     Sliver { stripe, shard: slice.shard, axis, bytes: bytes.into() }
 }
 
@@ -99,6 +120,74 @@ impl Driven for Store {
 
     fn wait<T>(&self, calls: impl Future<Output = T>) -> T {
         block_on(calls)
+    }
+}
+
+/// A store without a thread. Its writer takes turns only while a call waits, so the same calls
+/// always leave the same files.
+struct Stepped(Store, Arc<Mutex<Writer>>);
+
+impl Stepped {
+    fn open(disk: &MemoryDisk) -> Stepped {
+        let (open, writer) = Open::recover(disk.clone(), "node").unwrap();
+        let writer = Arc::new(Mutex::new(writer));
+        open.shared.queue.lend_writer(Arc::downgrade(&writer));
+        Stepped(Store(Arc::new(open)), writer)
+    }
+
+    fn finish_chores(&self) {
+        let mut writer = self.1.lock();
+        while writer.chores() != Chores::None {
+            writer.take_turn();
+        }
+    }
+
+    /// A record for each stripe.
+    fn put_all(&self, keys: &[Key], purpose: Purpose) {
+        for stripe in keys.chunk_by(|a, b| a.number == b.number) {
+            self.wait(self.put(slivers(stripe), purpose)).unwrap();
+        }
+    }
+
+    /// Verifies all that is held, and gives the bytes.
+    fn scrub(&self, most_bytes: usize) -> usize {
+        let mut bytes = 0;
+        for slice in self.slices() {
+            let mut left = self.held_page(slice, Extent(0), usize::MAX).0;
+            while !left.is_empty() {
+                let verified = self.verify(slice, &left, most_bytes);
+                bytes += verified.bytes;
+                left = left
+                    .iter()
+                    .filter(|&it| verified.rest.is_some_and(|rest| it >= rest))
+                    .collect();
+            }
+        }
+        bytes
+    }
+}
+
+impl Deref for Stepped {
+    type Target = Store;
+
+    fn deref(&self) -> &Store {
+        &self.0
+    }
+}
+
+impl Driven for Stepped {
+    fn store(&self) -> &Store {
+        &self.0
+    }
+
+    fn wait<T>(&self, calls: impl Future<Output = T>) -> T {
+        let mut calls = pin!(calls);
+        loop {
+            match calls.as_mut().now_or_never() {
+                Some(outcome) => return outcome,
+                None => assert!(self.1.lock().take_turn()),
+            }
+        }
     }
 }
 

@@ -5,14 +5,12 @@ use std::{
     thread,
 };
 
-use futures::FutureExt;
-
 use super::*;
-use crate::queue::{Chores, Queue};
+use crate::queue::Queue;
 
 #[test]
 fn uploads_pass_repairs_and_removals_but_not_a_removal_of_their_own_sliver() {
-    let queue = Queue::default();
+    let queue = Queue::new(Limits::FLASH);
     let put = |number, purpose| queue.put(slivers(&keys(&[number])), purpose);
     put(0, Purpose::Rebuild);
     queue.remove(slice(1), &[numbered(1)].into());
@@ -20,9 +18,8 @@ fn uploads_pass_repairs_and_removals_but_not_a_removal_of_their_own_sliver() {
     put(2, Purpose::Upload);
     let next = || {
         let turn = queue.next_turn(Chores::Some).unwrap();
-        let first = |puts: &[crate::queue::Put]| {
-            puts.first().map(|put| put.slivers[0].stripe.id.number.extent().0)
-        };
+        let first =
+            |puts: &[crate::queue::Put]| puts.first().map(|put| put.slivers[0].stripe.data_len);
         (first(&turn.uploads), first(&turn.repairs), turn.removals.len())
     };
     assert_eq!(
@@ -33,7 +30,11 @@ fn uploads_pass_repairs_and_removals_but_not_a_removal_of_their_own_sliver() {
 
 #[test]
 fn calls_take_effect_in_the_order_made_even_if_dropped() {
-    let disk = MemoryDisk::new(0);
+    KINDS.into_iter().for_each(calls_take_effect_in_order);
+}
+
+fn calls_take_effect_in_order(kind: DiskKind) {
+    let disk = disk_of(kind, 0);
     let store = open(&disk).unwrap();
     let mut rng = SmallRng::seed_from_u64(0);
     let key = keys(&[0])[0];
@@ -58,7 +59,11 @@ fn calls_take_effect_in_the_order_made_even_if_dropped() {
 
 #[test]
 fn readers_that_race_removals_see_no_rot_and_cause_no_loss() {
-    let store = open(&MemoryDisk::new(0)).unwrap();
+    KINDS.into_iter().for_each(race_removals);
+}
+
+fn race_removals(kind: DiskKind) {
+    let store = open(&disk_of(kind, 0)).unwrap();
     let done = AtomicBool::new(false);
     thread::scope(|scope| {
         for _ in 0..3 {
@@ -79,4 +84,19 @@ fn readers_that_race_removals_see_no_rot_and_cause_no_loss() {
         done.store(true, Relaxed);
         outcome.unwrap();
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_hard_disk_only_a_full_step_of_repairs_cuts_the_pause_short() {
+    let queue = Queue::new(Limits::HDD);
+    let put = |len, purpose| {
+        queue.put(vec![Sliver { bytes: vec![0; len].into(), ..sliver(keys(&[0])[0]) }], purpose);
+        queue.paused_until().map(|until| until - tokio::time::Instant::now())
+    };
+    assert_eq!(put(1, Purpose::Upload), None);
+    queue.next_turn(Chores::None).unwrap();
+    let Limits { commit_interval, step_bytes, .. } = Limits::HDD;
+    assert_eq!(put(step_bytes, Purpose::Upload), Some(commit_interval));
+    assert_eq!(put(step_bytes - 1, Purpose::Copy), Some(commit_interval));
+    assert_eq!(put(1, Purpose::Copy), None);
 }

@@ -34,10 +34,14 @@ enum Wreck {
 
 const WRECKS: [Wreck; 3] = [Wreck::Delete, Wreck::Truncate, Wreck::Zero];
 
-/// In the order in which they were made. A `kind` is `log` or `index`.
+/// In the order in which they were made. A `kind` is `log` or `index`. On flash the slice
+/// files hold only entries, and so are a part of the index.
 fn files_of(cluster: &Judged, name: &str, kind: &str) -> Vec<PathBuf> {
     let mut files = files(&cluster.process(name).data_dir);
-    files.retain(|path| path.file_name().unwrap().to_str().unwrap().starts_with(kind));
+    files.retain(|path| {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        name.starts_with(kind) || kind == "index" && name.starts_with("slice")
+    });
     files.sort();
     files
 }

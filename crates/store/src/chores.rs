@@ -1,0 +1,140 @@
+//! What the writer does between commits, in steps short enough for an upload to wait behind:
+//! checkpoints, giving space back, and salvage.
+
+use std::{collections::HashMap, io, mem};
+
+use protocol::Purpose;
+
+use crate::{
+    BLOCK, Error,
+    compact::{self, Progress, Remedy, Rewrite, Space},
+    queue::Chores,
+    record::Change,
+    salvage::Find,
+    writer::{Writer, answer},
+};
+
+impl Writer {
+    pub fn chores(&self) -> Chores {
+        if !self.reclaimer.is_done() {
+            Chores::Pressing
+        } else if self.checkpoints.has_work() || !self.is_resting {
+            Chores::Some
+        } else {
+            Chores::None
+        }
+    }
+
+    pub fn do_chores(&mut self) {
+        self.reclaimer.step(&self.shared, self.log.end(), &self.salvage);
+        self.reserve.refill(&self.shared.data_dir, self.shared.stored_bytes());
+        if self.reclaimer.is_done() {
+            answer(mem::take(&mut self.removed), &Ok(()));
+        }
+        let outcome = if self.checkpoints.has_work() {
+            self.checkpoint().map_err(Error::from)
+        } else if self.is_resting {
+            Ok(())
+        } else if !self.salvage.is_done() {
+            self.salvage().inspect_err(|_| self.is_resting = true)
+        } else {
+            let did_any = self.compact();
+            self.is_resting = !matches!(did_any, Ok(true));
+            did_any.map(drop).map_err(Error::from)
+        };
+        if let Err(error) = outcome {
+            self.shared.warn(format_args!("the store's background work failed: {error}"));
+        }
+    }
+
+    /// Holds puts back while they are outrunning checkpoints, and fails if those do.
+    pub fn catch_up(&mut self) -> io::Result<()> {
+        while self.checkpoints.is_overdue() {
+            self.checkpoint()?;
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&mut self) -> io::Result<()> {
+        self.checkpoint_step().inspect_err(|_| self.checkpoints.abandon())
+    }
+
+    fn checkpoint_step(&mut self) -> io::Result<()> {
+        let flush = self.checkpoints.flush(self.log.end());
+        let due = flush.next_step(&self.shared.index.read(), &self.shared.limits);
+        if let Some(items) = due {
+            return self.write_files(items, Purpose::Upload);
+        }
+        if self.checkpoints.save_index()? {
+            let (to_reclaim, to_salvage) = (self.reclaimer.unfinished(), self.salvage.unfinished());
+            let (replay_from, expired) =
+                self.checkpoints.finish(self.log.end(), to_reclaim.collect(), to_salvage)?;
+            self.log.release_before(replay_from.segment);
+            self.reclaimer.examine(expired);
+        }
+        Ok(())
+    }
+
+    fn salvage(&mut self) -> Result<(), Error> {
+        let Some(Find { record, slivers, suspects }) = self.salvage.next(&self.shared)? else {
+            return Ok(());
+        };
+        if !slivers.is_empty() {
+            self.settle(suspects);
+            let (mut staged, mut new) = (HashMap::new(), Vec::new());
+            for sliver in slivers {
+                match self.keep_new(vec![sliver], Purpose::Control, &mut staged) {
+                    Err(Error::OtherRoot(_)) => {}
+                    kept => new.extend(kept?),
+                }
+            }
+            let puts = Vec::from_iter(Some(new).filter(|new| !new.is_empty()));
+            self.write(&puts, false, Purpose::Control)?;
+            self.reclaimer.examine([record.position]);
+        }
+        self.salvage.pass(&record);
+        Ok(())
+    }
+
+    /// False if there was nothing to do.
+    fn compact(&mut self) -> io::Result<bool> {
+        if let Some(rewrite) = self.rewrite.take() {
+            return self.go_on_with(rewrite).map(|()| true);
+        }
+        if self.shared.index.read().garbage_bytes() < BLOCK {
+            return Ok(false);
+        }
+        let (space, limits) = (Space::of(&self.shared)?, self.shared.limits);
+        let worst = space.needs_remedy(&limits).then(|| compact::worst_file(&self.shared));
+        let Some(file) = worst.flatten() else { return Ok(false) };
+        match space.remedy(file.len, &limits) {
+            Remedy::Rewrite => self.rewrite = Some(Rewrite::new(file, self.next_generation())),
+            Remedy::Punch => {
+                self.set_file(file.partition, Some(compact::punch(&self.shared, &file)?))
+            }
+        }
+        Ok(true)
+    }
+
+    fn go_on_with(&mut self, mut rewrite: Rewrite) -> io::Result<()> {
+        match rewrite.step(&self.shared) {
+            Ok(Progress::Unfinished) => self.rewrite = Some(rewrite),
+            Ok(Progress::Rotten(suspects)) => {
+                self.rewrite = Some(rewrite);
+                self.settle(suspects);
+            }
+            Ok(Progress::Finished(file)) => {
+                let committed = self.commit(vec![(Change::File(file), &[])], Purpose::Control);
+                if committed.is_err() && !self.log.is_ragged() {
+                    self.shared.data_dir.discard(rewrite.new.name());
+                }
+                committed?;
+            }
+            abandoned => {
+                self.shared.data_dir.discard(rewrite.new.name());
+                abandoned?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,127 @@
+//! Finding slivers in the log after their entries were lost with a part of a slice file.
+//!
+//! It walks every kept segment. Each lost sliver that is sound there is put again, and then the old
+//! record gives its space back. One that is removed meanwhile comes back, to be collected again.
+
+use std::{collections::BTreeMap, io, mem};
+
+use protocol::{Purpose, StripeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BLOCK, Cache, Shared, Sliver,
+    data_dir::Name,
+    key::{Key, Partition},
+    read::{Lookup, Reader, Suspect},
+    record::{Position, Record, Segment},
+    window::Window,
+};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Lost {
+    pub slivers: BTreeMap<Partition, StripeSet>,
+    /// The index was lost too, so there is no telling.
+    pub may_be_any: bool,
+}
+
+impl Lost {
+    pub fn of(partition: Partition, numbers: StripeSet) -> Lost {
+        Lost { slivers: [(partition, numbers)].into(), may_be_any: false }
+    }
+
+    fn add(&mut self, more: Lost) {
+        self.may_be_any |= more.may_be_any;
+        for (partition, numbers) in more.slivers {
+            *self.slivers.entry(partition).or_default() |= &numbers;
+        }
+    }
+
+    fn contains(&self, key: Key) -> bool {
+        self.may_be_any
+            || self.slivers.get(&key.partition()).is_some_and(|it| it.contains(key.number))
+    }
+
+    fn is_empty(&self) -> bool {
+        !self.may_be_any && self.slivers.is_empty()
+    }
+}
+
+#[derive(Default)]
+pub struct Salvage {
+    /// What this walk looks for, and what the next one will.
+    now: Lost,
+    later: Lost,
+    /// What is left of the walk: it is at this offset in the last of these.
+    segments: Vec<Segment>,
+    offset: u64,
+}
+
+/// What a record has to offer.
+pub struct Find {
+    pub record: Record,
+    /// The sound slivers that the index doesn't place there.
+    pub slivers: Vec<Sliver>,
+    /// Those of them that it places somewhere else, where they can't be read.
+    pub suspects: Vec<Suspect>,
+}
+
+impl Salvage {
+    pub fn look_for(&mut self, lost: Lost) {
+        self.later.add(lost);
+    }
+
+    pub fn wants(&self, key: Key) -> bool {
+        self.now.contains(key) || self.later.contains(key)
+    }
+
+    pub fn unfinished(&self) -> Lost {
+        let mut both = self.now.clone();
+        both.add(self.later.clone());
+        both
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.now.is_empty() && self.later.is_empty()
+    }
+
+    /// Takes a step, which may come to a record. It stays there until [`Salvage::pass`].
+    pub fn next(&mut self, shared: &Shared) -> io::Result<Option<Find>> {
+        let Some(&segment) = self.segments.last() else {
+            let segments = shared.data_dir.list()?.into_iter().filter_map(Name::segment);
+            self.now = mem::take(&mut self.later);
+            self.segments = segments.filter(|it| it.is_kept && !self.now.is_empty()).collect();
+            return Ok(None);
+        };
+        let file = shared.data_dir.open(Name::Segment(segment))?;
+        let data = file.map(|file| file.next_data(self.offset)).transpose()?.flatten();
+        let Some(block) = data.and_then(|data| u32::try_from(data / BLOCK).ok()) else {
+            self.segments.pop();
+            self.offset = 0;
+            return Ok(None);
+        };
+        let window = Window::new(&shared.data_dir, Cache::Use, Purpose::Control);
+        let position = Position { segment, block };
+        let Some(record) = Record::read(&window, shared.salt, position)? else {
+            self.offset = position.offset() + BLOCK;
+            return Ok(None);
+        };
+        let (mut reader, mut slivers) = (Reader::new(shared, Purpose::Scrub), Vec::new());
+        let mut entries = Reader::new(shared, Purpose::Control);
+        for (key, entry, range) in record.entries().filter(|(key, ..)| self.wants(*key)) {
+            if !matches!(entries.look_up(key)?, Lookup::Found(found) if found.entry == entry) {
+                let bytes = window.read(Name::Segment(segment), range)?;
+                if entry.matches(&bytes) {
+                    // The copy that is to replace this one must be good.
+                    reader.read([key]);
+                    let (stripe, shard, axis) = (entry.stripe, key.slice.shard, key.axis);
+                    slivers.push(Sliver { stripe, shard, axis, bytes });
+                }
+            }
+        }
+        reader.error.map_or(Ok(Some(Find { record, slivers, suspects: reader.suspects })), Err)
+    }
+
+    pub fn pass(&mut self, record: &Record) {
+        self.offset = record.range().end;
+    }
+}
