@@ -483,6 +483,8 @@ impl Cluster {
         let node = Node::open_on(disk, config, &SECRET.into(), self.network.clone()).unwrap();
         tokio::spawn(node.clone().run(listener, self.stop.clone()));
         node.wait_until_joined().await;
+        // Behind the spot check that it starts with, which would hang before the test meant it to.
+        node.store().check_writes().await.unwrap();
         gate
     }
 
