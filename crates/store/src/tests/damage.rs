@@ -252,9 +252,9 @@ fn verifying_names_the_stripes_that_failed_and_says_where_it_stopped() {
     disk.state().rot(&primaries, 7500, 1);
     let verify = |most| store.verify(slice(0), &(0..4).map(numbered).collect(), most);
 
-    disk.state().fails_reads = true;
+    disk.state().fails_reads = Some(rustix::io::Errno::ACCESS);
     assert_eq!((verify(usize::MAX).failed.len(), store.stats().rotten), (4, 0));
-    disk.state().fails_reads = false;
+    disk.state().fails_reads = None;
     let first = verify(15_000);
     assert_eq!((first.failed, first.rest), ([numbered(1)].into(), Some(numbered(3))));
     let again = verify(usize::MAX);
