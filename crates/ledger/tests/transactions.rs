@@ -13,7 +13,7 @@ use protocol::{
     catalog::CatalogError,
     fleet::{Fleet, Settings},
 };
-use sqlx::{Connection, PgConnection, query_scalar};
+use sqlx::{Connection, PgConnection, query_scalar, raw_sql};
 
 on_both_databases!(
     coordinators_that_start_together_found_one_cluster,
@@ -250,4 +250,21 @@ async fn a_promoted_standby_is_followed_and_a_deposed_primary_is_not() {
         commit_number_of(&new).await == commit_number
             && commit_number_of(&old).await < commit_number
     );
+}
+
+/// After an hour's absence most leases have changed, and uploads can't wait while they are read.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_that_was_away_reads_the_leases_before_it_takes_the_lock() {
+    let db = Scratch::postgres();
+    let ledger = open(&db).await;
+    tokio::time::sleep(Duration::from_millis(2100)).await;
+    let mut other = PgConnection::connect(&db.url()).await.unwrap();
+    raw_sql("BEGIN; LOCK leases").execute(&mut other).await.unwrap();
+
+    let take_the_lock_meanwhile = async {
+        let waits = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        while query_scalar::<_, i64>(waits).fetch_one(&mut other).await.unwrap() == 0 {}
+        raw_sql("SELECT * FROM head FOR UPDATE NOWAIT; COMMIT").execute(&mut other).await.unwrap();
+    };
+    tokio::try_join!(count(&ledger, Ok(())), take_the_lock_meanwhile.map(Ok)).unwrap();
 }

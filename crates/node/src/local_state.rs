@@ -56,8 +56,11 @@ impl LocalState {
     ) {
         let (volumes, epoch) = (response.assignments.volumes(), response.assignments.epoch);
         self.volumes.retain(|volume, _| volumes.contains(volume));
+        // A ledger that has gone back unnoticed may give other slices in an epoch of the same number.
+        let switched =
+            (epoch, &response.assignments.held) != (self.assignments.epoch, &self.assignments.held);
         for volume in volumes {
-            let is_new = epoch != self.assignments.epoch || !self.volumes.contains_key(&volume);
+            let is_new = switched || !self.volumes.contains_key(&volume);
             let followed = self.volumes.entry(volume);
             let followed = followed.or_insert_with(|| FollowedVolume::new(response.page_size));
             if is_new {
@@ -175,5 +178,97 @@ impl Node {
     /// The [`Lacking`] of this node's store.
     pub(crate) fn lacking(&self) -> impl Fn(Slice, &StripeSet) -> Vec<StripeSet> {
         |slice, of| self.axes().iter().map(|&axis| self.store.lacking(slice, axis, of)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Extent, Lease, LeaseCounts, LeaseUpdate, Shard};
+
+    use super::*;
+
+    const SLICES: [Slice; 2] = [slice(0, 0), slice(1, 0)];
+    const WHOLE: Option<bool> = Some(true);
+    const PARTIAL: Option<bool> = Some(false);
+
+    const fn slice(volume: u16, shard: u16) -> Slice {
+        Slice { volume: Volume(volume), shard: Shard(shard) }
+    }
+
+    /// Takes in a response with these pages, for volumes of one live stripe. The disk has those of
+    /// the slices in `has`.
+    fn respond(state: &mut LocalState, held: &[Slice], pages: [Option<bool>; 2], has: &[Slice]) {
+        let commit_number = state.commit_number.next();
+        let page = |(volume, is_last): (u16, Option<bool>)| {
+            let counts = LeaseCounts { live: 1, dropped: 0, closed: Lease::EXTENTS };
+            let (extents, live) = (0..Lease::EXTENTS, [Extent(0).stripe(0)].into());
+            let next = if is_last? { Cursor::Whole(commit_number) } else { Cursor::default() };
+            let updates = vec![LeaseUpdate { block: 0, extents, live, counts }];
+            Some(LiveSetPage { volume: Volume(volume), updates, next })
+        };
+        let response = HeartbeatResponse {
+            commit_number,
+            assignments: NodeAssignments { epoch: Epoch(1), held: held.into(), kept: vec![] },
+            rollback_checked: true,
+            live_sets: vec![],
+            ask_again: false,
+            page_size: PageSize::default(),
+            repair_rate: 1,
+            heartbeat: Duration::ZERO,
+            delete_after: Duration::ZERO,
+            dead_after: Duration::ZERO,
+        };
+        let lacking =
+            |slice, of: &StripeSet| Vec::from_iter((!has.contains(&slice)).then(|| of.clone()));
+        state.adopt(
+            response,
+            (0..).zip(pages).filter_map(page).collect(),
+            Instant::now(),
+            &lacking,
+        );
+        state.volumes.values_mut().for_each(|volume| volume.check(&lacking));
+    }
+
+    /// The unready slices, if the report is one that counts.
+    fn report(state: &LocalState) -> Option<Vec<Slice>> {
+        let (readiness, _) = state.readiness();
+        (readiness.epoch == Epoch(1)).then_some(readiness.unready)
+    }
+
+    #[test]
+    fn a_node_reports_once_every_volume_has_been_whole_and_deletes_only_while_all_are() {
+        let mut state = LocalState::default();
+        for (pages, reports, may_delete) in [
+            ([PARTIAL, None], false, false),
+            ([WHOLE, PARTIAL], false, false),
+            ([WHOLE, WHOLE], true, true),
+            ([WHOLE, None], true, false),
+            ([PARTIAL, WHOLE], true, false),
+            ([WHOLE, WHOLE], true, true),
+        ] {
+            respond(&mut state, &SLICES, pages, &SLICES[..1]);
+            assert_eq!(report(&state), reports.then(|| vec![SLICES[1]]), "{pages:?}");
+            assert_eq!(state.may_delete(), may_delete, "{pages:?}");
+        }
+    }
+
+    #[test]
+    fn a_slice_that_came_back_while_it_was_being_removed_is_counted_anew() {
+        let mut state = LocalState::default();
+        state.dropping.insert(SLICES[0]);
+        respond(&mut state, &SLICES, [WHOLE; 2], &SLICES);
+        assert_eq!(report(&state), Some(vec![SLICES[0]]));
+        state.end_dropping();
+        assert_eq!(report(&state), None);
+        respond(&mut state, &SLICES, [WHOLE; 2], &SLICES[1..]);
+        assert_eq!(report(&state), Some(vec![SLICES[0]]));
+    }
+
+    #[test]
+    fn a_slice_that_is_new_in_the_same_epoch_is_not_taken_for_ready() {
+        let mut state = LocalState::default();
+        respond(&mut state, &SLICES, [WHOLE; 2], &SLICES);
+        respond(&mut state, &[slice(0, 1), SLICES[1]], [WHOLE; 2], &SLICES);
+        assert_eq!(report(&state), Some(vec![slice(0, 1)]));
     }
 }

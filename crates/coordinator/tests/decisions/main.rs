@@ -2,6 +2,7 @@
 
 mod forgetting;
 mod left_running;
+mod live_sets;
 mod old_disks;
 mod probes;
 mod repeats;

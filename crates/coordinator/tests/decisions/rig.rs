@@ -1,6 +1,7 @@
 //! Real coordinators on one database, and callers that speak for nodes and gateways.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, LazyLock, mpsc},
     thread,
     time::Duration,
@@ -9,8 +10,8 @@ use std::{
 use coordinator::{Config, Coordinator};
 use ledger::testing::Scratch;
 use protocol::{
-    AckKey, Call, Code, CommitNumber, ContentId, Extent, HighWaterMark, Incarnation, Lease, Root,
-    RpcError, Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
+    AckKey, Call, Code, CommitNumber, ContentId, Cursor, Extent, HighWaterMark, Incarnation, Lease,
+    Root, RpcError, Secret, Secrets, Session, Shard, Stripe, StripeId, StripeSet, UploadId, Volume,
     catalog::{CommitBlob, Idempotent, Reference, Source},
     fleet::{Fleet, Profile, Settings},
     to_coordinator::*,
@@ -156,8 +157,16 @@ impl Desk {
     }
 
     pub async fn heartbeat(&self, joined: Joined) -> Result<Option<HeartbeatResponse>, RpcError> {
+        self.heartbeat_with(joined, BTreeMap::new()).await
+    }
+
+    pub async fn heartbeat_with(
+        &self,
+        joined: Joined,
+        cursors: BTreeMap<Volume, Cursor>,
+    ) -> Result<Option<HeartbeatResponse>, RpcError> {
         let Joined { cluster, node, incarnation, commit_number, .. } = joined;
-        let (cursors, readiness, condition, vitals) = Default::default();
+        let (readiness, condition, vitals) = Default::default();
         self.call(&Heartbeat {
             cluster,
             node,
