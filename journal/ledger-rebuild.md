@@ -42,8 +42,28 @@ blob is the certified one. Then they share the stripe, and no deletion drops it.
 Who holds a blob is known only as of the backup, so each gets one more hold. All of this leaks rather than loses.
 `docs/ledger.md` lists what isn't recovered.
 
-Not measured at size. It holds every stripe's description in memory and counts its shards one by one, which won't do for 40 PB:
-that needs a volume at a time, and `COPY`.
+## In pages
+
+The first version held every stripe in memory, asked each node for all its sets in one message, and wrote one transaction. An archive of 40 PB has
+1.8 billion stripes. The hard part is a join: manifests name stripes by root, and a blob's stripes lie in any volumes.
+
+| option | why not, or what it costs |
+| --- | --- |
+| a volume at a time, in memory | a 64th of the stripes is still 28 million, and blobs span volumes |
+| manifests name stripes by number | no join, but a stripe that is sent again gets a new number. The last stripe would have to wait for all the others, in every upload |
+| index only each extent's first root | a 32nd of the rows, but a part that was sent twice can leave a blob without that stripe, and the blob would be denied |
+| sort in files beside the command | fast, but its place would have to be saved in step with the ledger's, and only that machine could resume |
+| **two scratch tables in the ledger's database** | a row and an index entry for each stripe, while it runs |
+
+Each page is a transaction that also saves the place. The stages are: list the stripes and read the manifests; index the roots; clear the ledger; make
+blobs, in the order of their IDs; keep the stripes that no blob took; forget the backup's blobs that weren't found.
+
+- **The first two stages change nothing that a coordinator reads, and take no commit number.** Taking any could carry a restored ledger past the number that gives it away.
+- **The third sets the mark that a detected restore sets,** and the last transaction clears it. So refusing a half-rebuilt ledger needed no new rule.
+- **What was listed stays true while no node has joined a ledger,** since until then it neither stores nor deletes, and joining changes its high-water mark. So a run
+  resumes if each of its nodes has the name and mark that the earlier runs saw. It may have fewer: at 1.4% a year, one of 4,000 disks fails each week.
+- **A stripe is taken if it is live,** so no scratch row is rewritten, except to move one of several duplicates to the back of their queue.
+- **Manifests are read with the page that lists them.** If they had a stage of their own, a stripe that rotted in between would stop every later run at the same place.
 
 ## The last second
 

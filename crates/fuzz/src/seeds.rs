@@ -101,8 +101,8 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Audit(inventory_query())),
         spell(b'n', Probe("node-0".into())),
         spell(b'n', HasJoined("node-0".into())),
-        spell(b'n', TakeInventory),
-        spell(b'n', Identify(stripe().id.slice(Shard(0)), numbers())),
+        spell(b'n', TakeInventory {}),
+        spell(b'n', Identify { slice: stripe().id.slice(Shard(0)), stripes: numbers() }),
     ]
 }
 
@@ -148,6 +148,16 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             Join { profile, incarnation, high_water_mark: Some(high_water_mark), stored_bytes: 0 },
         ),
         spell(b'n', high_water_mark),
+        spell(
+            b'n',
+            ListHeld {
+                name: name(),
+                high_water_mark,
+                volume: VOLUME,
+                from: protocol::Extent(0),
+                stripes: 9,
+            },
+        ),
         spell(b'c', heartbeat),
         spell(b'c', GetRoster(VOLUME)),
         spell(b'c', Watch { known: commit_number, at_once: true }),

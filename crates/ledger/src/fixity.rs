@@ -29,14 +29,18 @@ fn stamp(commit_number: i64, ms: i64) -> Stamp {
 impl Txn {
     /// It takes no commit number, since a ledger that loses it only understates what was checked.
     pub fn save_scrub(&mut self, slice: Slice, record: &ScrubRecord) {
-        self.db.write(sql!(
-            "INSERT INTO scrubs VALUES ($1, $2, $3, $4) ON CONFLICT (slice) DO UPDATE
-             SET checked = $2, checked_ms = $3, body = excluded.body WHERE scrubs.checked <= $2",
-            key(slice),
-            record.checked.commit_number.0 as i64,
-            record.checked.date.0 as i64,
-            encode(record),
-        ));
+        _ = self.db.overwrite_row(
+            1,
+            sql!(
+                "INSERT INTO scrubs VALUES ($1, $2, $3, $4) ON CONFLICT (slice) DO UPDATE
+             SET checked = excluded.checked, checked_ms = excluded.checked_ms, body = excluded.body
+             WHERE scrubs.checked <= excluded.checked",
+                key(slice),
+                record.checked.commit_number.0 as i64,
+                record.checked.date.0 as i64,
+                encode(record),
+            ),
+        );
     }
 
     /// Notes that all of a blob was read and found sound, unless it has other stripes by now.

@@ -158,6 +158,13 @@ impl StatementBatch {
         Ok(answers.drain(first..last).collect())
     }
 
+    pub fn truncate(&mut self, tables: &[&'static str]) {
+        for table in tables {
+            self.unsent.push(table, format!("{} {table}", self.dialect.truncate));
+        }
+        self.known.clear();
+    }
+
     /// For a transaction that writes without end.
     pub async fn send_if_long(&mut self) -> Result<()> {
         if self.unsent.bytes() > 1 << 16 {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
 use ledger::{
-    Archive, Error, Ledger, Owner, Remains, Text, on_both_databases,
+    Assembled, Error, Ledger, Owner, Remains, Text, on_both_databases,
     testing::{Postgres, Scratch},
 };
 use protocol::{
@@ -187,14 +187,20 @@ async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &
     let shared = CertifiedStripe { stripe, epoch: Epoch(1), shards: 3 };
     let blob = |id| Blob { id: ContentId([id; 32]), size: 1, stripes: vec![shared] };
     let recover = async |ids: &[u8]| {
-        let remains = Remains::open(&db.url()).await.unwrap();
+        let mut remains = Remains::open(&db.url()).await.unwrap();
         let (mut fleet, commit_number) =
             (remains.fleet.clone().unwrap(), CommitNumber(remains.commit_number.0 + 9));
         fleet.history = History::recovered(commit_number, 0);
-        let (blobs, ownerless) = (ids.iter().copied().map(blob).collect(), vec![shared]);
-        let archive =
-            Archive { fleet, commit_number, blobs, ownerless, abandoned: [].into(), last_block: 9 };
-        remains.replace(archive).await.unwrap();
+        remains.take_over(fleet, commit_number, &()).await.unwrap();
+        remains.clear(9, &()).await.unwrap();
+        // The last blob owns the stripe, until a later page finds that another has it too.
+        for (page, &id) in ids.iter().rev().enumerate() {
+            let shared = (page > 0).then_some((stripe.id, shared)).into_iter().collect();
+            let assembled = Assembled { blobs: vec![blob(id)], shared, chosen: vec![] };
+            remains.add_blobs(&[], |_| (assembled, ())).await.unwrap();
+        }
+        remains.prune(commit_number, None, 100, |_| ()).await.unwrap();
+        remains.finish().await.unwrap();
         open(db).await
     };
     let drop_holds = async |ledger: &Ledger, id| {

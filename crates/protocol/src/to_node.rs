@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, Code, CommitNumber, Epoch, HighWaterMark, RpcError, Runs, Shard, Slice, Stripe,
-    StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
+    Ack, Axis, Code, CommitNumber, Epoch, Extent, HighWaterMark, RpcError, Runs, Shard, Slice,
+    Stripe, StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
 };
 
 calls! {
@@ -27,6 +27,7 @@ calls! {
     19: Check => Vec<SliceCheck>, Scrub;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
+    22: ListHeld => Vec<HeldPage>, Control;
 }
 
 /// Stores slivers, and acknowledges once they are durable.
@@ -243,16 +244,47 @@ pub struct HasJoined(pub String);
 
 /// Asks what is on the disk, for a ledger to be rebuilt from.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct TakeInventory;
+pub struct TakeInventory {}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub profile: Profile,
     pub high_water_mark: Option<HighWaterMark>,
-    /// The stripes of which it has a primary, and those of which it has a secondary.
-    pub slices: Vec<(Slice, [StripeSet; 2])>,
+    pub slices: Vec<SliceSummary>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SliceSummary {
+    pub slice: Slice,
+    pub primaries: u64,
+    pub bytes: u64,
+}
+
+/// Asks for a page of each slice that a node has of a volume. It is refused unless the node still has
+/// the name and the high-water mark of its [`Inventory`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListHeld {
+    pub name: String,
+    pub high_water_mark: HighWaterMark,
+    pub volume: Volume,
+    pub from: Extent,
+    /// About how many a page is to have. It has whole extents.
+    pub stripes: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HeldPage {
+    pub shard: Shard,
+    pub primaries: StripeSet,
+    /// The stripes of which it has only some other sliver.
+    pub others: StripeSet,
+    /// Where the next page begins, if there is one.
+    pub next: Option<Extent>,
 }
 
 /// Those of these stripes that a node has in a slice.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Identify(pub Slice, pub StripeSet);
+pub struct Identify {
+    pub slice: Slice,
+    pub stripes: StripeSet,
+}

@@ -1,125 +1,111 @@
-//! Putting blobs together from their manifests.
+//! Putting blobs together from their manifests, which name stripes by root.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use protocol::{Blob, CertifiedStripe, Manifest, Root};
+use ledger::{Assembled, Candidate, FoundManifest};
+use protocol::{Blob, CertifiedStripe, Root};
 
-pub struct Assembled {
-    pub blobs: Vec<Blob>,
-    /// In no blob.
-    pub spare: Vec<CertifiedStripe>,
-    /// In more than one place, so that no one blob's deletion may drop them.
-    pub shared: Vec<CertifiedStripe>,
-}
-
-/// The stripes that have one root.
+/// The stripes that have one root. Those on the most shards come first.
 #[derive(Default)]
-struct Duplicates {
-    /// Those on the most shards first.
-    stripes: Vec<CertifiedStripe>,
-    taken: usize,
-}
+struct Duplicates(Vec<Candidate>);
 
 impl Duplicates {
+    fn best(&self) -> &CertifiedStripe {
+        &self.0[0].certified
+    }
+
     /// There can be too few, if a blob that was never certified lacks its own. Which blob that is
     /// can't be known, so they share.
-    fn take(&mut self) -> CertifiedStripe {
-        self.taken += 1;
-        *self.stripes.get(self.taken - 1).unwrap_or(&self.stripes[0])
+    fn take(&mut self, assembled: &mut Assembled) -> CertifiedStripe {
+        let are_several = self.0.len() > 1;
+        let Some(free) = self.0.iter_mut().find(|candidate| !candidate.is_taken) else {
+            assembled.shared.insert(self.best().stripe.id, *self.best());
+            return *self.best();
+        };
+        free.is_taken = true;
+        assembled.chosen.extend(are_several.then_some(free.certified.stripe.id));
+        free.certified
     }
 }
 
 /// A manifest that lacks a stripe makes no blob: its upload failed, or its blob was deleted.
-pub fn assemble(
-    mut stripes: Vec<CertifiedStripe>,
-    manifests: Vec<(Manifest, CertifiedStripe)>,
-) -> Assembled {
-    stripes.sort_by_key(|s| std::cmp::Reverse(s.shards));
+/// The manifests are in the order of their blobs' IDs.
+pub fn assemble(manifests: &[FoundManifest], mut candidates: Vec<Candidate>) -> Assembled {
+    candidates.sort_by_key(|it| Reverse(it.certified.shards));
     let mut by_root = BTreeMap::<Root, Duplicates>::new();
-    for stripe in stripes {
-        by_root.entry(stripe.stripe.root).or_default().stripes.push(stripe);
+    for candidate in candidates {
+        by_root.entry(candidate.certified.stripe.root).or_default().0.push(candidate);
     }
-
-    // Of the uploads of one blob, the one whose weakest stripe is on the most shards.
-    let mut chosen = BTreeMap::new();
-    for (Manifest { id, size, earlier: mut roots }, last) in manifests {
-        roots.push(last.stripe.root);
-        let best = roots.iter().map(|root| Some(&by_root.get(root)?.stripes[0]));
-        let Some(best) = best.collect::<Option<Vec<_>>>() else { continue };
-        let whole = best.iter().map(|s| u64::from(s.stripe.data_len)).sum::<u64>() == size;
-        let strength = best.iter().map(|s| s.shards).min();
-        if whole && chosen.get(&id).is_none_or(|(other, _, _)| strength > *other) {
-            chosen.insert(id, (strength, size, roots));
-        }
-    }
-    let mut take = |root| by_root.get_mut(&root).expect("checked above").take();
-    let blobs = chosen.into_iter().map(|(id, (_, size, roots))| Blob {
-        id,
-        size,
-        stripes: roots.into_iter().map(&mut take).collect(),
-    });
-    let mut assembled = Assembled { blobs: blobs.collect(), spare: vec![], shared: vec![] };
-    for Duplicates { stripes, taken } in by_root.into_values() {
-        if taken > stripes.len() {
-            assembled.shared.push(stripes[0]);
-        }
-        assembled.spare.extend(stripes.into_iter().skip(taken));
+    let mut assembled = Assembled::default();
+    for uploads in manifests.chunk_by(|a, b| a.manifest.id == b.manifest.id) {
+        let whole = uploads.iter().filter_map(|it| Some((strength(it, &by_root)?, it)));
+        let Some((_, upload)) = whole.min_by_key(|(strength, _)| Reverse(*strength)) else {
+            continue;
+        };
+        let take = |root| by_root.get_mut(&root).expect("checked above").take(&mut assembled);
+        let stripes = upload.roots().map(take).collect();
+        assembled.blobs.push(Blob { id: upload.manifest.id, size: upload.manifest.size, stripes });
     }
     assembled
 }
 
+/// On how many shards an upload's weakest stripe is, if it has them all.
+fn strength(upload: &FoundManifest, by_root: &BTreeMap<Root, Duplicates>) -> Option<u16> {
+    let best: Vec<_> =
+        upload.roots().map(|root| Some(by_root.get(&root)?.best())).collect::<Option<_>>()?;
+    let size: u64 = best.iter().map(|it| u64::from(it.stripe.data_len)).sum();
+    best.iter().map(|it| it.shards).min().filter(|_| size == upload.manifest.size)
+}
+
 #[cfg(test)]
 mod tests {
-    use protocol::{ContentId, Epoch, Stripe, StripeId, Volume};
+    use protocol::{ContentId, Epoch, Manifest, Stripe, StripeId, StripeNumber, Volume};
 
     use super::*;
 
-    fn stripe(number: u64, root: u8, data_len: u32, shards: u16) -> CertifiedStripe {
-        let id = StripeId { volume: Volume(0), number: protocol::StripeNumber(number) };
+    fn stripe(number: u64, root: u8, data_len: u32, shards: u16) -> Candidate {
+        let id = StripeId { volume: Volume(0), number: StripeNumber(number) };
         let stripe = Stripe { id, root: Root([root; 32]), data_len, manifest_len: 0 };
-        CertifiedStripe { stripe, epoch: Epoch(1), shards }
+        Candidate {
+            certified: CertifiedStripe { stripe, epoch: Epoch(1), shards },
+            is_taken: false,
+        }
     }
 
-    fn manifest(
-        id: u8,
-        size: u64,
-        earlier: &[u8],
-        last: &CertifiedStripe,
-    ) -> (Manifest, CertifiedStripe) {
+    fn manifest(id: u8, size: u64, earlier: &[u8], last: u8) -> FoundManifest {
         let earlier = earlier.iter().map(|&root| Root([root; 32])).collect();
-        (Manifest { id: ContentId([id; 32]), size, earlier }, *last)
+        FoundManifest {
+            manifest: Manifest { id: ContentId([id; 32]), size, earlier },
+            last: Root([last; 32]),
+        }
     }
 
-    fn numbers(stripes: &[CertifiedStripe]) -> Vec<u64> {
-        stripes.iter().map(|s| s.stripe.id.number.0).collect()
+    /// Each blob's stripes, and the shared ones.
+    fn numbers(manifests: &[FoundManifest], stripes: Vec<Candidate>) -> (Vec<Vec<u64>>, Vec<u64>) {
+        let Assembled { blobs, shared, .. } = assemble(manifests, stripes);
+        let of = |blob: &Blob| blob.stripes.iter().map(|it| it.stripe.id.number.0).collect();
+        (blobs.iter().map(of).collect(), shared.keys().map(|id| id.number.0).collect())
     }
 
     #[test]
     fn repeated_content_takes_a_stripe_for_each_place_and_the_last_may_be_empty() {
         let all = vec![stripe(0, 1, 5, 10), stripe(1, 1, 5, 10), stripe(2, 2, 0, 10)];
-        let found = assemble(all.clone(), vec![manifest(9, 10, &[1, 1], &all[2])]);
-        assert_eq!(numbers(&found.blobs[0].stripes), [0, 1, 2]);
-        assert!(found.spare.is_empty() && found.shared.is_empty());
+        assert_eq!(numbers(&[manifest(9, 10, &[1, 1], 2)], all), (vec![vec![0, 1, 2]], vec![]));
     }
 
     #[test]
-    fn a_failed_upload_takes_no_stripe_from_a_blob() {
-        let all = vec![stripe(0, 1, 5, 10), stripe(1, 2, 1, 10), stripe(2, 3, 1, 10)];
-        let manifests = vec![manifest(7, 6, &[1], &all[1]), manifest(8, 6, &[1], &all[2])];
-        let found = assemble(all, manifests);
-        let blobs: Vec<_> = found.blobs.iter().map(|blob| numbers(&blob.stripes)).collect();
-        assert_eq!((blobs, numbers(&found.shared)), (vec![vec![0, 1], vec![0, 2]], vec![0]));
+    fn a_failed_upload_takes_no_stripe_from_a_blob_of_this_page_or_an_earlier_one() {
+        let mut all = vec![stripe(0, 1, 5, 10), stripe(1, 2, 1, 10), stripe(2, 3, 1, 10)];
+        let manifests = [manifest(7, 6, &[1], 2), manifest(8, 6, &[1], 3)];
+        assert_eq!(numbers(&manifests, all.clone()), (vec![vec![0, 1], vec![0, 2]], vec![0]));
+        all[0].is_taken = true;
+        assert_eq!(numbers(&manifests[1..], all), (vec![vec![0, 2]], vec![0]));
     }
 
     #[test]
-    fn the_stronger_upload_makes_the_blob_and_nothing_is_thrown_away() {
+    fn the_stronger_upload_makes_the_blob_and_one_that_lacks_a_stripe_makes_none() {
         let all = vec![stripe(0, 1, 6, 8), stripe(1, 2, 6, 10), stripe(2, 3, 1, 10)];
-        let (weak, strong) = (manifest(7, 6, &[], &all[0]), manifest(7, 6, &[], &all[1]));
-        let found = assemble(all.clone(), vec![weak, strong, manifest(8, 6, &[4], &all[2])]);
-        assert_eq!(found.blobs.len(), 1);
-        assert_eq!(
-            (numbers(&found.blobs[0].stripes), numbers(&found.spare)),
-            (vec![1], vec![0, 2])
-        );
+        let manifests = [manifest(7, 6, &[], 1), manifest(7, 6, &[], 2), manifest(8, 6, &[4], 3)];
+        assert_eq!(numbers(&manifests, all), (vec![vec![1]], vec![]));
     }
 }

@@ -3,11 +3,11 @@
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
-    CertifiedStripe, CommitNumber, Epoch, History, NodeId, Shard, Slice, Volume,
+    CommitNumber, Epoch, History, NodeId, Shard, Slice, Volume,
     fleet::{Assignment, Contents, Fleet, Plan, Settings},
 };
 
-use crate::inventory_scan::InventoryScan;
+use crate::nodes::Nodes;
 
 /// Far more than can have passed without any node noting it.
 const EPOCHS_SKIPPED: u32 = 100;
@@ -16,12 +16,12 @@ const COMMITS_SKIPPED: u64 = 1 << 44;
 /// Gives a fleet at the start of a change, so that every copy of a slice is kept until its holder
 /// has reported ready (rule 4), and the commit number with which its history begins.
 pub fn recover(
-    scan: &InventoryScan,
-    stripes: &[CertifiedStripe],
+    nodes: &Nodes,
+    volumes: usize,
     remains: &Remains,
     settings: Settings,
 ) -> Result<(Fleet, CommitNumber)> {
-    let seen = scan.high_water_mark;
+    let seen = nodes.high_water_mark;
     let backup = match &remains.fleet {
         Some(old) if old.cluster == seen.cluster => Some(old),
         // A coordinator that finds no ledger founds a cluster, which nobody can have used.
@@ -36,15 +36,15 @@ pub fn recover(
     };
     let mut fleet =
         Fleet::new(seen.cluster, seen.code, backup.map_or(settings, |old| old.settings));
-    for (profile, _) in &scan.nodes {
-        fleet.join(profile.clone());
+    for node in &nodes.all {
+        fleet.join(node.profile.clone());
     }
     fleet.keys = backup.map(|old| old.keys.clone()).unwrap_or_default();
     fleet.epoch =
         Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + EPOCHS_SKIPPED);
     let commit_number =
         CommitNumber(seen.commit_number.max(remains.commit_number).0 + COMMITS_SKIPPED);
-    fleet.history = History::recovered(commit_number, scan.nodes.len());
+    fleet.history = History::recovered(commit_number, nodes.all.len());
     // Those that are unplugged or wiped too, or they could come back as new nodes.
     for old in backup.iter().flat_map(|old| &old.members).filter(|old| old.leaving) {
         let node =
@@ -52,10 +52,10 @@ pub fn recover(
         fleet.members[node.index()].leaving = true;
     }
 
-    let volumes = scan.volumes().max(backup.map_or(0, |old| old.committee.len()));
-    let mut anybody = (0..scan.nodes.len() as u32).map(NodeId).cycle();
+    let volumes = volumes.max(backup.map_or(0, |old| old.committee.len()));
+    let mut anybody = (0..nodes.all.len() as u32).map(NodeId).cycle();
     let mut assignment = |slice| {
-        let mut having = scan.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
+        let mut having = nodes.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
         let (fullest, previous_holders) = (having.next(), Vec::from_iter(having.rev()));
         let contents = match fullest {
             None => Contents::Lacking,
@@ -71,10 +71,10 @@ pub fn recover(
     }
 
     let mut slice_bytes = vec![0; volumes];
-    for CertifiedStripe { stripe, .. } in stripes {
-        let bytes = stripe.layout(seen.code).stored_len() / seen.code.shards();
-        slice_bytes[stripe.id.volume.index()] += bytes as u64;
+    for (slice, copies) in &nodes.copies {
+        slice_bytes[slice.volume.index()] += copies[0].bytes;
     }
+    slice_bytes.iter_mut().for_each(|bytes| *bytes /= seen.code.shards() as u64);
     // A fleet that is too small to plan for can still serve what it has.
     let plan = fleet.plan(&slice_bytes, remains.now).unwrap_or_else(|_| {
         let holders = |assignments: &Vec<Assignment>| {

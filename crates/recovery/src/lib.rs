@@ -4,35 +4,44 @@
 //! kept. One that can't may be a certified stripe whose other slivers are on a node that is away,
 //! so it stops the recovery until the operator gives it up. A node that was away can't join the
 //! recovered ledger with its data ([`protocol::History::missed`]), and so deletes nothing for it.
+//!
+//! It goes through the [stages](Stage) a page at a time. Each page is a transaction that also saves
+//! the place, so memory holds one page, and a run that is killed loses one page.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod blobs;
 mod fleet;
-mod inventory_scan;
+mod nodes;
+mod progress;
+mod scan;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use client::Client;
-use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{Archive, Remains};
+use futures::future::try_join_all;
+use ledger::Remains;
 use protocol::{
-    CertifiedStripe, CommitNumber, Lease, Manifest, Notary, Secrets,
+    CommitNumber, ContentId, Extent, Lease, Notary, Secrets, StripeId, Volume,
     fleet::{Fleet, Settings},
     to_coordinator::View,
 };
 use serde::Serialize;
 use wire::Network;
 
-use crate::inventory_scan::InventoryScan;
+use crate::{
+    nodes::Nodes,
+    progress::{Progress, Stage},
+    scan::Scanner,
+};
 
 /// Blocks that are skipped above the highest that anything is known of, since a gateway that was
-/// cut off may still use its leases. It is a 4,000th of a volume's numbers.
+/// cut off may still use its leases.
 const BLOCKS_SKIPPED: u32 = 1024;
 
-/// Each may have to decode a whole stripe.
-const MANIFESTS_AT_ONCE: usize = 16;
+/// A page of one volume waits for the slowest of its disks, so several are scanned side by side.
+const VOLUMES_AT_ONCE: usize = 8;
 
 pub struct Config {
     pub ledger: String,
@@ -46,70 +55,228 @@ pub struct Config {
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub nodes: usize,
-    pub blobs: usize,
+    pub blobs: u64,
     pub bytes: u64,
     /// Kept for good, though no manifest that was found needs them.
-    pub spare_stripes: usize,
-    pub abandoned_fragments: usize,
+    pub spare_stripes: u64,
+    pub abandoned_fragments: u64,
+    /// It went on from an earlier run.
+    pub resumed: bool,
 }
 
-pub async fn recover(config: Config, secrets: &Secrets) -> Result<Report> {
-    let network = Network::new(secrets);
-    let remains = Remains::open(&config.ledger).await?;
-    let scan = InventoryScan::of(&network, &config.nodes).await?;
-    let (stripes, fragments) = scan.stripes().await?;
-    ensure!(
-        fragments.is_empty() || config.abandon_fragments,
-        "nothing was changed: {} stripes, such as {}, have too few slivers on these nodes to be \
-         read. Either a node is missing from the list, or they are left from uploads that failed. \
-         If every node that still has data is listed, --abandon-fragments deletes them",
-        fragments.len(),
-        fragments[0]
-    );
+/// Where a rebuild is, for people.
+#[derive(Clone, Copy, Debug)]
+pub struct Status {
+    /// From 1 to [`Status::STAGES`].
+    pub stage: usize,
+    pub doing: &'static str,
+    pub done: u64,
+    /// An estimate, and zero for a stage that is one step.
+    pub total: u64,
+}
 
-    let (mut fleet, commit_number) = fleet::recover(&scan, &stripes, &remains, config.settings)?;
-    let key = Notary::new(secrets.current()).public_key();
-    if !fleet.keys.contains(&key) {
-        fleet.keys.push(key);
+impl Status {
+    pub const STAGES: usize = 7;
+}
+
+/// `show` is called before each page.
+pub async fn recover(
+    config: Config,
+    secrets: &Secrets,
+    mut show: impl FnMut(Status),
+) -> Result<Report> {
+    let mut rebuild = Rebuild::open(config, secrets).await?;
+    loop {
+        show(rebuild.status());
+        if rebuild.progress.stage == Stage::Finishing {
+            return rebuild.finish().await;
+        }
+        rebuild.progress = rebuild.step().await?;
     }
-    let manifests = manifests(network, &fleet, commit_number, &stripes).await?;
-    let ids = stripes.iter().map(|s| s.stripe.id).chain(fragments.iter().copied());
-    let last_block = ids.map(|id| Lease::of(id).block).fold(remains.last_block, u32::max);
-    let blobs::Assembled { blobs, spare, shared } = blobs::assemble(stripes, manifests);
-
-    let report = Report {
-        nodes: scan.nodes.len(),
-        blobs: blobs.len(),
-        bytes: blobs.iter().map(|blob| blob.size).sum(),
-        spare_stripes: spare.len(),
-        abandoned_fragments: fragments.len(),
-    };
-    let archive = Archive {
-        fleet,
-        commit_number,
-        blobs,
-        ownerless: [spare, shared].concat(),
-        abandoned: fragments.into_iter().map(Lease::of).collect(),
-        last_block: last_block + BLOCKS_SKIPPED,
-    };
-    remains.replace(archive).await?;
-    Ok(report)
 }
 
-/// Every manifest, with the stripe that carries it.
-async fn manifests(
-    network: Network,
-    fleet: &Fleet,
-    commit_number: CommitNumber,
-    stripes: &[CertifiedStripe],
-) -> Result<Vec<(Manifest, CertifiedStripe)>> {
-    let client = Client::new(network, &[], 1 << 30);
-    client.assume(View { commit_number, fleet: Arc::new(fleet.clone()), access: Arc::default() });
-    let lasts = Vec::from_iter(stripes.iter().filter(|s| s.stripe.manifest_len > 0).cloned());
-    let client = &client;
-    let reads = stream::iter(lasts).map(|last| async move {
-        let failed = || format!("nothing was changed: can't read stripe {}", last.stripe.id);
-        Ok((client.manifest(&last).await.with_context(failed)?, last))
-    });
-    reads.buffered(MANIFESTS_AT_ONCE).try_collect().await
+struct Rebuild {
+    remains: Remains,
+    nodes: Nodes,
+    client: Arc<Client>,
+    /// The new fleet and the commit number with which its history begins, until the ledger has them.
+    founding: Option<(Fleet, CommitNumber)>,
+    progress: Progress,
+    /// About how many stripes a page has.
+    page: usize,
+    abandon_fragments: bool,
+    resumed: bool,
+}
+
+impl Rebuild {
+    async fn open(config: Config, secrets: &Secrets) -> Result<Rebuild> {
+        let network = Network::new(secrets);
+        let mut remains = Remains::open(&config.ledger).await?;
+        let mut nodes = Nodes::at(&network, &config.nodes).await?;
+        let earlier =
+            remains.progress::<Progress>()?.and_then(|it| it.resume(nodes.fingerprints()));
+        let (resumed, progress) =
+            (earlier.is_some(), earlier.unwrap_or_else(|| Progress::new(&nodes)));
+        nodes.high_water_mark = progress.high_water_mark;
+
+        let (mut fleet, commit_number) =
+            fleet::recover(&nodes, progress.volumes, &remains, config.settings)?;
+        let key = Notary::new(secrets.current()).public_key();
+        if !fleet.keys.contains(&key) {
+            fleet.keys.push(key);
+        }
+        if !resumed {
+            remains.start_over(&progress).await?;
+        }
+        let client = Client::new(network, &[], 1 << 30);
+        client.assume(View {
+            commit_number,
+            fleet: Arc::new(fleet.clone()),
+            access: Arc::default(),
+        });
+        Ok(Rebuild {
+            remains,
+            nodes,
+            client,
+            page: 2 * fleet.settings.page_size.extents(),
+            founding: Some((fleet, commit_number)),
+            progress,
+            abandon_fragments: config.abandon_fragments,
+            resumed,
+        })
+    }
+
+    fn status(&self) -> Status {
+        let Progress { done, stripes, manifests, fragments, blobs, .. } = self.progress;
+        let (stage, doing, total) = match self.progress.stage {
+            Stage::Scanning(_) => (1, "listing the nodes' stripes", self.nodes.stripes()),
+            Stage::Indexing => (2, "indexing them", 0),
+            Stage::Clearing => (3, "clearing the ledger", 0),
+            Stage::Assembling(_) => (4, "putting blobs together", manifests),
+            Stage::KeepingSpares(_) => (5, "keeping the other stripes", stripes + fragments),
+            Stage::Pruning(_) => (6, "forgetting deleted blobs", blobs),
+            Stage::Finishing => (7, "finishing", 0),
+        };
+        Status { stage, doing, done, total }
+    }
+
+    /// Does one page, and gives the progress that was saved with it.
+    async fn step(&mut self) -> Result<Progress> {
+        let stage = self.progress.stage.clone();
+        if !matches!(stage, Stage::Scanning(_)) {
+            self.check_fragments()?;
+        }
+        if !matches!(stage, Stage::Scanning(_) | Stage::Indexing) {
+            self.take_over().await?;
+        }
+        match stage {
+            Stage::Scanning(places) => self.scan(places).await.context("run it again to go on"),
+            Stage::Indexing => {
+                let progress = self.progress.advanced(0, None, Stage::Clearing);
+                self.remains.index_roots(&progress).await?;
+                Ok(progress)
+            }
+            Stage::Clearing => self.clear().await,
+            Stage::Assembling(after) => self.assemble(after).await,
+            Stage::KeepingSpares(after) => self.keep_spares(after).await,
+            Stage::Pruning(after) => self.prune(after).await,
+            Stage::Finishing => Ok(self.progress.clone()),
+        }
+    }
+
+    async fn scan(&mut self, mut places: BTreeMap<Volume, Extent>) -> Result<Progress> {
+        let scanner = &Scanner { nodes: &self.nodes, client: self.client.clone(), page: self.page };
+        let begun = Vec::from_iter(std::iter::from_fn(|| places.pop_first()).take(VOLUMES_AT_ONCE));
+        let scans =
+            try_join_all(begun.iter().map(|&(volume, from)| scanner.scan(volume, from))).await?;
+        let (pages, nexts): (Vec<_>, Vec<_>) = scans.into_iter().unzip();
+        places.extend(
+            begun.iter().zip(nexts).filter_map(|(&(volume, _), next)| Some((volume, next?))),
+        );
+
+        let count = pages.iter().map(|page| page.stripes.len()).sum();
+        let same = (!places.is_empty()).then_some(Stage::Scanning(places));
+        let mut progress = self.progress.advanced(count, same, Stage::Indexing);
+        for page in &pages {
+            progress.stripes += page.stripes.len() as u64;
+            progress.manifests += page.manifests.len() as u64;
+            progress.fragments += page.fragments.len() as u64;
+            progress.some_fragment = progress.some_fragment.or(page.fragments.first().copied());
+            let ids = page.stripes.iter().map(|found| &found.stripe.id).chain(&page.fragments);
+            progress.last_block =
+                ids.map(|&id| Lease::of(id).block).fold(progress.last_block, u32::max);
+        }
+        self.remains.collect(&pages, &progress).await?;
+        Ok(progress)
+    }
+
+    /// Once the ledger has been cleared, they have been given up.
+    fn check_fragments(&self) -> Result<()> {
+        let is_undecided = matches!(self.progress.stage, Stage::Indexing | Stage::Clearing);
+        match self.progress.some_fragment {
+            Some(example) if is_undecided && !self.abandon_fragments => bail!(
+                "{} stripes, such as {example}, have too few slivers on these nodes to be read. Either \
+                 a node is missing from the list, or they are left from uploads that failed. If every \
+                 node that still has data is listed, --abandon-fragments goes on, and deletes them",
+                self.progress.fragments,
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    async fn take_over(&mut self) -> Result<()> {
+        if let Some((fleet, commit_number)) = self.founding.take() {
+            self.remains.take_over(fleet, commit_number, &self.progress).await?;
+        }
+        Ok(())
+    }
+
+    async fn clear(&mut self) -> Result<Progress> {
+        let mut progress = self.progress.advanced(0, None, Stage::Assembling(None));
+        progress.cleared = self.remains.commit_number;
+        let last_block =
+            progress.last_block.max(self.remains.last_block).saturating_add(BLOCKS_SKIPPED);
+        self.remains.clear(last_block, &progress).await?;
+        Ok(progress)
+    }
+
+    async fn assemble(&mut self, after: Option<ContentId>) -> Result<Progress> {
+        let manifests = self.remains.manifests(after, self.page).await?;
+        let same = manifests.last().map(|last| Stage::Assembling(Some(last.manifest.id)));
+        let mut progress =
+            self.progress.advanced(manifests.len(), same, Stage::KeepingSpares(None));
+        let added = self.remains.add_blobs(&manifests, |candidates| {
+            let assembled = blobs::assemble(&manifests, candidates);
+            progress.blobs += assembled.blobs.len() as u64;
+            progress.bytes += assembled.blobs.iter().map(|blob| blob.size).sum::<u64>();
+            (assembled, progress)
+        });
+        Ok(added.await?)
+    }
+
+    async fn keep_spares(&mut self, after: Option<StripeId>) -> Result<Progress> {
+        let (before, limit) = (&self.progress, VOLUMES_AT_ONCE * self.page);
+        let added = self.remains.add_spares(after, limit, |ids, kept| {
+            let same = ids.last().map(|&last| Stage::KeepingSpares(Some(last)));
+            let progress = before.advanced(ids.len(), same, Stage::Pruning(None));
+            Progress { spare_stripes: before.spare_stripes + kept, ..progress }
+        });
+        Ok(added.await?)
+    }
+
+    async fn prune(&mut self, after: Option<ContentId>) -> Result<Progress> {
+        let pruned = self.remains.prune(self.progress.cleared, after, self.page, |ids| {
+            let same = ids.last().map(|&last| Stage::Pruning(Some(last)));
+            self.progress.advanced(ids.len(), same, Stage::Finishing)
+        });
+        Ok(pruned.await?)
+    }
+
+    async fn finish(mut self) -> Result<Report> {
+        self.take_over().await?;
+        self.remains.finish().await?;
+        let Progress { blobs, bytes, spare_stripes, fragments, .. } = self.progress;
+        let (nodes, resumed) = (self.nodes.all.len(), self.resumed);
+        Ok(Report { nodes, blobs, bytes, spare_stripes, abandoned_fragments: fragments, resumed })
+    }
 }

@@ -1,14 +1,17 @@
 //! `ledger rebuild`.
 
-use std::path::PathBuf;
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
-use recovery::{Config, Report, recover};
+use recovery::{Config, Report, Status, recover};
 
 use crate::{
     failure::usage,
     local,
-    output::{Output, size},
+    output::{self, Output, percent, size},
     parameters::{Schedule, SettingsArgs},
     roles::secret,
 };
@@ -18,6 +21,7 @@ pub enum Command {
     /// Recover a lost or restored ledger from what the nodes hold
     ///
     /// Stop every process first, then start only the nodes. Afterwards start the rest.
+    /// If it is interrupted, run it again, and it goes on from where it was.
     Rebuild(Rebuild),
 }
 
@@ -51,11 +55,11 @@ impl Command {
         let Command::Rebuild(flags) = self;
         let Rebuild { nodes, abandon_fragments, .. } = flags;
         let report = match (flags.dir, flags.ledger, flags.secret_file) {
-            (Some(dir), ..) => local::recover_ledger(&dir, abandon_fragments).await?,
+            (Some(dir), ..) => local::recover_ledger(&dir, abandon_fragments, progress()).await?,
             (None, Some(ledger), Some(secret_file)) if !nodes.is_empty() => {
                 let settings = flags.settings.check(flags.auto_epoch)?;
                 let config = Config { ledger, nodes, settings, abandon_fragments };
-                recover(config, &secret::read(&secret_file)?).await?
+                recover(config, &secret::read(&secret_file)?, progress()).await?
             }
             _ => return Err(usage("give --ledger, --secret-file and --nodes, or --dir")),
         };
@@ -63,7 +67,29 @@ impl Command {
     }
 }
 
-fn describe(Report { nodes, blobs, bytes, spare_stripes, abandoned_fragments }: &Report) -> String {
+/// On a terminal it rewrites one line. Otherwise it writes one now and then, for a log.
+fn progress() -> impl FnMut(Status) {
+    const LOG_EVERY: Duration = Duration::from_secs(30);
+    let (line, mut logged) = (output::line(), Instant::now());
+    move |Status { stage, doing, done, total }| {
+        let mut text = format!("Stage {stage} of {}: {doing}", Status::STAGES);
+        if total > 0 {
+            text += &format!(
+                ", {} ({done} of about {total})",
+                percent((done as f64 / total as f64).min(1.0))
+            );
+        }
+        if line.is_hidden() && logged.elapsed() >= LOG_EVERY {
+            eprintln!("{text}");
+            logged = Instant::now();
+        }
+        line.set_message(text);
+    }
+}
+
+fn describe(
+    Report { nodes, blobs, bytes, spare_stripes, abandoned_fragments, .. }: &Report,
+) -> String {
     format!(
         "Recovered {blobs} blobs, {} in all, from {nodes} nodes.\n\
          Kept {spare_stripes} stripes that no blob needs, and gave up {abandoned_fragments} fragments.\n\

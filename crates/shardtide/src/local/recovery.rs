@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use anyhow::Result;
-use recovery::{Config, Report, recover};
+use recovery::{Config, Report, Status, recover};
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
@@ -17,7 +17,11 @@ use super::{
 };
 use crate::{coordinators::Coordinators, roles::secret};
 
-pub async fn recover_ledger(dir: &Path, abandon_fragments: bool) -> Result<Report> {
+pub async fn recover_ledger(
+    dir: &Path,
+    abandon_fragments: bool,
+    show: impl FnMut(Status),
+) -> Result<Report> {
     let mut cluster_dir = ClusterDir::open(dir)?;
     cluster_dir.stop().await?;
     let (indices, nodes) = (cluster_dir.all(Role::Node), cluster_dir.addresses(Role::Node));
@@ -37,7 +41,7 @@ pub async fn recover_ledger(dir: &Path, abandon_fragments: bool) -> Result<Repor
         cluster_dir.shape().parameters.settings.check(cluster_dir.shape().auto_epoch)?;
     settings.delete_after = cluster_dir.shape().delete_after();
     let config = Config { ledger: cluster_dir.ledger(), nodes, settings, abandon_fragments };
-    let report = recover(config, &secret::read(&cluster_dir.secret_file())?).await?;
+    let report = recover(config, &secret::read(&cluster_dir.secret_file())?, show).await?;
     bring_up(&mut cluster_dir, false).await?;
     Coordinators::of(&cluster_dir)?.grant_token(&cluster_dir).await?;
     Ok(report)

@@ -1,18 +1,21 @@
 //! Putting back an old backup of the ledger at any moment, and recovering it as `docs/ledger.md`
 //! says to.
 
-use std::{rc::Rc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
+use protocol::to_coordinator::GetStatus;
 use rand::{random, random_range};
+use recovery::{Report, Status};
 use testkit::{
     fault::{Kind, Role},
     history::{Conditions, Event},
 };
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
+use wire::{AnyOf, Network};
 
 use super::Faults;
 use crate::{
-    cluster::eventually,
+    cluster::{Cluster, eventually},
     database::Snapshot,
     report,
     scenario::one_of,
@@ -60,15 +63,13 @@ impl Faults {
         let (nodes, others): (Vec<_>, Vec<_>) =
             everybody.into_iter().partition(|server| server.role() == Role::Node);
         nodes.iter().for_each(|node| node.start(cluster));
-        let process = Machine::new(&cluster.world, "rebuild").start_process();
+        let machine = Machine::new(&cluster.world, "rebuild");
+        for _ in 0..one_of(&[0, 1, 3]) {
+            self.kill_a_rebuild(&machine).await;
+        }
+        let process = machine.start_process();
         eventually("a restored ledger can be recovered", 10.0, async || {
-            let config = recovery::Config {
-                ledger: cluster.ledger.url(),
-                nodes: cluster.all(Role::Node).iter().map(|it| address_of(it.name())).collect(),
-                settings: cluster.scenario.settings,
-                abandon_fragments: true,
-            };
-            let rebuilt = process.spawn(async move { recovery::recover(config, &secrets()).await });
+            let rebuilt = process.spawn(rebuild(cluster, |_| {}));
             rebuilt.await.expect("nothing kills it").map_err(|why| format!("{why:#}"))
         })
         .await;
@@ -85,4 +86,45 @@ impl Faults {
             self.begin(one_of(&nodes), Kind::Wipe, Some(Duration::ZERO));
         }
     }
+
+    /// Kills a rebuild in some stage. An operator may then start the coordinators by mistake.
+    async fn kill_a_rebuild(&self, machine: &Arc<Machine>) {
+        let (cluster, process) = (&self.cluster, machine.start_process());
+        let ((tell, mut stage), doomed) = (watch::channel(0), random_range(1..=Status::STAGES));
+        process.spawn(rebuild(cluster, move |status| _ = tell.send_replace(status.stage)));
+        stage.wait_for(|&stage| stage >= doomed).await.ok();
+        sleep(seconds(random_range(0.0..one_of(&[0.001, 0.05])))).await;
+        process.kill();
+        let stage = *stage.borrow();
+        tracing::info!("fault: the rebuild is killed in stage {stage}");
+        report::count(|counts| counts.faults += 1);
+        // Earlier it is still the backup, and later it may be whole.
+        if (4..Status::STAGES).contains(&stage) && random() {
+            let coordinators = cluster.all(Role::Coordinator);
+            coordinators.iter().for_each(|server| server.start(cluster));
+            sleep(seconds(random_range(0.0..3.0))).await;
+            let (process, addresses) = (machine.start_process(), cluster.coordinator_addresses());
+            let ask = async move {
+                AnyOf::new(&Network::new(&secrets()), &addresses).call(&GetStatus).await
+            };
+            if process.spawn(ask).await.expect("nothing kills it").is_ok() {
+                report::fail("a half-rebuilt ledger is never served", format!("in stage {stage}"));
+            }
+            process.kill();
+            coordinators.iter().for_each(|server| server.stop());
+        }
+    }
+}
+
+fn rebuild<S: FnMut(Status) + Send>(
+    cluster: &Cluster,
+    show: S,
+) -> impl Future<Output = anyhow::Result<Report>> + Send + use<S> {
+    let config = recovery::Config {
+        ledger: cluster.ledger.url(),
+        nodes: cluster.all(Role::Node).iter().map(|it| address_of(it.name())).collect(),
+        settings: cluster.scenario.settings,
+        abandon_fragments: true,
+    };
+    async move { recovery::recover(config, &secrets(), show).await }
 }

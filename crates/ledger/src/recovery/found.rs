@@ -1,0 +1,187 @@
+//! What the nodes hold, collected in two tables. The database matches manifests with stripes, which
+//! would not fit in memory.
+
+use std::collections::BTreeMap;
+
+use protocol::{CertifiedStripe, ContentId, Manifest, Root, StripeId, StripeNumber, Volume};
+use serde::{Deserialize, Serialize};
+use sqlx::{AssertSqlSafe, query_as};
+
+use super::Remains;
+use crate::{
+    Result, decode, encode,
+    sql::{Sql, sql},
+};
+
+const NUMBER_BITS: u32 = 50;
+
+/// One page of what the nodes hold.
+#[derive(Default)]
+pub struct Found {
+    /// Those that can be read, each with the number of shards that have its primary.
+    pub stripes: Vec<CertifiedStripe>,
+    pub fragments: Vec<StripeId>,
+    pub manifests: Vec<(StripeId, FoundManifest)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FoundManifest {
+    pub manifest: Manifest,
+    /// Of the stripe that carries it.
+    pub last: Root,
+}
+
+impl FoundManifest {
+    pub fn roots(&self) -> impl Iterator<Item = Root> + Clone {
+        self.manifest.earlier.iter().copied().chain([self.last])
+    }
+}
+
+/// A stripe with a root that some manifest names.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub certified: CertifiedStripe,
+    /// By a blob of an earlier page.
+    pub is_taken: bool,
+}
+
+fn key(StripeId { volume, number }: StripeId) -> i64 {
+    i64::from(volume.0) << NUMBER_BITS | number.0 as i64
+}
+
+fn stripe_id(key: i64) -> StripeId {
+    let number = StripeNumber(key as u64 & ((1 << NUMBER_BITS) - 1));
+    StripeId { volume: Volume((key >> NUMBER_BITS) as u16), number }
+}
+
+/// Puts a stripe that a blob has taken behind its duplicates.
+pub fn mark_taken(id: StripeId) -> Sql {
+    sql!("UPDATE found_stripes SET rank = rank + 65536 WHERE id = $1", key(id))
+}
+
+fn prefix(root: Root) -> i64 {
+    i64::from_le_bytes(*root.0.first_chunk().expect("32 bytes"))
+}
+
+impl Remains {
+    /// Forgets what an earlier rebuild had found.
+    pub async fn start_over(&mut self, progress: &impl Serialize) -> Result<()> {
+        let mut db = self.begin_collecting().await?;
+        db.write(sql!("DROP INDEX IF EXISTS found_by_root"));
+        db.truncate(&["found_stripes", "found_manifests"]);
+        self.commit_collected(db, progress).await
+    }
+
+    pub async fn collect(&mut self, pages: &[Found], progress: &impl Serialize) -> Result<()> {
+        const INSERT: &str = "INSERT INTO found_stripes VALUES ($1, $2, $3, $4)";
+        let mut db = self.begin_collecting().await?;
+        for Found { stripes, fragments, manifests } in pages {
+            for found @ CertifiedStripe { stripe, shards, .. } in stripes {
+                let (root, rank) = (prefix(stripe.root), -i64::from(*shards));
+                _ = db.write_row(sql!(INSERT, key(stripe.id), root, rank, encode(found)));
+                db.send_if_long().await?;
+            }
+            for &id in fragments {
+                _ = db.write_row(sql!(INSERT, key(id), None::<i64>, 0, None::<i64>));
+                db.send_if_long().await?;
+            }
+            for (id, found) in manifests {
+                _ = db.write_row(sql!(
+                    "INSERT INTO found_manifests VALUES ($1, $2, $3)",
+                    found.manifest.id.0,
+                    key(*id),
+                    encode(found)
+                ));
+                db.send_if_long().await?;
+            }
+        }
+        self.commit_collected(db, progress).await
+    }
+
+    /// One sort at the end costs far less than a random insertion for each stripe.
+    pub async fn index_roots(&mut self, progress: &impl Serialize) -> Result<()> {
+        let mut db = self.begin_collecting().await?;
+        db.write(sql!("CREATE INDEX found_by_root ON found_stripes (root, rank, id)"));
+        db.write(sql!("ANALYZE found_stripes"));
+        self.commit_collected(db, progress).await
+    }
+
+    /// All the manifests of the next blobs, in the order of their IDs, until they name about this
+    /// many stripes.
+    pub async fn manifests(
+        &mut self,
+        after: Option<ContentId>,
+        stripes: usize,
+    ) -> Result<Vec<FoundManifest>> {
+        let after = after.map_or(vec![], |id| id.0.into());
+        let select = query_as(
+            "SELECT blob, CAST(length(body) AS BIGINT) FROM found_manifests
+             WHERE blob > $1 ORDER BY blob LIMIT $2",
+        );
+        let select = select.bind(after.clone()).bind(stripes.div_ceil(8) as i64);
+        let sizes: Vec<(Vec<u8>, i64)> = select.fetch_all(self.db()).await?;
+        let (mut last, mut bytes) = (after.clone(), 0);
+        for (blob, len) in sizes {
+            (last, bytes) = (blob, bytes + len as usize);
+            if bytes >= stripes * size_of::<Root>() {
+                break;
+            }
+        }
+        let select = query_as(
+            "SELECT body FROM found_manifests WHERE blob > $1 AND blob <= $2 ORDER BY blob, stripe",
+        );
+        let rows: Vec<(Vec<u8>,)> = select.bind(after).bind(last).fetch_all(self.db()).await?;
+        rows.iter().map(|(body,)| decode(body)).collect()
+    }
+
+    /// The stripes with these roots: of each, all or more than it is needed, the best first.
+    pub(super) async fn stripes_with(
+        &mut self,
+        needed: &BTreeMap<Root, usize>,
+    ) -> Result<Vec<CertifiedStripe>> {
+        const AT_ONCE: usize = 1000;
+        let mut found: Vec<CertifiedStripe> = vec![];
+        for chunk in Vec::from_iter(needed).chunks(AT_ONCE) {
+            let limit = 4 * chunk.len();
+            let rows = self.select_by_roots(chunk.iter().map(|(root, _)| **root), limit).await?;
+            if rows.len() < limit {
+                found.extend(rows);
+                continue;
+            }
+            // Some root is common, as that of a stripe of zeros is.
+            for (root, needed) in chunk {
+                found.extend(self.select_by_roots([**root].into_iter(), **needed + 8).await?);
+            }
+        }
+        // Two roots may begin alike.
+        found.retain(|it| needed.contains_key(&it.stripe.root));
+        Ok(found)
+    }
+
+    async fn select_by_roots(
+        &mut self,
+        roots: impl Iterator<Item = Root>,
+        limit: usize,
+    ) -> Result<Vec<CertifiedStripe>> {
+        let roots = Vec::from_iter(roots.map(|root| prefix(root).to_string())).join(",");
+        let select = format!(
+            "SELECT body FROM found_stripes WHERE root IN ({roots}) ORDER BY root, rank, id LIMIT {limit}"
+        );
+        let select = query_as(AssertSqlSafe(select)).persistent(false);
+        let rows: Vec<(Vec<u8>,)> = select.fetch_all(self.db()).await?;
+        rows.iter().map(|(body,)| decode(body)).collect()
+    }
+
+    /// The next stripes in order, and for each its row, unless it is a fragment.
+    pub(super) async fn stripes_after(
+        &mut self,
+        after: Option<StripeId>,
+        limit: usize,
+    ) -> Result<Vec<(StripeId, Option<Vec<u8>>)>> {
+        let select =
+            query_as("SELECT id, body FROM found_stripes WHERE id > $1 ORDER BY id LIMIT $2");
+        let select = select.bind(after.map_or(-1, key)).bind(limit as i64);
+        let rows: Vec<(i64, Option<Vec<u8>>)> = select.fetch_all(self.db()).await?;
+        Ok(rows.into_iter().map(|(key, body)| (stripe_id(key), body)).collect())
+    }
+}

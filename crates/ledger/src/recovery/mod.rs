@@ -1,0 +1,134 @@
+//! The ledger's side of `ledger rebuild`.
+//!
+//! A rebuild is many transactions, and each saves the rebuild's progress with its work. While it
+//! only [collects](found) what the nodes hold, it changes nothing that a coordinator reads. Before it
+//! [replaces](replace) any of that, it marks the ledger as restored, and only its last transaction
+//! takes the mark away. So no coordinator ever serves a ledger that is half rebuilt.
+
+mod found;
+mod replace;
+
+use std::time::Duration;
+
+use protocol::{CommitNumber, RpcError, fleet::Fleet, to_coordinator::View};
+use serde::{Serialize, de::DeserializeOwned};
+use sqlx::{query_as, query_scalar};
+
+pub use self::{
+    found::{Candidate, Found, FoundManifest},
+    replace::Assembled,
+};
+use crate::{
+    Result,
+    connection::SqlConnection,
+    database::Database,
+    decode, encode,
+    sql::{Sql, sql},
+    statement_batch::{StatementBatch, parse},
+    txn,
+};
+
+/// No editor is waiting, and making a new database takes several syncs of a disk that may be busy.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+const PROGRESS: &str = "SELECT body FROM documents WHERE name = 'rebuild'";
+
+/// What is left of a ledger: nothing, an old backup, or what an earlier rebuild made of either.
+pub struct Remains {
+    database: Database,
+    /// Between transactions.
+    db: Option<SqlConnection>,
+    /// The saved progress. If the ledger has another, a second rebuild is at work.
+    progress: Option<Vec<u8>>,
+    /// Once this run has begun to replace what the ledger had.
+    view: Option<View>,
+    pub commit_number: CommitNumber,
+    pub now: Duration,
+    pub fleet: Option<Fleet>,
+    /// The highest that it has leased in any volume.
+    pub last_block: u32,
+}
+
+impl Remains {
+    pub async fn open(url: &str) -> Result<Remains> {
+        let database = Database::new(url)?;
+        let mut db = database.connect_within(TIMEOUT).await?;
+        database.migrate(&mut db).await?;
+        database.allow_pauses(&mut db).await?;
+        // The last commit of a run that has just been killed may still be on its way.
+        let mut wait = StatementBatch::new(db);
+        let lock = database.begin(&mut wait).await?;
+        wait.write(lock);
+        let mut db = wait.commit().await?;
+        let (commit_number, clock_ms): (i64, i64) =
+            query_as("SELECT commit_number, clock_ms FROM head").fetch_one(&mut db).await?;
+        let last_block: i64 = query_scalar("SELECT coalesce(max(id & 4294967295), 0) FROM leases")
+            .fetch_one(&mut db)
+            .await?;
+        Ok(Remains {
+            database,
+            progress: query_scalar(PROGRESS).fetch_optional(&mut db).await?,
+            view: None,
+            commit_number: CommitNumber(commit_number as u64),
+            now: Duration::from_millis(clock_ms as u64),
+            fleet: txn::document(&mut db, "fleet").await?,
+            last_block: last_block as u32,
+            db: Some(db),
+        })
+    }
+
+    /// What an unfinished rebuild last saved.
+    pub fn progress<P: DeserializeOwned>(&self) -> Result<Option<P>> {
+        self.progress.as_deref().map(decode).transpose()
+    }
+
+    fn db(&mut self) -> &mut SqlConnection {
+        self.db.as_mut().expect("a rebuild ends at its first error")
+    }
+
+    fn take_db(&mut self) -> SqlConnection {
+        self.db.take().expect("a rebuild ends at its first error")
+    }
+
+    /// Begins a transaction that takes no commit number. One that did could carry a restored ledger
+    /// past the number that would have given it away (rule 6).
+    async fn begin_collecting(&mut self) -> Result<StatementBatch> {
+        let mut db = StatementBatch::new(self.take_db());
+        let lock = self.database.begin(&mut db).await?;
+        db.write(lock);
+        self.check_alone(&mut db).await?;
+        Ok(db)
+    }
+
+    async fn commit_collected(
+        &mut self,
+        mut db: StatementBatch,
+        progress: &impl Serialize,
+    ) -> Result<()> {
+        db.write(self.save(progress));
+        self.db = Some(db.commit().await?);
+        Ok(())
+    }
+
+    /// Under the lock: nobody else has changed the ledger since this run last did.
+    async fn check_alone(&mut self, db: &mut StatementBatch) -> Result<()> {
+        let found =
+            db.exchange(vec![sql!("SELECT commit_number FROM head"), sql!(PROGRESS)]).await?;
+        let progress = parse::<(Vec<u8>,)>(&found[1])?.pop().map(|(body,)| body);
+        if progress != self.progress {
+            return Err(RpcError::invalid("another rebuild is at work on this ledger").into());
+        }
+        if parse::<(i64,)>(&found[0])? != [(self.commit_number.0 as i64,)] {
+            return Err(RpcError::invalid("the ledger is in use; stop its coordinators").into());
+        }
+        Ok(())
+    }
+
+    fn save(&mut self, progress: &impl Serialize) -> Sql {
+        sql!(
+            "INSERT INTO documents VALUES ('rebuild', $1)
+             ON CONFLICT (name) DO UPDATE SET body = excluded.body",
+            self.progress.insert(encode(progress)).clone()
+        )
+    }
+}

@@ -1,0 +1,242 @@
+//! Putting what was found in the place of the ledger's stripes and blobs. Tokens, names and holds
+//! stay.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use protocol::{
+    Blob, CertifiedStripe, CommitNumber, ContentId, Lease, Root, StripeId, fleet::Fleet,
+    to_coordinator::View,
+};
+use serde::Serialize;
+
+use super::{Candidate, FoundManifest, Remains, found::mark_taken};
+use crate::{
+    Owner, Result, Text, Txn, decode, leases::LeaseRow, sql::sql, statement_batch::parse,
+    txn::Connection,
+};
+
+/// Who else had asked for a blob to be kept is not known, so this holds it for them.
+const HOLDER: &str = "(rebuilt)";
+
+/// All that describes stripes or nodes, or work that was under way. A blob's row stays until it is
+/// replaced or pruned, since only that knows when the blob was certified.
+const CLEARED: &[&str] = &[
+    "stripes",
+    "extents",
+    "leases",
+    "sessions",
+    "multiparts",
+    "parts",
+    "idempotency_keys",
+    "scrubs",
+    "fscks",
+    "findings",
+];
+
+/// The blobs of one page of manifests.
+#[derive(Default)]
+pub struct Assembled {
+    pub blobs: Vec<Blob>,
+    /// Stripes that are in more than one place, so that no one blob's deletion may drop them.
+    pub shared: BTreeMap<StripeId, CertifiedStripe>,
+    /// Stripes that these blobs have taken, and that have duplicates.
+    pub chosen: Vec<StripeId>,
+}
+
+/// Each of these methods is one transaction. Where one takes `progress` as a function, that is given
+/// what the page came to.
+impl Remains {
+    /// Marks the ledger as restored, and gives it its new fleet and history. Each run of a rebuild
+    /// does this before any of the following.
+    pub async fn take_over(
+        &mut self,
+        fleet: Fleet,
+        commit_number: CommitNumber,
+        progress: &impl Serialize,
+    ) -> Result<()> {
+        let (unknown, access) = (CommitNumber(0), Arc::default());
+        self.view = Some(View { commit_number: unknown, fleet: Arc::new(fleet.clone()), access });
+        let mut txn = self.begin().await?;
+        (txn.next_commit, txn.head.restored) = (commit_number, true);
+        *txn.fleet_mut() = fleet;
+        txn.changes();
+        self.commit(txn, progress).await
+    }
+
+    /// Every volume's leases will go on from above this block.
+    pub async fn clear(&mut self, last_block: u32, progress: &impl Serialize) -> Result<()> {
+        let mut txn = self.begin().await?;
+        txn.db.truncate(CLEARED);
+        txn.db.write(sql!("DELETE FROM documents WHERE name = 'liveness'"));
+        (txn.head.blobs, txn.head.bytes) = (0, 0);
+        txn.leases.clear();
+        let last = txn.fleet().volumes().map(|volume| Lease { volume, block: last_block });
+        txn.add_closed_leases(last.collect()).await?;
+        self.commit(txn, progress).await
+    }
+
+    /// Records the blobs that `assemble` makes of the stripes that these manifests may mean.
+    pub async fn add_blobs<P: Serialize>(
+        &mut self,
+        manifests: &[FoundManifest],
+        assemble: impl FnOnce(Vec<Candidate>) -> (Assembled, P),
+    ) -> Result<P> {
+        let mut needed = BTreeMap::<Root, usize>::new();
+        manifests
+            .iter()
+            .flat_map(FoundManifest::roots)
+            .for_each(|root| *needed.entry(root).or_default() += 1);
+        let found = self.stripes_with(&needed).await?;
+        let mut txn = self.begin().await?;
+        txn.add_closed_leases(found.iter().map(|it| Lease::of(it.stripe.id)).collect()).await?;
+        let mut candidates = vec![];
+        for certified in found {
+            candidates
+                .push(Candidate { is_taken: txn.is_live(certified.stripe.id).await?, certified });
+        }
+        let (assembled, progress) = assemble(candidates);
+        txn.add_assembled(assembled).await?;
+        self.commit(txn, &progress).await?;
+        Ok(progress)
+    }
+
+    /// Keeps for good those of the next stripes that no blob has taken, and closes the leases of
+    /// fragments, which makes them garbage. `progress` gets the stripes that were looked at, and how
+    /// many were kept.
+    pub async fn add_spares<P: Serialize>(
+        &mut self,
+        after: Option<StripeId>,
+        limit: usize,
+        progress: impl FnOnce(&[StripeId], u64) -> P,
+    ) -> Result<P> {
+        let (ids, rows): (Vec<_>, Vec<_>) =
+            self.stripes_after(after, limit).await?.into_iter().unzip();
+        let mut txn = self.begin().await?;
+        txn.add_closed_leases(ids.iter().map(|&id| Lease::of(id)).collect()).await?;
+        let mut kept = 0;
+        for (&id, row) in ids.iter().zip(rows) {
+            if let Some(row) = row
+                && !txn.is_live(id).await?
+            {
+                txn.add_stripes(Owner::Nobody, &[decode(&row)?]).await?;
+                txn.db.send_if_long().await?;
+                kept += 1;
+            }
+        }
+        let progress = progress(&ids, kept);
+        self.commit(txn, &progress).await?;
+        Ok(progress)
+    }
+
+    /// Of the next blobs, deletes those that have not been recorded since the ledger was cleared: the
+    /// nodes no longer have them. `progress` gets the blobs that were looked at.
+    pub async fn prune<P: Serialize>(
+        &mut self,
+        cleared: CommitNumber,
+        after: Option<ContentId>,
+        limit: usize,
+        progress: impl FnOnce(&[ContentId]) -> P,
+    ) -> Result<P> {
+        let mut txn = self.begin().await?;
+        let (after, mut ids) = (after.map_or(vec![], |id| id.0.into()), vec![]);
+        let select = "SELECT id, certified FROM blobs WHERE id > $1 ORDER BY id LIMIT $2";
+        for (id, certified) in
+            txn.db.query::<(Vec<u8>, i64)>(sql!(select, after, limit as i64)).await?
+        {
+            ids.push(decode(&id)?);
+            if CommitNumber(certified as u64) > cleared {
+                continue;
+            }
+            for statement in [
+                "INSERT INTO deletions VALUES ($1, NULL) ON CONFLICT (blob) DO UPDATE SET since_ms = NULL",
+                "DELETE FROM holds WHERE blob = $1",
+                "DELETE FROM objects WHERE blob = $1",
+                "DELETE FROM blobs WHERE id = $1",
+            ] {
+                txn.db.write(sql!(statement, &id[..]));
+            }
+            txn.db.send_if_long().await?;
+        }
+        let progress = progress(&ids);
+        self.commit(txn, &progress).await?;
+        Ok(progress)
+    }
+
+    /// Lets coordinators serve the ledger.
+    pub async fn finish(mut self) -> Result<()> {
+        let mut txn = self.begin().await?;
+        txn.db.write(sql!("DROP INDEX IF EXISTS found_by_root"));
+        txn.db.truncate(&["found_stripes", "found_manifests"]);
+        txn.db.write(sql!("DELETE FROM documents WHERE name = 'rebuild'"));
+        txn.head.restored = false;
+        txn.changes();
+        txn.commit().await.map(drop)
+    }
+
+    async fn begin(&mut self) -> Result<Txn> {
+        let (db, view) = (Connection::new(self.take_db()), self.view.clone());
+        let view = view.expect("the rebuild has taken the ledger over");
+        let mut txn = Txn::begin(&self.database, db, view, self.commit_number, vec![]).await?;
+        self.check_alone(&mut txn.db).await?;
+        Ok(txn)
+    }
+
+    async fn commit(&mut self, mut txn: Txn, progress: &impl Serialize) -> Result<()> {
+        txn.db.write(self.save(progress));
+        let (connection, update) = txn.commit().await?;
+        (self.db, self.view) = (Some(connection.into_inner()), Some(update.view));
+        self.commit_number = update.head.commit_number;
+        Ok(())
+    }
+}
+
+impl Txn {
+    /// Those that it doesn't have yet.
+    async fn add_closed_leases(&mut self, leases: BTreeSet<Lease>) -> Result<()> {
+        self.fetch_leases(leases.clone()).await?;
+        let commit_number = self.changes();
+        for lease in leases {
+            self.leases.entry(lease).or_insert((LeaseRow::empty(lease, None, commit_number), true));
+        }
+        Ok(())
+    }
+
+    async fn add_assembled(
+        &mut self,
+        Assembled { blobs, shared, chosen }: Assembled,
+    ) -> Result<()> {
+        let delete = "DELETE FROM blobs WHERE id = $1 RETURNING certified_ms";
+        let old_rows =
+            self.db.exchange(blobs.iter().map(|blob| sql!(delete, blob.id.0)).collect()).await?;
+        for (blob, old_row) in blobs.iter().zip(old_rows) {
+            self.add_blob_row(blob);
+            if let Some((ms,)) = parse::<(i64,)>(&old_row)?.pop() {
+                self.db.write(sql!(
+                    "UPDATE blobs SET certified_ms = $2 WHERE id = $1",
+                    blob.id.0,
+                    ms
+                ));
+            }
+            self.add_hold(blob.id, Text::new(HOLDER)?);
+        }
+        let stripes = blobs.iter().flat_map(|blob| &blob.stripes);
+        self.add_closed_leases(stripes.map(|it| Lease::of(it.stripe.id)).collect()).await?;
+        for blob in &blobs {
+            let mut own = blob.stripes.clone();
+            own.retain(|certified| !shared.contains_key(&certified.stripe.id));
+            self.add_stripes(Owner::Blob(blob.id), &own).await?;
+            self.db.send_if_long().await?;
+        }
+        for (id, certified) in shared {
+            match self.is_live(id).await? {
+                true => self.disown(id).await?,
+                false => self.add_stripes(Owner::Nobody, &[certified]).await?,
+            }
+        }
+        chosen.into_iter().for_each(|id| self.db.write(mark_taken(id)));
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! Asking the nodes who they are, and which slices they have.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use protocol::{
+    HighWaterMark, NodeId, Shard, Slice, Volume,
+    fleet::Profile,
+    to_node::{Inventory, TakeInventory},
+};
+use wire::{Network, Peer};
+
+pub struct Nodes {
+    /// The newest that any of them has seen.
+    pub high_water_mark: HighWaterMark,
+    /// Those that have ever joined, numbered afresh.
+    pub all: Vec<Node>,
+    /// The fullest copy of each slice first.
+    pub copies: BTreeMap<Slice, Vec<SliceCopy>>,
+}
+
+pub struct Node {
+    pub profile: Profile,
+    pub high_water_mark: HighWaterMark,
+    pub peer: Peer,
+}
+
+/// How much one node has of one slice.
+pub struct SliceCopy {
+    pub node: NodeId,
+    pub primaries: u64,
+    pub bytes: u64,
+}
+
+impl Nodes {
+    pub async fn at(network: &Network, addresses: &[String]) -> Result<Nodes> {
+        let addresses: BTreeSet<_> = addresses.iter().collect();
+        let answers = addresses.into_iter().map(async |address| {
+            let peer = network.peer(address);
+            (address, peer.call(&TakeInventory {}).await, peer)
+        });
+        let (mut inventories, mut silent) = (BTreeMap::new(), vec![]);
+        for (address, answer, peer) in join_all(answers).await {
+            match answer {
+                Ok(inventory) => {
+                    let name = inventory.profile.name.clone();
+                    let duplicate = inventories.insert(name.clone(), (inventory, peer));
+                    ensure!(duplicate.is_none(), "two of the addresses have a node called {name}");
+                }
+                Err(why) => silent.push(format!("{address}: {why}")),
+            }
+        }
+        ensure!(
+            silent.is_empty(),
+            "nothing was changed: {} nodes gave no inventory, such as {}",
+            silent.len(),
+            silent[0]
+        );
+
+        let marks = inventories.values().filter_map(|(inventory, _)| inventory.high_water_mark);
+        let newest = marks.max_by_key(|high_water_mark| high_water_mark.commit_number);
+        let high_water_mark = newest.context("none of these nodes has ever joined a cluster")?;
+        let mut nodes = Nodes { high_water_mark, all: vec![], copies: BTreeMap::new() };
+        for (inventory, peer) in inventories.into_values() {
+            nodes.add(inventory, peer)?;
+        }
+        for copies in nodes.copies.values_mut() {
+            copies.sort_by_key(|copy| std::cmp::Reverse(copy.primaries));
+        }
+        Ok(nodes)
+    }
+
+    fn add(
+        &mut self,
+        Inventory { profile, high_water_mark, slices }: Inventory,
+        peer: Peer,
+    ) -> Result<()> {
+        let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
+            return Ok(());
+        };
+        let (name, others) = (&profile.name, self.high_water_mark.cluster);
+        ensure!(cluster == others, "{name} is of cluster {cluster}, and others are of {others}");
+        self.high_water_mark.epoch = self.high_water_mark.epoch.max(epoch);
+        let node = NodeId(self.all.len() as u32);
+        for it in slices {
+            let copy = SliceCopy { node, primaries: it.primaries, bytes: it.bytes };
+            self.copies.entry(it.slice).or_default().push(copy);
+        }
+        self.all.push(Node { profile, high_water_mark, peer });
+        Ok(())
+    }
+
+    /// Those of which any node has anything.
+    pub fn volumes(&self) -> BTreeSet<Volume> {
+        self.copies.keys().map(|slice| slice.volume).collect()
+    }
+
+    pub fn copies_in(&self, volume: Volume) -> impl Iterator<Item = &SliceCopy> {
+        let slice = |shard| Slice { volume, shard: Shard(shard) };
+        self.copies.range(slice(0)..=slice(u16::MAX)).flat_map(|(_, copies)| copies)
+    }
+
+    /// About how many stripes they have between them.
+    pub fn stripes(&self) -> u64 {
+        let most = |volume| self.copies_in(volume).map(|copy| copy.primaries).max();
+        self.volumes().into_iter().filter_map(most).sum()
+    }
+
+    /// A number for each node, which changes whenever the node joins a ledger or gets another disk.
+    /// Otherwise it neither stores nor deletes, so what a rebuild has learned of it stays true.
+    pub fn fingerprints(&self) -> BTreeSet<u64> {
+        let fingerprint = |Node { profile, high_water_mark: mark, .. }: &Node| {
+            let text = format!("{} {} {}", mark.cluster, mark.commit_number, profile.name);
+            u64::from_le_bytes(
+                *blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
+            )
+        };
+        self.all.iter().map(fingerprint).collect()
+    }
+}

@@ -1,0 +1,79 @@
+//! How far a rebuild has come. The ledger saves this with each page, and a later run goes on from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use protocol::{CommitNumber, ContentId, Extent, HighWaterMark, StripeId, Volume};
+use serde::{Deserialize, Serialize};
+
+use crate::nodes::Nodes;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Progress {
+    /// The [fingerprints](Nodes::fingerprints) of the nodes that every page so far has included.
+    pub nodes: BTreeSet<u64>,
+    /// The newest among the nodes that it began with.
+    pub high_water_mark: HighWaterMark,
+    /// How many those had.
+    pub volumes: usize,
+    pub stage: Stage,
+    /// How many stripes, manifests or blobs this stage has been through.
+    pub done: u64,
+    pub stripes: u64,
+    pub manifests: u64,
+    pub fragments: u64,
+    pub some_fragment: Option<StripeId>,
+    /// The highest block of any stripe or fragment.
+    pub last_block: u32,
+    /// The ledger's commit number just before it was cleared.
+    pub cleared: CommitNumber,
+    pub blobs: u64,
+    pub bytes: u64,
+    pub spare_stripes: u64,
+}
+
+/// In order. Each has the place from which its next page begins.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stage {
+    Scanning(BTreeMap<Volume, Extent>),
+    Indexing,
+    Clearing,
+    Assembling(Option<ContentId>),
+    KeepingSpares(Option<StripeId>),
+    Pruning(Option<ContentId>),
+    Finishing,
+}
+
+impl Progress {
+    pub fn new(nodes: &Nodes) -> Progress {
+        Progress {
+            nodes: nodes.fingerprints(),
+            high_water_mark: nodes.high_water_mark,
+            volumes: nodes.volumes().last().map_or(0, |last| last.index() + 1),
+            stage: Stage::Scanning(nodes.volumes().into_iter().map(|it| (it, Extent(0))).collect()),
+            done: 0,
+            stripes: 0,
+            manifests: 0,
+            fragments: 0,
+            some_fragment: None,
+            last_block: 0,
+            cleared: CommitNumber(0),
+            blobs: 0,
+            bytes: 0,
+            spare_stripes: 0,
+        }
+    }
+
+    /// Goes on with these nodes, unless one of them may have stripes that the pages so far lack.
+    /// Fewer will do, since one disk among thousands may well fail during a rebuild.
+    pub fn resume(self, nodes: BTreeSet<u64>) -> Option<Progress> {
+        nodes.is_subset(&self.nodes).then_some(Progress { nodes, ..self })
+    }
+
+    /// After a page of so many things, with the stage from which to go on, or else the next.
+    pub fn advanced(&self, by: usize, same: Option<Stage>, next: Stage) -> Progress {
+        match same {
+            Some(stage) => Progress { stage, done: self.done + by as u64, ..self.clone() },
+            None => Progress { stage: next, done: 0, ..self.clone() },
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Real nodes with real stores, on disks in memory, that hold a made-up archive and follow no ledger.
+//!
+//! Only the stripes that carry manifests have real slivers, since a rebuild reads no others.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use erasure::{SliverIndex, WorkerPool};
+use node::Node;
+use protocol::{
+    Axis, ClusterId, Code, CommitNumber, ContentId, Epoch, Extent, HighWaterMark, Manifest,
+    PageSize, Purpose, Root, Sealed, Secret, Shard, Stripe, StripeId, Volume, fleet::Settings,
+};
+use store::{Sliver, Store, memory::MemoryDisk};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use wire::Network;
+
+pub const SECRET: Secret = Secret([1; 32]);
+
+/// As `put` cuts 900 MB: a full extent, and the start of another.
+pub const STRIPES_A_BLOB: u64 = 40;
+const VOLUMES: u64 = 16;
+
+pub fn code() -> Code {
+    Code::red_stuff(4, 1).unwrap()
+}
+
+pub fn settings(page_size: PageSize) -> Settings {
+    let (dead_after, delete_after) = (Duration::from_secs(10), Duration::ZERO);
+    Settings { repair_rate: None, dead_after, delete_after, auto_epoch: None, page_size }
+}
+
+pub struct Archive {
+    /// Node i has shard i of every volume.
+    stores: Vec<Store>,
+    pub addresses: Vec<String>,
+}
+
+impl Archive {
+    pub async fn start() -> Archive {
+        let (network, mut archive) =
+            (Network::new(&SECRET.into()), Archive { stores: vec![], addresses: vec![] });
+        for shard in 0..code().shards() {
+            let (name, listener) =
+                (format!("node-{shard}"), TcpListener::bind("127.0.0.1:0").await.unwrap());
+            let address = listener.local_addr().unwrap().to_string();
+            archive.addresses.push(address.clone());
+            // Nobody listens on that port, so it never joins.
+            let (domain, coordinators) = (name.clone(), vec!["127.0.0.1:1".into()]);
+            let config = node::Config {
+                name,
+                data_dir: "".into(),
+                address,
+                domain,
+                capacity: Some(1 << 40),
+                disk_kind: None,
+                coordinators,
+            };
+            let node =
+                Node::open_on(MemoryDisk::new(0), config, &SECRET.into(), network.clone()).unwrap();
+            archive.stores.push(node.store().clone());
+            tokio::spawn(node.run(listener, CancellationToken::new()));
+        }
+        archive.set_commit_number(1);
+        archive
+    }
+
+    /// As when the nodes have followed a ledger for a while.
+    pub fn set_commit_number(&self, number: u64) {
+        let (cluster, commit_number) = (ClusterId([2; 16]), CommitNumber(number));
+        let mark = HighWaterMark { cluster, code: code(), epoch: Epoch(1), commit_number };
+        self.stores.iter().for_each(|store| store.record_high_water_mark(mark).unwrap());
+    }
+
+    /// Stores the blobs with these serial numbers. `content` gives each earlier stripe of a blob a
+    /// number, and those with the same number have the same root.
+    pub async fn add(&self, blobs: Range<u64>, content: impl Fn(u64, u64) -> u64) {
+        for batch in Vec::from_iter(blobs).chunks(256) {
+            let mut slivers = vec![vec![]; self.stores.len()];
+            for sliver in batch.iter().flat_map(|&blob| slivers_of(blob, &content)) {
+                slivers[sliver.shard.index()].push(sliver);
+            }
+            let puts =
+                self.stores.iter().zip(slivers).map(|(store, its)| store.put(its, Purpose::Upload));
+            futures::future::try_join_all(puts).await.unwrap();
+        }
+    }
+}
+
+pub fn distinct(blob: u64, place: u64) -> u64 {
+    blob * STRIPES_A_BLOB + place
+}
+
+pub fn blob_id(blob: u64) -> ContentId {
+    ContentId(blake3::hash(&blob.to_le_bytes()).into())
+}
+
+pub fn root_of(content: u64) -> Root {
+    Root(blake3::hash(&content.to_be_bytes()).into())
+}
+
+fn stripe_id(blob: u64, place: u64) -> StripeId {
+    let extent = 2 * blob + place / 32;
+    let number = Extent(extent / VOLUMES).stripe((place % 32) as u8);
+    StripeId { volume: Volume((extent % VOLUMES) as u16), number }
+}
+
+/// The earlier stripes have only as many primaries as it takes to read them, of one byte each.
+fn slivers_of(blob: u64, content: impl Fn(u64, u64) -> u64) -> Vec<Sliver> {
+    let (code, axis, last) = (code(), Axis::Primary, STRIPES_A_BLOB - 1);
+    let (earlier, mut slivers) =
+        (Vec::from_iter((0..last).map(|place| root_of(content(blob, place)))), vec![]);
+    for (place, &root) in (0..).zip(&earlier) {
+        let stripe = Stripe { id: stripe_id(blob, place), root, data_len: 1, manifest_len: 0 };
+        let shards =
+            (0..code.quorum().to_read() as u16).map(|it| stripe.shard_of(code, SliverIndex(it)));
+        slivers.extend(shards.map(|shard| Sliver {
+            stripe,
+            shard,
+            axis,
+            bytes: Bytes::from_static(&[0]),
+        }));
+    }
+    let sealed = Sealed::new(vec![], Some(&Manifest { id: blob_id(blob), size: last, earlier }));
+    let (stripe, shards) =
+        (sealed.named(stripe_id(blob, last)), (0..code.shards() as u16).map(Shard));
+    let lists =
+        Vec::from_iter(shards.clone().map(|shard| vec![(axis, stripe.sliver_on(code, shard))]));
+    let bodies = stripe.layout(code).encode(
+        &stripe.root.0,
+        sealed.payload(),
+        &lists,
+        WorkerPool::hurrying(0),
+    );
+    slivers.extend(shards.zip(bodies).map(|(shard, body)| Sliver {
+        stripe,
+        shard,
+        axis,
+        bytes: body.into(),
+    }));
+    slivers
+}

@@ -1,0 +1,114 @@
+//! Rebuilds that are stopped and run again, on both databases.
+
+mod archive;
+
+use std::{
+    collections::BTreeSet,
+    panic::{AssertUnwindSafe, resume_unwind},
+};
+
+use futures::FutureExt;
+use ledger::{Ledger, Owner, testing::Scratch};
+use protocol::{ClusterId, PageSize, fleet::Fleet};
+use recovery::{Config, Report, recover};
+
+use crate::archive::{Archive, SECRET, STRIPES_A_BLOB, blob_id, code, distinct, root_of, settings};
+
+/// A page of about 16 stripes, so each blob has its own.
+const PAGE_SIZE: PageSize = PageSize(512);
+const BLOBS: u64 = 20;
+
+/// Every other blob is a run of zeros: 390 stripes with one root.
+fn content(blob: u64, place: u64) -> u64 {
+    if blob.is_multiple_of(2) { u64::MAX } else { distinct(blob, place) }
+}
+
+/// Kills the rebuild as it begins the page after so many, and then gives the stage that it was in.
+async fn rebuild(db: &Scratch, nodes: &[String], mut pages: usize) -> Result<Report, usize> {
+    let (ledger, nodes, settings) = (db.url(), nodes.into(), settings(PAGE_SIZE));
+    let config = Config { ledger, nodes, settings, abandon_fragments: false };
+    let (mut stage, secrets) = (0, SECRET.into());
+    let run = recover(config, &secrets, |status| {
+        stage = status.stage;
+        pages = pages.checked_sub(1).unwrap_or_else(|| resume_unwind(Box::new("killed")));
+    });
+    let ended = AssertUnwindSafe(run).catch_unwind().await;
+    ended.map(Result::unwrap).map_err(|panic| {
+        assert_eq!(panic.downcast_ref(), Some(&"killed"));
+        stage
+    })
+}
+
+async fn open(db: &Scratch) -> Ledger {
+    Ledger::open(&db.url(), Fleet::new(ClusterId([9; 16]), code(), settings(PAGE_SIZE)))
+        .await
+        .unwrap()
+}
+
+/// Each blob is there with the right roots, and owns all its stripes.
+async fn assert_has(db: &Scratch, blobs: u64) {
+    let (ledger, mut stripes) = (open(db).await, BTreeSet::new());
+    for serial in 0..blobs {
+        let id = blob_id(serial);
+        let blob = ledger.reader().blob(id).await.unwrap().expect("it was recovered");
+        let roots = blob.stripes.iter().map(|it| it.stripe.root);
+        let expected = (0..STRIPES_A_BLOB - 1).map(|place| root_of(content(serial, place)));
+        assert!(roots.take(STRIPES_A_BLOB as usize - 1).eq(expected));
+        let owned = ledger.transact(vec![], move |txn| txn.stripes_of(Owner::Blob(id)).boxed());
+        stripes.extend(owned.await.unwrap().iter().map(|it| it.stripe.id));
+    }
+    assert_eq!(stripes.len() as u64, blobs * STRIPES_A_BLOB);
+}
+
+async fn killed_after_every_page(db: Scratch) {
+    let (archive, mut stages) = (Archive::start().await, vec![]);
+    archive.add(0..BLOBS, content).await;
+    let report = loop {
+        let stage = match rebuild(&db, &archive.addresses, 1).await {
+            Ok(report) => break report,
+            Err(stage) => stage,
+        };
+        assert!(stages.len() < 200, "it doesn't resume: {stages:?}");
+        stages.push(stage);
+        if (4..=6).contains(&stage) {
+            let served = open(&db).await.decide(|_| Ok(())).await;
+            assert!(matches!(served, Err(ledger::Error::Restored)), "stage {stage}: {served:?}");
+        }
+    };
+    assert!(stages.is_sorted() && [1, 4, 5, 6].iter().all(|it| stages.contains(it)), "{stages:?}");
+    assert_eq!((report.blobs, report.spare_stripes, report.resumed), (BLOBS, 0, true));
+    assert_has(&db, BLOBS).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_resumes_after_every_page_and_is_never_served_half_done_on_sqlite() {
+    killed_after_every_page(Scratch::sqlite()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_resumes_after_every_page_and_is_never_served_half_done_on_postgres() {
+    killed_after_every_page(Scratch::postgres()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_starts_over_if_the_nodes_may_have_stored_more() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..BLOBS, content).await;
+    while rebuild(&db, &archive.addresses, 5).await.unwrap_err() < 4 {}
+    archive.add(BLOBS..BLOBS + 1, content).await;
+    archive.set_commit_number(2);
+    let report = rebuild(&db, &archive.addresses, usize::MAX).await.unwrap();
+    assert_eq!((report.blobs, report.resumed), (BLOBS + 1, false));
+    assert_has(&db, BLOBS + 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_goes_on_without_a_node_that_has_died_but_not_with_one_that_it_has_done_without() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..BLOBS, content).await;
+    while rebuild(&db, &archive.addresses, 5).await.unwrap_err() < 4 {}
+    assert_eq!(rebuild(&db, &archive.addresses[1..], 1).await.unwrap_err(), 4);
+    assert_eq!(rebuild(&db, &archive.addresses, 0).await.unwrap_err(), 1);
+    rebuild(&db, &archive.addresses, usize::MAX).await.unwrap();
+    assert_has(&db, BLOBS).await;
+}
