@@ -84,9 +84,10 @@ pub fn conduct(
 }
 
 fn start(cluster: &Cluster, shape: Shape, ledger: Option<&str>) -> Result<()> {
-    let Shape { nodes, shards, tolerate } = shape;
+    let Shape { nodes, shards, tolerate, column } = shape;
+    let code = column.map_or("redstuff".into(), |column| format!("grid --grid-column {column}"));
     let mut up = cluster.local(&format!(
-        "up --detach --nodes {nodes} --shards {shards} --tolerate {tolerate} \
+        "up --detach --nodes {nodes} --shards {shards} --tolerate {tolerate} --code {code} \
          --gateways {GATEWAYS} --coordinators {COORDINATORS} \
          --repair-rate {}KB --dead-after {DEAD_AFTER:?} --delete-after 0s",
         FLEET_REPAIR_RATE / nodes as u64 / 1000

@@ -34,15 +34,17 @@ pub struct Shape {
     pub nodes: usize,
     pub shards: usize,
     pub tolerate: usize,
+    /// The shards in a column of the grid, or `None` for Red Stuff.
+    pub column: Option<u16>,
 }
 
 const SHAPES: [Shape; 6] = [
-    Shape { nodes: 20, shards: 1000, tolerate: 100 },
-    Shape { nodes: 7, shards: 7, tolerate: 2 },
-    Shape { nodes: 10, shards: 100, tolerate: 30 },
-    Shape { nodes: 12, shards: 60, tolerate: 10 },
-    Shape { nodes: 16, shards: 256, tolerate: 64 },
-    Shape { nodes: 14, shards: 10, tolerate: 3 },
+    Shape { nodes: 20, shards: 1000, tolerate: 100, column: Some(5) },
+    Shape { nodes: 7, shards: 7, tolerate: 2, column: None },
+    Shape { nodes: 10, shards: 100, tolerate: 30, column: Some(5) },
+    Shape { nodes: 12, shards: 60, tolerate: 10, column: Some(5) },
+    Shape { nodes: 16, shards: 256, tolerate: 64, column: Some(8) },
+    Shape { nodes: 14, shards: 10, tolerate: 3, column: Some(2) },
 ];
 
 impl Shape {
@@ -94,7 +96,10 @@ pub struct Schedule {
 impl Schedule {
     /// With `ledger_locks`, no coordinator is frozen for good, since it might hold the lock.
     pub fn new(seed: u64, kinds: &[Kind], ledger_locks: bool) -> Schedule {
-        let shape = SHAPES[(seed % SHAPES.len() as u64) as usize];
+        // The codes alternate from shape to shape, and for each shape from one turn to the next.
+        let (turn, place) = (seed / SHAPES.len() as u64, seed % SHAPES.len() as u64);
+        let mut shape = SHAPES[place as usize];
+        shape.column.take_if(|_| (turn + place) % 2 == 0);
         let mut dice = dice(seed, "schedule", 0);
         let mut drafter = Drafter {
             shape,

@@ -5,3 +5,4 @@ mod rig;
 mod stale_view;
 mod stalled;
 mod uncallable;
+mod wrong_sums;

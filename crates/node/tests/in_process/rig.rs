@@ -27,9 +27,19 @@ pub async fn start_coordinator(
     network: &Network,
     stop: &CancellationToken,
 ) -> Vec<String> {
+    start_coordinator_of(Code::red_stuff(4, 1).unwrap(), dir, dead_after, network, stop).await
+}
+
+pub async fn start_coordinator_of(
+    code: Code,
+    dir: &Path,
+    dead_after: Duration,
+    network: &Network,
+    stop: &CancellationToken,
+) -> Vec<String> {
     let config = coordinator::Config {
         ledger: format!("sqlite://{}/ledger", dir.display()),
-        code: Code::red_stuff(4, 1).unwrap(),
+        code,
         settings: Settings {
             repair_rate: Some(1 << 30),
             dead_after,

@@ -6,8 +6,14 @@ use protocol::report::{Forecast, NodeState, Saved};
 use reqwest::{Method, blocking::Body};
 
 use crate::harness::{
-    Blob, Cluster, DEAD_AFTER, FOREVER, Ledger, SmallDisk, eventually, isolated, nodes,
+    Blob, Cluster, DEAD_AFTER, FOREVER, Ledger, SmallDisk, eventually, is_on_the_grid, isolated,
+    nodes,
 };
+
+also_on_the_grid!(
+    leavers_with_f_shards_crash_mid_handoff(Sqlite),
+    a_handoff_resumes_after_everything_is_killed
+);
 
 on_both_ledgers!(
     a_healthy_handoff_copies_and_refuses_nothing,
@@ -57,7 +63,9 @@ fn leavers_with_f_shards_crash_mid_handoff(ledger: Ledger) {
 
     let rebuilt = cluster.count("node", "sliver_written_bytes", "rebuild");
     let received = cluster.count("node", "network_received_bytes", "rebuild");
-    assert!(rebuilt > 0 && 4 * received <= 5 * rebuilt, "received {received} to rebuild {rebuilt}");
+    // The grid has to decode most stripes, unless the two nodes were in one band.
+    let most = if is_on_the_grid() { 11.0 } else { 1.25 } * rebuilt as f64;
+    assert!(rebuilt > 0 && received as f64 <= most, "received {received} to rebuild {rebuilt}");
     assert_eq!(cluster.count("node", "whole_stripe_decodes", ""), 0);
     cluster.kill(&nodes(2..6));
     cluster.read_back(&blobs);

@@ -6,6 +6,12 @@ use protocol::report::NodeState;
 
 use crate::harness::{Blob, Cluster, Ledger, cut_upload, eventually, nodes};
 
+also_on_the_grid!(
+    f_shards_miss_a_write_and_f_others_crash,
+    an_old_disk_catches_up,
+    flipped_bits_are_never_served_or_handed_on
+);
+
 /// Without `fsck`, which would point the node at what it lacks.
 #[track_caller]
 fn await_rebuilding(cluster: &Cluster, name: &str) {

@@ -10,6 +10,8 @@ use protocol::report::NodeState;
 
 use crate::harness::{Blob, Cluster, DEAD_AFTER, Over, eventually, nodes};
 
+also_on_the_grid!(repair_keeps_to_a_rate_that_is_lowered_and_raised);
+
 /// Bytes received and bytes read: by a successor that copies and one that rebuilds, by the
 /// first one's predecessor, and by one of the second one's helpers.
 fn repair_bytes(cluster: &Cluster) -> Vec<u64> {

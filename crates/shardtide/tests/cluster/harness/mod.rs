@@ -1,6 +1,8 @@
 //! A cluster that a test starts with `local up`, and that is gone when the test ends.
 
 mod browser;
+#[macro_use]
+mod codes;
 mod commands;
 mod editor;
 mod faults;
@@ -21,6 +23,7 @@ use std::{
 };
 
 pub use browser::Browser;
+pub use codes::{choose_the_grid, is_on_the_grid};
 pub use commands::{Ran, Running, shell};
 use drill::{Faults, Recorder};
 pub use drill::{
@@ -88,8 +91,11 @@ impl Cluster {
         let dead_after = DEAD_AFTER.as_secs();
         // A delay would hide a wrong deletion from a test that looks for one.
         let delay = if flags.contains("--delete-after") { "" } else { "--delete-after 0s" };
+        let code = codes::flags_beside(flags);
         cluster
-            .local(&format!("up --detach --dead-after {dead_after}s {delay} {ledger} {flags}"))
+            .local(&format!(
+                "up --detach --dead-after {dead_after}s {delay} {ledger} {code} {flags}"
+            ))
             .ok();
         cluster
     }

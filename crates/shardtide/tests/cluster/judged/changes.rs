@@ -25,6 +25,11 @@ use testkit::{
 
 use crate::harness::{Blob, Cluster, Judged, Ledger, Running, eventually, isolated, pause};
 
+also_on_the_grid!(
+    leavers_crash_at_the_switch_and_deep_into_a_long_handoff,
+    successors_die_and_freeze_and_return_in_the_next_change
+);
+
 on_both_ledgers!(what_a_gateway_has_looked_up_stays_readable_while_the_ledger_is_away);
 
 #[test]
