@@ -63,6 +63,15 @@ long enough for a slow editor whose parts go round eight gateways. A cluster tha
 
 Nodes get no hint that an extent has ended. A flag on its last stripe could overtake the stripes before it, and the store has to write out idle extents anyway.
 
+Measured at full size on the grid, with 20 nodes, 8 gateways, and HAProxy 2.6 where there is a balancer. [`extents.rs`](../crates/shardtide/tests/cluster/extents.rs) keeps a scale model.
+
+| upload | stripes | extents |
+| --- | --- | --- |
+| 1 GiB by `put`, given all eight gateways | 46 | 2 |
+| 900 MB by `put`, given all eight, or through a balancer that hashes the upload | 39 | 2 |
+| 900 MB by the AWS CLI, through a balancer that hashes `uploadId` | 109 | 2 |
+| the same, round-robin | 109 | 8 |
+
 `put` asks the gateway what size of part fills a stripe, and keeps to one gateway until that one fails. An upload in parts still has one more
 stripe than its data needs, for the manifest, since no part knows that it is the last.
 
@@ -77,6 +86,12 @@ editor who was to fill a stripe. And `put` sent six parts at once, however slow 
 - The pools for work follow the cores, and what they can't use now goes to this pool. The default is a quarter of the machine's memory, no longer capped at 4 GB.
 - `put` sends fewer parts at once while they take over 4 s, down to one.
 - A gateway that cuts stripes short says so in its log.
+
+Measured at a sixteenth of the size: 100 editors each send 6.25 MB in 40 s, to a gateway whose pool has 0.95 MB for each. The median stripe was 0.72 MB, and is now
+a full 1.44 MB. That leaves out the larger pool and the fewer parts, whose gains are arithmetic.
+
+**The limit.** The AWS CLI keeps ten parts open however slow its line. So 375 slow editors who use it need 20 GB of a gateway, and with the 8 GB that a machine
+of 32 GB takes by default their stripes would be 1.6 MB. [Sizing](../docs/sizing.md#gateways) says so.
 
 We considered reading only one of an upload's parts at a time, which would help the AWS CLI too. But its other parts would wait for longer than its
 timeouts on a slow line. Spilling to a disk would give gateways state, and 750 MB/s of writes each.

@@ -6,13 +6,22 @@ use protocol::{Certificate, Extent, Places, StripeSet, Volume, report::Saved};
 use reqwest::blocking::Client;
 use serde_json::json;
 
-use crate::harness::{Blob, Cluster};
+use crate::harness::{Blob, Cluster, eventually, nodes};
 
 const SCALE: usize = 64;
 const MASTER: usize = 900_000_000 / SCALE;
 
 /// The AWS CLI sends parts of this size, ten at a time.
 const AWS_PART: usize = (8 << 20) / SCALE;
+
+fn scale_model(gateways: usize) -> Cluster {
+    let cluster = Cluster::unstarted();
+    // However busy the machine is, no session expires, and no upload seems to have been abandoned.
+    let shape =
+        format!("--nodes 10 --shards 20 --tolerate 2 --gateways {gateways} --dead-after 5m");
+    cluster.local(&format!("up --detach {shape} --stripe-size {}", 23_040_000 / SCALE)).ok();
+    cluster
+}
 
 /// Each extent's places. None of the uploads here has a hole in any.
 fn extents(certificate: &Certificate) -> Vec<(Extent, Places)> {
@@ -30,10 +39,7 @@ fn extents(certificate: &Certificate) -> Vec<(Extent, Places)> {
 
 #[test]
 fn a_master_lies_in_few_extents_however_it_is_sent() {
-    let cluster = Cluster::unstarted();
-    // However busy the machine is, no session expires, and no upload seems to have been abandoned.
-    let shape = "--nodes 10 --shards 20 --tolerate 2 --gateways 8 --dead-after 5m";
-    cluster.local(&format!("up --detach {shape} --stripe-size {}", 23_040_000 / SCALE)).ok();
+    let cluster = scale_model(8);
     let listing = cluster.listing();
 
     let whole = Blob::random(MASTER);
@@ -67,4 +73,26 @@ fn a_master_lies_in_few_extents_however_it_is_sent() {
     assert_eq!(extents(&saved.certificate).len(), 8);
 
     cluster.read_back(&[whole, by_put, in_parts]);
+}
+
+#[test]
+fn small_stripes_do_not_wait_for_each_other_and_stay_small_when_the_ledger_is_rebuilt() {
+    let (cluster, blob) = (scale_model(1), Blob::random(MASTER));
+    // No stripe can reach a quorum, so all that the others get was in flight at once.
+    cluster.freeze(&nodes(0..2));
+    let stripes = thread::scope(|scope| {
+        let put = scope.spawn(|| cluster.put(&blob));
+        let written = || cluster.count("node-9", "sliver_written_bytes", "upload");
+        eventually("over half of it has been sent", || written() > MASTER as u64 / 10);
+        cluster.thaw(&nodes(0..2));
+        put.join().unwrap().certificate.stripes.len()
+    });
+
+    cluster.kill(&cluster.names());
+    fs::remove_dir_all(cluster.path("cluster/ledger")).unwrap();
+    fs::create_dir(cluster.path("cluster/ledger")).unwrap();
+    cluster.run("ledger rebuild --dir cluster").ok();
+    cluster.local("up --detach").ok();
+    assert_eq!(cluster.put(&Blob::random(MASTER)).certificate.stripes.len(), stripes);
+    cluster.read_back(&[blob]);
 }
