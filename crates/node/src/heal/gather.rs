@@ -14,6 +14,7 @@ use super::{
     pass::Pass,
     scheduler::Reservation,
 };
+use crate::helper_schedule::HelperSchedule;
 
 /// The lost slivers of one axis of one stripe.
 pub struct Job {
@@ -72,9 +73,13 @@ impl Batch<'_> {
     }
 
     /// A helper that fails is left out of the next plan.
-    pub async fn gather(&mut self, asks: Asks, mut reservation: Reservation<'_>) {
+    pub async fn gather(
+        &mut self,
+        asks: Asks,
+        mut reservation: Reservation<'_>,
+        schedule: HelperSchedule,
+    ) {
         let (node, availability) = (self.pass.node, self.availability);
-        let schedule = self.pass.schedule(availability);
         let mut answers = FuturesUnordered::new();
         for (place, jobs) in asks.jobs.into_iter().enumerate().filter(|(_, jobs)| !jobs.is_empty())
         {

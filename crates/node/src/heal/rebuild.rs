@@ -17,7 +17,7 @@ use super::{
     pass::{Pass, batches},
     scheduler::Turn,
 };
-use crate::background;
+use crate::{background, helper_schedule::HelperSchedule};
 
 /// Batches in flight for each axis of each volume, so that helpers always have one waiting.
 const PIPELINE: usize = 3;
@@ -101,10 +101,14 @@ impl Pass<'_> {
         // reserved.
         let mut turn = Some(turn);
         for recalls in 0.. {
+            // Only the first round waits for the helpers' time slots. Each later one stands in for
+            // a few of them, and f can follow each other while a stripe is being deleted.
+            let mut schedule = self.schedule(availability);
             while let Some(asks) = batch.plan() {
                 let reservation = self.reserve(asks.bytes).await;
                 drop(turn.take());
-                batch.gather(asks, reservation).await;
+                batch.gather(asks, reservation, schedule).await;
+                schedule = HelperSchedule::AT_ONCE;
             }
             drop(turn.take());
             if recalls == RECALLS || batch.jobs.iter().all(Job::is_done) {
