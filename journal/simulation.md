@@ -39,8 +39,10 @@ That commit is from before extents and the grid code. Earlier, two seeds gave th
 | 072cac9 | 5,520 | 1 | Seed 2009, below. |
 | cc88562, with narrower allowances and maintenance | 5,600 | 21 | Two bugs of the product, three false alarms, and 16 of a new check that forgot full disks. |
 | the next | 8,400 | 7 | One from the first fix for a wiped successor, and six false alarms. |
+| 4aaff78 | 8,400 | 0 | |
+| d7dc046, with the year's fix | 5,500 | 2 | **Both are open.** In seed 741, with dead-after at 2 s, several healthy nodes counted as dead for half a second while no coordinator had a fault, and a change finished without one. In seed 1690 the judge seems to weigh a sick node by its old copies too; the check against the disks passed. |
 
-Each of those runs had other code, and so other seeds. About one in a thousand met something new, so a clean run is no proof that the next commit's will be.
+Each of those runs had other code, and so other seeds. Up to one in a thousand met something new, so a clean run is no proof that the next commit's will be.
 
 **Seed 2009** was the judge's fault. A ledger recovery met stripes that were half deleted, one on 14 shards of 31. It can't tell those from blobs that need repair,
 so it keeps them, and a rollback six seconds later lost them. Their holders then rightly stay unready. The simulator now notes which stripes a recovery found on under
@@ -49,9 +51,13 @@ n − f shards, and excuses only those. The case `fragile-stripes` fails for 3 s
 ## The year
 
 On 306d1f9 the year ended in what the simulator took for a hang. It was the judge, which went through all 1,560 faults for each of 2,000 nodes in each of 3,700 samples.
-With that mended the same watchdog lets it end. Looking up a stripe's copies and a machine's partitions by index took the year from 42 minutes to 26 of processor time.
+That was found by reading. With it mended, the same watchdog lets the year end. Looking up a stripe's copies and a machine's partitions by index took the year from about 42 minutes to 30, on a busy machine.
 
 **The year fails on cc88562.** It ran its 52 changes and 1,560 crashes, and 50 of the changes took 10 to 14 s, of a bound of 17.5. Those to epochs 21 and 22 were late.
+288 changes on other seeds were not. Three rebuilds had begun just as an editor's deletion reached the nodes, and one of them took 60 s. Each helper that no longer had the stripe
+was replaced by the next, at that one's time slot, up to 2 s later, and there are nearly f to try. Since d7dc046 only a batch's first round waits for time slots.
+In a replay that switched the fix on just before, that change took 13 s.
+**A whole year has yet to be recorded with that fix,** which has no smaller test: the waits add up only with hundreds of helpers.
 
 ## Bugs that it found
 
@@ -110,32 +116,32 @@ The partial partition stays a miss of the product. A change could give up at its
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.
 
-| bug | seeds, as it was written | on abd20a5 | first found by |
-| --- | --- | --- | --- |
-| rule 1: the last epoch's acknowledgements certify a stripe, from whichever nodes | 1 | 1 | a retired node is not needed |
-| rule 2: a sliver that isn't live is garbage, though its lease is open | 1 | 1 | the last copy of a certified shard is never deleted |
-| rule 2: the ledger certifies under a closed lease | 85 | 255 | the last copy of a certified shard is never deleted |
-| rule 3: a slice that has moved stays ready | 1 | 1 | a retired node is not needed |
-| rule 3: a report from an earlier epoch makes a slice ready | 4 | 22 | a retired node is not needed |
-| rule 4: old copies go at the finish, though their successor has failed | 2 | 2 | a retired node is not needed |
-| rule 4: old copies go before the change has finished | 1 | 1 | a retired node can be wiped |
-| rule 4: a release also ends a tenure that began after it | 103 | 103 | the last copy of a certified shard is never deleted |
-| rule 5: a coordinator denies a blob without proving that its ledger is the real one | 16 | 203 | a ledger that has gone back takes no write |
-| rule 6: a ledger that is behind the nodes' high-water mark goes on as if it weren't | 1 | 4 | the last copy of a certified shard is never deleted |
-| rule 7: slivers aren't checked when they come off a disk | 4 | 2 | every sliver has the right bytes |
-| rule 7: a failed sync is tried again, and believed | 45 | 1 | the last copy of a certified shard is never deleted |
-| an upload is answered before nodes have stored its high-water mark (journal/independent-check.md) | 33 | 33 | the last copy of a certified shard is never deleted |
-| a holder that lacks its stripes doesn't count against f (35f07ed) | 1 | 1 | status claims no more margin than the disks have |
-| a node that has missed uploads doesn't count against f (0.1) | 82 | missed in 500 | status claims no more margin than the disks have |
-| a node that can't be called passes for a healthy one (0.1) | 2 | 2 | a sick node gets no shards in a later change |
-| a disk that refuses reads doesn't count against f (0.1) | 2 | 1 | status claims no more margin than the disks have |
-| a node in a crash loop is never dead (0.1) | 2 | 2 | status claims no more margin than the disks have |
-| a node whose disk takes no writes is given shards again (0.1) | 59 | 8 | a sick node gets no shards in a later change |
-| healthy nodes are replaced as a partition heals (0.1) | 174 | 174 | no healthy node is replaced |
+| bug | seeds, as it was written | on abd20a5 | on 4aaff78 | found there by |
+| --- | --- | --- | --- | --- |
+| rule 1: the last epoch's acknowledgements certify a stripe, from whichever nodes | 1 | 1 | 4 | the last copy of a certified shard is never deleted |
+| rule 2: a sliver that isn't live is garbage, though its lease is open | 1 | 1 | 1 | the last copy of a certified shard is never deleted |
+| rule 2: the ledger certifies under a closed lease | 85 | 255 | 125 | the last copy of a certified shard is never deleted |
+| rule 3: a slice that has moved stays ready | 1 | 1 | 1 | a retired node is not needed |
+| rule 3: a report from an earlier epoch makes a slice ready | 4 | 22 | 4 | a retired node is not needed |
+| rule 4: old copies go at the finish, though their successor has failed | 2 | 2 | 2 | a retired node is not needed |
+| rule 4: old copies go before the change has finished | 1 | 1 | 1 | a retired node can be wiped |
+| rule 4: a release also ends a tenure that began after it | 103 | 103 | 194 | the last copy of a certified shard is never deleted |
+| rule 5: a coordinator denies a blob without proving that its ledger is the real one | 16 | 203 | 132 | a ledger that has gone back takes no write |
+| rule 6: a ledger that is behind the nodes' high-water mark goes on as if it weren't | 1 | 4 | 1 | the last copy of a certified shard is never deleted |
+| rule 7: slivers aren't checked when they come off a disk | 4 | 2 | 4 | every sliver has the right bytes |
+| rule 7: a failed sync is tried again, and believed | 45 | 1 | 250 | the last copy of a certified shard is never deleted |
+| an upload is answered before nodes have stored its high-water mark (journal/independent-check.md) | 33 | 33 | 11 | a certified blob is never not found |
+| a holder that lacks its stripes doesn't count against f (35f07ed) | 1 | 1 | 13 | status claims no more margin than the disks have |
+| a node that has missed uploads doesn't count against f (0.1) | 82 | missed in 500 | 1,022 | status claims no more margin than the disks have |
+| a node that can't be called passes for a healthy one (0.1) | 2 | 2 | 22 | a sick node gets no shards in a later change |
+| a disk that refuses reads doesn't count against f (0.1) | 2 | 1 | 43 | status claims no more margin than the disks have |
+| a node in a crash loop is never dead (0.1) | 2 | 2 | 68 | status claims no more margin than the disks have |
+| a node whose disk takes no writes is given shards again (0.1) | 59 | 8 | 91 | a sick node gets no shards in a later change |
+| healthy nodes are replaced as a partition heals (0.1) | 174 | 174 | 111 | no healthy node is replaced |
 
-The renewal loop is planted too, and the first two seeds of its own case both find it. The release that ends a later tenure was missed in 100 seeds, until the
+The renewal loop is planted too: it took 64 seeds on 4aaff78, and the first two of its own case both find it. The release that ends a later tenure was missed in 100 seeds, until the
 operator learned to bring a retired node back while it is cut off from the coordinators. The sliver check at the end of a run was added for rule 7.
-The missed uploads show only if repair is slow for 10 s while nothing else lowers the margin, and 500 seeds had no such moment on one commit.
+The missed uploads show only if repair is slow for 10 s while nothing else lowers the margin, and about one seed in a thousand has such a moment.
 `a_node_that_has_missed_uploads_counts_against_f_until_it_has_caught_up` tests that directly. The counts vary widely from one commit to the next, so the fixed hundred seeds are a smoke test, and a release needs thousands.
 
 SQLite has no deposed primary, so rule 5's bug is found only through a restore. The failover tests have the rest of that rule.
