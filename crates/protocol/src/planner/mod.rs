@@ -118,7 +118,7 @@ fn node_limit(code: Code, nodes: usize, volumes: &[Placement]) -> Result<usize, 
 fn plan_with(code: Code, shares: &Shares, volumes: &[Placement]) -> Option<Vec<Vec<NodeId>>> {
     // The old volumes are balanced first and by themselves. Otherwise new nodes could be given
     // their whole share in empty slices, and relieve nobody.
-    let balanced = balance(shares, volumes, 0)?;
+    let balanced = balance(code, shares, volumes, 0)?;
     let n = code.shards();
     let takers = shares.nodes.iter().filter(|node| node.may_gain).count();
     let wanted = ((takers * SLICES_PER_NODE + n / 2) / n).clamp(1, MAX_VOLUMES);
@@ -133,11 +133,16 @@ fn plan_with(code: Code, shares: &Shares, volumes: &[Placement]) -> Option<Vec<V
         previous_holders: vec![],
         slice_bytes,
     });
-    balance(shares, &all.collect::<Vec<_>>(), fresh)
+    balance(code, shares, &all.collect::<Vec<_>>(), fresh)
 }
 
 /// `None` if the slices don't fit. The last `fresh` volumes don't exist yet, and change for free.
-fn balance(shares: &Shares, volumes: &[Placement], fresh: usize) -> Option<Vec<Vec<NodeId>>> {
+fn balance(
+    code: Code,
+    shares: &Shares,
+    volumes: &[Placement],
+    fresh: usize,
+) -> Option<Vec<Vec<NodeId>>> {
     let mut start = Table::new(shares, volumes, fresh);
     // Shares are in slices, so that a plan doesn't change as volumes fill. Bytes come in only
     // here: a node that would overflow is allowed fewer slices, and the plan is made again.
@@ -160,7 +165,7 @@ fn balance(shares: &Shares, volumes: &[Placement], fresh: usize) -> Option<Vec<V
             }
         }
         if fits {
-            return Some(numbering::choose(&table, volumes, &handovers));
+            return Some(numbering::choose(code, &table, volumes, &handovers));
         }
     }
     None

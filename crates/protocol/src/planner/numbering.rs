@@ -1,17 +1,28 @@
 //! From how many shards each node holds, to which.
+//!
+//! Losses within one [band](Code::bands) are the cheapest to repair. So of the shards on offer a node
+//! takes one from the band that it has most of, or else that its domain has. That never costs a move.
+//! Where nodes hold one shard of a volume each, there is nothing to choose.
 
 use std::{collections::BTreeMap, iter};
 
 use super::{Placement, handover::Handover, table::Table};
-use crate::NodeId;
+use crate::{Code, NodeId};
 
 /// Only nodes whose count fell give shards up, and only those whose count rose take them.
-pub fn choose(table: &Table, volumes: &[Placement], made: &[Vec<Handover>]) -> Vec<Vec<NodeId>> {
+pub fn choose(
+    code: Code,
+    table: &Table,
+    volumes: &[Placement],
+    made: &[Vec<Handover>],
+) -> Vec<Vec<NodeId>> {
     let each = volumes.iter().zip(made).enumerate();
-    each.map(|(volume, (placement, made))| choose_in(table, volume, placement, made)).collect()
+    each.map(|(volume, (placement, made))| choose_in(code, table, volume, placement, made))
+        .collect()
 }
 
 fn choose_in(
+    code: Code,
     table: &Table,
     volume: usize,
     placement: &Placement,
@@ -24,7 +35,13 @@ fn choose_in(
         holders: placement.holders.clone(),
         due: nodes.clone().map(change).collect(),
         offers: BTreeMap::new(),
+        band_len: code.shards() / code.bands(),
+        of_node: BTreeMap::new(),
+        of_domain: BTreeMap::new(),
     };
+    for (shard, &holder) in placement.holders.iter().enumerate() {
+        table.find(holder).into_iter().for_each(|node| volume.count(node, shard, 1));
+    }
     volume.make_offers();
 
     for &(shard, previous_holder) in &placement.previous_holders {
@@ -41,8 +58,12 @@ fn choose_in(
         let times = |node: usize| iter::repeat_n(node, (sign * volume.due[node]).max(0) as usize);
         nodes.clone().flat_map(times).collect()
     };
-    for (from, to) in iter::zip(left(-1), left(1)) {
-        volume.pass(Handover { from, to }, None);
+    let mut givers = left(-1);
+    for to in left(1) {
+        let liking =
+            |&at: &usize| volume.best_offer(givers[at], to).map(|it| volume.liking(to, it));
+        let Some(at) = (0..givers.len()).rev().max_by_key(liking) else { break };
+        volume.pass(Handover { from: givers.remove(at), to }, None);
     }
     volume.holders
 }
@@ -54,6 +75,10 @@ struct Renumbering<'a> {
     due: Vec<isize>,
     /// Each holder's shards. The last goes first.
     offers: BTreeMap<NodeId, Vec<usize>>,
+    band_len: usize,
+    /// How many shards each node, and each domain, has in each band.
+    of_node: BTreeMap<(usize, usize), isize>,
+    of_domain: BTreeMap<(usize, usize), isize>,
 }
 
 impl Renumbering<'_> {
@@ -68,15 +93,37 @@ impl Renumbering<'_> {
         }
     }
 
-    /// Passes the given shard, or the next on offer, if the table still calls for that.
+    fn count(&mut self, node: usize, shard: usize, change: isize) {
+        let (domain, band) = (self.table.nodes[node].domain, shard / self.band_len);
+        *self.of_node.entry((node, band)).or_default() += change;
+        *self.of_domain.entry((domain, band)).or_default() += change;
+    }
+
+    fn liking(&self, node: usize, shard: usize) -> [isize; 2] {
+        let (domain, band) = (self.table.nodes[node].domain, shard / self.band_len);
+        let has = [self.of_node.get(&(node, band)), self.of_domain.get(&(domain, band))];
+        has.map(|count| count.copied().unwrap_or(0))
+    }
+
+    /// The next on offer of those that `to` likes best.
+    fn best_offer(&self, from: usize, to: usize) -> Option<usize> {
+        let offer = self.offers.get(&self.table.nodes[from].id)?;
+        let runs = offer.chunk_by(|a, b| a / self.band_len == b / self.band_len);
+        runs.map(|run| run[run.len() - 1]).max_by_key(|&shard| self.liking(to, shard))
+    }
+
+    /// Passes the given shard, or the best on offer, if the table still calls for that.
     fn pass(&mut self, Handover { from, to }: Handover, shard: Option<usize>) {
         if self.due[from] < 0 && self.due[to] > 0 {
+            let shard = shard.or_else(|| self.best_offer(from, to));
             let offer = self.offers.entry(self.table.nodes[from].id).or_default();
-            let at = offer.iter().rposition(|&offered| shard.is_none_or(|shard| shard == offered));
+            let at = offer.iter().rposition(|&offered| Some(offered) == shard);
             let shard = offer.remove(at.expect("a node gives only what it held"));
             self.holders[shard] = self.table.nodes[to].id;
             self.due[from] += 1;
             self.due[to] -= 1;
+            self.count(from, shard, -1);
+            self.count(to, shard, 1);
         }
     }
 }

@@ -5,8 +5,8 @@ mod fleet;
 use fleet::{Fleet, TB, a_year_of_churn, tally};
 use proptest::{collection::vec, prelude::*};
 use protocol::{
-    NodeId, Shard,
-    planner::{Unplannable, plan},
+    Code, NodeId, Shard,
+    planner::{Placement, Unplannable, plan},
 };
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -49,6 +49,43 @@ fn growing_and_shrinking_move_little_and_stay_thin() {
         assert!(outcome.moved * 10 <= outcome.least * 11, "{from} to {to}: {outcome:?}");
         assert!(fleet.imbalance() <= 1.0);
         assert_eq!(fleet.thickest_node(), 1000usize.div_ceil(to));
+    }
+}
+
+/// Red Stuff has no bands, so it shows what the same churn does without the preference.
+#[test]
+fn on_the_grid_nodes_and_racks_keep_to_few_bands_at_no_cost_in_moves() {
+    for (nodes, racks) in [(20, None), (100, None), (400, Some(40))] {
+        let [plain, banded] = [Code::red_stuff(1000, 100), Code::grid(1000, 100, 5)].map(|code| {
+            let (mut fleet, mut moved, random) = (Fleet::new(1000, 100), 0, &mut random());
+            fleet.code = code.unwrap();
+            let mut added = 0..;
+            for week in 0..=30 {
+                // It shrinks by a tenth, and grows back.
+                let count = if week == 0 { nodes } else { nodes / 10 };
+                match week % 2 {
+                    0 => added
+                        .by_ref()
+                        .take(count)
+                        .for_each(|i| fleet.add(TB, racks.map(|it| i % it))),
+                    _ => fleet.retire(count, random),
+                }
+                moved += fleet.change().unwrap().moved;
+            }
+            let place = |(shard, node): (usize, &NodeId)| (&fleet.nodes[node].1, shard / 200);
+            let spread = |volume: &Placement| {
+                let counts = tally(volume.holders.iter().enumerate().map(place));
+                let pairs = counts.iter().flat_map(|a| counts.iter().map(move |b| (a, b)));
+                let apart = pairs.filter(|(a, b)| a.0.0 == b.0.0 && a.0.1 < b.0.1);
+                apart.map(|(a, b)| a.1 * b.1).sum::<usize>()
+            };
+            (moved, fleet.volumes.iter().map(spread).sum::<usize>())
+        });
+        assert_eq!(banded.0, plain.0, "moves, on {nodes} nodes");
+        assert!(
+            banded.1 < plain.1,
+            "pairs of shards in one domain and two bands, on {nodes} nodes"
+        );
     }
 }
 
