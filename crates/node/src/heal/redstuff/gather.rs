@@ -250,3 +250,33 @@ pub fn decode(code: Code, axis: Axis, jobs: Vec<Job>) -> Result<Rebuilt, RpcErro
     }
     Ok(rebuilt)
 }
+
+#[cfg(test)]
+mod tests {
+    use erasure::{WorkerPool, redstuff::Source};
+    use protocol::{Sealed, StripeId, StripeNumber, Volume};
+
+    use super::*;
+
+    #[test]
+    fn a_sliver_that_a_wrong_symbol_went_into_is_not_kept() {
+        let (code, sealed) = (Code::red_stuff(4, 1).unwrap(), Sealed::new(vec![7; 1000], None));
+        let stripe = sealed.named(StripeId { volume: Volume(0), number: StripeNumber(0) });
+        let (layout, lost) = (stripe.layout(code), Shard(0));
+        let lists = Vec::from_iter(code.indices().map(|index| vec![(Axis::Secondary, index)]));
+        let helpers = layout.encode(&stripe.root.0, sealed.payload(), &lists, WorkerPool::ALONE);
+        for (flip, kept) in [(0, 1), (1, 0)] {
+            let mut job = Job::new(code, Axis::Primary, stripe, vec![lost]);
+            for (index, sliver) in code.indices().zip(&helpers).skip(1) {
+                let (body, checksums) = layout.split(sliver);
+                let source = Source { layout, body, wanted: &[stripe.sliver_on(code, lost)] };
+                let mut symbol = redstuff::symbols(Axis::Secondary, &[source]).remove(0);
+                symbol[0] ^= flip;
+                job.rebuild.add(index, &symbol).unwrap();
+                job.checksums.insert(column(code, &stripe, lost), Some(checksums.into()));
+            }
+            let rebuilt = decode(code, Axis::Primary, vec![job]).unwrap();
+            assert_eq!((rebuilt.verified.len(), rebuilt.wrong.len()), (kept, 1 - kept));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! What a client sees of a cluster that runs the grid.
+
+use erasure::SliverIndex;
+use protocol::{Code, report::BlobHealth};
+use reqwest::Method;
+
+use crate::harness::{Blob, Cluster, files, nodes};
+
+const MB: usize = 1_000_000;
+
+#[test]
+fn a_range_whose_holder_is_dead_reads_little_from_the_disks() {
+    let cluster = Cluster::up("--code grid");
+    let status = cluster.status();
+    assert_eq!((&status.code[..], status.grid_column), ("grid", Some(5)));
+    let blobs = [Blob::random(23 * MB)];
+    let (blob, bytes) = (&blobs[0], blobs[0].bytes());
+    let stripe = cluster.put(blob).certificate.stripes[0].stripe;
+    cluster.await_healed(&blobs);
+    let health = cluster.request(Method::GET, &format!("{}/health", blob.path()));
+    let health: BlobHealth = health.send().unwrap().json().unwrap();
+    assert_eq!((health.stripes[0].complete, health.stripes[0].readable), (1000, 1000));
+
+    // A new cluster deals its shards in the order of the domains' names.
+    let shard = stripe.shard_of(Code::grid(1000, 100, 5).unwrap(), SliverIndex(0));
+    let mut names = nodes(0..20);
+    names.sort();
+    cluster.kill(&[names.swap_remove(shard.index() / 50)]);
+    let read_from_disks = || cluster.count("node", "disk_read_bytes", "download") as usize;
+    // The rows of its band.
+    for start in (0..5 * MB).step_by(MB) {
+        let (before, request) = (read_from_disks(), cluster.request(Method::GET, &blob.path()));
+        let request = request.header("range", format!("bytes={start}-{}", start + MB - 1));
+        assert!(request.send().unwrap().bytes().unwrap() == bytes[start..start + MB]);
+        let read = read_from_disks() - before;
+        assert!((8 * MB / 5..=5 * MB).contains(&read), "1 MB from {start} read {read} bytes");
+    }
+}
+
+#[test]
+fn with_2f_shards_gone_every_blob_reads_and_a_rebuilt_ledger_keeps_the_shape() {
+    let cluster = Cluster::up("--code grid --grid-column 4 --nodes 10 --shards 200 --tolerate 20");
+    cluster.kill(&nodes(0..1));
+    let blobs = cluster.fill();
+    cluster.kill(&nodes(4..5));
+    cluster.read_back(&blobs);
+    for blob in &blobs[2..] {
+        let request = cluster.request(Method::GET, &blob.path()).header("range", "bytes=-300000");
+        assert!(request.send().unwrap().bytes().unwrap() == blob.bytes()[blob.len - 300_000..]);
+    }
+
+    cluster.local("down").ok();
+    for file in files(&cluster.path("cluster/ledger")) {
+        std::fs::remove_file(file).unwrap();
+    }
+    cluster.run("ledger rebuild --dir cluster").ok();
+    let status = cluster.status();
+    assert_eq!((&status.code[..], status.grid_column), ("grid", Some(4)));
+    cluster.read_back(&blobs);
+}

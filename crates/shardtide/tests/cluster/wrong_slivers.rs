@@ -1,0 +1,110 @@
+//! Slivers that are wrong, though the store's own checksum says that they are what it was given.
+
+use erasure::SliverIndex;
+use protocol::{Code, Purpose, Shard, Stripe, report::NodeState};
+use store::{OsDisk, Sliver, Store};
+
+use crate::harness::{Blob, Cluster, eventually};
+
+/// One stripe, on a cluster where node i holds shard i.
+struct Rig {
+    cluster: Cluster,
+    code: Code,
+    blobs: [Blob; 1],
+    stripe: Stripe,
+}
+
+impl Rig {
+    fn up(code: Code) -> Rig {
+        let (n, f, name) = (code.shards(), code.tolerance(), code.scheme().name());
+        let cluster =
+            Cluster::up(&format!("--code {name} --nodes {n} --shards {n} --tolerate {f}"));
+        let blobs = [Blob::random(1_000_000)];
+        let stripe = cluster.put(&blobs[0]).certificate.stripes[0].stripe;
+        cluster.await_healed(&blobs);
+        Rig { cluster, code, blobs, stripe }
+    }
+
+    fn shard(&self, sliver: u16) -> Shard {
+        self.stripe.shard_of(self.code, SliverIndex(sliver))
+    }
+
+    fn holder(&self, sliver: u16) -> Vec<String> {
+        vec![format!("node-{}", self.shard(sliver).0)]
+    }
+
+    /// Stops a node, to look at or change its slivers.
+    fn visit(&self, node: &[String], sliver: u16, visit: impl Fn(&Store, Sliver)) {
+        self.cluster.kill(node);
+        let disk = OsDisk::new(self.cluster.process(&node[0]).data_dir);
+        let (store, stripe, shard) =
+            (Store::open(disk, &node[0]).unwrap(), self.stripe, self.shard(sliver));
+        for &axis in self.code.axes() {
+            let bytes = store.read(&stripe, axis, &[shard], Purpose::Scrub).remove(0).unwrap();
+            visit(&store, Sliver { stripe, shard, axis, bytes });
+        }
+        drop(store);
+        self.cluster.start(node);
+    }
+
+    fn spoil(&self, sliver: u16) {
+        self.visit(&self.holder(sliver), sliver, |store, right| {
+            let mut bytes = right.bytes.to_vec();
+            bytes[right.bytes.len() / 2] ^= 1;
+            store.discard(self.stripe.id, right.shard, right.axis);
+            let put = store.put(vec![Sliver { bytes: bytes.into(), ..right }], Purpose::Upload);
+            futures::executor::block_on(put).unwrap();
+        });
+    }
+
+    #[track_caller]
+    fn assert_right(&self, node: &[String], sliver: u16) {
+        self.cluster.await_healed(&self.blobs);
+        self.visit(node, sliver, |_, Sliver { stripe, shard, axis, bytes }| {
+            assert_eq!(stripe.verify(self.code, axis, shard, &bytes), Ok(()), "{axis:?}");
+        });
+    }
+}
+
+fn a_wrong_sliver_is_repaired_and_never_spreads(code: Code) {
+    let rig @ Rig { cluster, blobs, .. } = &Rig::up(code);
+    // The change comes first, since it would replace a node that has been restarted several times.
+    rig.spoil(1);
+    let successor = cluster.replace(&rig.holder(1));
+    cluster.change();
+    cluster.await_state(&rig.holder(1), NodeState::Retired);
+    rig.assert_right(&successor, 1);
+
+    rig.spoil(0);
+    eventually("a reader has it repaired", || {
+        cluster.read_back(blobs);
+        cluster.count(&rig.holder(0)[0], "sliver_written_bytes", "rebuild") > 0
+    });
+    rig.assert_right(&rig.holder(0), 0);
+
+    // Two slivers of one column, of which either would help to rebuild the other.
+    rig.spoil(2);
+    cluster.wipe(&rig.holder(4));
+    cluster.start(&rig.holder(4));
+    rig.assert_right(&rig.holder(4), 4);
+}
+
+#[test]
+fn under_red_stuff() {
+    a_wrong_sliver_is_repaired_and_never_spreads(Code::red_stuff(10, 2).unwrap());
+}
+
+#[test]
+fn on_the_grid() {
+    a_wrong_sliver_is_repaired_and_never_spreads(Code::grid(10, 2, 5).unwrap());
+}
+
+#[test]
+fn when_all_who_carried_a_checksum_are_lost_the_root_is_trusted() {
+    let rig = Rig::up(Code::red_stuff(7, 2).unwrap());
+    let column = Vec::from_iter(rig.code.column_of(SliverIndex(1)).map(|it| it.0));
+    let holders = Vec::from_iter(column.iter().flat_map(|&sliver| rig.holder(sliver)));
+    rig.cluster.wipe(&holders);
+    rig.cluster.start(&holders);
+    column.iter().for_each(|&sliver| rig.assert_right(&rig.holder(sliver), sliver));
+}
