@@ -6,6 +6,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 **Coding and storing**
 
 - [code](code.md): how a stripe is encoded, decoded and repaired quickly.
+- [grid](grid.md): a second code that stores a third less, the seam between the two, and checksums that verify a rebuilt sliver.
 - [second-dimension](second-dimension.md): what Red Stuff buys over plain Reed-Solomon, and its price in space.
 - [certificate](certificate.md): what a certificate says, and how a stripe is verified.
 - [store](store.md): a node's disk, with one sync for an upload and little memory for a sliver.
