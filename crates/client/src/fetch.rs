@@ -31,6 +31,16 @@ impl Client {
         certified: CertifiedStripe,
         bytes: Range<usize>,
     ) -> Result<Vec<Bytes>> {
+        self.read_piece(certified, bytes, false).await
+    }
+
+    /// With `read_ahead`, the nodes also bring the rest of its extent into memory.
+    pub(crate) async fn read_piece(
+        self: Arc<Self>,
+        certified: CertifiedStripe,
+        bytes: Range<usize>,
+        read_ahead: bool,
+    ) -> Result<Vec<Bytes>> {
         let (began, stripe) = (Instant::now(), certified.stripe);
         let mut distrusted = vec![];
         loop {
@@ -41,7 +51,7 @@ impl Client {
             let mut plan =
                 ReadPlan::new(layout, wanted.collect(), self.hedging.after(), Instant::now());
             plan.distrust(&distrusted);
-            let gather = Gather::new(&self, &fleet, &certified);
+            let gather = Gather::new(&self, &fleet, &certified, read_ahead);
             let why = match gather.run(&mut plan).await {
                 Ok(rows) => {
                     let bytes = bytes.clone();

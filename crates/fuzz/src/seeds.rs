@@ -90,6 +90,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Recheck { stripe: stripe(), shards: shards() }),
         spell(b'n', DegradedRead { stripe: stripe(), shards: shards(), rows: vec![0, 1] }),
         spell(b'n', Handoff(fetch())),
+        spell(b'n', FetchAhead { fetch: fetch() }),
         spell(b'n', FetchForDecode(fetch())),
         spell(b'n', Many(vec![inventory_query()])),
         spell(b'n', Many(vec![symbols])),

@@ -24,6 +24,7 @@ calls! {
     11: Probe => (), Control;
     12: HasJoined => bool, Control;
     13: Recheck => (), Download;
+    14: FetchAhead => Fetched, Download;
     19: Check => Vec<SliceCheck>, Scrub;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
@@ -108,6 +109,12 @@ impl Fetch {
         }
         Ok(slivers)
     }
+}
+
+/// Reads slivers for an editor who will go on to much of their extent, so the node reads that too.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchAhead {
+    pub fetch: Fetch,
 }
 
 /// Reads, for an editor, what these shards contribute to some rows of the payload that their own

@@ -292,13 +292,14 @@ impl<N: Nodes> Turn<'_, N> {
         }
     }
 
-    /// Whether each late row has a source that may yet answer.
+    /// Whether each late row has a source, or helpers, that may yet answer.
     fn is_only_late(&self) -> bool {
         let may_come = |index| {
             let row = self.plan.row(index);
             let unasked = self.nodes.sources(index).filter(|node| !row.asked.contains(node));
             let awaited = row.due.and(row.asked.last().copied());
-            unasked.chain(awaited).any(|node| self.nodes.is_heard_within(node, SILENT_AFTER))
+            row.asked_degraded && row.due.is_some()
+                || unasked.chain(awaited).any(|node| self.nodes.is_heard_within(node, SILENT_AFTER))
         };
         self.now < self.plan.began + SILENT_AFTER && self.late().all(may_come)
     }

@@ -112,6 +112,16 @@ fn a_late_row_is_hedged_unless_the_gateway_is_the_cause() {
 }
 
 #[test]
+fn going_round_a_late_helper_takes_credit_too() {
+    for (hedge_credit, helpers) in [(0, 0), (1_000_000, 24)] {
+        let (mut plan, now) = read(grid(), 1);
+        plan.next(&dead([0]), IDLE, now);
+        let (fleet, load) = (Fleet { slow: vec![200], ..dead([0]) }, Load { hedge_credit, ..IDLE });
+        assert_eq!(sizes(&plan.next(&fleet, load, now + 2 * HEDGE_AFTER)), (0, helpers, false));
+    }
+}
+
+#[test]
 fn when_helpers_fail_others_are_asked_and_at_last_the_stripe_is_decoded() {
     let fail = |plan: &mut ReadPlan, sliver: u16| {
         plan.note_failed_helper(SliverIndex(sliver), NodeId(sliver.into()));
