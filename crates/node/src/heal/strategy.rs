@@ -67,7 +67,8 @@ pub fn next(state: State) -> Actions {
         ask_leavers: stalled >= SPARE_LEAVERS_FOR + copy_step,
         doubt_copies: stalled > COPY_TIMEOUT,
         full_decode: stalled >= decode_after,
-        decode_unverified: stalled >= HOPELESS_AFTER,
+        // Later than `ask_leavers`, since a leaver may have the checksum.
+        decode_unverified: stalled >= HOPELESS_AFTER + copy_step,
     }
 }
 
@@ -129,5 +130,12 @@ mod tests {
             assert_eq!(decode_unverified, stalled.as_secs() >= 4);
             assert_eq!([ask_leavers, doubt_copies, full_decode], allowed, "{state:?}");
         }
+    }
+
+    #[test]
+    fn nothing_is_decoded_for_want_of_a_checksum_while_leavers_are_spared() {
+        let [stalled, copy_step] = [5, 10].map(Duration::from_secs);
+        let actions = next(State { stalled, copy_step, ..calm(Scheme::RedStuff) });
+        assert!(!actions.ask_leavers && !actions.decode_unverified);
     }
 }
