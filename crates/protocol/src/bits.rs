@@ -38,6 +38,11 @@ impl<const WORDS: usize> Bits<WORDS> {
         Some(64 * word + self.0[word].trailing_zeros() as usize)
     }
 
+    pub fn last(&self) -> Option<usize> {
+        let word = self.0.iter().rposition(|&word| word != 0)?;
+        Some(64 * word + self.0[word].ilog2() as usize)
+    }
+
     pub fn iter(mut self) -> impl Iterator<Item = usize> + Clone {
         let mut word = 0;
         std::iter::from_fn(move || {

@@ -42,6 +42,30 @@ struct Run {
     last: u8,
 }
 
+/// One extent's places, in the form that a chunk keeps them in. A node reads a hundred million
+/// when it starts, and nearly all go from a byte to a byte.
+#[derive(Clone, Copy)]
+pub enum Entry {
+    /// The places from 0 to this one.
+    Regular(u8),
+    Listed(Places),
+}
+
+impl From<Places> for Entry {
+    fn from(places: Places) -> Entry {
+        places.regular().map_or(Entry::Listed(places), Entry::Regular)
+    }
+}
+
+impl From<Entry> for Places {
+    fn from(entry: Entry) -> Places {
+        match entry {
+            Entry::Regular(last) => (0..=last).into(),
+            Entry::Listed(places) => places,
+        }
+    }
+}
+
 impl Table {
     /// The extents, present here, that would be the same under the other's entries.
     fn alike(&self, other: &Table) -> Offsets {
@@ -62,6 +86,25 @@ impl Table {
 }
 
 impl Chunk {
+    /// The offsets must rise.
+    pub fn from_entries(entries: impl Iterator<Item = (usize, Entry)>) -> Chunk {
+        let (mut present, mut lasts) = (Offsets::default(), [0; EXTENTS]);
+        let (mut list, mut len) = (vec![], 0);
+        for (offset, entry) in entries {
+            match entry {
+                Entry::Regular(last) => {
+                    present.insert(offset);
+                    (lasts[offset], len) = (last, len + u32::from(last) + 1);
+                }
+                Entry::Listed(places) => {
+                    list.extend(Run::all(offset, places));
+                    len += places.len() as u32;
+                }
+            }
+        }
+        Chunk { table: Some(Box::new(Table { present, last: Arc::new(lasts) })), list, len }
+    }
+
     pub fn len(&self) -> u64 {
         self.len.into()
     }
@@ -103,6 +146,10 @@ impl Chunk {
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, Places)> + Clone {
         self.offsets().iter().map(|offset| (offset, self.get(offset)))
+    }
+
+    pub fn last(&self) -> Option<(usize, Places)> {
+        self.offsets().last().map(|offset| (offset, self.get(offset)))
     }
 
     pub fn union(&self, other: &Chunk) -> Chunk {

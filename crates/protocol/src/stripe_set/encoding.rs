@@ -9,7 +9,11 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::StripeSet;
+use super::{
+    StripeSet,
+    chunk::{Chunk, Entry},
+    locate,
+};
 use crate::{Extent, Places, varint};
 
 const SHORT_GAP: u8 = 192;
@@ -32,8 +36,13 @@ impl StripeSet {
     pub fn from_bytes(bytes: &[u8]) -> Result<StripeSet, BadStripeSet> {
         // Writing it again as it is read refuses all but the one encoding, and any that is cut short.
         let (mut reader, mut again) = (Reader { bytes, next: 0 }, Writer::default());
-        let extents = std::iter::from_fn(|| reader.pop());
-        let set = extents.inspect(|&(extent, places)| again.push(extent, places)).collect();
+        let entries = std::iter::from_fn(|| reader.pop());
+        let mut entries = entries.inspect(|&(at, entry)| again.push_entry(at, entry)).peekable();
+        let mut set = StripeSet::new();
+        while let Some(key) = entries.peek().map(|&(extent, _)| locate(extent).0) {
+            let of_chunk = std::iter::from_fn(|| entries.next_if(|&(at, _)| locate(at).0 == key));
+            set.replace(key, Chunk::from_entries(of_chunk.map(|(at, it)| (locate(at).1, it))));
+        }
         if again.bytes == bytes { Ok(set) } else { Err(BadStripeSet) }
     }
 }
@@ -59,6 +68,10 @@ struct Writer {
 
 impl Writer {
     fn push(&mut self, extent: Extent, places: Places) {
+        self.push_entry(extent, places.into());
+    }
+
+    fn push_entry(&mut self, extent: Extent, entry: Entry) {
         match extent.0 - self.next {
             0 => {}
             gap @ ..LEAST_LONG_GAP => self.bytes.push(SHORT_GAP + (gap - 1) as u8),
@@ -68,9 +81,10 @@ impl Writer {
             }
         }
         self.next = extent.0 + 1;
-        match places.regular() {
-            Some(last @ ..SHORT_GAP) => self.bytes.push(last),
+        match entry {
+            Entry::Regular(last @ ..SHORT_GAP) => self.bytes.push(last),
             _ => {
+                let places = Places::from(entry);
                 self.bytes.extend([RUNS, (places.runs().count() - 1) as u8]);
                 self.bytes.extend(places.runs().flat_map(|run| [*run.start(), *run.end()]));
             }
@@ -85,19 +99,19 @@ struct Reader<'a> {
 
 impl Reader<'_> {
     /// `None` at the end, or at bytes that make no sense.
-    fn pop(&mut self) -> Option<(Extent, Places)> {
-        let places = loop {
+    fn pop(&mut self) -> Option<(Extent, Entry)> {
+        let entry = loop {
             let gap = match self.byte()? {
-                last @ ..SHORT_GAP => break Places::from(0..=last),
+                last @ ..SHORT_GAP => break Entry::Regular(last),
                 gap @ SHORT_GAP..LONG_GAP => u64::from(gap - SHORT_GAP) + 1,
                 LONG_GAP => varint::pop(&mut self.bytes)?.checked_add(LEAST_LONG_GAP)?,
-                RUNS => break self.runs()?,
+                RUNS => break self.runs().filter(|places| !places.is_empty())?.into(),
             };
             self.next = self.next.checked_add(gap)?;
         };
         let extent = Some(Extent(self.next)).filter(|&extent| extent <= Extent::MAX)?;
         self.next += 1;
-        (!places.is_empty()).then_some((extent, places))
+        Some((extent, entry))
     }
 
     fn runs(&mut self) -> Option<Places> {

@@ -104,7 +104,9 @@ impl StripeSet {
     }
 
     pub fn max(&self) -> Option<StripeNumber> {
-        extents_of(self.chunks.last_key_value()?).last().and_then(|it| stripes_of(it).last())
+        let (key, chunk) = self.chunks.last_key_value()?;
+        let (offset, places) = chunk.last()?;
+        stripes_of((Extent(key * CHUNK + offset as u64), places)).last()
     }
 
     /// The stripe that has this many before it.
