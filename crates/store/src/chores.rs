@@ -83,7 +83,7 @@ impl Writer {
             self.settle(suspects);
             let (mut staged, mut new) = (HashMap::new(), Vec::new());
             for sliver in slivers {
-                match self.keep_new(vec![sliver], Purpose::Control, &mut staged) {
+                match self.keep_new(vec![sliver], &mut staged) {
                     Err(Error::OtherRoot(_)) => {}
                     kept => new.extend(kept?),
                 }

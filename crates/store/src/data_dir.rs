@@ -7,11 +7,8 @@ use parking_lot::Mutex;
 use protocol::{Axis, Purpose, Shard, Slice, Volume};
 
 use crate::{
-    Advice, Cache, Disk, DiskKind, File, Limits,
-    disk::empty_if_lost,
-    gate::{Gate, Operation, Request},
-    key::Partition,
-    record::Segment,
+    Advice, BLOCK, Cache, Disk, DiskKind, File, Limits, disk::empty_if_lost, gate::Gate,
+    key::Partition, record::Segment,
 };
 
 /// Well within the usual limit of 1,024, though each may take two descriptors.
@@ -82,10 +79,11 @@ pub struct DataDir {
 
 impl DataDir {
     pub fn new(disk: impl Disk) -> DataDir {
+        let limits = disk.limits();
         DataDir {
-            limits: disk.limits(),
+            limits,
             disk: Box::new(disk),
-            gate: Gate::default(),
+            gate: Gate::new(limits.kind),
             open: Mutex::default(),
         }
     }
@@ -128,26 +126,53 @@ impl DataDir {
             let file = self.get_at_once(name)?;
             return empty_if_lost(file.read(range.start, len as usize, cache));
         }
+        let most = self.gate.longest_request(purpose);
+        if len > most {
+            return self.read_in_parts(name, range, most, cache, purpose);
+        }
         let read = || self.read_once(name, range.start, len as usize, cache, purpose);
         match read() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
-            Err(_) if self.answers(purpose) => empty_if_lost(read()),
+            Err(_) if self.answers() => empty_if_lost(read()),
             outcome => outcome,
         }
     }
 
+    /// Pulls it into the page cache, and waits for that.
     pub fn read_ahead(&self, name: Name, range: Range<u64>, purpose: Purpose) {
-        let bytes = range.end.saturating_sub(range.start) as usize;
-        if let Ok(file) = self.get(name, false) {
-            let request = Request { purpose, operation: Operation::ReadAhead, bytes };
-            self.gate.pass(request, || file.advise(range, Advice::WillRead));
-        }
+        let (bytes, last) = (range.end.saturating_sub(range.start), range.end.saturating_sub(1));
+        _ = self.gate.read(purpose, bytes as usize, || {
+            let file = self.get(name, false)?;
+            file.advise(range, Advice::WillRead);
+            file.read(last, 1, Cache::Use)
+        });
     }
 
     /// Whether the disk itself, and not the page cache, gives a byte of either identity file.
-    pub fn answers(&self, purpose: Purpose) -> bool {
-        (0..2)
-            .any(|side| self.read_once(Name::Identity(side), 0, 1, Cache::Bypass, purpose).is_ok())
+    pub fn answers(&self) -> bool {
+        let read =
+            |side| self.read_once(Name::Identity(side), 0, 1, Cache::Bypass, Purpose::Control);
+        (0..2).any(|side| read(side).is_ok())
+    }
+
+    /// The parts meet at the start of a block, so that the disk never has to go back.
+    fn read_in_parts(
+        &self,
+        name: Name,
+        range: Range<u64>,
+        most: u64,
+        cache: Cache,
+        purpose: Purpose,
+    ) -> io::Result<Bytes> {
+        let (mut bytes, mut start) =
+            (Vec::with_capacity((range.end - range.start) as usize), range.start);
+        // Unless a part has come short.
+        while start < range.end && start == range.start + bytes.len() as u64 {
+            let end = range.end.min((start + most) / BLOCK * BLOCK);
+            bytes.extend_from_slice(&self.read(name, start..end, cache, purpose)?);
+            start = end;
+        }
+        Ok(bytes.into())
     }
 
     fn read_once(
@@ -158,7 +183,7 @@ impl DataDir {
         cache: Cache,
         purpose: Purpose,
     ) -> io::Result<Bytes> {
-        self.gate.pass(Request { purpose, operation: Operation::Read, bytes }, || {
+        self.gate.read(purpose, bytes, || {
             // Who asks for the disk itself wants to know what a restart would find.
             let is_exact = cache == Cache::Bypass && !matches!(name, Name::Identity(_));
             let file = if is_exact { self.get_named(name, false) } else { self.get(name, false) };

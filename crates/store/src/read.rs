@@ -89,6 +89,12 @@ impl<'a> Reader<'a> {
         self
     }
 
+    /// It reads the disk itself.
+    pub fn around_cache(mut self) -> Reader<'a> {
+        self.window.cache = Cache::Bypass;
+        self
+    }
+
     /// It gives only the entries of slivers that are in the log.
     pub fn skipping_log(self) -> Reader<'a> {
         Reader { skips_log: true, ..self }

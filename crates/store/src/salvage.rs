@@ -105,7 +105,8 @@ impl Salvage {
             self.offset = position.offset() + BLOCK;
             return Ok(None);
         };
-        let (mut reader, mut slivers) = (Reader::new(shared, Purpose::Scrub), Vec::new());
+        let (mut reader, mut slivers) =
+            (Reader::new(shared, Purpose::Control).around_cache(), Vec::new());
         let mut entries = Reader::new(shared, Purpose::Control);
         for (key, entry, range) in record.entries().filter(|(key, ..)| self.wants(*key)) {
             if !matches!(entries.look_up(key)?, Lookup::Found(found) if found.entry == entry) {

@@ -168,7 +168,7 @@ impl Writer {
         let mut staged = HashMap::new();
         let (mut accepted, mut sizes, mut replies) = (Vec::new(), Vec::new(), Vec::new());
         for Put { slivers, purpose, reply, .. } in puts {
-            match self.keep_new(slivers, purpose, &mut staged) {
+            match self.keep_new(slivers, &mut staged) {
                 Ok(slivers) => {
                     sizes.push((purpose, slivers.iter().map(|it| it.bytes.len() as u64).sum()));
                     accepted.extend(Some(slivers).filter(|slivers| !slivers.is_empty()));
@@ -190,10 +190,9 @@ impl Writer {
     pub fn keep_new(
         &self,
         mut slivers: Vec<Sliver>,
-        purpose: Purpose,
         staged: &mut HashMap<Key, Root>,
     ) -> Result<Vec<Sliver>, Error> {
-        let mut reader = Reader::new(&self.shared, purpose);
+        let mut reader = Reader::new(&self.shared, Purpose::Control);
         let mut ours = HashMap::with_capacity(slivers.len());
         let mut is_new = Vec::with_capacity(slivers.len());
         for sliver @ Sliver { stripe, axis, .. } in &slivers {

@@ -68,7 +68,8 @@ fn interleaved_uploads_are_written_an_extent_to_a_piece_and_read_back_in_one_go(
 
     let before = disk.state().direct_reads;
     read_all(&store, &whole(0..200));
-    assert_eq!(disk.state().direct_reads - before, 1);
+    let parts = file.len.div_ceil(store.0.0.shared.data_dir.gate.longest_request(Purpose::Copy));
+    assert_eq!((disk.state().direct_reads - before) as u64, parts);
 }
 
 #[test]
