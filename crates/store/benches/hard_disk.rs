@@ -6,6 +6,7 @@
 //! | step | |
 //! | --- | --- |
 //! | `gateways=N` | through how many the uploads come; each fills files of its own |
+//! | `editors=N` | how many are under way, if not 750 |
 //! | `upload=GB` | in commits of what arrives in 100 ms |
 //! | `age=ROUNDS` | each removes a random tenth of the extents, and uploads as much |
 //! | `read=EXTENTS` | random ones, a stripe at a time, as whole reads do |
@@ -25,8 +26,11 @@ use protocol::{Axis, Extent, Purpose, Root, Shard, Slice, Stripe, StripeId, Stri
 use rand::{Rng, RngExt, rngs::ThreadRng, seq::IndexedRandom};
 use store::{Limits, OsDisk, Sliver, Store};
 
+/// As a node has.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SLICES: u16 = 16;
-const OPEN_EXTENTS: usize = 750;
 const SLIVER_BYTES: usize = 29_000;
 const SLIVERS_A_COMMIT: usize = 8;
 const LEASE: u64 = 1024;
@@ -48,6 +52,7 @@ struct Bench {
     /// For each slice, each gateway's next extent, and the first that is not leased.
     leases: Vec<(Vec<u64>, u64)>,
     open: Vec<Upload>,
+    editors: usize,
 }
 
 fn slice(volume: u16) -> Slice {
@@ -69,7 +74,7 @@ impl Bench {
         };
         let leases =
             (0..SLICES).map(|it| (vec![unused(it)], unused(it).next_multiple_of(LEASE))).collect();
-        Bench { dir, store, noise: noise.into(), rng, leases, open: Vec::new() }
+        Bench { dir, store, noise: noise.into(), rng, leases, open: Vec::new(), editors: 750 }
     }
 
     /// A third of all extents end a blob, and so are short.
@@ -102,12 +107,12 @@ impl Bench {
         for _ in 0..bytes / (SLIVERS_A_COMMIT * SLIVER_BYTES) {
             let mut slivers = Vec::new();
             while slivers.len() < SLIVERS_A_COMMIT {
-                while self.open.len() < OPEN_EXTENTS {
+                while self.open.len() < self.editors {
                     let volume = self.rng.random_range(0..SLICES);
                     let upload = self.begin(volume);
                     self.open.push(upload);
                 }
-                let mut upload = self.open.swap_remove(self.rng.random_range(0..OPEN_EXTENTS));
+                let mut upload = self.open.swap_remove(self.rng.random_range(0..self.open.len()));
                 slivers.push(self.sliver(&mut upload, SLIVER_BYTES));
                 self.open.extend(Some(upload).filter(|it| it.place < it.places));
             }
@@ -227,6 +232,10 @@ fn main() {
                     .leases
                     .iter_mut()
                     .for_each(|(gateways, _)| gateways.resize(amount as usize, 0));
+                continue;
+            }
+            "editors" => {
+                bench.editors = amount as usize;
                 continue;
             }
             "upload" => bench.upload((amount * 1e9) as usize),

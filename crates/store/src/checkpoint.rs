@@ -45,6 +45,8 @@ pub struct Checkpoints {
     shared: Arc<Shared>,
     register: Register,
     index: IndexFile,
+    /// Of the checkpoint that the store started from.
+    position: Position,
     /// The one that the last checkpoint named.
     saved_index: Name,
     /// The slice files that the index lacks as they are now.
@@ -65,13 +67,15 @@ impl Checkpoints {
     pub fn open(shared: Arc<Shared>) -> io::Result<(Checkpoints, Option<Checkpoint>)> {
         let (register, saved) = Register::open(shared.data_dir.clone(), Name::Checkpoint)?;
         let newest: Option<Checkpoint> = saved.and_then(|bytes| encoding::decode(&bytes).ok());
-        let index = newest.as_ref().map(|newest| newest.index).unwrap_or_default();
+        let (index, position) =
+            newest.as_ref().map(|it| (it.index, it.position)).unwrap_or_default();
         let (changed, tail, underway, file_records, removal_records, paused) = Default::default();
         let saved_index = index.name();
         let checkpoints = Checkpoints {
             shared,
             register,
             index,
+            position,
             saved_index,
             changed,
             tail,
@@ -90,14 +94,17 @@ impl Checkpoints {
 
     pub fn note(&mut self, record: &Record) {
         self.paused = false;
-        self.tail.records += 1;
-        self.tail.slivers += record.entries().count();
-        self.tail.removals += usize::from(matches!(record.header.change, Change::Forget { .. }));
-        if !record.position.segment.is_kept {
-            self.tail.bytes += record.range().end - record.range().start;
-            return;
+        let Record { position, header, .. } = record;
+        // A restart replays records that a checkpoint has seen already.
+        if *position >= self.position {
+            self.tail.records += 1;
+            self.tail.slivers += record.entries().count();
+            self.tail.removals += usize::from(matches!(header.change, Change::Forget { .. }));
+            self.tail.bytes +=
+                if position.segment.is_kept { 0 } else { record.range().end - position.offset() };
         }
-        match record.header.change {
+        match header.change {
+            _ if !position.segment.is_kept => {}
             Change::Put(_) => {}
             Change::File(_) => self.file_records.push(record.position),
             Change::Forget { .. } => self.removal_records.push(record.position),

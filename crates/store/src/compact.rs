@@ -137,6 +137,10 @@ impl Rewrite {
             _ if !reader.suspects.is_empty() => Progress::Rotten(reader.suspects),
             Some(_) => Progress::Unfinished,
             None => {
+                // It is unlikely to grow, so it needn't keep space to grow into.
+                if let Some(handle) = shared.data_dir.open(self.new.name())? {
+                    handle.truncate(handle.size()?)?;
+                }
                 let (bytes, dead) = (now.bytes, now.dead.saturating_sub(self.old.dead));
                 Progress::Finished(SliceFile { bytes, dead, ..self.new.clone() })
             }

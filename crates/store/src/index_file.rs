@@ -78,13 +78,14 @@ impl IndexFile {
             (partition, shared.index.read().file(partition).map(Arc::unwrap_or_clone))
         };
         let files: Frame = changed.iter().take(FILES_PER_FRAME).map(with_file).collect();
-        let frame = frame::of(self.seed(shared, self.len), &files);
+        let mut frame = frame::of(self.seed(shared, self.len), &files);
+        frame.resize(frame.len().next_multiple_of(BLOCK as usize), 0);
         let file = shared.data_dir.create(self.name())?;
         shared.data_dir.gate.write(Purpose::Control, frame.len(), || {
             file.write(self.len, &[&frame])?;
             file.sync()
         })?;
-        let end = self.len + (frame.len() as u64).next_multiple_of(BLOCK);
+        let end = self.len + frame.len() as u64;
         file.advise(self.len..end, Advice::WontRead);
         self.len = end;
         files.iter().for_each(|(partition, _)| _ = changed.remove(partition));

@@ -1,7 +1,7 @@
-//! The file of one partition. It is only appended to, each time from the start of a block:
+//! The file of one partition. It is only appended to, in whole blocks:
 //!
 //! ```text
-//! piece | piece | … | a table of all the pieces, now and then | trailer | the trailer's length
+//! piece | piece | … | a table of all the pieces, now and then | trailer, padded | its length
 //! ```
 //!
 //! A piece is a run of one extent's stripes: a header with their entries, and then the slivers,
@@ -173,7 +173,10 @@ impl SliceFile {
             parts.push(frame.into());
         }
         let mut trailer = frame::of(file.seed(salt, file.len), &file);
-        trailer.extend((trailer.len() as u32).to_le_bytes());
+        // Otherwise the next append would have the file system read this block, to fill it.
+        let len = (file.len + trailer.len() as u64 + 4).next_multiple_of(BLOCK) - 4 - file.len;
+        trailer.resize(len as usize, 0);
+        trailer.extend((len as u32).to_le_bytes());
         parts.push(trailer.into());
         Append { file, start, parts, headers }
     }
