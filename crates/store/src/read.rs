@@ -312,7 +312,9 @@ impl<'a> Reader<'a> {
                 let is_skipped = self.skips_log && !piece.has_slivers;
                 let bytes = if is_skipped { end - start } else { piece.bytes.into() };
                 let bytes = bytes / piece.places().len().max(1) as u64;
-                Plan { key, bytes, piece: Some((file.name(), start..end)) }
+                // A header alone is probably cached, if the cache may be used.
+                let is_read = piece.has_slivers || is_skipped || self.window.cache == Cache::Bypass;
+                Plan { key, bytes, piece: is_read.then(|| (file.name(), start..end)) }
             }
             _ => Plan { key, bytes: BLOCK, piece: None },
         }

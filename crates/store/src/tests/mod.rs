@@ -153,7 +153,7 @@ impl Stepped {
     fn scrub(&self, most_bytes: usize) -> usize {
         let mut bytes = 0;
         for slice in self.slices() {
-            let mut left = self.held_page(slice, Extent(0), usize::MAX).0;
+            let mut left = &self.held(slice, Axis::Primary) | &self.held(slice, Axis::Secondary);
             while !left.is_empty() {
                 let verified = self.verify(slice, &left, most_bytes);
                 bytes += verified.bytes;
