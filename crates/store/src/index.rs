@@ -149,7 +149,7 @@ impl Index {
         self.unflushed.iter().flat_map(|&it| self.memtable(it).map(move |item| (it, item)))
     }
 
-    /// It replaces any other copy. There is one only if a rotten sliver's removal failed.
+    /// It replaces any other copy. There is one only if it is damaged, and not yet forgotten.
     pub fn insert(&mut self, key: Key, item: Item) {
         self.change(key.partition(), |contents| {
             if !contents.held.insert(key.number) {

@@ -28,9 +28,10 @@ pub struct Log {
     file: Option<Arc<dyn File>>,
     /// A failed commit may have left something after `end`.
     ragged: bool,
-    /// The closed segments that aren't kept, oldest first, and those that are no longer needed.
+    /// The closed segments that aren't kept, and those that are no longer needed. The oldest always
+    /// goes first: without a checkpoint they are all replayed, and a gap would undo what was in it.
     closed: VecDeque<Segment>,
-    spare: Vec<Segment>,
+    spare: VecDeque<Segment>,
     /// The commits that are in the page cache, oldest first.
     cached: VecDeque<(Segment, Range<u64>)>,
     cached_bytes: u64,
@@ -46,7 +47,7 @@ impl Log {
             file: None,
             ragged: false,
             closed: segments.iter().copied().filter(|segment| !segment.is_kept).collect(),
-            spare: Vec::new(),
+            spare: VecDeque::new(),
             cached: VecDeque::new(),
             cached_bytes: 0,
         }
@@ -97,11 +98,11 @@ impl Log {
     /// No replay will begin before this segment.
     pub fn release_before(&mut self, first_needed: Segment) {
         while let Some(segment) = self.closed.pop_front_if(|segment| *segment < first_needed) {
-            if self.spare.len() < SPARE_SEGMENTS && !self.end.segment.is_kept {
-                self.spare.push(segment);
-            } else {
-                self.shared.data_dir.discard(Name::Segment(segment));
-            }
+            self.spare.push_back(segment);
+        }
+        let wanted = if self.end.segment.is_kept { 0 } else { SPARE_SEGMENTS };
+        for segment in self.spare.drain(..self.spare.len().saturating_sub(wanted)) {
+            self.shared.data_dir.discard(Name::Segment(segment));
         }
     }
 
@@ -125,7 +126,7 @@ impl Log {
             self.close_segment();
         }
         let (data_dir, name) = (&self.shared.data_dir, Name::Segment(self.end.segment));
-        if let Some(spare) = self.spare.pop() {
+        if let Some(spare) = self.spare.pop_front() {
             data_dir.rename(Name::Segment(spare), name)?;
         }
         let file = data_dir.create(name)?;

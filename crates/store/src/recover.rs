@@ -18,10 +18,15 @@ use crate::{
     log::Log,
     record::{Change, Position, Record},
     salvage::Lost,
-    slice_file::SliceFile,
+    slice_file::{SliceFile, TRAILER_OFFSET},
     window::Window,
     writer::Writer,
 };
+
+/// A disk passes over this much in a fraction of a seek.
+const SEARCHED_AT_ONCE: u64 = 256 << 10;
+/// Above that of a file with every other stripe missing.
+const LONGEST_TRAILER: u64 = 1 << 20;
 
 pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     let names = BTreeSet::from_iter(shared.data_dir.list()?);
@@ -118,23 +123,27 @@ fn adopt(writer: &mut Writer, names: &BTreeSet<Name>, partition: Partition) -> i
     Ok(file.map(|file| writer.set_file(partition, Some(file))).is_some())
 }
 
+/// The last that is sound, since an append may have been cut short.
 fn read_trailer(shared: &Shared, name: Name) -> io::Result<Option<SliceFile>> {
     let (Name::Slice(partition, generation), Some(file)) = (name, shared.data_dir.open(name)?)
     else {
         return Ok(None);
     };
     file.sync()?;
-    let size = file.size()?;
     let mut window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Control);
-    window.load(name, size.saturating_sub(4 * BLOCK)..size, Cache::Bypass);
-    let end = size.saturating_sub(4);
-    let Ok(len) = window.read(name, end..size)?[..].try_into().map(u32::from_le_bytes) else {
-        return Ok(None);
-    };
-    let start = end.saturating_sub(len.into());
-    let seed = SliceFile::new(partition, generation).seed(shared.salt, start);
-    let found: Option<SliceFile> = frame::parse(seed, &window.read(name, start..end)?);
-    Ok(found.filter(|file| file.name() == name))
+    for end in (1..=file.size()? / BLOCK).rev().map(|blocks| blocks * BLOCK) {
+        let (nearby, at) = ((end - 1) / SEARCHED_AT_ONCE * SEARCHED_AT_ONCE, end - TRAILER_OFFSET);
+        window.load(name, nearby..end, Cache::Bypass);
+        let start = window.read(name, at..end)?[..].try_into().map(u64::from_le_bytes);
+        let is_possible = |start: &u64| (at.saturating_sub(LONGEST_TRAILER)..at).contains(start);
+        let Some(start) = start.ok().filter(is_possible) else { continue };
+        let seed = SliceFile::new(partition, generation).seed(shared.salt, start);
+        let found: Option<SliceFile> = frame::parse(seed, &window.read(name, start..at)?);
+        if let Some(file) = found.filter(|file| file.name() == name) {
+            return Ok(Some(file));
+        }
+    }
+    Ok(None)
 }
 
 struct Replay<'a> {

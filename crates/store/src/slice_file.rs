@@ -1,7 +1,7 @@
 //! The file of one partition. It is only appended to, in whole blocks:
 //!
 //! ```text
-//! piece | piece | … | a table of all the pieces, now and then | trailer, padded | its length
+//! piece | piece | … | a table of all the pieces, now and then | trailer | zeros | its offset
 //! ```
 //!
 //! A piece is a run of one extent's stripes: a header with their entries, and then the slivers,
@@ -23,6 +23,9 @@ use crate::{
 
 /// Above an extent's part on a large cluster, and small enough to read ahead.
 const PIECE_BYTES: u64 = 2 << 20;
+
+/// The bytes at the end of an append that say where its trailer starts.
+pub const TRAILER_OFFSET: u64 = size_of::<u64>() as u64;
 
 /// What memory has of a slice file. The log and the index have the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,9 +177,9 @@ impl SliceFile {
         }
         let mut trailer = frame::of(file.seed(salt, file.len), &file);
         // Otherwise the next append would have the file system read this block, to fill it.
-        let len = (file.len + trailer.len() as u64 + 4).next_multiple_of(BLOCK) - 4 - file.len;
-        trailer.resize(len as usize, 0);
-        trailer.extend((len as u32).to_le_bytes());
+        let end = (file.len + trailer.len() as u64 + TRAILER_OFFSET).next_multiple_of(BLOCK);
+        trailer.resize((end - TRAILER_OFFSET - file.len) as usize, 0);
+        trailer.extend(file.len.to_le_bytes());
         parts.push(trailer.into());
         Append { file, start, parts, headers }
     }

@@ -74,7 +74,13 @@ impl Writer {
         match &record.header.change {
             Change::Put(_) => {
                 let mut index = self.shared.index.write();
-                items.into_iter().for_each(|(key, item)| index.insert(key, item));
+                for (key, item) in items {
+                    // Its file loses the damaged copy, or a replay would prefer that to this one.
+                    if index.holds(key) {
+                        self.checkpoints.note_changed(key.partition());
+                    }
+                    index.insert(key, item);
+                }
             }
             Change::Forget { removals, records, is_entry_lost } => {
                 self.stop_holding(removals, *is_entry_lost);

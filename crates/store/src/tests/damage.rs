@@ -241,6 +241,71 @@ fn a_lost_index_or_checkpoint_costs_no_sliver() {
     }
 }
 
+/// The file then ends in zeros, or in a part of a sliver.
+#[test]
+fn a_lost_index_costs_no_sliver_of_a_file_whose_last_append_failed_or_was_cut_short() {
+    let of = |number| Sliver { bytes: vec![7; 20_000].into(), ..sliver(keys(&[number])[0]) };
+    for is_killed in [false, true] {
+        let disk = disk_of(Hdd, 0);
+        disk.state().limits.tail_records = 1;
+        let store = Stepped::open(&disk);
+        store.wait(store.put(vec![of(0)], Purpose::Copy)).unwrap();
+        store.finish_chores();
+        let write = Some(disk.state().steps);
+        disk.state().fail_at = write;
+        disk.state().halt_at = write.filter(|_| is_killed);
+        store.wait(store.put(vec![of(1)], Purpose::Copy)).unwrap_err();
+        drop(store);
+        disk.state().halt_at = None;
+
+        disk.delete(&names(&disk, "index")[0]).unwrap();
+        let Sliver { stripe, shard, axis, bytes } = of(0);
+        let found = Stepped::open(&disk).read(&stripe, axis, &[shard], Purpose::Scrub);
+        assert!(found == [Some(bytes)], "killed: {is_killed}");
+    }
+}
+
+/// Without a checkpoint every segment is replayed, even those that wait to be used again.
+#[test]
+fn a_lost_checkpoint_brings_back_no_removal_that_a_later_put_has_undone() {
+    let disk = disk_of(Hdd, 0);
+    let (store, key) = (Stepped::open(&disk), keys(&[0])[0]);
+    let elsewhere = |number: u32| store.put_all(&keys(&[10_000 + number]), Purpose::Upload);
+    store.put_all(&[key], Purpose::Upload);
+    store.wait(store.remove(key.slice, [key.number].into())).unwrap();
+    // Several segments are freed at once, and the first of them has the removal.
+    disk.state().unwritable = Some("checkpoint");
+    (0..5).for_each(elsewhere);
+    store.put_all(&[key], Purpose::Upload);
+    disk.state().unwritable = None;
+    for number in 5..30 {
+        elsewhere(number);
+        let disk = disk.copy();
+        names(&disk, "checkpoint").iter().for_each(|name| disk.delete(name).unwrap());
+        assert!(reads(&Stepped::open(&disk), key, Purpose::Scrub), "{:?}", names(&disk, "wal"));
+    }
+}
+
+#[test]
+fn a_sliver_that_is_put_over_a_lost_entry_survives_a_restart() {
+    let disk = disk_of(Hdd, 0);
+    disk.state().limits.tail_records = 1;
+    let of = |number| Sliver { bytes: vec![7; 5000].into(), ..sliver(keys(&[number])[0]) };
+    let put = |number, purpose| {
+        let store = Stepped::open(&disk);
+        store.wait(store.put(vec![of(number)], purpose)).unwrap();
+        store.finish_chores();
+    };
+    put(0, Purpose::Copy);
+    let file = disk.open(&names(&disk, "slice")[0], false).unwrap();
+    file.write(0, &[&[0; 8]]).unwrap();
+    put(0, Purpose::Upload);
+
+    let Sliver { stripe, shard, axis, bytes } = of(0);
+    let found = Stepped::open(&disk).read(&stripe, axis, &[shard], Purpose::Scrub);
+    assert!(found == [Some(bytes)]);
+}
+
 #[test]
 fn verifying_names_the_stripes_that_failed_and_says_where_it_stopped() {
     let disk = disk_of(Hdd, 0);
