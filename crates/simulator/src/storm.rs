@@ -39,8 +39,12 @@ pub enum Storm {
     Week,
     /// Of 400 nodes 32 leave, and 30 of those crash
     Thirty,
+    /// Of 2,000 nodes 167 leave, and all of those crash
+    Machine,
     /// Leavers with f shards crash at once
     AtOnce,
+    /// The same, with extents of many stripes
+    LongExtents,
     /// They crash in three waves
     InWaves,
     /// They freeze, so no call is refused
@@ -62,6 +66,7 @@ struct Shape {
     waves: Vec<Wave>,
     blobs: usize,
     blob_bytes: usize,
+    stripe_size: usize,
     /// The grid's limit on bytes received, and on bytes read, for each byte rebuilt.
     most_traffic: f64,
 }
@@ -86,6 +91,7 @@ impl Storm {
             waves,
             blobs: 150,
             blob_bytes: 1_000_000,
+            stripe_size: *Code::STRIPE_SIZES.end(),
             most_traffic: 11.0,
         };
         let wide = |nodes, leavers, crashes, blobs, most_traffic| Shape {
@@ -100,7 +106,14 @@ impl Storm {
             Storm::Handoff => wide(20, 2, 1, 20, 4.5),
             Storm::Week => wide(2000, 160, 30, 256, 6.5),
             Storm::Thirty => wide(400, 32, 30, 140, 11.0),
+            Storm::Machine => wide(2000, 167, 167, 256, 11.0),
             Storm::AtOnce => small(7, vec![crash(0.0, 5)]),
+            Storm::LongExtents => Shape {
+                blobs: 24,
+                blob_bytes: 6_000_000,
+                stripe_size: 400_000,
+                ..small(7, vec![crash(0.0, 5)])
+            },
             Storm::InWaves => small(7, vec![crash(0.0, 2), crash(0.3, 2), crash(0.7, 1)]),
             Storm::Frozen => small(7, vec![Wave { freeze: true, ..crash(0.0, 5) }]),
             Storm::Unreplaced => {
@@ -167,7 +180,12 @@ impl Storm {
             Scheme::Grid { .. } => (shape.most_traffic, 1.5),
             Scheme::RedStuff => (f64::INFINITY, 2.8),
         };
-        println!("T is {scan:.1} s, and {:.0} MB were rebuilt", all.rebuilt / 1e6);
+        let (rebuilt, connections) = (all.rebuilt / 1e6, all.connections);
+        println!("T is {scan:.1} s, and {rebuilt:.0} MB were rebuilt");
+        println!(
+            "nodes have {connections} connections open, and new holders {} of those",
+            new.connections
+        );
         judge(&[
             ("bytes received for each byte rebuilt", all.received / all.rebuilt, traffic),
             ("bytes read for each byte rebuilt", all.read / all.rebuilt, traffic),
@@ -212,7 +230,7 @@ fn fullest_node(cluster: &Cluster) -> f64 {
 
 impl Shape {
     fn scenario(&self, scheme: Scheme) -> Scenario {
-        let code = code(self.shards, self.shards / 10, scheme);
+        let code = code(self.shards, self.shards / 10, scheme).with_stripe_size(self.stripe_size);
         let mut scenario =
             Scenario { code, domains: None, ..Scenario::archive(scheme, self.nodes, 1) };
         scenario.settings.repair_rate = Some(self.rate(code));
@@ -250,6 +268,7 @@ struct Counters {
     copied: f64,
     decodes: f64,
     full_decodes: f64,
+    connections: f64,
 }
 
 impl Counters {
@@ -265,6 +284,7 @@ impl Counters {
             read: sum("disk_read_bytes", "rebuild"),
             rebuilt: sum("sliver_written_bytes", "rebuild"),
             copied: sum("sliver_written_bytes", "copy"),
+            connections: sum("connections", ""),
             decodes: sum("survivor_decodes", ""),
             full_decodes: sum("whole_stripe_decodes", ""),
         }

@@ -20,6 +20,7 @@ macro_rules! on_the_grid {
 on_the_grid! {
     a_lost_node_costs_four_reads_for_each_byte: "handoff",
     f_shards_that_crash_at_once_are_decoded_once: "at-once",
+    the_stripes_of_long_extents_are_decoded_once: "long-extents",
     f_shards_that_crash_in_waves_keep_the_bound: "in-waves",
     f_shards_that_freeze_hold_up_no_decoder: "frozen",
     holders_with_unequal_shares_do_not_drift_into_a_second_decode: "unreplaced",

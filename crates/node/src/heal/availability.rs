@@ -220,6 +220,11 @@ impl AvailabilityMap {
         silent.filter(|node| self.roster.addresses.contains_key(node)).collect()
     }
 
+    /// How many nodes hold the volume in this epoch, dead or alive.
+    pub fn holders(&self) -> usize {
+        BTreeSet::from_iter(self.roster.assignments.iter().map(|it| it.holder)).len()
+    }
+
     pub fn holder(&self, shard: Shard) -> NodeId {
         self.roster.assignments[shard.index()].holder
     }
@@ -239,15 +244,17 @@ impl AvailabilityMap {
     }
 
     /// The nodes of these shards that are not known to have failed, in the same order, but with
-    /// the holders that stay first and the new ones last.
+    /// the holders that stay first, the `preferred` of those before the rest, and the new ones last.
     pub fn staying_first(
         &self,
         shards: impl Iterator<Item = Shard> + Clone,
+        preferred: impl Fn(&NodeId) -> bool,
     ) -> impl Iterator<Item = NodeId> {
         let assignments = shards.map(|shard| &self.roster.assignments[shard.index()]);
-        let staying = assignments.clone().filter(|it| it.since < self.roster.epoch);
+        let staying =
+            assignments.clone().filter(|it| it.since < self.roster.epoch).map(|it| it.holder);
         let previous = assignments.clone().flat_map(|it| it.previous_holders.iter().copied());
-        let nodes = staying.map(|it| it.holder).chain(previous);
+        let nodes = staying.clone().filter(preferred).chain(staying).chain(previous);
         let mut passed = self.silent();
         nodes.chain(assignments.map(|it| it.holder)).filter(move |node| {
             self.roster.readable.contains(node)

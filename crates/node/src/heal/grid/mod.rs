@@ -23,7 +23,7 @@ use store::Sliver;
 
 pub use self::{decode::Survivor, inbox::Inbox};
 use self::{
-    plan::{Action, Giver, State},
+    plan::{Action, DecoderPool, Giver, State},
     window::Window,
 };
 use super::{
@@ -61,6 +61,7 @@ struct Rebuild<'a> {
     /// The part of the node's slices that are in this volume.
     share: f64,
     window: Window,
+    decoders: DecoderPool,
 }
 
 impl Pass<'_> {
@@ -76,8 +77,9 @@ impl Pass<'_> {
             held.iter().filter(|it| it.volume == self.volume).count() as f64
                 / held.len().max(1) as f64
         };
-        let rebuild =
-            Rebuild { pass: self, availability, missing, share, window: Window::new(share) };
+        let decoders = DecoderPool::new(self.node.receiving.rate(), availability.holders());
+        let window = Window::new(share);
+        let rebuild = Rebuild { pass: self, availability, missing, share, window, decoders };
         let (f, all) = (self.code.tolerance(), missing.stripes());
         let tiers = availability.losses(AXIS).tiers(all.clone());
         let urgent = tiers.range(f + 1..=2 * f).fold(StripeSet::new(), |all, it| all | it.1);
@@ -216,9 +218,9 @@ impl Rebuild<'_> {
         let (epoch, caller, silent) = (pass.epoch(), pass.me, availability.silent());
         let call = Decode { epoch, stripe, caller, wanted, lost, silent };
         let mut outcome = Err(RpcError::unavailable("no node is left to decode"));
-        for decoder in
-            availability.staying_first(plan::decoders(pass.code, stripe)).take(DECODERS_TRIED)
-        {
+        let shards = plan::decoders(pass.code, stripe);
+        let decoders = availability.staying_first(shards, |&node| self.decoders.contains(node));
+        for decoder in decoders.take(DECODERS_TRIED) {
             if self.has_arrived(&call) {
                 break;
             }

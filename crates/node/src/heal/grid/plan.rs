@@ -69,6 +69,30 @@ pub fn decoders(code: Code, stripe: Stripe) -> impl Iterator<Item = Shard> + Clo
     indices.map(move |index| stripe.shard_of(code, index))
 }
 
+/// The nodes that are asked first to decode. Each has to connect to all its volumes' nodes, which
+/// costs more than one decode does. So they are no more than the repair rate can keep busy.
+pub struct DecoderPool {
+    share: f64,
+}
+
+impl DecoderPool {
+    /// If the repair rate is this, then in a storm every node has about as much to receive.
+    const BYTES_A_SECOND: f64 = 50e6;
+
+    /// Of a volume's holders, so that a few failures don't leave one with all the work.
+    const FEWEST: f64 = 16.0;
+
+    pub fn new(repair_rate: u64, holders: usize) -> DecoderPool {
+        let share = (repair_rate as f64 / Self::BYTES_A_SECOND).max(Self::FEWEST / holders as f64);
+        DecoderPool { share }
+    }
+
+    /// The same nodes serve every volume. Multiples of the golden ratio spread them evenly.
+    pub fn contains(&self, node: NodeId) -> bool {
+        f64::from(node.0.wrapping_mul(0x9e37_79b9)) <= self.share * f64::from(u32::MAX)
+    }
+}
+
 impl State {
     pub fn plan(&self, code: Code, stripe: Stripe) -> Plan {
         let wanted = Vec::from_iter(self.wanted.iter().map(|shard| stripe.sliver_on(code, shard)));
@@ -237,6 +261,20 @@ mod tests {
         ];
         for (name, case, does) in table {
             assert_eq!(case.plan(), does, "{name}");
+        }
+    }
+
+    #[test]
+    fn as_many_nodes_decode_as_the_repair_rate_needs() {
+        for (rate, nodes, holders, decoders) in [
+            (50_000_000, 4000, 1000, 4000..=4000),
+            (10_000_000, 4000, 1000, 795..=805),
+            (500_000, 2000, 1000, 30..=34),
+            (1000, 10, 10, 10..=10),
+        ] {
+            let pool = DecoderPool::new(rate, holders);
+            let count = (0..nodes).filter(|&node| pool.contains(NodeId(node))).count();
+            assert!(decoders.contains(&count), "{count} at {rate} bytes a second");
         }
     }
 
