@@ -30,6 +30,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [rebuild-order](rebuild-order.md): what a rebuild on 2,000 nodes waited for, and what its calls weigh.
 - [congestion](congestion.md): healing through a link that is swamped.
 - [gatherer](gatherer.md): why each rebuilder pulls its own symbols.
+- [grid-repair](grid-repair.md): why on the grid survivors do the work, and what that needs at 40 PB.
 - [joining](joining.md): two processes with one name, and a disk that isn't mounted.
 - [time-left](time-left.md): estimating when a change will end.
 

@@ -50,7 +50,8 @@ pub struct Decode {
     pub wanted: Vec<Shard>,
     /// All that the caller found lost. The roster shows most of them, but no missed writes.
     pub lost: ShardSet,
-    /// Nodes that didn't answer the caller, so that every decoder needn't wait for them too.
+    /// Nodes that didn't answer the caller. The decoder does without them too, so that both see the
+    /// same losses.
     pub silent: BTreeSet<NodeId>,
 }
 

@@ -35,12 +35,8 @@ const DEAD_AFTER: f64 = 5.0;
 pub enum Storm {
     /// Of 20 nodes two leave, and one of those crashes
     Handoff,
-    /// Of 2,000 nodes 160 leave, and 30 of those crash
-    Week,
-    /// Of 400 nodes 32 leave, and 30 of those crash
+    /// Of 400 nodes 32 leave, and 30 of those crash. It takes 8 GB
     Thirty,
-    /// Of 2,000 nodes 167 leave, and all of those crash
-    Machine,
     /// Leavers with f shards crash at once
     AtOnce,
     /// The same, with extents of many stripes
@@ -104,9 +100,7 @@ impl Storm {
         };
         match self {
             Storm::Handoff => wide(20, 2, 1, 20, 4.5),
-            Storm::Week => wide(2000, 160, 30, 256, 6.5),
             Storm::Thirty => wide(400, 32, 30, 140, 11.0),
-            Storm::Machine => wide(2000, 167, 167, 256, 11.0),
             Storm::AtOnce => small(7, vec![crash(0.0, 5)]),
             Storm::LongExtents => Shape {
                 blobs: 24,
@@ -180,12 +174,7 @@ impl Storm {
             Scheme::Grid { .. } => (shape.most_traffic, 1.5),
             Scheme::RedStuff => (f64::INFINITY, 2.8),
         };
-        let (rebuilt, connections) = (all.rebuilt / 1e6, all.connections);
-        println!("T is {scan:.1} s, and {rebuilt:.0} MB were rebuilt");
-        println!(
-            "nodes have {connections} connections open, and new holders {} of those",
-            new.connections
-        );
+        println!("T is {scan:.1} s, and {:.0} MB were rebuilt", all.rebuilt / 1e6);
         judge(&[
             ("bytes received for each byte rebuilt", all.received / all.rebuilt, traffic),
             ("bytes read for each byte rebuilt", all.read / all.rebuilt, traffic),
@@ -268,7 +257,6 @@ struct Counters {
     copied: f64,
     decodes: f64,
     full_decodes: f64,
-    connections: f64,
 }
 
 impl Counters {
@@ -284,7 +272,6 @@ impl Counters {
             read: sum("disk_read_bytes", "rebuild"),
             rebuilt: sum("sliver_written_bytes", "rebuild"),
             copied: sum("sliver_written_bytes", "copy"),
-            connections: sum("connections", ""),
             decodes: sum("survivor_decodes", ""),
             full_decodes: sum("whole_stripe_decodes", ""),
         }

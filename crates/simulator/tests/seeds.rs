@@ -31,6 +31,11 @@ fn a_small_archive_keeps_every_promise_through_its_weekly_changes() {
 }
 
 #[test]
+fn so_does_one_that_uses_red_stuff() {
+    simulate(&["1", "--weeks", "8", "--nodes", "200", "--red-stuff"]);
+}
+
+#[test]
 fn a_seed_has_the_same_trace_twice_and_with_its_log_and_on_one_core() {
     let traces = ["1", "2", "3"].map(|seed| {
         let trace = trace_of(&[seed]);
