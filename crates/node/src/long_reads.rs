@@ -8,10 +8,11 @@ use store::{Sliver, Store};
 
 use crate::serve::verified;
 
-/// A call with more shards than stripes is better read stripe by stripe, as it was written. And a
+/// Its stripes must rise. A call with more shards than stripes is better read stripe by stripe, as it was written. And a
 /// decoder's call for one stripe has the store read ahead, for the decoders of the next.
 pub fn suit(call: &Fetch) -> bool {
-    call.wanted.iter().all(|(_, shards)| shards.len() < call.wanted.len())
+    call.wanted.is_sorted_by(|a, b| a.0.id < b.0.id)
+        && call.wanted.iter().all(|(_, shards)| shards.len() < call.wanted.len())
 }
 
 /// Each sliver that the call names, if it is here and verified, from one long read of each slice.

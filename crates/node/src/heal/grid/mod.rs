@@ -7,12 +7,13 @@
 mod decode;
 mod inbox;
 mod plan;
+mod requests;
 mod sum;
 mod window;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use protocol::{
     Axis, Code, NodeId, Purpose, RpcError, Scheme, Shard, ShardSet, Stripe, StripeNumber,
     StripeSet,
@@ -24,14 +25,10 @@ use store::Sliver;
 pub use self::{decode::Survivor, inbox::Inbox};
 use self::{
     plan::{Action, DecoderPool, Giver, State},
+    requests::Request,
     window::Window,
 };
-use super::{
-    availability::AvailabilityMap,
-    missing::MissingSet,
-    pass::{Pass, batches},
-    strategy,
-};
+use super::{availability::AvailabilityMap, missing::MissingSet, pass::Pass, strategy};
 use crate::{Node, answer::distinct};
 
 const AXIS: Axis = Axis::Primary;
@@ -39,19 +36,11 @@ const AXIS: Axis = Axis::Primary;
 /// Requests in flight for a volume, however small they are. A window at full size has about 170.
 const MOST_REQUESTS: usize = 256;
 
-/// A call for sums is cut at half the window, but within these. The larger has a whole extent.
-const CALL_BYTES: (usize, usize) = (128 << 10, 3 << 20);
-
-/// A survivor's terms count for this much less than a sum does, when a call is cut.
-const TERMS_A_SUM: usize = 8;
+/// Sums are stored half a window at a time, but within these.
+const WRITE_BYTES: (usize, usize) = (128 << 10, 3 << 20);
 
 /// If this many decoders fail in turn, the fault is not theirs.
 const DECODERS_TRIED: usize = 3;
-
-enum Request {
-    AddUp { survivor: NodeId, recipes: Vec<Recipe> },
-    Decode { stripe: Stripe, wanted: Vec<Shard>, lost: ShardSet },
-}
 
 /// One pass's rebuilding.
 struct Rebuild<'a> {
@@ -84,16 +73,11 @@ impl Pass<'_> {
         let tiers = availability.losses(AXIS).tiers(all.clone());
         let urgent = tiers.range(f + 1..=2 * f).fold(StripeSet::new(), |all, it| all | it.1);
         let rest = all - &urgent;
-        let extents = self.pages(vec![urgent, rest]).flat_map(|page| {
-            let ask_leavers = rebuild.may_ask_leavers(&page);
-            let extents = page.chunk_by(|a, b| a.id.number.extent() == b.id.number.extent());
-            stream::iter(Vec::from_iter(extents.map(|extent| (extent.to_vec(), ask_leavers))))
-        });
-        let requests = extents
-            .take_while(|_| std::future::ready(!self.is_over()))
-            .flat_map(|(extent, ask_leavers)| stream::iter(rebuild.requests(&extent, ask_leavers)));
+        let requests =
+            self.pages(vec![urgent, rest]).flat_map(|page| stream::iter(rebuild.requests(page)));
+        let requests = requests.take_while(|_| std::future::ready(!self.is_over())).boxed();
         let admitted = requests.then(async |request| {
-            let bytes = request.slivers().bytes(self.code);
+            let bytes = request.bytes(self.code);
             (rebuild.window.admit(bytes, || self.node.receiving.rate()).await, request)
         });
         let run = async |(_slot, request)| rebuild.run(request).await;
@@ -113,8 +97,18 @@ impl Rebuild<'_> {
         strategy::next(strategy::State { copy_step, ..pass.state(availability) }).ask_leavers
     }
 
-    /// For the stripes of one extent.
-    fn requests(&self, stripes: &[Stripe], ask_leavers: bool) -> Vec<Request> {
+    /// Each extent is planned only when its turn comes.
+    fn requests(&self, page: Vec<Stripe>) -> impl Iterator<Item = Request> {
+        let ask_leavers = self.may_ask_leavers(&page);
+        let half_a_window = self.window.bytes(self.pass.node.receiving.rate()) / 2;
+        let least = half_a_window.clamp(WRITE_BYTES.0, WRITE_BYTES.1);
+        let extents = page.chunk_by(|a, b| a.id.number.extent() == b.id.number.extent());
+        let extents = Vec::from_iter(extents.map(<[Stripe]>::to_vec)).into_iter();
+        let requests = extents.flat_map(move |it| self.plan_extent(&it, ask_leavers, least));
+        requests::merge(self.pass.code, requests, least)
+    }
+
+    fn plan_extent(&self, stripes: &[Stripe], ask_leavers: bool, least: usize) -> Vec<Request> {
         let Rebuild { pass, availability, missing, .. } = self;
         let code = pass.code;
         let (mut requests, mut sums) = (vec![], BTreeMap::<NodeId, Vec<Recipe>>::new());
@@ -150,16 +144,7 @@ impl Rebuild<'_> {
                 Action::TooFew => pass.note_misled(),
             }
         }
-        let least =
-            (self.window.bytes(pass.node.receiving.rate()) / 2).clamp(CALL_BYTES.0, CALL_BYTES.1);
-        let weight = |it: &Recipe| {
-            it.stripe.bytes_on(code, AXIS, &[it.target]) * it.terms.len().div_ceil(TERMS_A_SUM)
-        };
-        for (survivor, mut recipes) in sums {
-            recipes.sort_by_key(|recipe| recipe.target);
-            let calls = batches(recipes, least, weight).into_iter();
-            requests.extend(calls.map(|recipes| Request::AddUp { survivor, recipes }));
-        }
+        requests.extend(requests::calls(code, sums, least));
         requests
     }
 
@@ -169,9 +154,7 @@ impl Rebuild<'_> {
             return;
         }
         let mut outcome = match request {
-            Request::AddUp { survivor, recipes } => {
-                self.add_up(survivor, recipes, &slivers).await.inspect_err(|_| pass.shun(survivor))
-            }
+            Request::AddUp(calls) => self.add_up(calls).await,
             Request::Decode { stripe, wanted, lost } => self.decode(stripe, wanted, lost).await,
         };
         if outcome.is_err() && pass.actions(self.availability).full_decode {
@@ -183,28 +166,40 @@ impl Rebuild<'_> {
         pass.note(outcome);
     }
 
-    async fn add_up(
+    /// Stores the sums that it gets, even if some fail.
+    async fn add_up(&self, calls: Vec<(NodeId, Vec<Recipe>)>) -> Result<(), RpcError> {
+        let asked =
+            Vec::from_iter(calls.iter().map(|(survivor, recipes)| (*survivor, recipes.len())));
+        let answers =
+            calls.into_iter().map(|(survivor, recipes)| self.ask_for_sums(survivor, recipes));
+        let (mut slivers, mut outcome) = (vec![], Ok(()));
+        for ((survivor, asked), sums) in asked.into_iter().zip(join_all(answers).await) {
+            if sums.as_ref().map_or(0, Vec::len) < asked {
+                self.pass.shun(survivor);
+                let missing = RpcError::unavailable("a survivor could not make a sum");
+                outcome = Err(sums.as_ref().err().cloned().unwrap_or(missing));
+            }
+            slivers.extend(sums.unwrap_or_default());
+        }
+        self.pass.node.pay_to_store(&slivers).await;
+        self.pass.write(slivers, Purpose::Rebuild).await.and(outcome)
+    }
+
+    /// Gives only what is verified.
+    async fn ask_for_sums(
         &self,
         survivor: NodeId,
         recipes: Vec<Recipe>,
-        sums: &Fetch,
-    ) -> Result<(), RpcError> {
+    ) -> Result<Vec<Sliver>, RpcError> {
         let Rebuild { pass, availability, .. } = self;
+        let sums =
+            Fetch { portion: Portion::Whole(AXIS), wanted: requests::targets(&recipes).collect() };
         let nodes = recipes.iter().flat_map(Recipe::inputs).map(|(_, node)| node);
         let addresses = nodes.map(|node| (node, availability.address(node).to_owned())).collect();
         let peer = pass.node.network.peer(availability.address(survivor));
         let (fetched, body) = peer.exchange(&AddUp { recipes, addresses }, vec![]).await?;
-        let verified = sums.unpack(pass.code, &fetched, body)?.into_iter();
-        let slivers = Vec::from_iter(verified.map(|(stripe, shard, bytes)| Sliver {
-            stripe,
-            shard,
-            axis: AXIS,
-            bytes,
-        }));
-        let is_whole = slivers.len() == sums.wanted.len();
-        pass.node.pay_to_store(&slivers).await;
-        pass.write(slivers, Purpose::Rebuild).await?;
-        is_whole.then_some(()).ok_or_else(|| RpcError::unavailable("a sum was missing or wrong"))
+        let sliver = |(stripe, shard, bytes)| Sliver { stripe, shard, axis: AXIS, bytes };
+        Ok(sums.unpack(pass.code, &fetched, body)?.into_iter().map(sliver).collect())
     }
 
     /// Most stripes have been delivered by now, at the request of a holder that is further on.
@@ -251,8 +246,8 @@ impl Rebuild<'_> {
         node.state.lock().arriving.contains(&stripe.id) || wanted.iter().all(holds)
     }
 
-    async fn decode_here(&self, slivers: Fetch) -> Result<(), RpcError> {
-        for (stripe, _) in slivers.wanted {
+    async fn decode_here(&self, slivers: Vec<(Stripe, Vec<Shard>)>) -> Result<(), RpcError> {
+        for (stripe, _) in slivers {
             let mut lacking = self.missing.shards_of(AXIS, stripe.id.number);
             lacking.retain(|&it| {
                 !self.pass.node.store.holds(stripe.id.slice(it), AXIS, stripe.id.number)
@@ -262,19 +257,6 @@ impl Rebuild<'_> {
             }
         }
         Ok(())
-    }
-}
-
-impl Request {
-    /// What it is to bring.
-    fn slivers(&self) -> Fetch {
-        let wanted = match self {
-            Request::AddUp { recipes, .. } => {
-                recipes.iter().map(|it| (it.stripe, vec![it.target])).collect()
-            }
-            Request::Decode { stripe, wanted, .. } => vec![(*stripe, wanted.clone())],
-        };
-        Fetch { portion: Portion::Whole(AXIS), wanted }
     }
 }
 

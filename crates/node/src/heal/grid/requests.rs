@@ -1,0 +1,122 @@
+//! From the plans for a page of stripes to the requests that carry them out.
+
+use std::{collections::BTreeMap, iter, mem};
+
+use protocol::{Code, NodeId, Shard, ShardSet, Stripe, to_survivor::Recipe};
+
+use super::AXIS;
+use crate::heal::pass::batches;
+
+/// A survivor's terms count for this much less than a sum does, when a call is cut.
+const TERMS_A_SUM: usize = 8;
+
+#[derive(Debug, PartialEq)]
+pub enum Request {
+    /// Calls whose results are stored together. A hard disk seeks three times for each write.
+    AddUp(Vec<(NodeId, Vec<Recipe>)>),
+    Decode {
+        stripe: Stripe,
+        wanted: Vec<Shard>,
+        lost: ShardSet,
+    },
+}
+
+impl Request {
+    /// The slivers that it is to bring.
+    pub fn slivers(&self) -> Vec<(Stripe, Vec<Shard>)> {
+        match self {
+            Request::AddUp(calls) => {
+                calls.iter().flat_map(|(_, recipes)| targets(recipes)).collect()
+            }
+            Request::Decode { stripe, wanted, .. } => vec![(*stripe, wanted.clone())],
+        }
+    }
+
+    pub fn bytes(&self, code: Code) -> usize {
+        self.slivers().iter().map(|(stripe, shards)| stripe.bytes_on(code, AXIS, shards)).sum()
+    }
+}
+
+pub fn targets(recipes: &[Recipe]) -> impl Iterator<Item = (Stripe, Vec<Shard>)> {
+    recipes.iter().map(|recipe| (recipe.stripe, vec![recipe.target]))
+}
+
+/// An extent's sums, in a call for each survivor. One that is over `least` bytes is cut.
+pub fn calls(
+    code: Code,
+    sums: BTreeMap<NodeId, Vec<Recipe>>,
+    least: usize,
+) -> impl Iterator<Item = Request> {
+    let weight = move |it: &Recipe| {
+        it.stripe.bytes_on(code, AXIS, &[it.target]) * it.terms.len().div_ceil(TERMS_A_SUM)
+    };
+    sums.into_iter().flat_map(move |(survivor, mut recipes)| {
+        recipes.sort_by_key(|recipe| recipe.target);
+        let calls = batches(recipes, least, weight).into_iter();
+        calls.map(move |recipes| Request::AddUp(vec![(survivor, recipes)]))
+    })
+}
+
+/// Merges requests for sums until they bring `least` bytes. Decodes are not held back.
+pub fn merge(
+    code: Code,
+    mut requests: impl Iterator<Item = Request>,
+    least: usize,
+) -> impl Iterator<Item = Request> {
+    let (mut merged, mut bytes) = (vec![], 0);
+    iter::from_fn(move || {
+        while bytes < least
+            && let Some(request) = requests.next()
+        {
+            let more = request.bytes(code);
+            let Request::AddUp(calls) = request else { return Some(request) };
+            merged.extend(calls);
+            bytes += more;
+        }
+        bytes = 0;
+        (!merged.is_empty()).then(|| Request::AddUp(mem::take(&mut merged)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Extent, Root, StripeId, Volume};
+
+    use super::*;
+
+    #[test]
+    fn an_extent_is_one_call_and_several_are_one_write() {
+        let code = Code::grid(1000, 100, 5).unwrap();
+        let stripe = |extent, place| {
+            let id = StripeId { volume: Volume(0), number: Extent(extent).stripe(place) };
+            Stripe { id, root: Root([0; 32]), data_len: 23_000_000, manifest_len: 0 }
+        };
+        let sums = |extent, terms| {
+            let (target, term) = (Shard(0), (Shard(1), NodeId(1)));
+            let recipe = |place| Recipe {
+                stripe: stripe(extent, place),
+                target,
+                terms: vec![term; terms],
+                checksums_from: term,
+            };
+            Vec::from_iter(calls(
+                code,
+                [(NodeId(1), (0..32).map(recipe).collect())].into(),
+                3 << 20,
+            ))
+        };
+        let decode = Request::Decode {
+            stripe: stripe(9, 0),
+            wanted: vec![Shard(0)],
+            lost: ShardSet::default(),
+        };
+        let requests = [sums(0, 4), vec![decode], sums(1, 4), sums(2, 4), sums(3, 28)];
+        let shape = |request| match request {
+            Request::AddUp(calls) => Vec::from_iter(calls.iter().map(|(_, recipes)| recipes.len())),
+            Request::Decode { .. } => vec![],
+        };
+        let merged =
+            Vec::from_iter(merge(code, requests.into_iter().flatten(), 3 << 20).map(shape));
+        assert_eq!(merged, [vec![], vec![32, 32, 32], vec![21, 11]]);
+    }
+}
