@@ -105,7 +105,8 @@ impl Prefetch {
 
 impl Txn {
     pub async fn is_live(&mut self, id: StripeId) -> Result<bool> {
-        Ok(self.lease(Lease::of(id)).await?.is_some_and(|(row, _)| row.live.contains(id.number)))
+        let Some((row, _)) = self.lease(Lease::of(id)).await? else { return Ok(false) };
+        Ok(row.live()?.contains(id.number))
     }
 
     /// A live stripe and its owner. It takes a round trip.
@@ -125,8 +126,9 @@ impl Txn {
         for CertifiedStripe { stripe, .. } in stripes {
             let bytes = self.stored_len(stripe);
             self.change_lease(Lease::of(stripe.id), |row| {
-                row.live.insert(stripe.id.number);
+                row.live()?.insert(stripe.id.number);
                 row.bytes += bytes;
+                Ok(())
             })
             .await?;
         }
@@ -225,8 +227,10 @@ impl Txn {
     async fn strike_from_lease(&mut self, stripe: &Stripe) -> Result<()> {
         let (id, bytes) = (stripe.id, self.stored_len(stripe));
         self.change_lease(Lease::of(id), |row| {
-            row.dropped = row.dropped.saturating_add(row.live.remove(id.number).into());
+            let was_live = row.live()?.remove(id.number);
+            row.dropped = row.dropped.saturating_add(was_live.into());
             row.bytes -= bytes;
+            Ok(())
         })
         .await
     }

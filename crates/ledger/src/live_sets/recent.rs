@@ -59,8 +59,8 @@ impl RecentChanges {
 /// A node may have one from between, from another coordinator. If a stripe has both come and gone
 /// since the old row, there is no telling where it was, and the answer is `None`.
 fn difference(lease: Lease, old: &CachedLease, new: &CachedLease) -> Option<LeaseUpdate> {
-    let (before, after) =
-        (StripeSet::from_bytes(&old.live).ok()?, StripeSet::from_bytes(&new.live).ok()?);
+    // An open lease changes at its end.
+    let [before, after] = StripeSet::without_common_start(&old.live, &new.live);
     let removed = &before - &after;
     if u64::from(old.counts.dropped) + removed.len() != u64::from(new.counts.dropped) {
         return None;

@@ -25,11 +25,13 @@ impl History {
             let row = rows.entry(lease.block);
             let row = row.or_insert_with(|| LeaseRow::empty(lease, None, commit_number));
             row.commit_number = commit_number;
-            match [row.live.min(), row.live.max(), None, None][rng.random_range(0..4)] {
-                Some(number) => row.dropped += u32::from(row.live.remove(number)),
+            match [row.live().unwrap().min(), row.live().unwrap().max(), None, None]
+                [rng.random_range(0..4)]
+            {
+                Some(number) => row.dropped += u32::from(row.live().unwrap().remove(number)),
                 None => {
-                    let used = row.live.len() as u32 + row.dropped;
-                    row.live.insert(lease.extent(used / 2).stripe(used as u8 % 2));
+                    let used = row.live().unwrap().len() as u32 + row.dropped;
+                    row.live().unwrap().insert(lease.extent(used / 2).stripe(used as u8 % 2));
                 }
             }
         }
@@ -37,7 +39,9 @@ impl History {
     }
 
     fn live(&self, at: CommitNumber) -> StripeSet {
-        self.0[at.index()].values().fold(StripeSet::new(), |all, row| all | &row.live)
+        self.0[at.index()]
+            .values()
+            .fold(StripeSet::new(), |all, row| all | &*row.clone().live().unwrap())
     }
 }
 
@@ -103,8 +107,9 @@ fn a_live_set_that_is_whole_is_the_ledger_at_one_commit_whoever_gave_its_pages()
 fn full(block: u32, commit_number: u64, dropped: u32) -> (Lease, CachedLease) {
     let lease = Lease { volume: VOLUME, block };
     let live = (dropped..Lease::EXTENTS).map(|nth| lease.extent(nth).stripe(0)).collect();
-    let empty = LeaseRow::empty(lease, None, CommitNumber(commit_number));
-    (lease, LeaseRow { live, dropped, ..empty }.cached())
+    let mut row = LeaseRow::empty(lease, None, CommitNumber(commit_number));
+    (*row.live().unwrap(), row.dropped) = (live, dropped);
+    (lease, row.cached())
 }
 
 /// They share a commit number, as they do once the ledger has been rebuilt.

@@ -45,6 +45,21 @@ impl StripeSet {
         }
         if again.bytes == bytes { Ok(set) } else { Err(BadStripeSet) }
     }
+
+    /// Two encoded sets, each without the extents at the start in which they are the same. It is
+    /// quick to pass over those. The bytes must be from [`StripeSet::to_bytes`].
+    pub fn without_common_start(one: &[u8], other: &[u8]) -> [StripeSet; 2] {
+        let same = one.iter().zip(other).take_while(|(a, b)| a == b).count();
+        let (mut reader, mut skipped, mut next) = (Reader { bytes: &one[..same], next: 0 }, 0, 0);
+        while reader.pop().is_some() {
+            (skipped, next) = (same - reader.bytes.len(), reader.next);
+        }
+        [one, other].map(|bytes| {
+            let mut reader = Reader { bytes: &bytes[skipped..], next };
+            let entries = std::iter::from_fn(|| reader.pop());
+            entries.map(|(extent, entry)| (extent, Places::from(entry))).collect()
+        })
+    }
 }
 
 /// The first of these extents, other than the very first, that doesn't fit in so many bytes.

@@ -51,6 +51,17 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(100))]
 
     #[test]
+    fn passing_over_a_common_start_loses_no_difference(a in plain(), b in plain(), at in 0..3000u64) {
+        let (early, late) = (..Extent(at).stripe(0), Extent(at).stripe(0)..);
+        let b: Plain = a.range(early).chain(b.range(late)).copied().collect();
+        let [x, y] = StripeSet::without_common_start(&set_of(&a).to_bytes(), &set_of(&b).to_bytes());
+        let from = (&x | &y).min().unwrap_or(StripeNumber(u64::MAX));
+        prop_assert!(from.extent() >= Extent(at) && a.range(..from).eq(b.range(..from)));
+        assert_same(&x, &a.range(from..).copied().collect());
+        assert_same(&y, &b.range(from..).copied().collect());
+    }
+
+    #[test]
     fn operations_agree_with_a_plain_set(a in plain(), b in plain(), c in plain(), share: bool) {
         let (mut x, y, z) = (set_of(&a), set_of(&b), set_of(&c));
         if share {
