@@ -38,10 +38,8 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
                 object(txn, name).boxed()
             })
         })
-        .call(|me, get: GetMultipart| {
-            let prefetches = vec![Prefetch::multipart(get.id), Prefetch::first_part(get.id)];
-            me.consult(prefetches, |txn| multipart(txn, get).boxed())
-        })
+        .call(Coordinator::get_multipart)
+        .call(Coordinator::peek_multipart)
         .call(Coordinator::list_blobs)
         .call(Coordinator::list_objects)
         .call(Coordinator::list_multiparts)
@@ -88,8 +86,27 @@ impl Coordinator {
         self.consult(prefetches, |txn| async move { txn.require_bucket(&name).await }.boxed()).await
     }
 
+    async fn newest_commit_number(&self) -> ledger::Result<CommitNumber> {
+        self.prove(vec![], |txn| async move { Ok(txn.commit_number()) }.boxed()).await
+    }
+
+    async fn get_multipart(self: Arc<Self>, get: GetMultipart) -> Reply<(Multipart, Vec<Part>)> {
+        let now = self.newest_commit_number().await?;
+        Ok(self.ledger.reader().multipart(Some(now), get).await?.ok_or(CatalogError::NoSuchUpload))
+    }
+
+    /// It comes before every part, so it takes no transaction unless the upload is not found.
+    async fn peek_multipart(self: Arc<Self>, peek: PeekMultipart) -> Reply<(Multipart, Vec<Part>)> {
+        self.with_cache(|_| ())?;
+        let get = || GetMultipart { id: peek.id, after: 0, limit: 1 };
+        match self.ledger.reader().multipart(None, get()).await? {
+            Some(found) => Ok(Ok(found)),
+            None => self.get_multipart(get()).await,
+        }
+    }
+
     async fn list_blobs(self: Arc<Self>, list: ListBlobs) -> Reply<Vec<Listed>> {
-        let now = self.prove(vec![], |txn| async move { Ok(txn.commit_number()) }.boxed()).await?;
+        let now = self.newest_commit_number().await?;
         Ok(Ok(self.ledger.reader().blobs(now, list).await?))
     }
 
@@ -119,8 +136,4 @@ async fn object(txn: &mut Txn, name: Name) -> ledger::Result<(Object, Attributes
     }
     txn.require_bucket(&name.bucket).await?;
     Err(CatalogError::NoSuchKey.into())
-}
-
-async fn multipart(txn: &mut Txn, get: GetMultipart) -> ledger::Result<(Multipart, Vec<Part>)> {
-    Ok((txn.multipart(get.id).await?, txn.parts(get.id, get.after, get.limit.min(PAGE)).await?))
 }

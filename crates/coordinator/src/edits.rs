@@ -185,6 +185,10 @@ impl Decide for DeleteObjects {
 }
 
 impl Decide for BeginMultipart {
+    fn prefetches(&self) -> Vec<Prefetch> {
+        self.0.name.iter().map(|name| Prefetch::bucket(&name.bucket)).collect()
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         if let Some(name) = &self.0.name {
             txn.require_bucket(&name.bucket).await?;
@@ -208,6 +212,10 @@ impl Decide for AddPart {
 }
 
 impl Decide for AbortMultipart {
+    fn prefetches(&self) -> Vec<Prefetch> {
+        vec![Prefetch::multipart(self.0), Prefetch::stripes_of(Owner::Multipart(self.0))]
+    }
+
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         txn.multipart(self.0).await?;
         txn.end_multipart(self.0).await.map(drop)

@@ -4,17 +4,41 @@ use std::time::Duration;
 
 use protocol::{
     Blob, MultipartId, RpcError,
-    catalog::{CatalogError, Multipart, Part},
+    catalog::{CatalogError, GetMultipart, Multipart, PAGE, Part},
 };
+use sqlx::query_as;
 
 use crate::{
-    Owner, Prefetch, Result, Txn, decode, encode,
+    Owner, Prefetch, Result, Txn,
+    connection::SqlConnection,
+    decode, encode,
     sql::sql,
+    statement_batch::Rows,
     walk::{beyond, multipart_path, path},
 };
 
 /// Uploads that one decision hides, since editors wait for its lock.
 const ABANDONED_AT_ONCE: i64 = 1024;
+
+/// An upload, and its first so many parts whose numbers are above `after`.
+pub async fn find(
+    db: &mut SqlConnection,
+    GetMultipart { id, after, limit }: GetMultipart,
+) -> Result<Option<(Multipart, Vec<Part>)>> {
+    let select = query_as(
+        "SELECT body, -1 FROM multiparts WHERE id = $1 AND touched_ms >= 0
+         UNION ALL SELECT * FROM (
+             SELECT body, number FROM parts WHERE multipart = $1 AND number > $2
+             ORDER BY number LIMIT $3
+         ) AS page
+         ORDER BY 2",
+    );
+    let select = select.bind(id.0.to_vec()).bind(i64::from(after)).bind(limit.min(PAGE) as i64);
+    let rows: Rows = select.fetch_all(db).await?;
+    let [(upload, -1), parts @ ..] = &rows[..] else { return Ok(None) };
+    let parts: Result<_> = parts.iter().map(|(part, _)| decode(part)).collect();
+    Ok(Some((decode(upload)?, parts?)))
+}
 
 impl Prefetch {
     pub fn multipart(id: MultipartId) -> Prefetch {
@@ -27,11 +51,6 @@ impl Prefetch {
         Prefetch::keyed("parts", sql!(select, id.0, i64::from(number)))
     }
 
-    pub fn first_part(id: MultipartId) -> Prefetch {
-        let select = "SELECT body, number FROM parts WHERE multipart = $1 ORDER BY number LIMIT 1";
-        Prefetch::keyed("parts", sql!(select, id.0))
-    }
-
     pub fn longest_silent_multipart() -> Prefetch {
         let select = "SELECT id, touched_ms FROM multiparts ORDER BY touched_ms LIMIT 1";
         Prefetch::broad("multiparts", sql!(select))
@@ -42,32 +61,18 @@ impl Txn {
     pub fn begin_multipart(&mut self, multipart: &Multipart) {
         let Multipart { id, name, .. } = multipart;
         self.changes();
-        self.db.write(sql!(
+        let insert = sql!(
             "INSERT INTO multiparts VALUES ($1, $2, $3, $4, 0) ON CONFLICT DO NOTHING",
             id.0,
             name.as_ref().map(|name| multipart_path(&name.bucket, &name.key, *id)),
             self.ms_ago(Duration::ZERO),
             encode(multipart),
-        ));
+        );
+        self.db.write_keys(insert).forget_about("multiparts", id.0);
     }
 
     pub async fn multipart(&mut self, id: MultipartId) -> Result<Multipart> {
         Ok(self.value(Prefetch::multipart(id)).await?.ok_or(CatalogError::NoSuchUpload)?)
-    }
-
-    pub async fn parts(&mut self, id: MultipartId, after: u32, limit: usize) -> Result<Vec<Part>> {
-        // A gateway asks this much before every part, so it must take no round trip.
-        if after == 0 && limit <= 1 {
-            let first = self.value(Prefetch::first_part(id)).await?;
-            return Ok(first.into_iter().take(limit).collect());
-        }
-        let rows = self.db.query(sql!(
-            "SELECT body FROM parts WHERE multipart = $1 AND number > $2 ORDER BY number LIMIT $3",
-            id.0,
-            i64::from(after),
-            limit as i64,
-        ));
-        rows.await?.iter().map(|(row,): &(Vec<u8>,)| decode(row)).collect()
     }
 
     /// Adds or replaces a part, whose stripes must be exactly those that `from` owns.
@@ -90,13 +95,7 @@ impl Txn {
             row.1,
             &row.0[..],
         );
-        let mut known = self.db.overwrite_row(2, upsert);
-        known.amend(&prefetch, |rows| *rows = vec![row.clone()]);
-        known.amend(&Prefetch::first_part(id), |rows| {
-            if rows.first().is_none_or(|(_, first)| row.1 <= *first) {
-                *rows = vec![row];
-            }
-        });
+        self.db.overwrite_row(2, upsert).amend(&prefetch, |rows| *rows = vec![row]);
         let now = self.ms_ago(Duration::ZERO);
         let touch = "UPDATE multiparts SET touched_ms = touch.column2, stripes = touch.column3
                      FROM (VALUES ($1, $2, $3)) AS touch WHERE id = touch.column1";
@@ -110,8 +109,10 @@ impl Txn {
     /// Forgets an upload and drops the stripes that it still owns. Says how many those were.
     pub async fn end_multipart(&mut self, id: MultipartId) -> Result<usize> {
         self.changes();
-        self.db.write(sql!("DELETE FROM parts WHERE multipart = $1", id.0));
-        self.db.write(sql!("DELETE FROM multiparts WHERE id = $1", id.0));
+        let delete = sql!("DELETE FROM parts WHERE multipart = $1", id.0);
+        self.db.write_keys(delete).forget_about("parts", id.0);
+        let delete = sql!("DELETE FROM multiparts WHERE id = $1", id.0);
+        self.db.write_keys(delete).amend(&Prefetch::multipart(id), Vec::clear);
         self.drop_stripes_of(Owner::Multipart(id)).await
     }
 

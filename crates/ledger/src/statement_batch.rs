@@ -10,7 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::TryStreamExt;
 use sqlx::{AssertSqlSafe, Either, FromRow, Row, any::AnyRow, raw_sql};
 
-use crate::{Result, connection::SqlConnection, dialect::Dialect, sql::Sql, unsent::Unsent};
+use crate::{
+    Result,
+    connection::SqlConnection,
+    dialect::Dialect,
+    sql::{Sql, Value},
+    unsent::Unsent,
+};
 
 /// A read that a decision can declare in advance. To declare too few or too many costs only time.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,6 +58,12 @@ pub struct Known<'a>(&'a mut BTreeMap<Prefetch, Rows>);
 impl Known<'_> {
     pub fn amend(&mut self, prefetch: &Prefetch, change: impl FnOnce(&mut Rows)) {
         self.0.get_mut(prefetch).map(change);
+    }
+
+    /// Forgets the reads of a table whose first value is this one.
+    pub fn forget_about(&mut self, table: &str, key: impl Into<Value>) {
+        let key = Some(&key.into());
+        self.0.retain(|it, _| it.table != table || it.select.values.first() != key);
     }
 }
 

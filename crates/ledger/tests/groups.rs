@@ -48,7 +48,7 @@ fn every_prefetch() -> Vec<Prefetch> {
             Prefetch::answer_to(IdempotencyKey([n; 16])),
             Prefetch::multipart(multipart),
             Prefetch::part(multipart, 1),
-            Prefetch::first_part(multipart),
+            Prefetch::part(multipart, 2),
             Prefetch::last_lease(Volume(n.into())),
         ];
         owners.map(Prefetch::stripes_of).into_iter().chain(others)
@@ -133,7 +133,6 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             txn.answer_to::<u32>(idempotency_key).await?,
         ),
         (stripes_of(txn, upload(b)).await?, stripes_of(txn, Owner::Multipart(multipart)).await?),
-        txn.parts(multipart, 0, 1).await?,
         (txn.multipart(multipart).await.is_ok(), txn.require_bucket("b").await.is_ok(), uploads),
     );
     Ok(format!("{seen:?}"))

@@ -107,6 +107,7 @@ calls! {
     86: ListObjects => Answer<Page<Object>>, Control;
     87: ListMultiparts => Answer<Page<Multipart>>, Control;
     88: GetMultipart => Answer<(Multipart, Vec<Part>)>, Control;
+    89: PeekMultipart => Answer<(Multipart, Vec<Part>)>, Control;
 }
 
 /// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a blob
@@ -271,6 +272,12 @@ pub struct GetMultipart {
     pub id: MultipartId,
     pub after: u32,
     pub limit: usize,
+}
+
+/// An upload and its first part, as they are or once were. Only a denial is sure to be current.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PeekMultipart {
+    pub id: MultipartId,
 }
 
 /// A walk through a bucket's keys, in the order of their bytes.
