@@ -26,8 +26,9 @@ use tokio::{
 use wire::{Network, Peer};
 
 use crate::{
+    fill::Filled,
     programs::{Program, busy_seconds},
-    rig::{Rig, SECRET},
+    rig::{Rig, SECRET, until},
     uploads::{BUCKET, GATEWAYS, HOLDER, Leases, Placed, SHARE_WASTED, Upload},
 };
 
@@ -64,22 +65,27 @@ struct Shared {
     /// is how many of those are still owed.
     passing: Mutex<(VecDeque<Upload>, i64)>,
     record: Mutex<Record>,
+    /// Each upload has a clone.
+    under_way: Arc<()>,
 }
 
 impl<'a> Editors<'a> {
-    pub async fn start(rig: &Rig, coordinators: &'a [Program], blobs: &[Upload]) -> Result<Self> {
+    pub async fn start(rig: &Rig, coordinators: &'a [Program], filled: &Filled) -> Result<Self> {
         let no_grace = ChangeRetention { grace_seconds: Some(0), abandon_seconds: None };
         rig.coordinators.any.call(&Idempotent::new(no_grace)).await??;
         let addresses =
             rig.coordinators.addresses[..coordinators.len()].iter().cycle().take(GATEWAYS);
-        let gateways = try_join_all(addresses.map(|address| Gateway::open(address))).await?;
-        let (kept, passing) = blobs.iter().partition::<Vec<Upload>, _>(|blob| blob.id.0[0] < 128);
+        let leases = filled.leases.clone().into_iter().enumerate();
+        let gateways = addresses.zip(leases).map(|(at, (nth, it))| Gateway::open(at, nth, it));
+        let gateways = try_join_all(gateways).await?;
+        let (kept, passing) = filled.blobs.iter().partition::<Vec<Upload>, _>(|blob| is_kept(blob));
         let shared = Arc::new(Shared {
             gateways,
-            stripes_a_second: AtomicU64::new(1),
+            stripes_a_second: AtomicU64::new(0),
             kept: kept.iter().map(|blob| blob.id).collect(),
             passing: Mutex::new((passing.into(), 0)),
             record: Mutex::default(),
+            under_way: Arc::default(),
         });
         let mut tasks = JoinSet::new();
         for gateway in &shared.gateways {
@@ -89,6 +95,21 @@ impl<'a> Editors<'a> {
         tasks.spawn(shared.clone().keep_uploading());
         tasks.spawn(shared.clone().keep_reading());
         Ok(Editors { coordinators, shared, _tasks: tasks })
+    }
+
+    /// Leaves the ledger's contents as the editors have made them.
+    pub async fn stop(self, filled: &mut Filled) -> Result<()> {
+        self.pause().await?;
+        filled.blobs.retain(is_kept);
+        filled.blobs.extend(self.shared.passing.lock().0.iter().filter(|blob| !is_kept(blob)));
+        filled.leases = std::array::from_fn(|nth| self.shared.gateways[nth].leases.lock().clone());
+        Ok(())
+    }
+
+    /// Returns once every upload has ended, so that no backlog spoils the next measurement.
+    pub async fn pause(&self) -> Result<()> {
+        self.shared.stripes_a_second.store(0, Relaxed);
+        until("uploads to end", async || Arc::strong_count(&self.shared.under_way) == 1).await
     }
 
     /// Returns once the uploads under way are all of that rate.
@@ -109,6 +130,10 @@ impl<'a> Editors<'a> {
         let cores = [0, 1].map(|nth| (after[nth] - before[nth]) / began.elapsed().as_secs_f64());
         Ok((Record { cores, ..std::mem::take(&mut self.shared.record.lock()) }, outcome))
     }
+}
+
+fn is_kept(blob: &Upload) -> bool {
+    blob.id.0[0] < 128
 }
 
 impl Shared {
@@ -164,6 +189,7 @@ impl Shared {
         parts: Vec<Placed>,
         last: Option<Placed>,
     ) -> Result<()> {
+        let _under_way = self.under_way.clone();
         let gateway = &self.gateways[last.map_or(0, |(gateway, _)| gateway)];
         let (id, began) = (MultipartId(rand::random()), SystemTime::now());
         let (name, attributes) = (upload.name(), Attributes::default());
@@ -208,7 +234,7 @@ impl Shared {
 
     async fn send_part(self: Arc<Self>, id: MultipartId, number: u32, part: Placed) -> Result<()> {
         let (gateway, stripe) = (&self.gateways[part.0], part.1);
-        gateway.peer.call(&GetMultipart { id, after: 0, limit: 1 }).await??;
+        gateway.peer.call(&PeekMultipart { id }).await??;
         let (upload, asked) = (gateway.claim(), Instant::now());
         while let Err(why) = gateway.peer.call(&gateway.acknowledged(upload, stripe)).await? {
             gateway.catch_up(why).await?;
@@ -247,16 +273,17 @@ struct Gateway {
 }
 
 impl Gateway {
-    async fn open(coordinator: &str) -> Result<Arc<Gateway>> {
+    async fn open(coordinator: &str, nth: usize, leases: Leases) -> Result<Arc<Gateway>> {
         let peer = Network::new(&SECRET.into()).peer(coordinator);
         let view = peer.call(&Watch { known: CommitNumber(0), at_once: true }).await?;
-        let view = view.context("no view")?;
-        let (wanted, view) = (view.fleet.volumes().collect(), watch::Sender::new(view));
-        let (leases, uploads) = Default::default();
-        let gateway = Gateway { peer, session: Session(rand::random()), view, leases, uploads };
-        let renewed = gateway.peer.call(&Renew { wanted, ..gateway.renewal() }).await?;
-        renewed.leases.into_iter().for_each(|lease| gateway.leases.lock().add(lease));
-        Ok(Arc::new(gateway))
+        let (view, session) = (watch::Sender::new(view.context("no view")?), Session(nth as u64));
+        Ok(Arc::new(Gateway {
+            peer,
+            session,
+            view,
+            leases: leases.into(),
+            uploads: Mutex::default(),
+        }))
     }
 
     fn renewal(&self) -> Renew {

@@ -11,10 +11,9 @@ use protocol::{
 
 use crate::{
     rig::Rig,
-    uploads::{BUCKET, HOLDER, Leases, SHARE_DELETED, SHARE_WASTED, Upload, averages},
+    uploads::{BUCKET, GATEWAYS, HOLDER, Leases, SHARE_DELETED, SHARE_WASTED, Upload, averages},
 };
 
-const SESSION: Session = Session(0);
 const BLOBS_A_TRANSACTION: usize = 250;
 
 /// The blobs that have rows, and each volume's part of them.
@@ -22,6 +21,8 @@ const BLOBS_A_TRANSACTION: usize = 250;
 pub struct Filled {
     pub blobs: Vec<Upload>,
     pub stripes: Vec<StripeSet>,
+    /// Those of each gateway. They stay open, since a transaction costs more the fuller they are.
+    pub leases: [Leases; GATEWAYS],
 }
 
 impl Filled {
@@ -29,7 +30,7 @@ impl Filled {
     pub async fn add(&mut self, rig: &Rig, uploads: Vec<Upload>, deleted: f64) -> Result<()> {
         let ledger = Ledger::open(&rig.servers.url(), rig.fleet.clone()).await?;
         self.stripes.resize(rig.fleet.volumes().count(), StripeSet::new());
-        let (mut leases, mut doomed) = (Leases::default(), vec![]);
+        let (mut leases, mut doomed) = (std::mem::take(&mut self.leases), vec![]);
         for uploads in uploads.chunks(BLOBS_A_TRANSACTION) {
             leases = ledger.transact(vec![], |txn| renew(txn, leases).boxed()).await?;
             let mut blobs = Vec::from_iter(uploads.iter().map(|it| (*it, blob(*it, &mut leases))));
@@ -48,7 +49,7 @@ impl Filled {
             let prefetches = names.map(|name| Prefetch::object(&name)).collect();
             ledger.transact(prefetches, |txn| record(txn, blobs).boxed()).await?;
         }
-        ledger.transact(vec![], |txn| txn.end_session(SESSION).boxed()).await?;
+        self.leases = leases;
         for uploads in doomed.chunks(BLOBS_A_TRANSACTION).map(<[_]>::to_vec) {
             ledger.transact(vec![], |txn| let_go(txn, uploads).boxed()).await?;
             tokio::time::sleep(Duration::from_millis(2)).await;
@@ -79,26 +80,28 @@ pub async fn add_live_sets(rig: &Rig, blobs: u64, deleted: f64) -> Result<()> {
     Ok(())
 }
 
-/// Replaces the leases that might not last for another transaction's blobs.
-async fn renew(txn: &mut Txn, mut leases: Leases) -> ledger::Result<Leases> {
+/// Replaces the leases that might not last for another transaction's blobs, and the editors' after.
+async fn renew(txn: &mut Txn, mut all: [Leases; GATEWAYS]) -> ledger::Result<[Leases; GATEWAYS]> {
     let volumes = Vec::<Volume>::from_iter(txn.fleet().volumes());
-    let spare = (16 * BLOBS_A_TRANSACTION / volumes.len()) as u32;
-    for volume in volumes {
-        match leases.get(volume) {
-            Some((_, taken)) if taken + spare < Lease::EXTENTS => continue,
-            Some((old, _)) => txn.close_lease(old).await?,
-            None => {}
+    let spare = (6400 / volumes.len()) as u32;
+    for (session, leases) in (0..).map(Session).zip(&mut all) {
+        for &volume in &volumes {
+            match leases.get(volume) {
+                Some((_, taken)) if taken + spare < Lease::EXTENTS => continue,
+                Some((old, _)) => txn.close_lease(old).await?,
+                None => {}
+            }
+            leases.add(txn.grant_lease(session, volume).await?.expect("numbers last a century"));
         }
-        leases.add(txn.grant_lease(SESSION, volume).await?.expect("numbers last a century"));
     }
     if txn.buckets().await?.is_empty() {
         txn.create_bucket(&Bucket { name: BUCKET.into(), created: SystemTime::now() }).await?;
     }
-    Ok(leases)
+    Ok(all)
 }
 
-fn blob(upload: Upload, leases: &mut Leases) -> Blob {
-    let stripes = upload.cut(|_| leases.take()).into_iter();
+fn blob(upload: Upload, leases: &mut [Leases]) -> Blob {
+    let stripes = upload.cut(|gateway| leases[gateway].take()).into_iter();
     let stripes =
         stripes.map(|(_, stripe)| CertifiedStripe { stripe, epoch: Epoch(150), shards: 950 });
     Blob { id: upload.id, size: upload.size, stripes: stripes.collect() }

@@ -45,7 +45,7 @@ pub async fn run(rig: Rig, options: &Options) -> Result<()> {
     let coordinators = rig.coordinators.start_serving(3).await?;
     rig.stand_ins.until_loaded().await?;
     rig.servers.execute("CHECKPOINT").await?;
-    let editors = Editors::start(&rig, &coordinators, &filled.blobs).await?;
+    let editors = Editors::start(&rig, &coordinators, &filled).await?;
     let window = Duration::from_secs(options.seconds);
 
     let rate = calm_rate();
@@ -55,6 +55,7 @@ pub async fn run(rig: Rig, options: &Options) -> Result<()> {
 
     editors.set_rate(STRIPES_A_SECOND * 11 / 10).await;
     under_load(&rig, &editors, window).await?;
+    editors.pause().await?;
     editors.set_rate(rate).await;
 
     let compare = |what: &str, (record, how): (Record, String)| {
@@ -67,6 +68,8 @@ pub async fn run(rig: Rig, options: &Options) -> Result<()> {
     };
     rig.stand_ins.longest_silence_ms.store(0, Relaxed);
     compare("a change", editors.during(change(&rig, options, filled, window)).await?);
+    editors.pause().await?;
+    editors.set_rate(rate).await;
     compare("all restart", editors.during(restart(&rig, window)).await?);
 
     let peaks: Result<Vec<_>> = coordinators.iter().map(|it| it.peak_megabytes()).collect();

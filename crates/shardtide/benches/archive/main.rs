@@ -37,7 +37,7 @@ pub struct Options {
     #[arg(long, default_value_t = 45_000_000)]
     blobs: u64,
     /// Those of them that also get their rows, at about 7 KB each on either server
-    #[arg(long, default_value_t = 180_000)]
+    #[arg(long, default_value_t = 135_000)]
     with_rows: u64,
     #[arg(long, default_value_t = 4000)]
     nodes: usize,

@@ -42,12 +42,11 @@ pub async fn run(rig: Rig, options: &Options) -> Result<()> {
         let each = (size().await? - bytes) / blobs;
         let coordinator = rig.coordinators.start_serving(1).await?;
         rig.stand_ins.until_loaded().await?;
-        // The editors delete from the start of this list, and the last to run have had their turn.
-        let editors =
-            Editors::start(&rig, &coordinator, &filled.blobs[filled.blobs.len() / 2..]).await?;
+        let editors = Editors::start(&rig, &coordinator, &filled).await?;
         editors.set_rate(calm_rate()).await;
         let record = editors.watch_for(Duration::from_secs(options.seconds / 2)).await?;
         println!("{blobs} blobs, {each} bytes each: {record}");
+        editors.stop(&mut filled).await?;
     }
     Ok(())
 }

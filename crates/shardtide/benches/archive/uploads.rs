@@ -110,7 +110,7 @@ pub fn averages() -> (f64, f64) {
 }
 
 /// A session's lease in each volume, and how many of its extents have been taken.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Leases(BTreeMap<Volume, (Lease, u32)>);
 
 impl Leases {
