@@ -9,13 +9,13 @@ use protocol::{
     fleet::{Assignment, NodeAssignments},
     to_coordinator::{Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Coordinator, rollback_check::RollbackCheck};
 
 /// Joins that may be in the ledger's queue. Each walks the committee, so when the whole fleet
 /// restarts, editors would otherwise wait for seconds behind thousands of them.
-pub const JOINS_AT_ONCE: usize = 32;
+pub const JOINS_AT_ONCE: usize = 200;
 
 /// Every node's assignments, worked out once for each view and not once for each heartbeat.
 #[derive(Default)]
@@ -51,6 +51,7 @@ impl Coordinator {
             && !self.prober.probe(&call.profile).await;
         let name_is_free = self.check_name(&call, &fleet, &liveness).await;
         let _turn = self.joins.acquire().await;
+        sleep_until(self.rewrites.next(fleet.members.len(), Instant::now())).await;
         let admit = self.ledger.decide(move |txn| {
             if let Some(seen) = call.high_water_mark {
                 let fleet = txn.fleet();

@@ -35,9 +35,10 @@ const SESSION_TIMEOUT_FACTOR: u32 = 6;
 
 pub struct Reconciler {
     seen: Sightings,
-    /// Each node's newest readiness report since the last pass.
+    /// Each node's newest readiness report since the last pass that took them.
     readiness: Reports,
     commits_on_disk: BTreeMap<NodeId, CommitNumber>,
+    reports_due: Instant,
     pub liveness: Arc<Liveness>,
     /// As of that liveness update. It takes a walk of the committee, and every renewal wants it.
     pub fill: f64,
@@ -55,6 +56,7 @@ impl Reconciler {
             commits_on_disk: BTreeMap::new(),
             liveness: Arc::default(),
             fill: 0.0,
+            reports_due: Instant::now(),
             liveness_due: Instant::now(),
             may_plan_from: Instant::now(),
             rollback_check: RollbackCheck::default(),
@@ -140,10 +142,16 @@ impl Coordinator {
             if liveness_due {
                 reconciler.liveness_due = now + settings.heartbeat();
             }
+            let (mut readiness, mut commits_on_disk) = Default::default();
+            if now >= reconciler.reports_due {
+                reconciler.reports_due = self.rewrites.next(cache.view().fleet.members.len(), now);
+                readiness = mem::take(&mut reconciler.readiness);
+                commits_on_disk = mem::take(&mut reconciler.commits_on_disk);
+            }
             let pass = ReconcilePass {
                 key: self.notary.public_key(),
-                readiness: mem::take(&mut reconciler.readiness),
-                commits_on_disk: mem::take(&mut reconciler.commits_on_disk),
+                readiness,
+                commits_on_disk,
                 seen: liveness_due.then(|| mem::take(&mut reconciler.seen)),
                 liveness: reconciler.liveness.clone(),
                 rollback_check: reconciler.rollback_check,

@@ -4,11 +4,11 @@ use ledger::{Prefetch, Txn};
 
 /// A reconcile pass stops deleting once it has dropped this many stripes, since uploads wait for
 /// its lock.
-const STRIPES_A_PASS: usize = 512;
+const STRIPES_A_PASS: usize = 4096;
 
-/// A blob's or an upload's own statements cost about as much as this many stripes. So five passes a
-/// second delete 150 small blobs, where the archive takes in 7.
-const OVERHEAD: usize = 16;
+/// A blob's or an upload's own round trips cost about as much as this many stripes. So five passes a
+/// second delete 160 small blobs or 85 of the archive's, which takes in 7.
+const OVERHEAD: usize = 128;
 
 /// What [`collect`] reads when nothing is due.
 pub fn prefetches() -> Vec<Prefetch> {
