@@ -66,7 +66,7 @@ impl Decide for CommitBlob {
                 let dedup = dedup_decision(txn, id, &source).await?;
                 let Source { stripes, upload, multipart, last, .. } = source;
                 // Should a check below fail, the stripe is the upload's, like the others.
-                certify(txn, last).await?.map_err(CatalogError::Retry)?;
+                certify(txn, &last).await?.map_err(CatalogError::Retry)?;
                 if let Some(multipart) = multipart {
                     absorb(txn, multipart, upload, &stripes).await?;
                     enter_blob(txn, Owner::Multipart(multipart), id, &stripes, dedup).await?;

@@ -55,7 +55,11 @@ impl Coordinator {
         mut call: Certify,
     ) -> Result<Result<(), RetryReason>, RpcError> {
         self.discard_forgeries(&mut call);
-        Ok(self.ledger.transact(vec![], |txn| certify(txn, call).boxed()).await?)
+        // The call comes back, so that its 900 acknowledgements aren't freed under the lock.
+        let certified = self.ledger.transact(vec![], |txn| {
+            Box::pin(async move { Ok((certify(txn, &call).await?, call)) })
+        });
+        Ok(certified.await?.0)
     }
 
     pub(crate) fn discard_forgeries(&self, Certify { acks, epoch, stripe, .. }: &mut Certify) {
@@ -127,8 +131,8 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<(BTreeSet<Lease>, b
 }
 
 /// The transaction's lock keeps out the switch and the extent's closing (rules 1 and 2).
-pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), RetryReason>> {
-    let Certify { upload, stripe, epoch, acks } = call;
+pub async fn certify(txn: &mut Txn, call: &Certify) -> ledger::Result<Result<(), RetryReason>> {
+    let Certify { upload, stripe, epoch, ref acks } = *call;
     if txn.is_live(stripe.id).await? {
         // The first answer was lost, unless the number has been given twice.
         let is_repeat = txn.stripe(stripe.id).await?.is_some_and(|(live, _)| live.stripe == stripe);
@@ -137,7 +141,7 @@ pub async fn certify(txn: &mut Txn, call: Certify) -> ledger::Result<Result<(), 
     if txn.lessee(stripe.id).await? != Some(upload.session) {
         return Ok(Err(RetryReason::LeaseClosed));
     }
-    let shards = match txn.fleet().quorum(stripe.id.volume, epoch, &acks) {
+    let shards = match txn.fleet().quorum(stripe.id.volume, epoch, acks) {
         Ok(shards) => shards.len() as u16,
         Err(NoQuorum::OtherEpoch) => return Ok(Err(RetryReason::Switched(txn.fleet().epoch))),
         Err(NoQuorum::TooFew(shards)) => {
