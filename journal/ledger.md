@@ -76,10 +76,12 @@ that is 0.5 ms away would fall below the bar; [that has been cured since](ledger
 **It was noise.** Now each size has a server of its own, all run at once, and they take turns call by call. With the code unchanged,
 and a load average of 400 to 600, lookups took 0.74, 0.77 and 0.77 ms, and not-found 0.73, 0.74 and 0.77. Those lookups were spread over
 every blob of 39 stripes, where the first run's kept to 100,000. Looking up only 100 of them took 0.54 ms at every size, so cold
-buffers cost 0.2 ms, and no index shows. The figures after all the changes are in [the benchmarks](../docs/benchmarks-ledger.md).
+buffers cost 0.2 ms, and no index shows. [The benchmarks](../docs/benchmarks-ledger.md) have the present figures.
 All of this is in memory: a lookup that has to go to a disk for each of its 39 stripes has not been measured.
 
 ## Describing stripes to healers
+
+0.2 has no digests: see [ledger-rows](ledger-rows.md).
 
 A node that takes over 16 slices asks for the root and length of 870 million stripes. With 200 such nodes that is 175 billion rows,
 each stripe a hundred times: a million a second over two days, and three million at 850 MB/s. A volume's stripes arrive among those of 31

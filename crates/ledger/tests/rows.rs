@@ -106,7 +106,7 @@ async fn folding_keeps_every_stripe_and_their_order(db: &Scratch) {
     assert_eq!(ledger.cache().live_stripes(), 3);
 }
 
-/// `put` cuts 900 MB into 55 stripes, in at most three extents.
+/// `put` cuts 900 MB into 41 stripes in two extents, so this leaves some room.
 #[tokio::test]
 async fn a_blob_of_900_mb_takes_at_most_4_kb() {
     const BLOBS: u32 = Lease::EXTENTS / 3;
