@@ -14,7 +14,7 @@ use protocol::{
     Axis, CommitNumber, Purpose, RpcError, Slice, StripeSet,
     to_node::{Check, Scrub, ScrubProgress, SliceCheck},
 };
-use store::Store;
+use store::{Store, Verified};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
@@ -109,10 +109,10 @@ impl Node {
         let mut checks = vec![];
         for (volume, stripes) in &call.stripes {
             for slice in self.slices_of(*volume) {
-                let mut incomplete = incomplete(&self.store, self.axes(), slice, stripes);
+                let mut incomplete = incomplete(&self.store, self.axes(), &[slice], stripes);
                 let mut unread = if call.read { stripes.clone() } else { StripeSet::new() };
                 while !unread.is_empty() {
-                    incomplete |= &self.read_quickly(slice, &mut unread).await?.flawed;
+                    incomplete |= &self.read_quickly(&[slice], &mut unread).await?.flawed;
                 }
                 let no_primary = self.store.lacking(slice, Axis::Primary, stripes);
                 checks.push(SliceCheck { slice, incomplete, no_primary });
@@ -122,35 +122,43 @@ impl Node {
     }
 
     /// Reads as fast as the disk goes, but leaves it to editors half the time while they use it.
-    async fn read_quickly(&self, slice: Slice, unread: &mut StripeSet) -> Result<Step, RpcError> {
+    async fn read_quickly(
+        &self,
+        slices: &[Slice],
+        unread: &mut StripeSet,
+    ) -> Result<Step, RpcError> {
         let for_editors = || {
             let stats = self.store.stats();
             stats.read_bytes(Purpose::Download) + stats.written_bytes(Purpose::Upload)
         };
         let (began, before) = (Instant::now(), for_editors());
-        let step = self.read_next(slice, unread, LONGEST_READ).await?;
+        let step = self.read_next(slices, unread, LONGEST_READ * slices.len().min(8)).await?;
         if for_editors() != before {
             sleep(began.elapsed()).await;
         }
         Ok(step)
     }
 
-    /// Reads about this many bytes of the first stripes of a set, and takes them out of it.
+    /// Reads about this many bytes of the first stripes of a set, in some slices of one volume, and
+    /// takes those stripes out of the set.
     async fn read_next(
         &self,
-        slice: Slice,
+        slices: &[Slice],
         unread: &mut StripeSet,
         bytes: usize,
     ) -> Result<Step, RpcError> {
-        let (store, axes) = (self.store.clone(), self.axes());
+        let (store, axes, slices) = (self.store.clone(), self.axes(), slices.to_vec());
         let page = StripeSet::from_iter(unread.iter().take(STRIPES_A_READ));
         let read = background::run(move || {
             // Beforehand, since one that is healed during the read may not have been read.
-            let missing = incomplete(&store, axes, slice, &page);
-            let store::Verified { bytes, failed, rest } = store.verify(slice, &page, bytes);
+            let missing = incomplete(&store, axes, &slices, &page);
+            let Verified { bytes, failed, rest } = match slices[..] {
+                [slice] => store.verify(slice, &page, bytes),
+                _ => store.verify_across(&slices, &page, bytes),
+            };
             let read = page.iter().take_while(|&number| rest.is_none_or(|rest| number < rest));
             let read = StripeSet::from_iter(read);
-            let refused = incomplete(&store, axes, slice, &failed) != failed;
+            let refused = incomplete(&store, axes, &slices, &failed) != failed;
             (Step { bytes, flawed: &(&missing | &failed) & &read, refused }, read)
         });
         let (step, read) = self.scrubber.reads.watch(read).await?;
@@ -159,7 +167,10 @@ impl Node {
     }
 }
 
-/// Those of these stripes of which a slice lacks any sliver.
-fn incomplete(store: &Store, axes: &[Axis], slice: Slice, stripes: &StripeSet) -> StripeSet {
-    axes.iter().fold(StripeSet::new(), |all, &axis| &all | &store.lacking(slice, axis, stripes))
+/// Those of these stripes of which any of these slices lacks a sliver.
+fn incomplete(store: &Store, axes: &[Axis], slices: &[Slice], stripes: &StripeSet) -> StripeSet {
+    let lacking = slices
+        .iter()
+        .flat_map(|&it| axes.iter().map(move |&axis| store.lacking(it, axis, stripes)));
+    lacking.fold(StripeSet::new(), |all, lacking| &all | &lacking)
 }

@@ -6,6 +6,7 @@ use protocol::{
     CommitNumber, Cursor, NodeId, RpcError, Slice, StripeSet,
     fixity::{Date, Stamp, SyncScrubs},
 };
+use store::DiskKind;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{LONGEST_READ, Step, schedule::Duty};
@@ -55,7 +56,7 @@ struct Runner<'a> {
 }
 
 impl Runner<'_> {
-    /// Scrubs one slice, or waits until there may be one to scrub.
+    /// Makes one pass, or waits until there may be one to make.
     async fn turn(&mut self) -> Result<(), RpcError> {
         let (scrubber, is_round) = (&self.node.scrubber, Instant::now() >= self.round_due);
         let (wanted, known) = (scrubber.wanted(), self.node.state.lock().commit_number);
@@ -76,7 +77,12 @@ impl Runner<'_> {
             }
             let next = scrubber.schedule.lock().next(wanted);
             if let Some(slice) = next {
-                return self.pass(slice).await;
+                // A hard disk has each slice in files of its own. On flash they share the log.
+                let slices = match self.node.store.kind() {
+                    DiskKind::Hdd => vec![slice],
+                    DiskKind::Flash => scrubber.schedule.lock().alike(slice, wanted),
+                };
+                return self.pass(&slices).await;
             }
             self.rest(known).await?;
         }
@@ -115,64 +121,64 @@ impl Runner<'_> {
         Ok(())
     }
 
-    async fn pass(&mut self, slice: Slice) -> Result<(), RpcError> {
+    async fn pass(&mut self, slices: &[Slice]) -> Result<(), RpcError> {
         let schedule = &self.node.scrubber.schedule;
         let date = Date(self.synced.1.0.saturating_add(self.synced.0.elapsed().as_millis() as u64));
-        let (commit_number, live) = self.live(slice)?;
-        let pass = schedule.lock().pass(slice, Stamp { commit_number, date });
-        let (began, mut unverified) = (pass.began.commit_number, pass.unverified);
-        let mut unread = live.within(pass.next..);
+        let (commit_number, live) = self.live(slices)?;
+        let mut pass = schedule.lock().pass(slices, Stamp { commit_number, date });
+        let (began, mut unread) = (pass.began.commit_number, live.within(pass.next..));
         drop(live);
         while !unread.is_empty() {
-            let Step { bytes, flawed, .. } = self.step(slice, began, &mut unread).await?;
-            let next = unread.min().map(|number| number.extent());
-            unverified = schedule.lock().advance(slice, bytes, &flawed, next);
+            let step = self.step(slices, began, &mut unread).await?;
+            schedule.lock().advance(slices, &mut pass, &step, unread.min().map(|it| it.extent()));
         }
-        let mut is_sound = unverified.is_some();
-        let mut unread = &unverified.unwrap_or_default() & &self.live(slice)?.1;
+        let mut is_sound = pass.unverified.is_some();
+        let mut unread = &pass.unverified.unwrap_or_default() & &self.live(slices)?.1;
         while is_sound && !unread.is_empty() {
-            is_sound = self.step(slice, began, &mut unread).await?.flawed.is_empty();
+            is_sound = self.step(slices, began, &mut unread).await?.flawed.is_empty();
         }
-        schedule.lock().finish(slice, is_sound);
+        schedule.lock().finish(slices, pass.began, is_sound);
         self.has_read = true;
         Ok(())
     }
 
-    /// The live stripes of a slice that the node still has, and the commit number that they are of.
-    fn live(&self, slice: Slice) -> Result<(CommitNumber, StripeSet), RpcError> {
-        self.check_assigned(slice)?;
+    /// The live stripes of slices that the node still has, and the commit number that they are of.
+    fn live(&self, slices: &[Slice]) -> Result<(CommitNumber, StripeSet), RpcError> {
+        self.check_assigned(slices)?;
         let state = self.node.state.lock();
-        let live_set = state.volumes.get(&slice.volume).ok_or_else(released)?.live_set();
+        let live_set = state.volumes.get(&slices[0].volume).ok_or_else(released)?.live_set();
         match live_set.cursor() {
             Cursor::Whole(commit_number) => Ok((commit_number, live_set.live().clone())),
             Cursor::Before(..) => Err(RpcError::unavailable("the live set is still loading")),
         }
     }
 
-    fn check_assigned(&self, slice: Slice) -> Result<(), RpcError> {
+    fn check_assigned(&self, slices: &[Slice]) -> Result<(), RpcError> {
         let assignments = &self.node.state.lock().assignments;
-        let has = assignments.held.contains(&slice) || assignments.kept.contains(&slice);
-        has.then_some(()).ok_or_else(released)
+        let has = |slice| {
+            [&assignments.held, &assignments.kept].iter().any(|it| it.binary_search(slice).is_ok())
+        };
+        slices.iter().all(has).then_some(()).ok_or_else(released)
     }
 
     /// Makes one read of a pass, at the pace that is called for now.
     async fn step(
         &mut self,
-        slice: Slice,
+        slices: &[Slice],
         began: CommitNumber,
         unread: &mut StripeSet,
     ) -> Result<Step, RpcError> {
         let (node, scrubber) = (self.node, &self.node.scrubber);
-        self.check_assigned(slice)?;
+        self.check_assigned(slices)?;
         if self.synced.0.elapsed() > SAVE_EVERY {
             self.sync().await?;
         }
         let step = if scrubber.wanted().is_some() {
-            node.read_quickly(slice, unread).await?
+            node.read_quickly(slices, unread).await?
         } else {
             // At most a second's share, since a repair may have to wait behind it.
             let a_second = (node.reading.rate() / u64::from(SHARE)) as usize;
-            let step = node.read_next(slice, unread, a_second.min(LONGEST_READ)).await?;
+            let step = node.read_next(slices, unread, a_second.min(LONGEST_READ)).await?;
             let pay = async {
                 node.reading.take(step.bytes).await;
                 let took = Duration::from_secs_f64(step.bytes as f64 / node.reading.rate() as f64);

@@ -7,6 +7,8 @@ use protocol::{
     fixity::{ScrubPass, ScrubRecord, Stamp},
 };
 
+use super::Step;
+
 /// A pass remembers this many flawed stripes, to try them again at its end when they will have been
 /// healed. With more, the slice has to wait for its next pass to count as checked.
 const MOST_UNVERIFIED: u64 = 1024;
@@ -27,8 +29,8 @@ pub struct Schedule {
     unsaved: BTreeSet<Slice>,
     /// While the routine scrub is on a round, the slices that it has been through.
     round: Option<BTreeSet<Slice>>,
-    /// The slice that was read last, and how many bytes of it in this pass.
-    reading: Option<(Slice, u64)>,
+    /// The bytes that the present pass has read.
+    reading: u64,
 }
 
 impl Schedule {
@@ -69,50 +71,58 @@ impl Schedule {
     /// A pass that has begun comes first, and then the slice that has gone unchecked the longest.
     /// `wanted` is the commit number since which an `fsck` wants everything read.
     pub fn next(&self, wanted: Option<CommitNumber>) -> Option<Slice> {
-        let is_routine = |slice: &Slice| {
-            self.duties[slice] == Duty::Held
-                && self.round.as_ref().is_some_and(|round| !round.contains(slice))
-        };
-        let due = self.records.iter().filter_map(|(slice, record)| {
+        self.due(wanted).min().map(|(_, slice)| slice)
+    }
+
+    /// The slices that are due, and that can share a pass with this one. A flaw in any then counts
+    /// against all, which costs nothing, since a blob's date is that of its volume's oldest slice.
+    pub fn alike(&self, first: Slice, wanted: Option<CommitNumber>) -> Vec<Slice> {
+        let kind = |slice: &Slice| (slice.volume, self.duties[slice], &self.records[slice].pass);
+        self.due(wanted).map(|(_, slice)| slice).filter(|it| kind(it) == kind(&first)).collect()
+    }
+
+    /// Each with its place in the order.
+    fn due(&self, wanted: Option<CommitNumber>) -> impl Iterator<Item = (impl Ord, Slice)> {
+        self.records.iter().filter_map(move |(slice, record)| {
             let is_wanted = wanted.is_some_and(|since| record.scrubbed < since);
+            let is_routine = self.duties[slice] == Duty::Held
+                && self.round.as_ref().is_some_and(|round| !round.contains(slice));
             let order = (!is_wanted, record.pass.is_none(), record.checked.commit_number);
-            (is_wanted || is_routine(slice)).then_some((order, *slice))
-        });
-        due.min().map(|(_, slice)| slice)
+            (is_wanted || is_routine).then_some((order, *slice))
+        })
     }
 
-    /// Begins a pass, unless one has been interrupted.
-    pub fn pass(&mut self, slice: Slice, now: Stamp) -> ScrubPass {
+    /// Begins a pass over slices that are alike, unless they have one that was interrupted.
+    pub fn pass(&mut self, slices: &[Slice], now: Stamp) -> ScrubPass {
         let new = ScrubPass { began: now, next: Extent(0), unverified: Some(StripeSet::new()) };
-        self.change(slice).pass.get_or_insert(new).clone()
+        let pass = self.records[&slices[0]].pass.clone().unwrap_or(new);
+        self.reading = 0;
+        self.change(slices, |record| record.pass = Some(pass.clone()));
+        pass
     }
 
-    /// Notes a read, after which the pass goes on with `next`. Returns all that it found flawed so
-    /// far, unless that is too much.
+    /// Notes a read, after which the pass goes on with `next`.
     pub fn advance(
         &mut self,
-        slice: Slice,
-        bytes: usize,
-        flawed: &StripeSet,
+        slices: &[Slice],
+        pass: &mut ScrubPass,
+        step: &Step,
         next: Option<Extent>,
-    ) -> Option<StripeSet> {
-        let before = self.reading.filter(|(last, _)| *last == slice).map_or(0, |(_, bytes)| bytes);
-        self.reading = Some((slice, before + bytes as u64));
-        let pass = self.change(slice).pass.as_mut()?;
+    ) {
+        self.reading += step.bytes as u64;
         pass.next = next.unwrap_or(pass.next);
-        pass.unverified =
-            pass.unverified.take().map(|it| &it | flawed).filter(|it| it.len() <= MOST_UNVERIFIED);
-        pass.unverified.clone()
+        let unverified = pass.unverified.take().map(|it| &it | &step.flawed);
+        pass.unverified = unverified.filter(|it| it.len() <= MOST_UNVERIFIED);
+        self.change(slices, |record| record.pass = Some(pass.clone()));
     }
 
-    pub fn finish(&mut self, slice: Slice, is_sound: bool) {
-        self.reading = None;
-        self.round.iter_mut().for_each(|round| _ = round.insert(slice));
-        let record = self.change(slice);
-        if let Some(ScrubPass { began, .. }) = record.pass.take() {
-            record.scrubbed = began.commit_number;
+    pub fn finish(&mut self, slices: &[Slice], began: Stamp, is_sound: bool) {
+        self.reading = 0;
+        self.round.iter_mut().for_each(|round| round.extend(slices));
+        self.change(slices, |record| {
+            (record.pass, record.scrubbed) = (None, began.commit_number);
             record.checked = if is_sound { began } else { record.checked };
-        }
+        });
     }
 
     /// The commit number since which every slice has been read through, if there are any.
@@ -124,14 +134,14 @@ impl Schedule {
     pub fn bytes_left(&self, since: CommitNumber, bytes_of: impl Fn(Slice) -> u64) -> u64 {
         let is_due = |slice: &&Slice| self.records.get(slice).is_none_or(|it| it.scrubbed < since);
         let due: u64 = self.duties.keys().filter(is_due).map(|&slice| bytes_of(slice)).sum();
-        due.saturating_sub(self.reading.map_or(0, |(_, bytes)| bytes))
+        due.saturating_sub(self.reading)
     }
 
-    fn change(&mut self, slice: Slice) -> &mut ScrubRecord {
-        if self.duties[&slice] != Duty::Kept {
-            self.unsaved.insert(slice);
+    fn change(&mut self, slices: &[Slice], change: impl Fn(&mut ScrubRecord)) {
+        for slice in slices {
+            change(self.records.get_mut(slice).expect("only a slice with a record is scrubbed"));
+            self.unsaved.extend((self.duties[slice] != Duty::Kept).then_some(slice));
         }
-        self.records.get_mut(&slice).expect("only a slice with a record is scrubbed")
     }
 }
 
@@ -171,8 +181,8 @@ mod tests {
     fn order(schedule: &mut Schedule, wanted: Option<u64>) -> Vec<u16> {
         let next = || {
             let slice = schedule.next(wanted.map(CommitNumber))?;
-            schedule.pass(slice, stamp(100));
-            schedule.finish(slice, false);
+            schedule.pass(&[slice], stamp(100));
+            schedule.finish(&[slice], stamp(100), false);
             Some(slice.shard.0)
         };
         std::iter::from_fn(next).collect()
@@ -200,10 +210,24 @@ mod tests {
     }
 
     #[test]
+    fn slices_share_a_pass_only_if_they_have_the_same_duty_and_have_come_as_far() {
+        let mut schedule = schedule(&[
+            (Duty::Held, 1),
+            (Duty::Kept, 1),
+            (Duty::Held, 2),
+            (Duty::Held, 3),
+            (Duty::Held, 9),
+        ]);
+        schedule.pass(&[slice(3)], stamp(4));
+        assert_eq!(schedule.alike(slice(0), Some(CommitNumber(5))), [slice(0), slice(2)]);
+    }
+
+    #[test]
     fn a_restart_resumes_a_pass_and_a_successor_keeps_only_what_was_proved() {
         let mut before = schedule(&MIXED);
-        before.pass(slice(0), stamp(40));
-        before.advance(slice(0), 9, &[StripeNumber(3)].into(), Some(Extent(7)));
+        let mut pass = before.pass(&[slice(0)], stamp(40));
+        let step = Step { bytes: 9, flawed: [StripeNumber(3)].into(), refused: false };
+        before.advance(&[slice(0)], &mut pass, &step, Some(Extent(7)));
         let (_, record) = before.unsaved().next().unwrap();
 
         let mut restarted = schedule(&MIXED);
@@ -212,14 +236,14 @@ mod tests {
         assert_eq!(restarted.next(None), Some(slice(0)));
         let unverified = Some([StripeNumber(3)].into());
         let resumed = ScrubPass { began: stamp(40), next: Extent(7), unverified };
-        assert_eq!(restarted.pass(slice(0), stamp(50)), resumed);
-        restarted.finish(slice(0), true);
+        assert_eq!(restarted.pass(&[slice(0)], stamp(50)), resumed);
+        restarted.finish(&[slice(0)], resumed.began, true);
         assert_eq!(restarted.records[&slice(0)].checked, stamp(40));
 
         let mut successor = schedule(&MIXED[..1]);
         successor.load(NodeId(2), slice(0), record);
         assert_eq!(successor.scrubbed(), Some(CommitNumber(0)));
-        assert_eq!(successor.pass(slice(0), stamp(50)).next, Extent(0));
+        assert_eq!(successor.pass(&[slice(0)], stamp(50)).next, Extent(0));
         assert_eq!(successor.records[&slice(0)].checked, stamp(30));
     }
 }
