@@ -51,5 +51,8 @@ slow a small cluster's `fsck` by seconds, or let a reboot spoil one of three day
 
 ## What was wrong at first
 
+Scrubbing a slice at a time made a small cluster's `fsck` slower: 1.25 s against 0.5 s, for 300 MB on 20 nodes. On flash a node's 50 slivers of a stripe lie side by side in its log, and each
+had become a read of its own. Now the slices of one volume share a pass there.
+
 The first test demanded that a blob's date stay the same once one node had rotted. It moved by 4 ms, rightly: another node had been the oldest, and had been read again.
 What must hold is that the date stays before the rot.

@@ -65,6 +65,25 @@ blobs, in the order of their IDs; keep the stripes that no blob took; forget the
 - **A stripe is taken if it is live,** so no scratch row is rewritten, except to move one of several duplicates to the back of their queue.
 - **Manifests are read with the page that lists them.** If they had a stage of their own, a stripe that rotted in between would stop every later run at the same place.
 
+### Measured
+
+`cargo bench -p recovery`, built with the test profile, on a machine whose other work kept its load at 40 to 80 on 32 cores. Four real nodes hold blobs of 40 stripes in 16
+volumes, on disks in memory. Only the manifests' slivers are real; the others have one byte. The ledger starts empty, and the rebuild runs in a process of its own.
+
+| ledger | stripes | peak memory | listing | indexing | making blobs | the rest | in all |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| SQLite | 1 million | 40 MiB | 18 s | 1 s | 20 s | 4 s | 43 s |
+| | 3 million | 41 MiB | 42 s | 3 s | 70 s | 8 s | 123 s |
+| | 10 million | 48 MiB | 139 s | 12 s | 327 s | 38 s | 517 s |
+| PostgreSQL | 1 million | 35 MiB | 17 s | 1 s | 20 s | 1 s | 39 s |
+| | 5 million | 40 MiB | 92 s | 3 s | 122 s | 5 s | 223 s |
+
+Ten times the stripes took a fifth more memory, or under a byte for each stripe added.
+
+**40 PB, by arithmetic: a day at best, and three to five if the database has to read its flash for every root.** At PostgreSQL's 45 µs a stripe, 1.8 billion stripes take 22 hours. Two things would add to that, and neither was measured. Listing asks 1,000 nodes
+for each page and not four, and reads 45 million manifests from hard disks, 64 at a time: at 50 ms each, ten hours in place of the nine above. And making blobs looks up each root at random in
+tables of about 300 GB, which won't be cached: at 100 µs a read from flash, one after another, that adds up to 50 hours for each read that misses. So give the database all the memory that can be had.
+
 ## The last second
 
 [The independent check](independent-check.md) restored a backup that lacked one blob, certified just

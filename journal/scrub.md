@@ -1,5 +1,7 @@
 # The order of a scrub
 
+The store has since been [replaced](store.md), and a pass now goes [slice by slice](fsck.md). This page is about the first one.
+
 **The problem.** The scrub read stripe by stripe, and was paced by bytes. On a large fleet a node has 56 KB of a stripe, among those of
 15 other volumes, so that was a seek for every 28 KB. A twentieth of the default repair rate is then 180 reads a second, which is all that
 a spinning disk has. We saw it on 400 nodes that share a disk (`calm-400`): a minute after they started, their scrubs made 20,000 to
