@@ -39,6 +39,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [ledger](ledger.md): one lock, group commit, and failover.
 - [ledger-distance](ledger-distance.md): two round trips for a group of decisions, and noticing a new primary.
 - [ledger-rows](ledger-rows.md): a row for each extent, and what a stripe costs under the lock.
+- [live-sets](live-sets.md): getting 100 MB of live sets to each of 4,000 nodes, and what else fails only at 40 PB.
 - [ledger-rebuild](ledger-rebuild.md): noticing a restored ledger, and rebuilding a lost one.
 - [deletion](deletion.md): deleting blobs that several editors may share.
 - [delayed-deletion](delayed-deletion.md): three days in which to notice a ledger that has gone back.

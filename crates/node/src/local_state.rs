@@ -134,7 +134,7 @@ impl LocalState {
             if self.assignments.held.binary_search(&slice).is_ok()
                 && let Some(volume) = self.volumes.get_mut(&slice.volume)
             {
-                volume.sweep_again();
+                volume.count_anew();
             }
         }
     }

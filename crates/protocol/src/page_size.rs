@@ -30,20 +30,20 @@ impl PageSize {
         self.bytes().div_ceil(64)
     }
 
-    /// How many segments a node compares with its disk before it lets others have its lock.
-    pub fn segments(self) -> usize {
+    /// How many spans a node compares with its disk before it lets others have its lock.
+    pub fn spans(self) -> usize {
         self.bytes().div_ceil(1024)
     }
 
-    /// That many segments, from the one with this extent on.
+    /// That many spans, from the one with this extent on.
     pub fn step_from(self, extent: Extent) -> Range<Extent> {
-        let Range { start, end } = self.segment_of(extent);
-        start..Extent(start.0 + (end.0 - start.0) * self.segments() as u64)
+        let Range { start, end } = self.span_of(extent);
+        start..Extent(start.0 + (end.0 - start.0) * self.spans() as u64)
     }
 
     /// The run of extents, around this one, for which a node keeps one tally of what it lacks. It
     /// lies within one lease.
-    pub fn segment_of(self, extent: Extent) -> Range<Extent> {
+    pub fn span_of(self, extent: Extent) -> Range<Extent> {
         let width = self.extents().next_power_of_two().min(Lease::EXTENTS as usize) as u64;
         let first = extent.0 - extent.0 % width;
         Extent(first)..Extent(first + width)

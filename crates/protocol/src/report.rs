@@ -126,7 +126,8 @@ pub struct NodeStatus {
     pub fault: Option<Fault>,
     /// How long that has lasted, not counting a partition.
     pub fault_seconds: Option<u64>,
-    /// It lacks slivers that no other node has for it, and counts against f until it has healed.
+    /// It lacks slivers that no other node has for it, or is still loading its live sets. It
+    /// counts against f until it has healed.
     pub behind: bool,
     /// How long it has counted as gone, retired or not.
     pub dead_seconds: Option<u64>,

@@ -1,7 +1,7 @@
-//! The segments of a volume in which a node lacks something, and what repair has found out there.
+//! The spans of a volume in which a node lacks something, and what repair has found out there.
 //!
 //! A new node lacks everything, so only counts are kept. The stripes themselves are worked out
-//! again when a segment's turn comes.
+//! again when a span's turn comes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::lag::Lag;
 
-/// Segments go by their first extent. No map has one in which nothing is lacking.
+/// Spans go by their first extent. No map has one in which nothing is lacking.
 #[derive(Default)]
 pub struct Gaps {
     slices: Vec<Slice>,
@@ -24,7 +24,7 @@ pub struct Gaps {
     missed: BTreeSet<Extent>,
 }
 
-/// The required slivers that one slice lacks in one segment, and isn't excused.
+/// The required slivers that one slice lacks in one span, and isn't excused.
 #[derive(Clone, Copy)]
 struct Tally {
     slivers: u32,
@@ -73,25 +73,25 @@ impl Gaps {
         if slices.is_empty() {
             return;
         }
-        findings.retain(|segment, found| {
+        findings.retain(|span, found| {
             (found.lost, found.excused) = Default::default();
-            exposed.contains_key(segment)
+            exposed.contains_key(span)
         });
         *self =
             Gaps { totals: vec![0; slices.len()], slices, findings, exposed, ..Gaps::default() };
     }
 
-    /// Takes in what each slice lacks in a segment, on each axis, and gives it all together. The
+    /// Takes in what each slice lacks in a span, on each axis, and gives it all together. The
     /// node had all that was certified up to `whole_at`, as far as it knew.
     pub(super) fn update(
         &mut self,
-        segment: Extent,
+        span: Extent,
         required: &StripeSet,
         whole_at: Instant,
         lacking: impl Fn(Slice) -> Vec<StripeSet>,
     ) -> StripeSet {
         let (mut all, mut none) = (StripeSet::new(), Findings::default());
-        let found = self.findings.get_mut(&segment).unwrap_or(&mut none);
+        let found = self.findings.get_mut(&span).unwrap_or(&mut none);
         let tally = |&slice: &Slice| {
             let mut tally = Tally { slivers: 0, all_lost: true };
             for mut stripes in lacking(slice) {
@@ -111,31 +111,31 @@ impl Gaps {
         let missed = &all - required;
         let exposed = (&all & &found.excused.stripes) | &found.no_copy | &missed;
 
-        self.set_tallies(segment, (!all.is_empty()).then_some(tallies));
+        self.set_tallies(span, (!all.is_empty()).then_some(tallies));
         if all.is_empty() {
-            self.findings.remove(&segment);
+            self.findings.remove(&span);
         }
         match missed.is_empty() {
-            true => self.missed.remove(&segment),
-            false => self.missed.insert(segment),
+            true => self.missed.remove(&span),
+            false => self.missed.insert(span),
         };
         match exposed.is_empty() {
-            true => drop(self.exposed.remove(&segment)),
-            false => self.exposed.entry(segment).or_insert(Lag::since(whole_at)).update(exposed),
+            true => drop(self.exposed.remove(&span)),
+            false => self.exposed.entry(span).or_insert(Lag::since(whole_at)).update(exposed),
         }
         all
     }
 
-    fn set_tallies(&mut self, segment: Extent, new: Option<Box<[Tally]>>) {
-        let old = self.tallies.remove(&segment);
+    fn set_tallies(&mut self, span: Extent, new: Option<Box<[Tally]>>) {
+        let old = self.tallies.remove(&span);
         for (nth, total) in self.totals.iter_mut().enumerate() {
             let slivers = |of: &Option<Box<[Tally]>>| of.as_ref().map_or(0, |it| it[nth].slivers);
             *total = *total + u64::from(slivers(&new)) - u64::from(slivers(&old));
         }
-        self.tallies.extend(new.map(|new| (segment, new)));
+        self.tallies.extend(new.map(|new| (span, new)));
     }
 
-    /// Records the part of a finding that lies in a segment. Gives the stripes that are newly lost.
+    /// Records the part of a finding that lies in a span. Gives the stripes that are newly lost.
     pub(super) fn note(
         &mut self,
         extents: std::ops::Range<Extent>,
@@ -165,7 +165,7 @@ impl Gaps {
     }
 
     pub(super) fn first_from(&self, from: Extent) -> Option<Extent> {
-        self.tallies.range(from..).next().map(|(&segment, _)| segment)
+        self.tallies.range(from..).next().map(|(&span, _)| span)
     }
 
     pub(super) fn first_missed_from(&self, from: Extent) -> Option<Extent> {
@@ -184,9 +184,9 @@ impl Gaps {
         self.tallies.values().flatten().all(|tally| tally.all_lost)
     }
 
-    /// The lost and the excused stripes of these segments.
-    pub(super) fn lost_and_excused(&self, segments: &[Extent]) -> (StripeSet, StripeSet) {
-        let found = segments.iter().filter_map(|segment| self.findings.get(segment));
+    /// The lost and the excused stripes of these spans.
+    pub(super) fn lost_and_excused(&self, spans: &[Extent]) -> (StripeSet, StripeSet) {
+        let found = spans.iter().filter_map(|span| self.findings.get(span));
         found.fold(Default::default(), |(lost, excused), found| {
             (lost | &found.lost.stripes, excused | &found.excused.stripes)
         })
@@ -206,8 +206,8 @@ impl Gaps {
     pub fn loss(&self, slice: Slice) -> Option<Loss> {
         let nth = self.slices.binary_search(&slice).ok()?;
         let mut asked = None;
-        for (segment, tallies) in self.tallies.iter().filter(|(_, it)| it[nth].slivers > 0) {
-            let here = &self.findings.get(segment).filter(|_| tallies[nth].all_lost)?.lost.asked;
+        for (span, tallies) in self.tallies.iter().filter(|(_, it)| it[nth].slivers > 0) {
+            let here = &self.findings.get(span).filter(|_| tallies[nth].all_lost)?.lost.asked;
             asked = Some(asked.map_or_else(|| here.clone(), |before| &before & here));
         }
         Some(Loss { slice, asked: asked?.into_iter().collect() })

@@ -1,8 +1,8 @@
 //! One volume as a node follows it: its live set, and what the node lacks of that.
 //!
 //! A volume has millions of extents, so nothing here looks at all of them at once. They are
-//! compared with the disk a *segment* at a time: when the ledger changes one, when it is to be
-//! repaired, and in a sweep that goes round and round to find what the disk has lost.
+//! compared with the disk a *span* at a time: when the ledger changes one, when it is to be
+//! repaired, and in a recount that goes round and round to find what the disk has lost.
 
 mod gaps;
 mod lag;
@@ -42,9 +42,9 @@ pub struct FollowedVolume {
     /// Stripes that the node has only just heard of, oldest first.
     stragglers: VecDeque<(Instant, StripeSet)>,
     gaps: Gaps,
-    sweep_from: Extent,
-    /// The sweep has been all the way round in this epoch (rule 3).
-    is_swept: bool,
+    count_from: Extent,
+    /// The recount has been all the way round in this epoch (rule 3).
+    is_counted: bool,
     is_behind: bool,
     windows: Windows,
 }
@@ -58,8 +58,8 @@ impl FollowedVolume {
             required: None,
             stragglers: VecDeque::new(),
             gaps: Gaps::default(),
-            sweep_from: Extent(0),
-            is_swept: false,
+            count_from: Extent(0),
+            is_counted: false,
             is_behind: false,
             windows: Windows::default(),
         }
@@ -79,12 +79,12 @@ impl FollowedVolume {
         (self.required, self.windows) = (None, Windows::default());
         self.stragglers.clear();
         self.gaps.begin_epoch(held);
-        self.sweep_again();
+        self.count_anew();
     }
 
     /// Says nothing more of what is lacking, until it has looked at everything anew.
-    pub fn sweep_again(&mut self) {
-        (self.sweep_from, self.is_swept) = (Extent(0), false);
+    pub fn count_anew(&mut self) {
+        (self.count_from, self.is_counted) = (Extent(0), false);
     }
 
     /// Returns how many stripes the ledger has [forgotten](protocol::Applied::forgotten).
@@ -92,9 +92,9 @@ impl FollowedVolume {
         let (is_last, now) = (page.is_last(), Instant::now());
         let applied = self.live_set.apply(page);
         if self.required.is_some() {
-            for segment in self.segments_of(&(&applied.added | &applied.removed)) {
-                self.look_at(segment, lacking);
-                self.windows.reconsider(segment);
+            for span in self.spans_of(&(&applied.added | &applied.removed)) {
+                self.look_at(span, lacking);
+                self.windows.reconsider(span);
             }
             self.stragglers.retain(|(heard, _)| now < *heard + STRAGGLER_GRACE);
             self.stragglers.push_back((now, applied.added));
@@ -109,63 +109,63 @@ impl FollowedVolume {
     /// Takes one bounded step of comparing the live set with the disk.
     pub fn check(&mut self, lacking: Lacking) {
         if self.required.is_some() {
-            let exposed = self.gaps.exposed().take(self.size.segments());
-            for segment in BTreeSet::from_iter(exposed.chain(self.windows.under_repair())) {
-                self.look_at(segment, lacking);
+            let exposed = self.gaps.exposed().take(self.size.spans());
+            for span in BTreeSet::from_iter(exposed.chain(self.windows.under_repair())) {
+                self.look_at(span, lacking);
             }
-            self.sweep(lacking);
+            self.recount(lacking);
         }
         let is_loading = self.gaps.has_slices() && self.whole_at.elapsed() > BEHIND_AFTER;
         self.is_behind = is_loading || self.gaps.is_behind();
     }
 
-    fn sweep(&mut self, lacking: Lacking) {
-        let mut left = self.size.segments();
+    fn recount(&mut self, lacking: Lacking) {
+        let mut left = self.size.spans();
         while self.gaps.has_slices()
-            && let Some(segment) = first_segment(self.live_set.live(), self.sweep_from, self.size)
+            && let Some(span) = first_span(self.live_set.live(), self.count_from, self.size)
         {
             if left == 0 {
                 return;
             }
-            self.look_at(segment, lacking);
-            (self.sweep_from, left) = (self.size.segment_of(segment).end, left - 1);
+            self.look_at(span, lacking);
+            (self.count_from, left) = (self.size.span_of(span).end, left - 1);
         }
-        (self.sweep_from, self.is_swept) = (Extent(0), true);
+        (self.count_from, self.is_counted) = (Extent(0), true);
     }
 
     /// Whether more [checks](Self::check) would make it known what the node lacks.
-    pub fn awaits_sweep(&self) -> bool {
-        self.required.is_some() && !self.is_swept
+    pub fn awaits_count(&self) -> bool {
+        self.required.is_some() && !self.is_counted
     }
 
     /// What the node lacks, once that is known.
     pub fn gaps(&self) -> Option<&Gaps> {
-        (self.is_swept || !self.gaps.has_slices()).then_some(&self.gaps)
+        (self.is_counted || !self.gaps.has_slices()).then_some(&self.gaps)
     }
 
-    /// Whether it has lacked, or can't tell that it has, some stripe that no previous holder is
-    /// keeping for it.
+    /// Whether it has for some seconds lacked a stripe that no previous holder is keeping for it,
+    /// or been unable to tell.
     pub fn is_behind(&self) -> bool {
         self.is_behind
     }
 
-    /// Brings a segment's tally up to date, and gives the stripes that any slice lacks there.
-    fn look_at(&mut self, segment: Extent, lacking: Lacking) -> StripeSet {
+    /// Brings a span's tally up to date, and gives the stripes that any slice lacks there.
+    fn look_at(&mut self, span: Extent, lacking: Lacking) -> StripeSet {
         let Some(baseline) = &self.required else { return StripeSet::new() };
-        let live = self.live_set.live().within(self.size.segment_of(segment));
+        let live = self.live_set.live().within(self.size.span_of(span));
         let required = baseline.older_of(&live);
-        self.gaps.update(segment, &required, self.whole_at, |slice| lacking(slice, &live))
+        self.gaps.update(span, &required, self.whole_at, |slice| lacking(slice, &live))
     }
 
     /// Each by its first extent.
-    fn segments_of(&self, stripes: &StripeSet) -> Vec<Extent> {
-        let from = |extent| first_segment(stripes, extent, self.size);
-        let next = |&segment: &Extent| from(self.size.segment_of(segment).end);
+    fn spans_of(&self, stripes: &StripeSet) -> Vec<Extent> {
+        let from = |extent| first_span(stripes, extent, self.size);
+        let next = |&span: &Extent| from(self.size.span_of(span).end);
         std::iter::successors(from(Extent(0)), next).collect()
     }
 }
 
-/// The first extent of the first segment that has any of these stripes from `from` on.
-fn first_segment(stripes: &StripeSet, from: Extent, size: PageSize) -> Option<Extent> {
-    stripes.extents_from(from).next().map(|(extent, _)| size.segment_of(extent).start)
+/// The first extent of the first span that has any of these stripes from `from` on.
+fn first_span(stripes: &StripeSet, from: Extent, size: PageSize) -> Option<Extent> {
+    stripes.extents_from(from).next().map(|(extent, _)| size.span_of(extent).start)
 }

@@ -14,7 +14,7 @@ use super::*;
 
 const SLICE: Slice = Slice { volume: Volume(0), shard: Shard(0) };
 
-/// Windows and segments of 32 extents, and steps of 2 segments.
+/// Windows and spans of 32 extents, and steps of 2 spans.
 const SIZE: PageSize = PageSize(2048);
 
 /// One stripe of each of these extents.
@@ -52,10 +52,10 @@ impl Rig {
         Rig { volume, live: set(live), disk: Disk { held: set(held).into(), asked: 0.into() } }
     }
 
-    fn swept(live: Range<u64>, held: Range<u64>) -> Rig {
+    fn counted(live: Range<u64>, held: Range<u64>) -> Rig {
         let mut rig = Rig::loading(live, held);
         rig.heartbeat();
-        while rig.volume.awaits_sweep() {
+        while rig.volume.awaits_count() {
             rig.heartbeat();
         }
         rig
@@ -100,7 +100,7 @@ impl Rig {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nothing_is_known_or_repaired_until_the_live_set_is_whole_and_all_of_it_is_swept() {
+async fn nothing_is_known_or_repaired_until_the_live_set_is_whole_and_all_of_it_is_counted() {
     let mut rig = Rig::loading(0..200, 0..190);
     rig.respond(Cursor::Before(CommitNumber(1), 1));
     assert_eq!((rig.lacks(), rig.volume.is_behind()), (None, false));
@@ -119,7 +119,7 @@ async fn nothing_is_known_or_repaired_until_the_live_set_is_whole_and_all_of_it_
 
 #[tokio::test(start_paused = true)]
 async fn only_what_was_live_at_the_switch_and_still_is_keeps_a_slice_unready() {
-    let mut rig = Rig::swept(0..200, 0..190);
+    let mut rig = Rig::counted(0..200, 0..190);
     rig.live = set((0..195).chain(200..300));
     rig.heartbeat();
     assert_eq!(rig.lacks(), Some(5));
@@ -131,8 +131,8 @@ async fn only_what_was_live_at_the_switch_and_still_is_keeps_a_slice_unready() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_sweep_finds_what_the_disk_has_lost() {
-    let mut rig = Rig::swept(0..200, 0..200);
+async fn the_recount_finds_what_the_disk_has_lost() {
+    let mut rig = Rig::counted(0..200, 0..200);
     *rig.disk.held.get_mut() -= set([3, 199]);
     (0..4).for_each(|_| rig.heartbeat());
     assert_eq!(rig.lacks(), Some(2));
@@ -140,7 +140,7 @@ async fn the_sweep_finds_what_the_disk_has_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn windows_are_bounded_and_in_order_but_missed_uploads_get_every_other_one() {
-    let mut rig = Rig::swept(0..100, 0..0);
+    let mut rig = Rig::counted(0..100, 0..0);
     let mut windows = vec![];
     for missed in [500, 501, 502] {
         rig.live |= set([missed]);
@@ -155,7 +155,7 @@ async fn windows_are_bounded_and_in_order_but_missed_uploads_get_every_other_one
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_gets_time_to_arrive_before_it_is_repaired() {
-    let mut rig = Rig::swept(0..1, 0..1);
+    let mut rig = Rig::counted(0..1, 0..1);
     rig.live |= set([1]);
     rig.heartbeat();
     assert_eq!(rig.pass(&set([]), &[]), None);
@@ -165,7 +165,7 @@ async fn an_upload_gets_time_to_arrive_before_it_is_repaired() {
 
 #[tokio::test(start_paused = true)]
 async fn lost_windows_hold_up_no_others_and_are_tried_again() {
-    let (mut rig, lost) = (Rig::swept(0..100, 0..0), set(0..64));
+    let (mut rig, lost) = (Rig::counted(0..100, 0..0), set(0..64));
     assert_eq!(rig.passes(3, &lost), [(0, 32), (32, 32), (64, 32)]);
     assert_eq!(rig.loss(), None);
     assert_eq!(rig.passes(2, &lost), [(96, 4), (0, 32)]);
@@ -176,7 +176,7 @@ async fn lost_windows_hold_up_no_others_and_are_tried_again() {
 /// Any other may have the only copy of some part.
 #[tokio::test(start_paused = true)]
 async fn a_previous_holder_counts_as_asked_only_if_it_answered_for_every_window() {
-    let (mut rig, lost) = (Rig::swept(0..64, 0..0), set(0..64));
+    let (mut rig, lost) = (Rig::counted(0..64, 0..0), set(0..64));
     rig.pass(&lost, &[1, 2]);
     assert_eq!(rig.loss(), None);
     rig.pass(&lost, &[2, 3]);
@@ -185,7 +185,7 @@ async fn a_previous_holder_counts_as_asked_only_if_it_answered_for_every_window(
 
 /// Gives whether the node is behind after each step: a wait in seconds, and what it then lacks.
 async fn behind_after(steps: &[(u64, &[u64])]) -> Vec<bool> {
-    let (mut rig, mut behind) = (Rig::swept(0..0, 0..0), vec![]);
+    let (mut rig, mut behind) = (Rig::counted(0..0, 0..0), vec![]);
     for &(seconds, lacking) in steps {
         sleep(Duration::from_secs(seconds)).await;
         rig.live |= set(lacking.iter().copied());

@@ -18,7 +18,7 @@ pub struct Window {
     pub stripes: StripeSet,
     /// Earlier passes have found them lost, and all that is lacking outside the window too.
     pub all_is_lost: bool,
-    segments: Vec<Extent>,
+    spans: Vec<Extent>,
     /// There are further gaps, which did not fit.
     is_partial: bool,
     is_for_missed: bool,
@@ -33,11 +33,11 @@ pub struct Windows {
 
 impl Windows {
     pub fn under_repair(&self) -> impl Iterator<Item = Extent> {
-        self.under_repair.segments.iter().copied()
+        self.under_repair.spans.iter().copied()
     }
 
-    pub fn reconsider(&mut self, segment: Extent) {
-        self.passed_over.remove(&segment);
+    pub fn reconsider(&mut self, span: Extent) {
+        self.passed_over.remove(&span);
     }
 }
 
@@ -55,7 +55,7 @@ impl FollowedVolume {
                 window = Window { is_partial: true, is_for_missed: true, ..missed };
             }
         }
-        let (lost, _) = self.gaps.lost_and_excused(&window.segments);
+        let (lost, _) = self.gaps.lost_and_excused(&window.spans);
         window.all_is_lost = window.stripes.is_subset(&lost) && self.gaps.are_all_lost();
         (!window.stripes.is_empty()).then_some(window)
     }
@@ -66,23 +66,23 @@ impl FollowedVolume {
         lacking: Lacking,
     ) -> Window {
         let (mut window, mut extents, mut from) = (Window::default(), 0, Extent(0));
-        while let Some(segment) = next(&self.gaps, from) {
-            from = segment.next();
-            if self.windows.passed_over.contains(&segment) {
+        while let Some(span) = next(&self.gaps, from) {
+            from = span.next();
+            if self.windows.passed_over.contains(&span) {
                 continue;
             }
-            if extents >= self.size.extents() || window.segments.len() >= self.size.segments() {
+            if extents >= self.size.extents() || window.spans.len() >= self.size.spans() {
                 window.is_partial = true;
                 break;
             }
-            let mut due = self.look_at(segment, lacking);
+            let mut due = self.look_at(span, lacking);
             for (_, new) in self.stragglers.iter().filter(|it| it.0.elapsed() < STRAGGLER_GRACE) {
                 due -= new;
             }
             if !due.is_empty() {
                 extents += due.extents().count();
                 window.stripes |= due;
-                window.segments.push(segment);
+                window.spans.push(span);
             }
         }
         window
@@ -94,19 +94,19 @@ impl FollowedVolume {
 
     /// Records what the pass has found out about its window. Gives the stripes that are newly lost.
     pub fn note(&mut self, finding: &Finding) -> StripeSet {
-        let segments = self.windows.under_repair().map(|segment| self.size.segment_of(segment));
-        segments.fold(StripeSet::new(), |lost, segment| lost | self.gaps.note(segment, finding))
+        let spans = self.windows.under_repair().map(|span| self.size.span_of(span));
+        spans.fold(StripeSet::new(), |lost, span| lost | self.gaps.note(span, finding))
     }
 
     /// `is_stuck` if repair has tried all its methods, and got nowhere.
     pub fn end_pass(&mut self, wrote: bool, is_stuck: bool, lacking: Lacking) {
         let window = std::mem::take(&mut self.windows.under_repair);
-        window.segments.iter().for_each(|&segment| drop(self.look_at(segment, lacking)));
-        let (lost, excused) = self.gaps.lost_and_excused(&window.segments);
+        window.spans.iter().for_each(|&span| drop(self.look_at(span, lacking)));
+        let (lost, excused) = self.gaps.lost_and_excused(&window.spans);
         if !window.is_partial {
             self.windows.passed_over.clear();
         } else if !wrote && (is_stuck || window.stripes.is_subset(&(lost | excused))) {
-            self.windows.passed_over.extend(window.segments);
+            self.windows.passed_over.extend(window.spans);
         }
         self.windows.missed_had_their_turn = window.is_for_missed && wrote;
     }

@@ -33,7 +33,8 @@ pub struct Condition {
     pub disk: DiskCondition,
     /// Its repairs are storing nothing, or it has none to make and can't call its peers.
     pub stalled: bool,
-    /// Volumes in which it has for some seconds lacked slivers that no previous holder has.
+    /// Volumes in which it has for some seconds lacked slivers that no previous holder has, or has
+    /// not had the whole live set.
     pub behind: Vec<Volume>,
 }
 
