@@ -78,7 +78,8 @@ volumes, on disks in memory. Only the manifests' slivers are real; the others ha
 | PostgreSQL | 1 million | 35 MiB | 17 s | 1 s | 20 s | 1 s | 39 s |
 | | 5 million | 40 MiB | 92 s | 3 s | 122 s | 5 s | 223 s |
 
-Ten times the stripes took a fifth more memory, or under a byte for each stripe added.
+Ten times the stripes took a fifth more memory, or under a byte for each stripe added. Most of that is the allocator's: with `MALLOC_ARENA_MAX=1` and a fixed
+`MALLOC_MMAP_THRESHOLD_` it was 38.6 MiB at a million and 41.5 at ten. The benchmark uses glibc's allocator, and the program mimalloc.
 
 **40 PB, by arithmetic: a day at best, and three to five if the database has to read its flash for every root.** At PostgreSQL's 45 µs a stripe, 1.8 billion stripes take 22 hours. Two things would add to that, and neither was measured. Listing asks 1,000 nodes
 for each page and not four, and reads 45 million manifests from hard disks, 64 at a time: at 50 ms each, ten hours in place of the nine above. And making blobs looks up each root at random in
