@@ -87,3 +87,5 @@ extents each time that the store was asked what a span lacks.
   extents, and 6 minutes in that third year. A switch or a restart counts everything at once.
 - The stripes with the least margin are repaired first only within a window.
 - A plan is still made under the ledger's lock. One switch of 4,000 nodes took 0.24 s.
+- **Certificates miss the aim of twice their calm p99,** in the archive's benchmark, both in a change and when all nodes restart. Lookups meet it.
+  We don't know how much of that is the joins and how much the pages: turns bound the bytes in flight, but not a coordinator's CPU.
