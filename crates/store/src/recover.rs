@@ -62,9 +62,11 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     if !has_index {
         rebuild_index(&mut writer, &names)?;
     }
+    // A trailer may name a copy that has since been removed, and put again.
+    let indexed_until = if has_index { position } else { Position::default() };
     for segment in tail {
         let start = replay_from.max(Position { segment, block: 0 });
-        Replay { writer: &mut writer, shared: &shared, indexed_until: position }.segment(start)?;
+        Replay { writer: &mut writer, shared: &shared, indexed_until }.segment(start)?;
     }
     replace_missing_files(&mut writer, &names)?;
 

@@ -265,6 +265,26 @@ fn a_lost_index_costs_no_sliver_of_a_file_whose_last_append_failed_or_was_cut_sh
     }
 }
 
+/// A trailer still names what has been removed since it was written.
+#[test]
+fn a_rebuilt_index_does_not_prefer_a_removed_copy_to_a_later_put() {
+    let disk = disk_of(Hdd, 0);
+    disk.state().limits.tail_records = 1;
+    let store = Stepped::open(&disk);
+    let of = |number| Sliver { bytes: vec![7; 5000].into(), ..sliver(keys(&[number])[0]) };
+    let Sliver { stripe, shard, axis, bytes } = of(0);
+    store.wait(store.put(vec![of(0), of(1)], Purpose::Copy)).unwrap();
+    let file = names(&disk, "slice").remove(0);
+    disk.state().rot(&file, 2500, 1);
+    assert!(store.read(&stripe, axis, &[shard], Purpose::Scrub) == [None]);
+    store.wait(store.put(vec![of(0)], Purpose::Upload)).unwrap();
+    store.finish_chores();
+    drop(store);
+
+    disk.delete(&names(&disk, "index")[0]).unwrap();
+    assert!(Stepped::open(&disk).read(&stripe, axis, &[shard], Purpose::Scrub) == [Some(bytes)]);
+}
+
 /// Without a checkpoint every segment is replayed, even those that wait to be used again.
 #[test]
 fn a_lost_checkpoint_brings_back_no_removal_that_a_later_put_has_undone() {
