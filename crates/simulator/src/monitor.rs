@@ -43,7 +43,9 @@ pub struct Monitor {
     /// The conditions that have held since this moment.
     period: Cell<(Moment, Option<Conditions>)>,
     blind_until: Cell<Moment>,
-    puts_hang_until: Cell<Moment>,
+    /// When the cluster was last beyond f while a disk hung, if that still may hold uploads up.
+    hung_at: Cell<Option<Moment>>,
+    maintenance: maintenance::Check,
     /// Whether any process has had a fault in this epoch.
     had_faults: Cell<bool>,
     epochs: Cell<u64>,
@@ -51,7 +53,7 @@ pub struct Monitor {
 
 impl Monitor {
     pub fn new(cluster: &Rc<Cluster>) -> Rc<Monitor> {
-        let (latest, fleet, nodes, period, blind_until, puts_hang_until, had_faults, epochs) =
+        let (latest, fleet, nodes, period, blind_until, hung_at, had_faults, epochs) =
             Default::default();
         let cluster = cluster.clone();
         Rc::new(Monitor {
@@ -61,7 +63,8 @@ impl Monitor {
             nodes,
             period,
             blind_until,
-            puts_hang_until,
+            hung_at,
+            maintenance: Default::default(),
             had_faults,
             epochs,
         })
@@ -102,6 +105,7 @@ impl Monitor {
             }
             self.enter(self.conditions());
             self.note_bad_links(since);
+            self.note_hung_uploads();
             sleep(LOOK_EVERY).await;
         }
     }
@@ -110,7 +114,7 @@ impl Monitor {
         let (cluster, lately) = (&*self.cluster, now() - RECOVERY);
         let has_no_coordinator =
             cluster.all(Role::Coordinator).iter().all(|it| it.was_impaired_after(lately));
-        if self.is_or_lingers_beyond_f()
+        if self.is_beyond_f(|_| false)
             || self.has_outlasted_f()
             || has_no_coordinator
             || cluster.ledger.was_away_after(lately)
@@ -125,14 +129,16 @@ impl Monitor {
 
     /// An upload that needed a hung disk, because others had failed, waits for it until its timeout
     /// even if those come back.
-    fn is_or_lingers_beyond_f(&self) -> bool {
-        let is_beyond_f = self.is_beyond_f(|_| false);
-        if !self.cluster.all(Role::Node).iter().any(|it| it.machine.condition().disk_hangs) {
-            self.puts_hang_until.set(0.0);
-        } else if is_beyond_f {
-            self.puts_hang_until.set(now() + Put::WITHIN.as_secs_f64());
+    fn note_hung_uploads(&self) {
+        let hangs = self.cluster.all(Role::Node).iter().any(|it| it.machine.condition().disk_hangs);
+        if hangs && self.is_beyond_f(|_| false) {
+            return self.hung_at.set(Some(now()));
         }
-        is_beyond_f || now() < self.puts_hang_until.get()
+        let Some(from) = self.hung_at.get() else { return };
+        self.cluster.record(Event::UploadsHung { from, to: now() });
+        if !hangs || now() >= from + Put::WITHIN.as_secs_f64() {
+            self.hung_at.set(None);
+        }
     }
 
     /// If these nodes are counted as failed too.
@@ -201,7 +207,7 @@ impl Monitor {
         };
         cluster.record(Event::Status(self.sample(asked, &status, &fleet)));
         if let Some(before) = self.fleet.replace(Some(fleet.clone())) {
-            maintenance::check(cluster, &before, &fleet);
+            self.maintenance.look(cluster, &before, &fleet, self.blind_until.get());
         }
         cluster.truth.check_disks(cluster);
         cluster.truth.check_margin(cluster, &status, asked, self.blind_until.get());

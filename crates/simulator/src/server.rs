@@ -155,7 +155,9 @@ impl Server {
             let hidden_until =
                 ended.iter().filter(|(other, _)| other.resets(kind)).map(|(_, at)| *at);
             let is_hidden = faults.keys().any(|other| other.hides(kind));
-            let from = if is_hidden { now() } else { hidden_until.fold(since, f64::max) };
+            let masked = faults.iter().filter(|(other, _)| other.masks(kind));
+            let anew = hidden_until.chain(masked.map(|(_, it)| it.since));
+            let from = if is_hidden { now() } else { anew.fold(since, f64::max) };
             Disabled { since, noticed_by: from + scenario.time_to_notice(kind) }
         });
         each.min_by(|a, b| a.noticed_by.total_cmp(&b.noticed_by))

@@ -20,9 +20,9 @@ fn open(path: impl AsRef<Path>) -> Store {
     Store::open(OsDisk::new(path.as_ref()).with_limits(Some(Limits::FLASH)), "node-1").unwrap()
 }
 
-/// Consecutive ones are in consecutive extents, up to a point.
+/// 32 to an extent, as in a large upload.
 fn numbered(nth: u32) -> StripeNumber {
-    Extent(u64::from(nth) % (1 << 24)).stripe((nth >> 24) as u8)
+    Extent(u64::from(nth / 32)).stripe((nth % 32) as u8)
 }
 
 fn stripe(number: u32) -> Stripe {
@@ -93,18 +93,19 @@ fn slivers_of_every_size_come_back_after_a_restart_and_from_a_copy() {
 #[test]
 fn little_space_is_wasted_and_removal_gives_it_back() {
     // Enough slivers for a checkpoint, of a size that makes neighbours share blocks.
-    let (stripes, len) = (200, 5000);
-    for data_dir in dirs() {
-        let store = open(&data_dir);
-        (0..stripes).for_each(|number| put(&store, slivers(number, 0..50, len)));
+    let len = 5000;
+    // With whole extents, and with each stripe in an extent by itself.
+    let cases = [(1, 104), (32, 105)].into_iter().flat_map(|case| dirs().map(|dir| (case, dir)));
+    for ((step, percent), data_dir) in cases {
+        let (store, stripes) = (open(&data_dir), || (0..200).map(move |nth| nth * step));
+        stripes().for_each(|number| put(&store, slivers(number, 0..50, len)));
         let full = store.stats().stored_bytes;
-        // 250 bytes for each sliver, though each is an extent by itself.
-        assert!(allocated(&data_dir) < full * 105 / 100, "{} for {full}", allocated(&data_dir));
+        assert!(allocated(&data_dir) < full * percent / 100, "{} for {full}", allocated(&data_dir));
 
         let remove = |shards: Vec<u16>| {
             let calls = shards
                 .into_iter()
-                .map(|s| store.remove(slice(s), (0..stripes).map(numbered).collect()));
+                .map(|s| store.remove(slice(s), stripes().map(numbered).collect()));
             block_on(try_join_all(calls)).unwrap();
         };
         remove((0..25).collect());
@@ -112,7 +113,7 @@ fn little_space_is_wasted_and_removal_gives_it_back() {
         assert!(allocated(&data_dir) < full * 55 / 100, "{} for {full}", allocated(&data_dir));
         remove((26..50).step_by(2).collect());
         for shard in (25..50).step_by(2) {
-            (0..stripes).for_each(|n| assert_reads(&store, &slivers(n, shard..shard + 1, len)));
+            stripes().for_each(|n| assert_reads(&store, &slivers(n, shard..shard + 1, len)));
         }
         remove((25..50).step_by(2).collect());
         assert_eq!((store.slices(), store.stats().stored_bytes), (vec![], 0));

@@ -101,7 +101,15 @@ impl Kind {
     /// Whether the evidence of another fault of the same node has to be gathered anew when this
     /// ends. A heartbeat that a partition has held up arrives then, though its node has since died.
     pub fn resets(self, other: Kind) -> bool {
-        self.hides(other) || other.is_silent() && matches!(self, Kind::Partition | Kind::OneWay)
+        self.hides(other)
+            || self.masks(other)
+            || other.is_silent() && matches!(self, Kind::Partition | Kind::OneWay)
+    }
+
+    /// Whether another fault of the same node shows in a different way while this lasts, so that its
+    /// evidence is gathered anew at both ends. A node that can't start from its disk is silent.
+    pub fn masks(self, other: Kind) -> bool {
+        other == Kind::CrashLoop && matches!(self, Kind::NoReads | Kind::NoWrites)
     }
 
     /// Whether no evidence of another fault of the same node can be gathered while this lasts.
@@ -113,8 +121,6 @@ impl Kind {
             _ if other == self || other.is_silent() => false,
             // A disk that hangs gives no error.
             NoReads | NoWrites if self == SlowDisk => true,
-            // Nor does a node join at all from a disk that fails.
-            CrashLoop if matches!(self, NoReads | NoWrites) => true,
             CrashLoop => {
                 matches!(self, Freeze | PowerCut | Wipe | Rollback | SlowDisk | Partition | OneWay)
             }

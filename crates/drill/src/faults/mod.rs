@@ -20,7 +20,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rand::{RngExt, seq::IndexedRandom};
-use testkit::fault::{Kind, Role};
+use testkit::{
+    fault::{Kind, Role},
+    history::Event,
+};
 
 use self::{
     disk::{SmallDisk, Tracer},
@@ -30,6 +33,7 @@ use crate::{
     Dice,
     cluster::{Cluster, Process},
     programs::{Repeated, run},
+    recorder::now,
 };
 
 /// How long a node that overstays is given for its maintenance.
@@ -107,7 +111,11 @@ impl Faults {
                 Kind::FullDisk => self.fill_disk(process)?,
                 Kind::Partition | Kind::OneWay => {
                     let (all, one_way) = (cluster.listing()?.processes, kind == Kind::OneWay);
-                    return Ok(Box::new(Firewall::drawn(process, &all, one_way, dice)?));
+                    let (firewall, peers) = Firewall::drawn(process, &all, one_way, dice)?;
+                    if process.role == Role::Node && peers != Some(Role::Node) {
+                        cluster.recorder.record(Event::NotPartial { at: now(), name: name.into() });
+                    }
+                    return Ok(Box::new(firewall));
                 }
                 Kind::Uncallable => return Ok(Box::new(Firewall::deafen(process)?)),
                 Kind::Clock => self.skew(name, dice)?,

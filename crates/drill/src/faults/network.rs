@@ -20,13 +20,14 @@ impl Firewall {
         Firewall::dropping("input", &directions(process, peers)?)
     }
 
-    /// Parts a process from all others or from all of one role, in one direction or both.
+    /// Parts a process from all others or from all of one role, in one direction or both. Gives that
+    /// role too.
     pub fn drawn(
         process: &Process,
         all: &[Process],
         one_way: bool,
         dice: &mut Dice,
-    ) -> Result<Firewall> {
+    ) -> Result<(Firewall, Option<Role>)> {
         let roles = [None, None, Some(Role::Node), Some(Role::Gateway), Some(Role::Coordinator)];
         let mut role = *roles.choose(dice).expect("not empty");
         // Coordinators don't talk to each other.
@@ -40,7 +41,7 @@ impl Firewall {
             Some(1) => vec![outward],
             Some(_) => vec![format!("{inward} tcp dport {}", ports(process, "listening")?)],
         };
-        Firewall::dropping("input", &rules)
+        Ok((Firewall::dropping("input", &rules)?, role))
     }
 
     /// Nobody can call the process, though its own calls go through and its metrics can be read.

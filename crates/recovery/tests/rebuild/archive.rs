@@ -9,7 +9,8 @@ use erasure::{SliverIndex, WorkerPool};
 use node::Node;
 use protocol::{
     Axis, ClusterId, Code, CommitNumber, ContentId, Epoch, Extent, HighWaterMark, Manifest,
-    PageSize, Purpose, Root, Sealed, Secret, Shard, Stripe, StripeId, Volume, fleet::Settings,
+    PageSize, Purpose, Root, Sealed, Secret, Shard, Slice, Stripe, StripeId, Volume,
+    fleet::Settings,
 };
 use store::{Sliver, Store, memory::MemoryDisk};
 use tokio::net::TcpListener;
@@ -84,6 +85,14 @@ impl Archive {
             let puts =
                 self.stores.iter().zip(slivers).map(|(store, its)| store.put(its, Purpose::Upload));
             futures::future::try_join_all(puts).await.unwrap();
+        }
+    }
+
+    /// As if the blob's upload had failed before its last stripe.
+    pub async fn remove_manifest(&self, blob: u64) {
+        let StripeId { volume, number } = stripe_id(blob, STRIPES_A_BLOB - 1);
+        for (shard, store) in (0..).map(Shard).zip(&self.stores) {
+            store.remove(Slice { volume, shard }, [number].into()).await.unwrap();
         }
     }
 }

@@ -91,6 +91,18 @@ async fn it_resumes_after_every_page_and_is_never_served_half_done_on_postgres()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn stripes_that_no_blob_needs_are_not_thrown_away() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..2, distinct).await;
+    archive.remove_manifest(1).await;
+    let report = rebuild(&db, &archive.addresses, usize::MAX).await.unwrap();
+    assert_eq!((report.blobs, report.spare_stripes), (1, STRIPES_A_BLOB - 1));
+    let ledger = open(&db).await;
+    let kept = ledger.transact(vec![], |txn| txn.stripes_of(Owner::Nobody).boxed());
+    assert_eq!(kept.await.unwrap().len() as u64, STRIPES_A_BLOB - 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn it_starts_over_if_the_nodes_may_have_stored_more() {
     let (archive, db) = (Archive::start().await, Scratch::sqlite());
     archive.add(0..BLOBS, content).await;

@@ -16,7 +16,7 @@ use protocol::catalog::SavedPart;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::{Blob, Cluster, Ran, eventually, shell};
+use crate::harness::{Blob, Cluster, Ran, eventually, pause, shell};
 
 /// A way to a gateway that counts the bytes that pass, and stalls once they reach a limit.
 struct Line {
@@ -115,6 +115,22 @@ fn put_and_get_send_nothing_again_that_was_saved() {
     fs::write(&partial, "spoiled by a power cut").unwrap();
     cluster.run(&get(&line)).ok();
     assert!(fs::read(cluster.path("copy")).unwrap() == blob.bytes());
+
+    // Killed again and again, at any moment, neither fails nor leaves a part of a file.
+    let blob = Blob::random(70 << 20);
+    fs::write(cluster.path("master"), blob.bytes()).unwrap();
+    let is_whole = || fs::read(cluster.path("again")).ok().map(|bytes| bytes == blob.bytes());
+    for command in ["put master".into(), format!("get {} -o again", blob.id)] {
+        for attempt in 1..=4 {
+            let mut child = start(&command);
+            pause(0.2 * f64::from(attempt));
+            let ended = child.kill().and_then(|()| child.wait()).unwrap();
+            assert!(ended.code().is_none_or(|code| code == 0) && is_whole() != Some(false));
+        }
+        let printed = cluster.run(&command).ok();
+        assert!(command.starts_with("get") || printed.trim() == blob.id);
+    }
+    assert_eq!(is_whole(), Some(true));
 }
 
 #[test]

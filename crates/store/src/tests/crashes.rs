@@ -206,7 +206,7 @@ fn turning_to_an_earlier_segment_leaks_no_record() {
 
 #[test]
 fn a_full_disk_refuses_puts_and_nothing_else() {
-    for (kind, room) in KINDS.into_iter().flat_map(|kind| (24..64).map(move |room| (kind, room))) {
+    for (kind, room) in KINDS.into_iter().flat_map(|kind| (22..64).map(move |room| (kind, room))) {
         let (disk, mut model) = (disk_of(kind, 0), Model::new(0));
         disk.state().room = room;
         let mut store = open(&disk).unwrap();

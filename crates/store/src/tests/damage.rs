@@ -88,9 +88,10 @@ fn assert_heals(disk: &MemoryDisk, store: Stepped, model: &Model, bound: usize) 
 fn a_flipped_bit_anywhere_costs_at_most_one_sliver() {
     let mut losses = [0, 0];
     for (kind, name, block) in blocks() {
-        // Headers start a block, except in a slice file.
+        // Headers and trailers are at the ends of a block, except those inside a slice file.
         let is_tried = |offset: &u64| {
-            offset % BLOCK < 256 && (!name.starts_with(log_of(kind)) || offset % 5 < 2)
+            !(256..BLOCK - 128).contains(&(offset % BLOCK))
+                && (!name.starts_with(log_of(kind)) || offset % 5 < 2)
                 || offset.is_multiple_of(if name.starts_with("slice") { 29 } else { 301 })
         };
         for offset in block.filter(is_tried) {
@@ -201,8 +202,6 @@ fn nothing_is_written_to_a_file_that_has_been_deleted() {
         store.put_all(&keys(&after), Purpose::Upload);
         drop(store);
         let store = Stepped::open(&disk);
-        store.scrub(20_000);
-        store.finish_chores();
         for key in keys(&before) {
             assert_eq!(reads(&store, key, Purpose::Scrub), holds(&store, key), "{key:?}");
         }

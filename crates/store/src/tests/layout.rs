@@ -70,6 +70,12 @@ fn interleaved_uploads_are_written_an_extent_to_a_piece_and_read_back_in_one_go(
     read_all(&store, &whole(0..200));
     let parts = file.len.div_ceil(store.0.0.shared.data_dir.gate.longest_request(Purpose::Copy));
     assert_eq!((disk.state().direct_reads - before) as u64, parts);
+
+    let before = disk.state().direct_reads;
+    assert_eq!(store.scrub(usize::MAX), 1600 * LEN);
+    let parts = file.len.div_ceil(store.0.0.shared.data_dir.gate.longest_request(Purpose::Scrub));
+    let (reads, in_log) = (disk.state().direct_reads - before, 1600 - file.held.len() as u64);
+    assert_eq!(reads as u64, parts + 1 + in_log, "a scrub also reads the table, and the log");
 }
 
 #[test]

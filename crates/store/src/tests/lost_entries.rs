@@ -123,4 +123,6 @@ fn a_sliver_that_is_put_again_after_its_entry_was_lost_is_counted_once() {
     store.finish_chores();
     assert!(store.stats().rotten > 0);
     assert_eq!(store.stats().stored_bytes, 3000 * alike.len() as u64);
+    store.put_all(&alike, Purpose::Rebuild);
+    assert_eq!(store.stats().stored_bytes, 3000 * alike.len() as u64);
 }

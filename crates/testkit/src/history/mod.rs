@@ -40,8 +40,8 @@ pub enum Event {
         name: String,
         kind: Kind,
     },
-    /// The partition of a node that began at this time was not a partial one: the node reached no
-    /// coordinator, or every other node. A driver that can't tell leaves this out.
+    /// The last partition of a node to begin by this time was not a partial one: the node reached no
+    /// coordinator, or every other node.
     NotPartial {
         at: Moment,
         name: String,
@@ -51,6 +51,12 @@ pub enum Event {
         from: Moment,
         to: Moment,
         gateway: String,
+    },
+    /// For this long, an upload that was under way at `from` may have waited for a disk that hung.
+    /// It needed that disk, since the cluster was beyond f until then.
+    UploadsHung {
+        from: Moment,
+        to: Moment,
     },
     /// For this long the driver kept the cluster in conditions that change what is promised.
     Period {

@@ -55,7 +55,11 @@ fn changes(run: &Run, verdict: &mut Verdict) -> BTreeMap<u64, Change> {
     let (mut changes, mut before) = (BTreeMap::<u64, Change>::new(), None::<&Sample>);
     for sample in history::samples(run.events) {
         let is_new = before.is_some_and(|before| before.epoch < sample.epoch);
-        if is_new && !plans.is_empty() && !run.setup.auto_epoch && run.recoveries().count() == 0 {
+        // A recovery makes an epoch of its own, and so does a change that the ledger had forgotten.
+        let since = before.map_or(Moment::NEG_INFINITY, |it| it.asked);
+        let recovered =
+            run.recoveries().any(|(backup, at)| backup <= sample.answered && since <= at);
+        if is_new && !plans.is_empty() && !run.setup.auto_epoch && !recovered {
             verdict.expect(
                 Promise::CommandsTakeEffectOnce,
                 plans.contains_key(&sample.epoch),
@@ -63,7 +67,7 @@ fn changes(run: &Run, verdict: &mut Verdict) -> BTreeMap<u64, Change> {
             );
         }
         if is_new || sample.changing {
-            let began = (before.map_or(Moment::NEG_INFINITY, |it| it.asked), sample.answered);
+            let began = (since, sample.answered);
             let bound = plans.get(&sample.epoch).copied().or(sample.bound_seconds);
             let new = Change { began, still: began.1, bound };
             let change = changes.entry(sample.epoch).or_insert(new);

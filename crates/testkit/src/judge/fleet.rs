@@ -18,7 +18,7 @@ struct Seen<'a> {
     node: &'a Node,
     /// The last sample in which it was certainly a holder, and not just a previous one.
     held: Option<&'a Sample>,
-    /// Its last maintenance had ended by then.
+    /// Its last maintenance had ended by then, or should have.
     maintained_until: Moment,
 }
 
@@ -37,7 +37,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
             let seen = fleet.entry(&node.name).or_insert(new);
             seen.node = node;
             seen.maintained_until = match node.maintenance_seconds {
-                Some(_) => Moment::INFINITY,
+                Some(seconds) => sample.answered + seconds as f64 + notice,
                 None => seen.maintained_until.min(sample.answered),
             };
             // Its retirement may be undone, but that doesn't bring its shards back.
@@ -119,7 +119,11 @@ fn was_unheard(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
 fn had_crash_loop(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     let stable = 3.0 * run.setup.dead_after;
     let faults = || run.faults_of(&node.name).iter().filter(|it| it.from <= to);
-    let age = |it: &Fault| run.excused.seconds_outside(it.to.min(from), from);
+    let age = |it: &Fault| {
+        let outage =
+            run.excused.all().find(|&(began, ended)| began <= it.to + 1.0 && it.to <= ended);
+        from - outage.map_or(it.to, |(_, ended)| ended)
+    };
     let restarts = faults().filter(|it| age(it) <= 4.0 * stable).map(|it| match it.kind {
         Kind::CrashLoop => 4,
         kind => kind.restarts().into(),
@@ -163,8 +167,12 @@ fn is_known_sick(run: &Run, name: &str, notice: f64, from: Moment, to: Moment) -
     let coordinators =
         || run.while_any(|it| it.role == Role::Coordinator && it.kind != Kind::Clock);
     let is_hidden = |kind: Kind| {
-        let mut others = faults.iter().filter(is_recent);
-        others.any(|other| other.kind.hides(kind) || other.to <= to && other.kind.resets(kind))
+        let is_in_the_way = |other: &Fault| {
+            other.kind.hides(kind)
+                || other.to <= to && other.kind.resets(kind)
+                || other.from >= from - notice && other.kind.masks(kind)
+        };
+        faults.iter().filter(is_recent).any(is_in_the_way)
             || !kind.is_silent()
                 && kind != Kind::CrashLoop
                 && coordinators().overlap(from - notice, to)

@@ -54,7 +54,7 @@ fn a_change_that_overruns() {
     assert_eq!(running_until(52.0, sick("n0", Kind::SlowDisk, 12.0, 40.0)), [ChangeWithinBound]);
     let partition = || sick("n0", Kind::Partition, 12.0, 15.0);
     assert_eq!(running_until(35.0, partition()), []);
-    let whole = vec![Event::NotPartial { at: 12.0, name: "n0".into() }];
+    let whole = vec![Event::NotPartial { at: 12.1, name: "n0".into() }];
     assert_eq!(running_until(31.0, [partition(), whole].concat()), [ChangeWithinBound]);
     let planned = Event::Planned { epoch: 2, bound_seconds: 15.0 };
     assert_eq!(running_until(29.0, vec![planned]), [ChangeWithinBound]);
@@ -68,6 +68,12 @@ fn an_advance_that_makes_two_epochs() {
         broken_by_samples(&[sample(5.0, 3, false, &[])], planned()),
         [CommandsTakeEffectOnce]
     );
+    let beside_a_recovery = |backup, at| {
+        let more = [planned(), vec![Event::Recovered { backup, at }]].concat();
+        broken_by_samples(&[sample(5.0, 3, false, &[])], more)
+    };
+    assert_eq!(beside_a_recovery(3.0, 6.0), []);
+    assert_eq!(beside_a_recovery(6.0, 9.0), [CommandsTakeEffectOnce]);
 }
 
 #[test]
@@ -142,6 +148,13 @@ fn a_margin_that_ignores_a_fault() {
     let looping = |kind| [sick("n0", CrashLoop, 10.0, 30.0), sick("n0", kind, 11.0, 18.0)].concat();
     assert_eq!(claims(8, 2, looping(NoReads)), []);
     assert_eq!(claims(8, 2, looping(Rot)), [MarginIsTrue]);
+    // One that can't start from its disk is silent instead.
+    let unable =
+        |from| [sick("n0", CrashLoop, 10.0, 30.0), sick("n0", NoReads, from, 30.0)].concat();
+    assert_eq!(
+        (claims(8, 2, unable(16.0)), claims(8, 2, unable(11.0))),
+        (vec![], vec![MarginIsTrue])
+    );
     // Only the end of a partition can bring a dead node's last heartbeat.
     let cut_off = |to| [sick("n0", Kill, 10.0, 30.0), sick("n0", Partition, 9.0, to)].concat();
     assert_eq!(claims(8, 2, cut_off(18.0)), []);
@@ -175,6 +188,7 @@ fn a_healthy_node_that_is_replaced() {
     for faults in [
         vec![],
         early_restarts(),
+        [early_restarts(), no_ledger(6.0, 13.0)].concat(),
         [no_ledger(16.2, 17.4), freeze()].concat(),
         [no_ledger(2.0, 17.6), freeze()].concat(),
         sick("n0", Kind::Freeze, 17.5, 18.0),
@@ -225,6 +239,13 @@ fn a_sick_node_that_is_given_shards() {
         broken_by_samples(&samples, sick("n0", Kind::Kill, 10.0, 30.0))
     };
     assert_eq!((after_maintenance(18.0), after_maintenance(19.0)), (vec![SickNodesGo], vec![]));
+    let never_ending = |seconds| {
+        let node = Node { maintenance_seconds: Some(seconds), ..node("n0", Active, 4, 4) };
+        let samples =
+            [sample(9.0, 1, true, &[node]), sample(19.0, 1, true, &[]), sample(20.0, 2, true, &[])];
+        broken_by_samples(&samples, sick("n0", Kind::Kill, 10.0, 30.0))
+    };
+    assert_eq!((never_ending(2), never_ending(60)), (vec![SickNodesGo], vec![]));
     // It only keeps its old copies.
     assert_eq!(assigned(0, sick("n0", Kind::Uncallable, 10.0, 30.0)), []);
 }

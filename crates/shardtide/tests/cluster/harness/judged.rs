@@ -12,7 +12,7 @@ use drill::{
 use protocol::report::NodeState;
 use rand::seq::SliceRandom;
 use testkit::{
-    history::{Blob, Conditions, Manner, Request, Setup},
+    history::{Blob, Conditions, Effort, Manner, Operation, Request, Setup, operations},
     judge::Verdict,
 };
 
@@ -24,6 +24,11 @@ pub const MAX_STALL: Duration = Duration::from_secs(10);
 const NOTICE: Duration = Duration::from_secs(20);
 /// How long a change is waited for. The judge holds it to its bound.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How long healing is waited for.
+const HEALING: Duration = Duration::from_secs(90);
+/// For how long a read that must succeed may be put off, even beyond f.
+const AUDIT_PUT_OFF: f64 = 15.0;
 
 /// Each node has 4 shards, so two hold exactly f, and it takes five to lose anything.
 const TEN_NODES: &str = "--nodes 10 --shards 40 --tolerate 8";
@@ -199,14 +204,14 @@ impl Judged {
     }
 
     pub fn await_full_margin(&self) {
-        eventually("the margin is back", || {
+        within(HEALING, "the margin is back", || {
             let status = self.status();
-            status.margin_shards == status.tolerate as i64 && !status.changing
+            (status.margin_shards == status.tolerate as i64 && !status.changing).then_some(())
         });
     }
 
     pub fn come_clean(&self) {
-        eventually("fsck is clean", || self.operate("fsck").code == 0);
+        within(HEALING, "fsck is clean", || (self.operate("fsck").code == 0).then_some(()));
     }
 
     /// Reads everything back, waits for a clean `fsck`, and judges the run.
@@ -229,6 +234,12 @@ impl Judged {
             let lines = events.iter().map(|event| serde_json::to_string(event).unwrap() + "\n");
             fs::write(&path, lines.collect::<String>()).unwrap();
             panic!("the history is in {path}\n{verdict}");
+        }
+        let is_audit = |op: &&Operation| {
+            op.effort == Effort::Audit && matches!(op.request, Request::Read { .. })
+        };
+        for op in operations(&events).filter(is_audit) {
+            assert!(op.last().began - op.attempts[0].began <= AUDIT_PUT_OFF, "{op:?}");
         }
     }
 }

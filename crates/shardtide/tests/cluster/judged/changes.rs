@@ -122,7 +122,7 @@ fn everything_restarts_in_turn() {
             restart(name);
             cluster.status();
         }
-        for name in cluster.victims::<3>() {
+        for name in cluster.victims::<10>() {
             cluster.operate(&format!("maintenance {name} --for 10m")).ok();
             restart(&name);
             eventually("it is ready", || cluster.node(&name).unready_slices == 0);

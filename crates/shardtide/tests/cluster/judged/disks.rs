@@ -281,7 +281,7 @@ fn wiped_nodes_count_against_f_from_the_moment_that_they_return() {
     cluster.come_clean();
     let [wiped @ .., other] = cluster.victims::<3>();
     let whole = stored(&cluster, &wiped);
-    assert_eq!(heal_slowly(&cluster, &wiped, &other), whole);
+    assert_eq!(heal_slowly(&cluster, &wiped, &[other]), whole);
     cluster.judge();
 }
 
@@ -290,24 +290,25 @@ fn wiped_nodes_count_against_f_under_load() {
     let cluster = Judged::up("");
     cluster.masters();
     cluster.start_load();
-    let ([wiped @ .., other], blobs) = (cluster.victims::<3>(), cluster.run.clients.kept());
-    let healed = heal_slowly(&cluster, &wiped, &other);
+    let (nodes, blobs) = (cluster.victims::<3>(), cluster.run.clients.kept());
+    let (wiped, others) = nodes.split_at(rand::random_range(1..=2));
+    let healed = heal_slowly(&cluster, wiped, others);
     let share = share_of(&cluster, &blobs);
     assert!(healed.iter().all(|&bytes| bytes >= share), "{healed:?} of {share}");
     cluster.judge();
 }
 
-/// Two nodes are wiped, and restart as they heal. With the one that asks for maintenance they are
-/// three. Returns what they store when the margin is back.
-fn heal_slowly(cluster: &Judged, wiped: &[String], other: &str) -> Vec<u64> {
-    let maintenance = format!("maintenance {other} --for 1m");
+/// Nodes are wiped, and restart as they heal. With those that ask for maintenance they are three.
+/// Returns what they store when the margin is back.
+fn heal_slowly(cluster: &Judged, wiped: &[String], others: &[String]) -> Vec<u64> {
+    let maintenance = format!("maintenance {} --for 1m", others.join(" "));
     cluster.with_repair_taking(300, || {
         cluster.wipe(wiped);
         for _ in 0..2 {
             restart(cluster, wiped);
             for _ in 0..8 {
                 assert_ne!(cluster.run(&maintenance).code, 0);
-                assert!(cluster.status().margin_shards <= 0);
+                assert!(cluster.status().margin_shards <= 8 - 4 * wiped.len() as i64);
                 pause(0.6);
             }
         }

@@ -2,6 +2,7 @@
 //! that were under way must not be certified.
 
 use std::{
+    collections::BTreeMap,
     fs,
     io::{self, Write},
     process::Stdio,
@@ -146,8 +147,19 @@ fn parts_are_asked_for_again(loss: Loss) {
         lose_five_nodes(&cluster, loss);
         cluster.save(1000);
         assert!(cluster.status().margin_shards < 0);
-        let copy = Request::CopyName { source: name, name: new_name(), blob: source.clone() };
-        assert_eq!(cluster.once(copy).answer.outcome, Outcome::Unavailable);
+        // A copy is put off, and changes nothing, whether or not its name has a sound object.
+        let (taken, sound) = (new_name(), cluster.blob(2000));
+        cluster.must(put_name(&taken, &sound));
+        for (target, object) in [(new_name(), None), (taken, Some(sound))] {
+            let (source, blob) = (name.clone(), source.clone());
+            let copy = Request::CopyName { source, name: target.clone(), blob };
+            assert_eq!(cluster.once(copy).answer.outcome, Outcome::Unavailable);
+            let answer = cluster.ask(Ask::retried(Request::ReadName { name: target })).answer;
+            match answer.body {
+                Body::Bytes { blob, .. } => assert_eq!(Some(blob), object),
+                _ => assert_eq!((answer.outcome, object), (Outcome::NotFound, None)),
+            }
+        }
         cluster.must(Request::Hold { blob: source.clone(), holder: "ann".into() });
     });
     for (blob, lost) in &uploads {
@@ -185,41 +197,91 @@ fn parts_are_asked_for_again_though_no_node_is_dead_any_more() {
     parts_are_asked_for_again(Loss::ReplacedAndEmptied);
 }
 
-/// The same through S3, for an upload that loses the first of its two parts.
+/// An S3 upload in three parts.
+struct Multipart<'a> {
+    cluster: &'a Judged,
+    blob: Blob,
+    name: String,
+    id: String,
+    etags: BTreeMap<u64, String>,
+}
+
+impl Multipart<'_> {
+    const PART: u64 = 5 << 20;
+
+    fn begin(cluster: &Judged, blob: Blob) -> Multipart<'_> {
+        let (name, id, etags) = (new_name(), String::new(), BTreeMap::new());
+        let upload = Multipart { cluster, blob, name, id, etags };
+        let begun = upload.insist(Wire::s3(Method::POST, &upload.name, &[("uploads", "")]));
+        Multipart { id: begun.element("UploadId").unwrap().into(), ..upload }
+    }
+
+    fn ask(&self, wire: Wire) -> Reply {
+        self.cluster.ask(Ask::other(wire, &[Outcome::Done, Outcome::Invalid]))
+    }
+
+    fn insist(&self, wire: Wire) -> Reply {
+        within(PUT_OFF, "a success", || Some(self.ask(wire.clone())).filter(Reply::is_success))
+    }
+
+    fn wire(&self, method: Method) -> Wire {
+        Wire::s3(method, &self.name, &[("uploadId", &self.id)])
+    }
+
+    fn send(&mut self, numbers: &[u64]) {
+        let content = self.cluster.run.clients.catalog.content(&self.blob);
+        for &number in numbers {
+            let query = [("partNumber", &*number.to_string()), ("uploadId", &self.id)];
+            let bytes = content.range((number - 1) * Self::PART..number * Self::PART);
+            let reply = self.insist(Wire::s3(Method::PUT, &self.name, &query).bytes(bytes));
+            self.etags.insert(number, reply.header("etag").unwrap());
+        }
+    }
+
+    fn completion(&self) -> Wire {
+        let part = |(number, etag)| {
+            format!("<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>")
+        };
+        let parts: String = self.etags.iter().map(part).collect();
+        let body = format!("<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>");
+        self.wire(Method::POST).bytes(body)
+    }
+}
+
+/// The same through S3.
 fn s3_parts_are_asked_for_again(loss: Loss) {
     let cluster = Judged::up("");
-    let (blob, name) = (cluster.blob(10 << 20), new_name());
-    let content = cluster.run.clients.catalog.content(&blob);
-    let parts = [0, 5 << 20].map(|start| content.range(start..start + (5 << 20)));
-    let ask = |wire| cluster.ask(Ask::other(wire, &[Outcome::Done, Outcome::Invalid]));
-    let begun = ask(Wire::s3(Method::POST, &name, &[("uploads", "")]));
-    let id = ("uploadId", begun.element("UploadId").unwrap());
-    let send = |number: usize| {
-        let wire = Wire::s3(Method::PUT, &name, &[("partNumber", &number.to_string()), id]);
-        let send =
-            || Some(ask(wire.clone().bytes(parts[number - 1].clone()))).filter(Reply::is_success);
-        let etag = within(PUT_OFF, "a part is saved", send).header("etag").unwrap();
-        format!("<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>")
-    };
-    let first = send(1);
+    let uploads = [(&[1, 2, 3][..], &[][..]), (&[2], &[1, 3])].map(|(lost, kept)| {
+        let mut upload = Multipart::begin(&cluster, cluster.blob(3 * Multipart::PART));
+        upload.send(lost);
+        (upload, lost, kept)
+    });
     cluster.run.period(Conditions::DataLost, || {
         lose_five_nodes(&cluster, loss);
         cluster.save(1000);
     });
-    let body = format!("<CompleteMultipartUpload>{first}{}</CompleteMultipartUpload>", send(2));
-    let complete = Wire::s3(Method::POST, &name, &[id]).bytes(body);
-    let list = || ask(Wire::s3(Method::GET, &name, &[id]));
-    if loss == Loss::Replaced {
-        for reply in (0..15).flat_map(|_| [ask(complete.clone()), list()]) {
-            assert_eq!(reply.answer.outcome, Outcome::Unavailable);
+    for (mut upload, lost, kept) in uploads {
+        upload.send(kept);
+        let complete = || upload.ask(upload.completion());
+        if loss == Loss::Replaced {
+            for reply in (0..15).flat_map(|_| [complete(), upload.ask(upload.wire(Method::GET))]) {
+                assert_eq!(reply.answer.outcome, Outcome::Unavailable);
+            }
+            if kept.is_empty() {
+                upload.insist(upload.wire(Method::DELETE));
+                upload = Multipart::begin(&cluster, upload.blob);
+            }
+        } else {
+            let verdict = || Some(complete()).filter(|it| !it.answer.is_retryable());
+            assert_eq!(within(PUT_OFF, "a verdict", verdict).element("Code"), Some("InvalidPart"));
+            let listing = upload.insist(upload.wire(Method::GET)).text;
+            let is_listed = |it: &u64| listing.contains(&format!("<PartNumber>{it}</PartNumber>"));
+            assert_eq!(Vec::from_iter((1..=3).filter(is_listed)), kept);
         }
-    } else {
-        let verdict = || Some(ask(complete.clone())).filter(|it| !it.answer.is_retryable());
-        assert_eq!(within(PUT_OFF, "a verdict", verdict).element("Code"), Some("InvalidPart"));
-        assert_eq!(list().element("PartNumber"), Some("2"));
+        upload.send(lost);
+        let completion = Ask::retried(put_name(&upload.name, &upload.blob));
+        assert!(cluster.ask(completion.sent_as(upload.completion())).is_success());
     }
-    send(1);
-    assert!(cluster.ask(Ask::retried(put_name(&name, &blob)).sent_as(complete)).is_success());
     cluster.run.audit().unwrap();
     cluster.judge_as_it_is();
 }
