@@ -17,7 +17,7 @@ use nix::{sys::signal::Signal, unistd::Pid};
 use protocol::{catalog::SavedPart, report::NodeState};
 use reqwest::Method;
 use testkit::history::{
-    Blob, Body, Conditions, Effort, Manner, Outcome, Request, Span, operations,
+    Answer, Blob, Body, Conditions, Effort, Manner, Outcome, Request, Span, operations,
 };
 
 use crate::harness::{
@@ -67,6 +67,12 @@ const WAYS_TO_UPLOAD: [fn(&Judged, &Blob) -> bool; 4] = [
         ran.code == 0
     },
 ];
+
+/// For the periods in which the judge promises nothing about time.
+fn answer_within(limit: Duration, cluster: &Judged, request: Request) -> Answer {
+    let answer = || Some(cluster.once(request.clone()).answer).filter(|it| !it.is_retryable());
+    within(limit, "an answer", answer)
+}
 
 fn new_name() -> String {
     format!("{BUCKET}/master-{}", rand::random::<u32>())
@@ -154,13 +160,14 @@ fn parts_are_asked_for_again(loss: Loss) {
             let (source, blob) = (name.clone(), source.clone());
             let copy = Request::CopyName { source, name: target.clone(), blob };
             assert_eq!(cluster.once(copy).answer.outcome, Outcome::Unavailable);
-            let answer = cluster.ask(Ask::retried(Request::ReadName { name: target })).answer;
+            let answer = answer_within(PUT_OFF, &cluster, Request::ReadName { name: target });
             match answer.body {
                 Body::Bytes { blob, .. } => assert_eq!(Some(blob), object),
                 _ => assert_eq!((answer.outcome, object), (Outcome::NotFound, None)),
             }
         }
-        cluster.must(Request::Hold { blob: source.clone(), holder: "ann".into() });
+        let hold = Request::Hold { blob: source.clone(), holder: "ann".into() };
+        assert!(answer_within(PUT_OFF, &cluster, hold).is_success());
     });
     for (blob, lost) in &uploads {
         let kept: Vec<_> = (1..=PARTS).filter(|number| !lost.contains(number)).collect();
@@ -174,8 +181,7 @@ fn parts_are_asked_for_again(loss: Loss) {
             }
             (lost.len() == 3).then(|| cluster.must(Request::Abort { blob: blob.clone() }));
         } else {
-            let verdict =
-                within(PUT_OFF, "a verdict", || Some(complete()).filter(|it| !it.is_retryable()));
+            let verdict = answer_within(PUT_OFF, &cluster, upload(blob, Manner::Parts));
             assert_eq!(verdict.http.unwrap().status, 409);
             assert_eq!(list().body, Body::Parts(kept.iter().map(|&it| (it, 5 << 20)).collect()));
         }
@@ -393,7 +399,8 @@ fn only_a_command_to_trust_the_ledger_lets_uploads_work_again() {
         cluster.await_state(&away, NodeState::Dead);
         cluster.ask(advance_in_vain());
         cluster.run.advance(&["--supersede", "--trust-ledger"]).unwrap();
-        cluster.save(100_000);
+        let request = upload(&cluster.blob(100_000), Manner::Plain);
+        assert!(answer_within(Duration::from_secs(20), &cluster, request).is_success());
         cluster.start(&away);
     });
     cluster.await_finish();
