@@ -89,7 +89,7 @@ Most failures were the checks' own. The judge was written for drills, whose faul
 - A restart, a partition or a hang hides a node's other faults, whose evidence is gathered anew. Four restarts are a crash loop, however short each is.
 - A disk that is full at a switch loses its shards. A sick node stays if the others have no room.
 - A slow disk or a partial partition may make a change late, up to twice its bound.
-- A node can't be seen to restart while its disk keeps it from joining, or during an outage. An outage that is too short to be noticed adds to its silence.
+- A node can't be seen to restart while its disk keeps it from joining, though it is then silent, or during an outage. An outage that is too short to be noticed adds to its silence.
 - A part may be told that there is no such upload, if the ledger goes back while it is being sent.
 - `status` doesn't tell a holder from a previous one, so the simulator's samples do.
 
@@ -107,7 +107,7 @@ An independent review found that eight allowances went further than they must. A
 | a scheduled change that never started | one that can't be planned, once the faults pause |
 | a dead node that wasn't counted, for as long as it was also partitioned | from when the partition heals, since a heartbeat may arrive then |
 | after a recovery, any previous holder that was kept | one that has lost a disk, for a stripe that the recovery found weak |
-| a late change, for any node's partition | for a partial one. Drills don't record which theirs was |
+| a late change, for any node's partition | for a partial one |
 | timing, when the old and the new committee's failures together passed f | when either's do. Faults are still dealt by both together |
 
 The partial partition stays a miss of the product. A change could give up at its bound on every holder that is behind, but so is each one that is rebuilding, and a node takes over 5 s to say so.

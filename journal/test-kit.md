@@ -43,20 +43,50 @@ driver and injector for real processes, and the clients. The cluster tests' harn
 
 ## What is looser, or different
 
-- **`change-within-bound` allows for a node that is slow or partitioned:** twice the time for which it was, and at most the bound again. 0.1 gave up on
-  such a node before the bound, which made the check true by definition. A change now waits for it, by design.
-- A lookup may be refused if it overlaps a write to the same blob and says so. That covered `GET`, and now covers `HEAD` and certificates, which the old checker didn't race.
+Two independent reviews held the kit against b2838ed. **They can't confirm that no assertion is weaker,** because of the first of these. The next two are false alarms of the old checks.
+
+- **`change-within-bound` allows for a node that is slow or partly partitioned:** twice the time for which it was, and at most the bound again. 0.1 gave up on
+  such a node before the bound, which made the check true by definition. A change now waits for it, by design, so the old check would fail on the product.
+- A lookup may be refused, if it says so, or cut when it overlaps a write to the same blob. That now covers `HEAD` and certificates, which the old checker didn't race, and the 2 s after a release's grace period ends.
 - A node first seen to be leaving just after a switch may have been told just before it.
 - After a rebuild, a name or hold that was written since the backup is not judged. Its blob still is. The old checker asked nothing of those either.
-- **A seed means another drill,** since there are more faults to draw from. Lasting faults that leave a node of some use are healed after the next change, where the drill
-  used to retire the node.
+- A wait that only tells "never" from "not yet" is 120 s, as in the other cluster tests, for 90. Those for healing are 90 s at most.
+- A node that lacks a lost stripe stays unready, and `successors-ready` has no excuse for that. A scenario that leaves one lost past the bound must call that time degraded.
+
+The same assertions also meet fewer situations:
+
 - **Each scenario has its own new cluster, and is played once.** The old runs played them in a random order on one archive, which grew to gigabytes, on four shapes of
   cluster and three ledgers. These use ten nodes and mostly SQLite. The drill and the simulator vary the shape and the order, but not with these scenarios.
-- The scenarios' load has ten clerks and 13 editors' requests a second, for nineteen clients. Waits for healing are 60 or 120 s, for 90.
-- The rolling restart takes three of the ten nodes, for all of them. Nodes that count against f after a wipe are always two, for one or two.
+- **A seed means another drill,** since there are more faults to draw from. Lasting faults that leave a node of some use are healed after the next change, where the drill
+  used to retire the node.
+- The scenarios' load has ten clerks and 13 editors' requests a second, for nineteen clients.
 - A frozen `put` and a silent upload have a loss of their own, and don't share it with the parts. They are judged by assertions, and are not in the history.
-- Uploads with no quorum are tried beside a trickle of others, and not under the full load. The judge can't tell when an S3 upload's parts were sent.
-- A node that lacks a lost stripe stays unready, and `successors-ready` has no excuse for that. A scenario that leaves one lost past the bound must call that time degraded.
+- The acts that were already cluster tests, listed below, have less load or none, and a standby that lacks a blob has no real nodes.
+
+The second review restored these, and all pass:
+
+- The bound holds in a drill through any partition that isn't partial. One advance makes one epoch, also in a run with a restore.
+- Beyond f, a read that must succeed does so within 15 s, as do a hold and a name's read. An upload works within 20 s of `--trust-ledger`.
+- A copy of a lost object changes neither a new name nor one that has an object. An S3 upload may lose all its parts, or its middle.
+- All ten nodes restart in turn. One wiped node counts against f, as two do. `put` and `get` are each killed four times.
+
+## Checks that were changed later
+
+The same review went through each check that was changed since 4269456. It tightened those that excused more than their false alarm needed.
+
+| what changed | was the old one wrong? | now |
+| --- | --- | --- |
+| a holder may lack lost stripes where a recovery kept a weak one | no: this is a known miss of the product | stays. It goes by volume, and the last look at the disks by stripe |
+| a sick node in maintenance keeps its shards | yes | only until its time is up, whatever `status` goes on saying |
+| a node in maintenance may be emptied if its disk has ever been full | no: the product does that, and the guarantees now say so | only until it has been well and in touch for 5 s |
+| restarts don't age during an outage | yes | only a restart that ended in one, and until that one ends |
+| a failing disk hides a crash loop | yes | only as it begins and ends. Between those the node is silent |
+| the cluster is degraded for 20 s after an upload needed a hung disk beyond f | yes | only the uploads that were under way are excused |
+| a short outage adds to a node's silence; a part gets 404 across a restore; an earlier try overlaps a certificate; a gentle period ends 1 ms sooner; the old committee counts holders that stayed; a run waits for abandoned uploads; a spot check ends before a disk hangs | yes | as they were changed |
+| a certificate counts its shards, and doesn't name them; the largest set that a small call can name; `put`'s part size; leases, digests and live sets | what it tested has gone | each has a successor |
+| the store's tests | the layout has gone | restored: bits flip at the ends of blocks, the fullest disks, no scrub before new slivers are read back, a second put of a salvaged sliver, a scrub's number of reads |
+| a rebuild throws no stripe away | no | it had lost its test, and has one again |
+| slivers of 5 KB take 3% more space, raised to 5% | **no: the new store takes 3.6%** | 4% with whole extents, and 5% with one stripe in each |
 
 ## Where each check went
 
@@ -75,7 +105,7 @@ A forgery of a check that became an assertion has gone. Tests without a folder b
 | `a_restored_ledger_refuses` | `restored-ledger-refuses` |
 | `only_retryable_errors` | `only-retryable-errors` |
 | `names_are_linearizable`, `only_unkept_blobs_go`, `orders_take_effect_once` | the same names, with the same models |
-| `transfers_resume` | `parts-are-kept`; `resuming::put_and_get_send_nothing_again_that_was_saved`, which kills each command once and not four times |
+| `transfers_resume` | `parts-are-kept`; `resuming::put_and_get_send_nothing_again_that_was_saved` |
 | `changes_refuse_nothing`, `stalls_are_bounded` | `nothing-refused`, `bounded-stalls` |
 | `changes_keep_their_bound` | `change-within-bound`; one epoch for each advance is in `orders-take-effect-once` |
 | `no_process_dies`, `the_run_ends` | `no-process-dies`; `readable-at-end`, `fsck-clean`, and a test fails when a wait does |

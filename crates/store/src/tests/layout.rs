@@ -74,7 +74,7 @@ fn interleaved_uploads_are_written_an_extent_to_a_piece_and_read_back_in_one_go(
     let before = disk.state().direct_reads;
     assert_eq!(store.scrub(usize::MAX), 1600 * LEN);
     let parts = file.len.div_ceil(store.0.0.shared.data_dir.gate.longest_request(Purpose::Scrub));
-    let (reads, in_log) = (disk.state().direct_reads - before, 1600 - file.held.len() as u64);
+    let (reads, in_log) = (disk.state().direct_reads - before, 1600 - file.held.len());
     assert_eq!(reads as u64, parts + 1 + in_log, "a scrub also reads the table, and the log");
 }
 
