@@ -9,8 +9,7 @@ use erasure::{SliverIndex, WorkerPool};
 use node::Node;
 use protocol::{
     Axis, ClusterId, Code, CommitNumber, ContentId, Epoch, Extent, HighWaterMark, Manifest,
-    PageSize, Purpose, Root, Sealed, Secret, Shard, Slice, Stripe, StripeId, Volume,
-    fleet::Settings,
+    PageSize, Purpose, Root, Sealed, Secret, Shard, Stripe, StripeId, Volume, fleet::Settings,
 };
 use store::{Sliver, Store, memory::MemoryDisk};
 use tokio::net::TcpListener;
@@ -34,7 +33,7 @@ pub fn settings(page_size: PageSize) -> Settings {
 
 pub struct Archive {
     /// Node i has shard i of every volume.
-    stores: Vec<Store>,
+    pub stores: Vec<Store>,
     pub addresses: Vec<String>,
 }
 
@@ -87,14 +86,6 @@ impl Archive {
             futures::future::try_join_all(puts).await.unwrap();
         }
     }
-
-    /// As if the blob's upload had failed before its last stripe.
-    pub async fn remove_manifest(&self, blob: u64) {
-        let StripeId { volume, number } = stripe_id(blob, STRIPES_A_BLOB - 1);
-        for (shard, store) in (0..).map(Shard).zip(&self.stores) {
-            store.remove(Slice { volume, shard }, [number].into()).await.unwrap();
-        }
-    }
 }
 
 pub fn distinct(blob: u64, place: u64) -> u64 {
@@ -109,7 +100,7 @@ pub fn root_of(content: u64) -> Root {
     Root(blake3::hash(&content.to_be_bytes()).into())
 }
 
-fn stripe_id(blob: u64, place: u64) -> StripeId {
+pub fn stripe_id(blob: u64, place: u64) -> StripeId {
     let extent = 2 * blob + place / 32;
     let number = Extent(extent / VOLUMES).stripe((place % 32) as u8);
     StripeId { volume: Volume((extent % VOLUMES) as u16), number }

@@ -9,10 +9,12 @@ use std::{
 
 use futures::FutureExt;
 use ledger::{Ledger, Owner, testing::Scratch};
-use protocol::{ClusterId, PageSize, fleet::Fleet};
+use protocol::{ClusterId, PageSize, Shard, Slice, StripeId, fleet::Fleet};
 use recovery::{Config, Report, recover};
 
-use crate::archive::{Archive, SECRET, STRIPES_A_BLOB, blob_id, code, distinct, root_of, settings};
+use crate::archive::{
+    Archive, SECRET, STRIPES_A_BLOB, blob_id, code, distinct, root_of, settings, stripe_id,
+};
 
 /// A page of about 16 stripes, so each blob has its own.
 const PAGE_SIZE: PageSize = PageSize(512);
@@ -94,7 +96,11 @@ async fn it_resumes_after_every_page_and_is_never_served_half_done_on_postgres()
 async fn stripes_that_no_blob_needs_are_not_thrown_away() {
     let (archive, db) = (Archive::start().await, Scratch::sqlite());
     archive.add(0..2, distinct).await;
-    archive.remove_manifest(1).await;
+    // As if an upload had failed before its manifest.
+    let StripeId { volume, number } = stripe_id(1, STRIPES_A_BLOB - 1);
+    for (shard, store) in (0..).map(Shard).zip(&archive.stores) {
+        store.remove(Slice { volume, shard }, [number].into()).await.unwrap();
+    }
     let report = rebuild(&db, &archive.addresses, usize::MAX).await.unwrap();
     assert_eq!((report.blobs, report.spare_stripes), (1, STRIPES_A_BLOB - 1));
     let ledger = open(&db).await;
