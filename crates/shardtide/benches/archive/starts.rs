@@ -12,9 +12,9 @@ pub async fn run(rig: Rig, options: &Options) -> Result<()> {
     let cases = [
         (options.blobs, SHARE_DELETED),
         (options.blobs, 0.5),
-        (options.blobs * 250 / 45, SHARE_DELETED),
         // The third year of an archive that deletes as much as it takes in.
         (options.blobs * 14, 13.0 / 14.0),
+        (options.blobs * 250 / 45, SHARE_DELETED),
     ];
     for (nth, (blobs, deleted)) in cases.into_iter().enumerate() {
         rig.servers.execute("TRUNCATE leases").await?;
