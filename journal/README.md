@@ -32,6 +32,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [gatherer](gatherer.md): why each rebuilder pulls its own symbols.
 - [grid-repair](grid-repair.md): why on the grid survivors do the work, and what that needs at 40 PB.
 - [joining](joining.md): two processes with one name, and a disk that isn't mounted.
+- [repair-rate](repair-rate.md): a rate that nobody has to work out, and a scheduler that puts editors first.
 - [time-left](time-left.md): estimating when a change will end.
 
 **The ledger**

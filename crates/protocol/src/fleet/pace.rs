@@ -10,7 +10,7 @@ use crate::Scheme;
 /// A derived rate is never less, so that a small fleet doesn't spread an hour's work over a week.
 const LEAST_DERIVED_RATE: u64 = 50_000_000;
 
-/// A derived rate gives the bound this share of the epoch. The rest is for a change that runs late.
+/// A derived rate moves a change's bytes in this share of the epoch. The rest is for running late.
 const SHARE_OF_EPOCH: f64 = 0.75;
 
 /// The epoch that is planned for where operators start every change.
