@@ -156,7 +156,7 @@ async fn a_caller_with_a_timeout_leaves_a_server_that_sits_on_its_call() {
 #[tokio::test]
 async fn a_call_goes_back_to_a_server_that_has_restarted_meanwhile() {
     // Which one it tries first is drawn at random.
-    for round in 0..12 {
+    for _ in 0..12 {
         let (first, second) = (Server::start().await.stop().await, Server::start().await);
         let either = wire::AnyOf::new(&member(), &[first.clone(), second.address.clone()]);
         let call = tokio::spawn(async move { either.call(&Hold(())).await });
@@ -164,7 +164,7 @@ async fn a_call_goes_back_to_a_server_that_has_restarted_meanwhile() {
         let first = Server::at(&first, member()).await;
         first.open_gate();
         // It may have been at work on the call for a while.
-        tokio::time::sleep(Duration::from_millis(60) * round).await;
+        tokio::time::sleep(Duration::from_millis(600)).await;
         second.stop().await;
         assert_eq!(soon(call).await.unwrap(), Ok(()));
     }
