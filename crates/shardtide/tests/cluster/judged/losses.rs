@@ -403,7 +403,11 @@ fn only_a_command_to_trust_the_ledger_lets_uploads_work_again() {
         assert!(answer_within(Duration::from_secs(20), &cluster, request).is_success());
         cluster.start(&away);
     });
-    cluster.await_finish();
+    // Stripes that seemed lost meanwhile hold no change up, so it may finish before they are healed.
+    eventually("the change has finished, and every node is ready", || {
+        let status = cluster.status();
+        !status.changing && status.nodes.iter().all(|node| node.unready_slices == 0)
+    });
     cluster.judge();
 }
 
