@@ -35,6 +35,8 @@ const DEAD_AFTER: f64 = 5.0;
 pub enum Storm {
     /// Of 20 nodes two leave, and one of those crashes
     Handoff,
+    /// Of 2,000 nodes 160 leave, and 30 of those crash. It takes minutes, and over 10 GB
+    Week,
     /// Of 400 nodes 32 leave, and 30 of those crash. It takes 8 GB
     Thirty,
     /// Leavers with f shards crash at once
@@ -100,6 +102,7 @@ impl Storm {
         };
         match self {
             Storm::Handoff => wide(20, 2, 1, 20, 4.5),
+            Storm::Week => wide(2000, 160, 30, 128, 6.5),
             Storm::Thirty => wide(400, 32, 30, 140, 11.0),
             Storm::AtOnce => small(7, vec![crash(0.0, 5)]),
             Storm::LongExtents => Shape {

@@ -49,6 +49,7 @@ pub struct Pass<'a> {
     ends: Mutex<Instant>,
     /// Something has failed, so the plan may be wrong.
     upset: AtomicBool,
+    /// A rebuild has failed, or has found too few slivers.
     misled: AtomicBool,
     /// Survivors that have failed to give a sum.
     shunned: Mutex<BTreeSet<NodeId>>,
@@ -74,22 +75,16 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Returns whether it wrote anything.
+    /// Returns whether it wrote anything. If what it presumed of its peers proves wrong, it begins
+    /// again at once and asks them all, so that this window of stripes gets both tries.
     pub async fn run(self, missing: MissingSet) -> bool {
-        let stripes = missing.stripes();
-        let presumed = self.fetch(missing).await.inspect_err(|why| self.note(Err(why.clone())));
+        let presumed = self.fetch(missing.clone()).await;
         if presumed == Ok(true) && self.misled.load(Relaxed) {
             self.upset.store(false, Relaxed);
-            let assignments = self.node.state.lock().assignments.clone();
-            let left = MissingSet::of(
-                &self.node.store,
-                self.code.axes(),
-                &assignments,
-                self.volume,
-                &stripes,
-            );
+            let left = self.node.still_missing(self.volume, &missing);
             self.note(self.fetch(left).await.map(drop));
         }
+        self.note(presumed.map(drop));
         self.progressed.into_inner()
     }
 

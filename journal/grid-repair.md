@@ -1,0 +1,74 @@
+# Repair on the grid
+
+**Survivors do the work.** A holder asks one node for a sum, or asks a stripe's own decoder, who decodes once for everybody.
+
+**The problem.** A lost sliver of [the grid](grid.md) takes four others, and from about 5% lost at once more and more stripes need a decode. If each
+holder fetched for itself it would receive four times what it stores, and in a storm a hundred holders would each fetch the same stripe.
+Under Red Stuff [a gatherer lost](gatherer.md), since symbols are no larger than what they rebuild. Here the inputs are 4 to 800 times larger.
+
+## What would have failed at 40 PB
+
+Before building the first design we attacked it with arithmetic. None of these figures was measured, and no small test would have shown most of them.
+The fleet is 4,000 disks with 8 ms seeks, 16 slices of 1 TB on each, slivers of 37.5 KB and a rate of 50 MB/s. So T is 3.7 days, and the bound 5.6.
+
+| the first design | what it comes to | what was built |
+| --- | --- | --- |
+| A decoder for each stripe, and helpers that read whole extents | An extent's slivers are asked for by 32 different nodes. A seek for each is 36 days. A decoder for each extent would hold 960 MB | Holders ask in order, an extent's 800 sources stay the same, and the store reads the extent ahead |
+| The decoder waits for nobody | A holder with one lost slice sets the pace. Those with 16 fall 12 to 25% behind, all together, and need a second decode | A window for each *slice*. The decoder answers when nine tenths have stored their slivers |
+| Pay the rate before asking, with 12 MiB in flight | What was pushed meanwhile is paid for twice. A decode that takes 1 to 2 s gives 6 to 12 MB/s | Pay once, before storing, with 2 s of the rate in flight |
+| Ask all 1,000 nodes what they have | 533 calls a second for 62 of real work, and 1,000 handshakes for one missed write | Ask about the shards that are moving or in doubt. Ask everyone after a failure |
+| Each holder looks only at its own column | With 7.5% lost, the sums beside the decodes read 13.2 bytes for each, where 10.3 will do | One plan for all of a stripe's losses |
+| A decoder fetches slivers | 11.3 bytes received for each, where 9.0 will do | It fetches primaries, and each helper verifies its own sliver first |
+| Leavers help with everything | If the whole fleet is replaced and f shards crash, a leaver reads 1.9 T | Such a stripe waits for the leavers' successors |
+| Any loss can call for a decode | With 7% down and not yet replaced, every missed write decodes 23 MB | Only slivers that a holder is waiting for count |
+
+## What the simulator found
+
+`scripts/simulate 1 --storm NAME` makes one change with T = 60 s, and prints its bytes and its time.
+
+**Leavers were overloaded by sums too.** Our estimate was at most 1.3 T. But with 6% lost and then two helpers dead, one leaver took 1.55 T to be copied,
+and the change 100.7 s of the 100 allowed. Dead helpers make sums longer without making a decode any more likely. Now a stripe whose sums have over
+n/4 terms waits, if a leaver has any of them, and that run took 70.1 s. The whole stripe has to wait: once the other holders had gone on, the rest would
+look cheap, and would cost the leaver just the same. We thought of capping the part of a leaver's rate that goes to help. That is one more throttle, and in a
+short change it makes the rebuild late instead.
+
+**When every node was new, new holders decoded,** and received 1.54 times what they stored. A leaver is now asked before a new holder is.
+
+| switched off, in a storm on 50 nodes | without | with |
+| --- | --- | --- |
+| Callers share a decode that is under way | 350 decodes, 155 s | 131 decodes, 63 s |
+| The window | 95 s | 63 s |
+| Sparing leavers, when all leave | 93 s | 67 s |
+| The decoder's wait for nine tenths | 54 s, no second decode | the same |
+
+The last guards against a holder that is 128 MB behind, and no test is that large.
+
+## Measured
+
+Real processes on tmpfs, with a release build and editors' load, one run each. Other work kept the load average between 40 and 110, so trust the bytes
+more than the times.
+
+| nodes; crashed | received; read, for each byte rebuilt | ready after, s | dead-after + 1.5 T + 5 s |
+| --- | --- | --- | --- |
+| 20; 1 | 4.02; 4.01 | 11.5 | 23.5 |
+| 400; 30, before the next paragraph | 9.12; 10.31 | 25.1 | 25.7 |
+
+**Fewer decoders.** In that storm each node decoded about one stripe, and had to connect to 330 others for it. So now only as many nodes decode as the
+repair rate can keep busy, at 50 MB/s each: all of them in the archive, and 16 of these 400.
+
+On 2,000 nodes with 30 crashes the simulator gave 5.21 received and 5.09 read, and 77 s of the 100 allowed. The same with real processes overloaded the
+shared machine before its change began. So that is unmeasured, and so are 167 nodes that rebuild on one machine.
+
+**Hard disks.** On 20 emulated disks, with two leavers crashing and a bound of 29 s, the first run took 93 s. Helpers read a sliver at a time, and a holder stored
+each sum by itself, for three seeks. Now a copy or a sum is one read of each slice, and sums are stored 3 MB at a time. Gateways began to ask for read-ahead at about
+the same time, so we can't say what each gave. Two runs then took 17.4 s and 28.1 s, with bounds of 29 and 31. The second had some decodes, the disk scheduler, and a load
+average over 200, and its disks were under two thirds busy.
+
+## Limits
+
+- **A storm costs a helper a seek for each extent,** since the order of numbers, which holders can agree on, is not the order of any file. By arithmetic that
+  is 3.5 days with pieces of 800 KB, and 15 days with the 130 KB that an upload through eight gateways leaves.
+- In a storm at full size every node has a connection to and from every other.
+- A new holder looks up each stripe in the ledger, though the nodes that it fetches from know them too.
+- A holder whose decoder can't be reached asks the next. If only some holders have that trouble, the stripe is decoded twice.
+- Copies and Red Stuff's rebuild still pay before they ask, through the older gates of `heal/scheduler.rs`.
