@@ -53,6 +53,9 @@ more than the times.
 | 20; 1 | 4.02; 4.01 | 11.5 | 23.5 |
 | 400; 30, before the next paragraph | 9.12; 10.31 | 25.1 | 25.7 |
 
+**Sums ran ahead of the rate.** With the whole window of 2 s, a holder was once 480 KB ahead, where the test of the rate allows 450. Only decodes need
+that long, so a sum now waits until at most a quarter of a second's worth is in flight.
+
 **Fewer decoders.** In that storm each node decoded about one stripe, and had to connect to 330 others for it. So now only as many nodes decode as the
 repair rate can keep busy, at 50 MB/s each: all of them in the archive, and 16 of these 400.
 

@@ -36,9 +36,6 @@ const AXIS: Axis = Axis::Primary;
 /// Requests in flight for a volume, however small they are. A window at full size has about 170.
 const MOST_REQUESTS: usize = 256;
 
-/// Sums are stored half a window at a time, but within these.
-const WRITE_BYTES: (usize, usize) = (128 << 10, 3 << 20);
-
 /// If this many decoders fail in turn, the fault is not theirs.
 const DECODERS_TRIED: usize = 3;
 
@@ -76,9 +73,13 @@ impl Pass<'_> {
         let requests =
             self.pages(vec![urgent, rest]).flat_map(|page| stream::iter(rebuild.requests(page)));
         let requests = requests.take_while(|_| std::future::ready(!self.is_over())).boxed();
-        let admitted = requests.then(async |request| {
-            let bytes = request.bytes(self.code);
-            (rebuild.window.admit(bytes, || self.node.receiving.rate()).await, request)
+        let admitted = requests.then(async |request: Request| {
+            let limit = match request {
+                Request::AddUp(_) => Window::bytes_for_sums,
+                Request::Decode { .. } => Window::bytes,
+            };
+            let limit = || limit(&rebuild.window, self.node.receiving.rate());
+            (rebuild.window.admit(request.bytes(self.code), limit).await, request)
         });
         let run = async |(_slot, request)| rebuild.run(request).await;
         admitted.for_each_concurrent(MOST_REQUESTS, run).await;
@@ -97,11 +98,10 @@ impl Rebuild<'_> {
         strategy::next(strategy::State { copy_step, ..pass.state(availability) }).ask_leavers
     }
 
-    /// Each extent is planned only when its turn comes.
+    /// Each extent is planned only when its turn comes. Sums are stored in batches, as copies are.
     fn requests(&self, page: Vec<Stripe>) -> impl Iterator<Item = Request> {
         let ask_leavers = self.may_ask_leavers(&page);
-        let half_a_window = self.window.bytes(self.pass.node.receiving.rate()) / 2;
-        let least = half_a_window.clamp(WRITE_BYTES.0, WRITE_BYTES.1);
+        let least = self.pass.copy_batch_bytes();
         let extents = page.chunk_by(|a, b| a.id.number.extent() == b.id.number.extent());
         let extents = Vec::from_iter(extents.map(<[Stripe]>::to_vec)).into_iter();
         let requests = extents.flat_map(move |it| self.plan_extent(&it, ask_leavers, least));

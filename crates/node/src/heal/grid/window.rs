@@ -33,9 +33,16 @@ impl Window {
         ((rate as f64 * SPAN.as_secs_f64()).min(MOST_BYTES as f64) * self.share) as usize
     }
 
-    /// Waits until there is any room, however many the bytes are. The rate may change meanwhile.
-    pub async fn admit(&self, bytes: usize, rate: impl Fn() -> u64) -> Slot<'_> {
-        let has_room = |&in_flight: &usize| in_flight <= self.bytes(rate());
+    /// A sum waits for only a few disks, so it needs less. This is how far a volume's sums can get
+    /// ahead of the rate, with one request more.
+    pub fn bytes_for_sums(&self, rate: u64) -> usize {
+        self.bytes(rate).min((rate as usize / 4).max(256 << 10))
+    }
+
+    /// Waits until no more than `limit` is in flight, however many the bytes are. The limit may
+    /// change meanwhile.
+    pub async fn admit(&self, bytes: usize, limit: impl Fn() -> usize) -> Slot<'_> {
+        let has_room = |&in_flight: &usize| in_flight <= limit();
         self.in_flight.subscribe().wait_for(has_room).await.expect("the sender is here");
         self.in_flight.send_modify(|in_flight| *in_flight += bytes);
         Slot(self, bytes)
@@ -57,7 +64,10 @@ mod tests {
     #[test]
     fn a_slice_has_its_part_of_two_seconds_and_a_large_request_is_never_stuck() {
         let (window, sliver) = (Window::new(1.0 / 16.0), 37_500);
-        let admit = |bytes, rate| window.admit(bytes, move || rate).now_or_never();
+        let admit = |bytes, rate| {
+            let limit = window.bytes(rate);
+            window.admit(bytes, move || limit).now_or_never()
+        };
         let mut slots = Vec::from_iter(std::iter::from_fn(|| admit(sliver, 50_000_000)));
         assert_eq!(slots.len(), 167);
         slots.pop();
