@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use protocol::Purpose;
 
 use crate::{
-    Advice, BLOCK, File, Shared,
+    Advice, BLOCK, DiskKind, File, Shared,
     key::Item,
     read::Reader,
     slice_file::{Append, SliceFile},
@@ -78,9 +78,13 @@ fn write(shared: &Shared, writes: &[(Arc<dyn File>, Append)]) -> io::Result<()> 
     for (handle, Append { file, start, parts, .. }) in writes {
         let step = (file.len / 16).next_power_of_two().clamp(BLOCK, MOST_ALLOCATED_AT_ONCE);
         let end = *start + parts.iter().map(|part| part.len() as u64).sum::<u64>();
-        handle.advise(*start..end.next_multiple_of(step), Advice::WillWrite);
+        if shared.limits.kind == DiskKind::Hdd {
+            handle.advise(*start..end.next_multiple_of(step), Advice::WillWrite);
+        }
         handle.write(*start, &Vec::from_iter(parts.iter().map(|part| &part[..])))?;
-        handle.advise(*start..end, Advice::WontRead);
+        if writes.len() > 1 {
+            handle.advise(*start..end, Advice::WontRead);
+        }
     }
     for (handle, Append { start, .. }) in writes.iter().rev() {
         handle.sync()?;

@@ -13,9 +13,6 @@ use crate::{
     key::{Item, Partition},
 };
 
-/// Each is a seek, or on flash a sync, that an upload may wait behind.
-const FILES_PER_STEP: usize = 4;
-
 /// What a memtable has of one extent.
 #[derive(Clone, Debug, PartialEq)]
 struct Gathered {
@@ -64,7 +61,7 @@ impl Flush {
         let (mut extents, mut bytes) = (BTreeMap::<Partition, BTreeSet<Extent>>::new(), 0);
         while bytes < limits.step_bytes as u64
             && let Some(next) = self.0.pop_front_if(|next| {
-                extents.len() < FILES_PER_STEP || extents.contains_key(&next.partition)
+                extents.len() < limits.step_files || extents.contains_key(&next.partition)
             })
         {
             bytes += next.bytes;

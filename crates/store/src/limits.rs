@@ -24,6 +24,8 @@ pub struct Limits {
     /// The same for removals: in stripes, and in partitions, each of which is a seek.
     pub step_stripes: usize,
     pub step_partitions: usize,
+    /// And for flushes, in files, each of which is a sync.
+    pub step_files: usize,
     /// A repair with this much for each of its partitions skips the log.
     pub bulk_bytes: usize,
     /// An extent is flushed when the log has gone this many segments past its last sliver, or
@@ -53,6 +55,7 @@ impl Limits {
         step_bytes: 2 << 20,
         step_stripes: 2048,
         step_partitions: 512,
+        step_files: 1,
         bulk_bytes: usize::MAX,
         // The slice files hold only entries, so rewriting them is cheap.
         garbage_share: 64,
@@ -71,6 +74,7 @@ impl Limits {
         step_bytes: 8 << 20,
         step_stripes: 65_536,
         step_partitions: 4,
+        step_files: 4,
         bulk_bytes: 256 << 10,
         // The log advances about 22 MB between two stripes of an upload, at any load.
         idle_segments: 4,

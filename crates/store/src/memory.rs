@@ -78,8 +78,9 @@ pub struct State {
     pub written_bytes: u64,
     /// Writes fail to the files whose names start so.
     pub unwritable: Option<&'static str>,
-    /// This step fails, and the ones after it work.
+    /// From this step on so many fail, and the ones after them work.
     pub fail_at: Option<u64>,
+    pub failures: u64,
     /// The process is dead from this step on.
     pub halt_at: Option<u64>,
     /// How many blocks fit.
@@ -142,7 +143,9 @@ impl State {
 
     fn step(&mut self) -> io::Result<()> {
         self.steps += 1;
-        if self.is_halted() || self.fails_writes || self.fail_at == Some(self.steps - 1) {
+        let fails =
+            self.fail_at.is_some_and(|at| (at..at + self.failures).contains(&(self.steps - 1)));
+        if self.is_halted() || self.fails_writes || fails {
             return Err(io::Error::other("a planned fault"));
         }
         Ok(())
@@ -173,6 +176,7 @@ impl MemoryDisk {
             written_bytes: 0,
             unwritable: None,
             fail_at: None,
+            failures: 1,
             halt_at: None,
             room: usize::MAX,
             bad_block: None,

@@ -169,6 +169,39 @@ fn a_failed_commit_cannot_undo_a_later_call() {
     }
 }
 
+/// The same for a repair that has gone straight to its slice file. While its record may come back,
+/// its bytes must be neither cut off nor written over.
+#[test]
+fn a_slice_file_keeps_what_a_failed_commit_may_yet_claim() {
+    let mut large = keys(&NUMBERS[..7]);
+    large.retain(|&key| sliver(key).bytes.len() >= 3000);
+    let same_file = |a: &&Key| large.iter().filter(|b| b.partition() == a.partition()).count();
+    let partition = large.iter().max_by_key(same_file).unwrap().partition();
+    large.retain(|key| key.partition() == partition);
+    for (seed, step, later) in
+        (0..8).flat_map(|seed| (0..96).map(move |it| (seed, it / 12, it % 12)))
+    {
+        let (disk, mut model) = (disk_of(Hdd, seed * 96 + later), Model::new(0));
+        let store = Stepped::open(&disk);
+        let mut copy = |key| {
+            let outcome = store.wait(store.put(vec![sliver(key)], Purpose::Copy));
+            model.expect(key, Promise::Held, outcome.is_ok());
+        };
+        copy(large[0]);
+        let mut state = disk.state();
+        let first = state.steps + step;
+        (state.fail_at, state.failures, state.halt_at) = (Some(first), 2, Some(first + 2 + later));
+        drop(state);
+        large[1..3].iter().copied().for_each(copy);
+        drop(store);
+        let mut state = disk.state();
+        (state.fail_at, state.halt_at) = (None, None);
+        state.cut_power();
+        drop(state);
+        model.check(&Stepped::open(&disk));
+    }
+}
+
 /// A checkpoint that ends can send the reclaimer to an earlier segment, with holes unsynced in
 /// a later one. The next checkpoint must still list every record that a power cut can bring back.
 #[test]

@@ -325,6 +325,21 @@ fn a_sliver_that_is_put_over_a_lost_entry_survives_a_restart() {
     assert!(found == [Some(bytes)]);
 }
 
+/// The checkpoint before it would need segments and an index that are gone.
+#[test]
+fn either_checkpoint_file_will_do_at_any_time() {
+    let (disk, mut model) = (disk_of(Hdd, 0), Model::new(0));
+    let store = Stepped::open(&disk);
+    for _ in 0..300 {
+        model.act(&store).unwrap();
+        for name in names(&disk, "checkpoint") {
+            let copy = disk.copy();
+            copy.delete(&name).unwrap();
+            model.check(&Stepped::open(&copy));
+        }
+    }
+}
+
 #[test]
 fn verifying_names_the_stripes_that_failed_and_says_where_it_stopped() {
     let disk = disk_of(Hdd, 0);
