@@ -13,7 +13,6 @@ use crate::{
     frame,
     index::{Source, Version},
     key::{Entry, Item, Key},
-    record::Position,
     slice_file::{Piece, SliceFile},
     window::Window,
 };
@@ -209,7 +208,7 @@ impl<'a> Reader<'a> {
     pub fn look_up(&mut self, key: Key) -> io::Result<Lookup> {
         let Some(source) = self.shared.index.read().source(key) else { return Ok(Lookup::Absent) };
         let version = source.version();
-        let (entry, in_file, in_memory) = match source {
+        let (entry, in_file, in_memory): (_, Option<(_, u64)>, _) = match source {
             Source::Memtable(Item { entry, bytes }) => {
                 (entry, None, bytes.filter(|_| self.window.cache != Cache::Bypass))
             }
@@ -218,11 +217,9 @@ impl<'a> Reader<'a> {
                 None => return Ok(Lookup::Lost(version)),
             },
         };
-        let in_log = |(record, offset): (Position, u32)| {
-            (Name::Segment(record.segment), record.offset() + u64::from(offset))
-        };
-        let (name, start) = entry.in_log.map(in_log).or(in_file).expect("a memtable's are logged");
-        let range = start..start.saturating_add(entry.len.into());
+        let in_file =
+            in_file.map(|(name, start)| (name, start..start.saturating_add(entry.len.into())));
+        let (name, range) = in_log(&entry).or(in_file).expect("a memtable's are logged");
         Ok(Lookup::Found(Found { entry, name, range, in_memory, version }))
     }
 
@@ -306,7 +303,12 @@ impl<'a> Reader<'a> {
     fn plan(&mut self, key: Key) -> Plan {
         let source = self.shared.index.read().source(key);
         match source {
-            Some(Source::Memtable(item)) => Plan { key, bytes: item.entry.len.into(), piece: None },
+            Some(Source::Memtable(Item { entry, bytes })) => {
+                // A scrub reads gathered slivers from the log, where an extent's may be close.
+                let is_read = bytes.is_some() && self.window.cache == Cache::Bypass;
+                let piece = in_log(&entry).filter(|_| is_read);
+                Plan { key, bytes: entry.len.into(), piece }
+            }
             Some(Source::File(file)) if let Ok(Some(piece)) = self.piece(&file, key.number) => {
                 let Range { start, end } = piece.range();
                 let is_skipped = self.skips_log && !piece.has_slivers;
@@ -321,7 +323,13 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// About how long a sliver is, and the piece that has it or its entry.
+fn in_log(entry: &Entry) -> Option<(Name, Range<u64>)> {
+    let (record, offset) = entry.in_log?;
+    let start = record.offset() + u64::from(offset);
+    Some((Name::Segment(record.segment), start..start + u64::from(entry.len)))
+}
+
+/// About how long a sliver is, and what must be read for it.
 struct Plan {
     key: Key,
     bytes: u64,
@@ -340,7 +348,7 @@ impl Plan {
     fn long_read(run: &[Plan]) -> Option<(Name, Range<u64>)> {
         let ((name, first), (_, last)) = (run.first()?.piece.clone()?, run.last()?.piece.clone()?);
         let wanted: u64 = run.iter().map(|plan| plan.bytes).sum();
-        (wanted >= last.end.saturating_sub(first.start) / 4)
+        (wanted >= last.end.saturating_sub(first.start) / 16)
             .then_some((name, first.start..last.end))
     }
 }

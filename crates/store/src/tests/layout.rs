@@ -89,6 +89,17 @@ fn an_extent_that_ends_a_blob_leaves_memory_at_the_next_checkpoint() {
 }
 
 #[test]
+fn a_scrub_reads_what_is_still_gathered_from_the_log_in_long_reads() {
+    let disk = roomy(Hdd);
+    let store = Stepped::open(&disk);
+    store.wait(join_all(
+        whole(0..2).into_iter().map(|it| store.put(vec![plain(it)], Purpose::Upload)),
+    ));
+    let before = disk.state().direct_reads;
+    assert_eq!((store.scrub(1 << 20), disk.state().direct_reads - before), (16 * LEN, 1));
+}
+
+#[test]
 fn only_uploads_to_a_hard_disk_are_written_twice() {
     for (kind, purpose, times) in [
         (Flash, Purpose::Upload, 1),
