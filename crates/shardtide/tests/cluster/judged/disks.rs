@@ -2,10 +2,9 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
     process::Command,
-    slice::from_ref,
     thread::{self, sleep},
     time::Duration,
 };
@@ -246,8 +245,13 @@ fn a_lost_index_costs_no_space() {
     let blobs = [(); 3].map(|()| cluster.masters()).concat();
     cluster.come_clean();
     let nodes = cluster.victims::<10>();
-    let space = || nodes.each_ref().map(|name| cluster.disk_bytes(from_ref(name)) as i64);
-    let (before, (harmed, others)) = (space(), nodes.split_at(2));
+    let space = |kind| {
+        let blocks = |path: PathBuf| path.metadata().map_or(0, |it| 512 * it.blocks() as i64);
+        nodes
+            .each_ref()
+            .map(|name| files_of(&cluster, name, kind).into_iter().map(blocks).sum::<i64>())
+    };
+    let (before, (harmed, others)) = (space("log"), nodes.split_at(2));
     cluster.kill(&harmed[..1]);
     harmed.iter().for_each(|name| delete_all(&cluster, name, "index"));
     cluster.start(&harmed[..1]);
@@ -255,10 +259,15 @@ fn a_lost_index_costs_no_space() {
     cluster.fsck();
     sleep(Duration::from_secs(5));
 
-    let grown: Vec<_> = space().into_iter().zip(before).map(|(now, before)| now - before).collect();
+    let grown: Vec<_> =
+        space("log").into_iter().zip(before).map(|(now, before)| now - before).collect();
     let usual = grown[2..].iter().max().unwrap();
-    // A twentieth is allowed, for the new index and for blocks that old and new records share.
+    // A twentieth is allowed, for blocks that old and new records share.
     assert!((0..2).all(|at| grown[at] - usual <= before[at] / 20), "{before:?} grew by {grown:?}");
+    // Theirs may have every entry, while up to half of the others' are still in memory.
+    let indexes = space("index");
+    let usual = indexes[2..].iter().max().unwrap();
+    assert!((0..2).all(|at| indexes[at] <= 2 * usual + before[at] / 20), "{indexes:?}");
     depend_on(&cluster, harmed, &others[..4], &[blobs, cluster.run.clients.kept()].concat());
     cluster.judge();
 }
