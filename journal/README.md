@@ -9,8 +9,8 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [grid](grid.md): a second code that stores a third less, the seam between the two, and checksums that verify a rebuilt sliver.
 - [second-dimension](second-dimension.md): what Red Stuff buys over plain Reed-Solomon, and its price in space.
 - [certificate](certificate.md): what a certificate says, and how a stripe is verified.
-- [store](store.md): a node's disk, with one sync for an upload and little memory for a sliver.
-- [page-cache](page-cache.md): why the log is written through the page cache, and not around it.
+- [store](store.md): a node's disk: one log, a file for each range of extents, and an LSM tree beside them.
+- [page-cache](page-cache.md): why the log is written through the page cache, and how little of it stays there.
 - [huge-pages](huge-pages.md): what halved uploads on one machine, and why nothing uses pages of 2 MiB.
 - [fsck](fsck.md): a job that resumes, and dating every blob's last check without a write for each.
 - [scrub](scrub.md): checking a disk in the order of its log, without trusting the log to be whole.

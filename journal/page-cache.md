@@ -1,6 +1,7 @@
 # The page cache against direct I/O
 
-**The log is written through the page cache.** Only scrubs, and the check of a torn tail, read around it.
+**The log is written through the page cache.** Scrubs, long reads for repair, and the check of a torn tail, read around it.
+On flash the newest 256 MiB of the log stay there for editors. All else that a node writes is dropped once it is synced.
 
 ## Why it was in doubt
 
@@ -48,3 +49,16 @@ On tmpfs, also busy, it gave 9 and 29 ms at 20 stores, and 22 and 62 ms at 2,000
 - Secondaries take up cache that primaries could use.
 - Direct writes here were synchronous, 1 MiB at most, and extended the file. A prototype did better with zeroed segments made in
   advance, but 2,000 nodes with 10 MB each can't afford those. With a disk to each node it is worth measuring again.
+
+## Bounding it
+
+0.1 left all that it wrote in the cache. What we had taken for [a disk that slows after 14 to 22 GB](shared-disk.md) looks like a virtual machine that is slow
+to hand out fresh memory: in one such spell `dd` wrote 90 MB/s through the cache, all of it system time, and 1,400 MB/s around it, and tmpfs slowed too. So the cache now has a budget.
+
+We measured direct writes again with `fio`, in commits of 232 KB on an emulated hard disk. Recycling a segment is what counts, and direct I/O adds nothing to it
+but a saving of 1% of a core, so the log still goes through the cache.
+
+| commits a second | through the cache | direct |
+| --- | --- | --- |
+| a new segment | 53 | 54 |
+| a recycled one | 103 | 103 |

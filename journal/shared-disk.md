@@ -1,5 +1,7 @@
 # Why uploads collapse on the test machine's disk
 
+*The cause given here is probably wrong. It looks like fresh memory that was slow, and not the disk: [page-cache](page-cache.md#bounding-it).*
+
 **The problem.** In about one `storm-400` in three, the median upload slowed 6 to 9 times during the change while reads
 didn't move. Uploads flat out reached two thirds of the disk's rate, and seemed slower than the baseline's. We suspected
 healing's small commits, the holes punched at a release, and stragglers that miss writes and then heal them.

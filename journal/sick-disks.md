@@ -43,6 +43,8 @@ successors copied their shards and then hung, the change finished, and let go of
 
 ## A lost index
 
+*This is 0.1's cure. The [new store](store.md) rebuilds its index, and salvages slivers from the log.*
+
 A lost entry was all that said where its sliver lay. So the sliver was forgotten and healed, and no removal ever led back to the old record.
 But the scrub walks every record, and the reclaimer is safe to run on any. So the scrub now names records to it.
 

@@ -1,112 +1,104 @@
 # A node's disk
 
-`crates/store` must acknowledge an upload after one sync, hold hundreds of millions of slivers in little memory, restart in
-seconds, and give a slice's space back while uploads go on. It must also fit 2,000 nodes on one test machine.
+`crates/store` must acknowledge an upload after one sync, hold a 20 TB hard disk in little memory, restart in seconds, and give
+space back while uploads go on. It must also fit 2,000 nodes on one test machine.
 
-## The design
+## The problem
 
-**One log.** A put is a record: a header that lists its slivers, then the slivers, padded to 4 KiB. One thread writes all that is
-waiting and syncs once. A prototype with a file and a sync for each shard was 6 to 45 times slower. The log goes through the
-page cache ([why](page-cache.md)). Repairs are cut into pieces of 2 MiB, and uploads pass them.
+0.1 kept every sliver where it was first written, in one log, with a 64-byte entry for each in a sparse file. That suits flash. On a
+hard disk it was a seek for each sliver: for each GB, uploads took 240 to 290 s of the disk, whole reads 220 and a handoff's source 270.
 
-**No search tree.** Stripe numbers are dense, so each slice has a sparse file with a 64-byte entry at `(2 × number + axis) × 64`.
-A lookup is one read. What is held is a pair of roaring bitmaps for each slice, which healing needs anyway. An embedded key-value
-store would bring its own log, cache and compaction to each of 2,000 processes; we didn't build that. The first sketch had one
-slot for both axes, but then a torn write of one sliver's entry could take the other's, already acknowledged.
+## The layout
 
-**Checkpoints.** New entries stay in memory, so a commit touches no file but the log. After 16,384 slivers or 4,096 records they
-are written out, one slice between commits, and then the bitmaps with the log's position. No timer is involved: an idle store
-never wakes, and a small one has no index files.
+**One log.** Every change is a record. One thread writes all that is waiting and syncs once, on a hard disk at most each 100 ms. A
+prototype with a file and a sync for each shard was 6 to 45 times slower.
 
-**A restart** loads the bitmaps and replays the headers after them. Only a segment's last commit can be torn, so only its slivers
-are checked, and against the disk itself, because after a failed sync Linux goes on showing bytes that it has dropped.
+**A file for each 1,024 extents of a slice and axis.** It is only appended to. A *piece* is a run of one extent's stripes: their entries,
+and on a hard disk the slivers. A table in the file says where each piece is. So the file's name is the top of the index, and a cold read is
+the inode, the table and the piece. A release deletes files.
 
-**No compaction.** A removal is a record. Once it is durable, each record that it touched is examined: read the header, ask the
-index which slivers are still held, punch out the other blocks. That needs no reference counts, copes with blocks that neighbours
-share, and can be repeated after a crash. Empty segments and index files are deleted.
+**On a hard disk slivers are gathered.** They stay in memory, as well as in the log, until their extent has been idle for four segments of 32 MB,
+or has the blob's last stripe. The oldest go sooner if 600 MB or 30 segments are waiting. Between two stripes of an upload the log advances by
+(open extents × a sliver), 22 MB at any load, so no timer and no hint from the gateway is needed. Segments are then renamed and written
+over, which halves the cost of a commit ([page-cache](page-cache.md)). A repair of 256 KB or more goes straight to its file.
 
-**Rot.** Headers, checkpoints and the identity are written twice over, since losing one would lose many slivers or undo a removal.
-A sliver or an entry is written once: when its checksum fails it is forgotten, durably, and healing puts it back. A header's
-checksum covers a secret salt and its position, so a blob that contains a log can't pass for one.
+**On flash they stay in the log,** and the slice files hold only entries. A removal punches holes in the log, as in 0.1.
 
-**A full disk.** A removal must write before it frees anything, so a small reserve file (64 KiB, growing to about 0.1% of the
-store) is given up for it. No put is taken until the reserve is back. (At first all of it went at once, and [could be lost](full-disks.md).)
+**The index** has what each file holds, at about a byte an extent, and its last 32 pieces, which saves writing a table for each.
+A checkpoint appends the files that changed. If it is lost, it is rebuilt from the files' trailers.
+
+**Compaction** rewrites the file with the largest share of garbage while garbage is over a ninth of what is stored. Under 3% free it
+punches holes instead, since it has no room to rewrite. A removal must write before it frees anything, so a [reserve](full-disks.md) is kept for it.
+
+**Rot.** All but the slivers is written twice over. A sliver that fails its checksum is forgotten, durably, and healed. On flash, slivers whose
+entries are lost are found again by a walk of the log.
+
+## Options, by arithmetic
+
+| | why not |
+| --- | --- |
+| a file for each slice, in order of arrival | 20 gateways interleave their leases for days, and repair asks in order of number: a seek for each piece |
+| the whole index in memory | 2 GB for the 170 million pieces of uploads that came through eight gateways |
+| writing all the held sets at each checkpoint | 30 to 200 MB each 13 s, more than the uploads |
+| holes on a hard disk | new data lands in them, 900 KB at a time |
+| timed reads, to tell the kind of disk | a new store has nothing to read but what is in the drive's cache. Virtual disks get timed syncs |
 
 ## Measured
 
-On a shared 32-core virtual machine with ext4, with other work running.
+`cargo bench -p store --bench hard_disk`, on XFS on an emulated disk of 200 MB/s and 8 ms seeks. Single runs, on a busy machine, so the figures are
+the disk's own count of its busy time. The benchmark has 750 extents open, through 20 gateways, with slivers of 29 KB. We gave
+the same uploads to fjall 3.1, an LSM tree, with a keyspace for each slice, 600 MB of memtables and no compression.
 
-`cargo bench -p store --bench many_slivers`: 64-byte slivers in 16 slices, restarted with the folder dropped from the page cache.
-
-| slivers | peak memory, filling | after a restart | restart to first read | finding the 0.1% that it lacks |
-| --- | --- | --- | --- | --- |
-| 2 million | 16 MB | 7 MB | 48 ms | 0.1 ms |
-| 20 million | 17 MB | 9 MB | 36 ms | 1.0 ms |
-
-Memory follows the number of gaps in the bitmaps, not of slivers. At worst, with stripes missing at random, it is a bit for each
-stripe number on each axis.
-
-Allocated blocks over sliver bytes, for one node:
-
-| shards of a stripe | primary sliver | stored | overhead |
+| seconds of the disk for each GB, with 3.5 GB stored | this store | fjall | fjall, values apart |
 | --- | --- | --- | --- |
-| 50 | 28.8 KB | 600 MB | 0.7% |
-| 50 | 14.4 KB | 600 MB | 0.9% |
-| 50 | 1.6 KB | 600 MB | 7.9% |
-| 1 | 14.4 KB | 10 MB | 6.2% |
+| uploads | **67** | 133 | 85 |
+| bytes written for each byte uploaded | **2.0** | 7.7 | 2.3 |
+| whole reads | **25** | up to 46 | up to 47 |
+| a handoff's source | 17 | **7.4** | 17 |
+| a handoff's destination | 9.3 | | |
 
-A sliver costs its entry and about 20 bytes of header, and a record is padded to a block. So an archive of nothing but the
-smallest stripes, or a node with one shard of each, misses the aim of 3%. An empty store takes 8 KiB.
+fjall's reads include what it compacted meanwhile. Its plain tree hands over fastest, because it has sorted everything, but 7.7 times 77 TB a year is over the disk's
+rating before it has a full disk's levels. Of our 67 s, about 41 are the commits themselves.
 
-Removing 8% of the slices from 20 stores at once (4.4 GB, one disk) took 0.7 and 1.0 s, and raised upload p50 from 29 to 41 ms and
-from 46 to 57 ms. Examining one record between commits instead of four made no difference that showed through the noise.
+Our 17 s is for 320 files of 10 MB, each still in small parts. With 40 extents open, which is as many for each file as the archive has, files reach 300 MB:
 
-## Tests, and what they found
+| 5 GB | a handoff's source, s a GB | space wasted, with the log |
+| --- | --- | --- |
+| as filled | 10.1 | 4 to 8% |
+| after ten rounds of a random tenth deleted and replaced | 8.3 | 12.5 to 13.4% |
 
-The tests run the real store on a disk in memory that keeps or loses each unsynced sector, hole, size and name, and whose failed
-syncs behave as Linux's do. At every step of 8 random workloads they cut the power (and again during recovery), kill the process,
-or fail the call, and compare the store with what it had promised. Others flip bits in every kind of file, wreck files, and
-forge valid checksums over garbage to reach the parsers. Ten planted bugs, most of them a missing sync, each failed a test.
-A full disk was also tried by hand on real tmpfs and ext4.
+With 750 open, the log alone is 1 GB, and a store of 4 GB wasted 22 to 26% after those rounds. On a real disk that GB is nothing.
 
-Two real bugs:
+**A restart,** with 25 million extents of one byte in 24,700 files and a full log, took 8.7 to 9.5 s in four runs, and 650 MB. Five seconds of it are the log. A variant with preallocated segments took 9.4 to 10.8 s, at a load average of 600.
+A cold extent took 2.6 seeks. Those files are small, so their tables and pieces lie closer than they would.
 
-- A put's sync failed, and so did cutting its record off. A removal then found nothing to do and succeeded, and after a power cut
-  the put came back. Now no call succeeds until a failed commit is durably gone.
-- The debris of a torn commit was punched out without a sync. A checkpoint passed it, the power failed, and it leaked for good.
+**On flash** (`--bench uploads`, 20 stores, four alternating pairs with 0.1's store) p50 was 40 to 46 ms against 41 to 52, p99 48 to 86 against 52 to 162,
+and the peak 1.6 to 2.1 GB/s against 1.8 to 2.2. It took about a quarter more processor, and the first reading back was about half as fast.
+A sliver costs about 210 bytes, where it cost 85.
 
-One wrong test: the sweep stopped at step 500 and asserted that no run was longer. Runs vary with how the writer's chores fall
-between calls, and in 2 of 12 repeats one was. The sweep now goes on to the end of the longest run. For the same reason a
-seed fixes the workload, but not every interleaving.
+## What failed
+
+- **An append began with a read.** Each started on a new block, but the last had ended within one, and XFS read that block to fill it with zeros. Padding the end took uploads from 91 s a GB to 69.
+- **Allocating each log segment whole** saved a restart 130 seeks. But a commit that ran past the end had XFS allocate as much again, and keep it: 1.7 GB.
+- **Four files to a step of a checkpoint** suits a hard disk, where they share a seek. On flash it took p99 from about 60 ms to 110.
+- **The scrub took a seek for each gathered sliver,** since it reads those from the log. It now reads through the gaps.
+- **A salvage that lost its list.** A restart noted missing files only in memory. After a second restart their half-filled successors hid them. The power-cut test found it.
+
+## Tests
+
+They run the real store on a disk in memory that keeps or loses each unsynced sector, hole, size and name, and whose failed
+syncs behave as Linux's do. At every step of 18 random workloads, on both kinds of disk, they cut the power (and again during recovery), kill the process,
+or fail the call. Others flip bits in every kind of file, wreck files, and forge valid checksums over garbage. Of 13 bugs planted in the new steps, ten failed a test
+at once, and two tests were added for the other three.
+
+0.1's tests found two bugs that still shape the code. No call succeeds until a failed commit is durably cut off, or it could come back after a power cut.
+And a hole counts as punched only once its own segment has been synced.
 
 ## Known limits
 
-- A rotten index entry no longer says where its sliver was, nor how long. The space comes back with the next removal from that record, or
-  [with a scrub](sick-disks.md#a-lost-index) once it has been healed, and `stored_bytes` is an estimate until the slice is empty.
-- Damage that takes both copies of a header, such as a lost sector, leaks that record's space. If it is after the last checkpoint
-  it also loses the record: its slivers must be healed, or its removal is undone and a scrub has to find what was punched out.
+- **Random deletion is dear.** At this much garbage the worst file is about a fifth dead, so each deleted byte has about four read and four written. An archive that deletes at random
+  as fast as it uploads would add about 600 TB a year to each disk. Handoffs compact for nothing, and so does deleting the young.
+- A disk that was filled wholly through eight gateways has 170,000 files. By arithmetic, listing them takes a restart 14 s more.
+- A hard disk's log keeps about 100 MB that holds nothing, which matters only in small tests.
+- Repair's writes and compaction don't wait for editors as its reads do. An editor may wait for one step of them: 8 MB on a hard disk, 2 MB on flash.
 - Punching is taken to be atomic. If a power cut kept half of one, those blocks could leak.
-- A lone sliver keeps the blocks that it touches and its record's header. That matters only for slivers much smaller than a block.
-- Each checkpoint rewrites all the bitmaps. If they grow to many megabytes, it should write only those that changed.
-
-## Two later failures
-
-`wrecked_files_never_give_wrong_bytes` once found a sliver that was held and couldn't be read. The fault was the
-simulated disk's: truncating within a block left the old bytes there, so a damaged index entry came back to life when
-a checkpoint made the file longer again. It now zeroes them, as a real file system does, and the case is kept as a
-regression. The test's checks are unchanged.
-
-`a_call_that_fails_at_any_step_is_never_taken_to_have_worked` failed once on a busy machine, and its message was not
-kept. Hundreds of repeats later it failed at seed 7, step 203, with a removed sliver's bytes still in the log. This
-fault was the store's. The reclaimer had punched three records of segment 4 and not yet synced it when it was given a
-record of segment 3. On finishing that segment it took every hole to be durable, segment 4's too. Then its work on
-segment 4 failed, checkpoints no longer listed the three, and a power cut brought their bytes back for good. It leaked
-space, and lost no data. Now finishing a segment settles only that segment's records.
-
-With random sleeps before the writer's turns, that seed failed in the same way in 1 of 12,238 runs, and in none of
-56,020 after the fix. That is too rare to prove much, so `turning_to_an_earlier_segment_leaks_no_record` takes those
-steps without a thread, and fails on the old code.
-
-The folder that the damage tests start from also depended on the writer's timing: with those sleeps it lacked one of its
-kinds of file in 4 of 300 runs, which failed its own assertion. It is now made without a thread. The writer takes a turn
-only while a call waits, and finishes its checkpoint before the first close, so every run damages the same folder.
