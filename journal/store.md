@@ -80,7 +80,7 @@ A sliver costs about 210 bytes, where it cost 85.
 
 - **An append began with a read.** Each started on a new block, but the last had ended within one, and XFS read that block to fill it with zeros. Padding the end took uploads from 91 s a GB to 69.
 - **Allocating each log segment whole** saved a restart 130 seeks. But a commit that ran past the end had XFS allocate as much again, and keep it: 1.7 GB.
-- **Four files to a step of a checkpoint** suits a hard disk, where they share a seek. On flash it took p99 from about 60 ms to 110.
+- **Several files to a step of a checkpoint** suit a hard disk, where they share a seek. On flash four took p99 from about 60 ms to 110.
 - **The scrub took a seek for each gathered sliver,** since it reads those from the log. It now reads through the gaps.
 - **A salvage that lost its list.** A restart noted missing files only in memory. After a second restart their half-filled successors hid them. The power-cut test found it.
 

@@ -74,7 +74,7 @@ impl Limits {
         step_bytes: 8 << 20,
         step_stripes: 65_536,
         step_partitions: 4,
-        step_files: 4,
+        step_files: 8,
         bulk_bytes: 256 << 10,
         // The log advances about 22 MB between two stripes of an upload, at any load.
         idle_segments: 4,

@@ -176,9 +176,11 @@ impl Runner<'_> {
         let step = if scrubber.wanted().is_some() {
             node.read_quickly(slices, unread).await?
         } else {
-            // At most a second's share, since a repair may have to wait behind it.
+            // At most a second's share, since a repair may have to wait behind it. A hard disk
+            // gets a few, since each step begins with a seek or two.
+            let steps = if node.store.kind() == DiskKind::Hdd { 4 } else { 1 };
             let a_second = (node.reading.rate() / u64::from(SHARE)) as usize;
-            let step = node.read_next(slices, unread, a_second.min(LONGEST_READ)).await?;
+            let step = node.read_next(slices, unread, steps * a_second.min(LONGEST_READ)).await?;
             let pay = async {
                 node.reading.take(step.bytes).await;
                 let took = Duration::from_secs_f64(step.bytes as f64 / node.reading.rate() as f64);
