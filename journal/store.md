@@ -76,6 +76,10 @@ A cold extent took 2.6 seeks. Those files are small, so their tables and pieces 
 and the peak 1.6 to 2.1 GB/s against 1.8 to 2.2. It took about a quarter more processor, and the first reading back was about half as fast.
 A sliver costs about 210 bytes, where it cost 85.
 
+**A whole cluster,** 40 nodes on such disks under the archive's load for each, with three replaced and one of those crashing (one run, on a busy machine): the disks were 32% busy
+when calm, upload p99 was 564 ms and then 541 in the change, whole-read p99 1,153 and 681, and no node had over 264 MB. New disks filled at 41 MB/s, short of the 50 that we want. The
+leavers were 80% busy: files this small have a seek for nearly every piece.
+
 ## What failed
 
 - **An append began with a read.** Each started on a new block, but the last had ended within one, and XFS read that block to fill it with zeros. Padding the end took uploads from 91 s a GB to 69.

@@ -19,6 +19,8 @@ use crate::{
 
 /// A disk passes over this much in less time than it takes to seek.
 const LONGEST_GAP: u64 = 1 << 20;
+/// A scrub caches nothing, and goes on to the headers that follow.
+const HEADERS_AT_ONCE: u64 = 128 << 10;
 /// A sliver moves when it is flushed and when it is compacted, so a reader may miss it twice.
 const TRIES: usize = 3;
 
@@ -255,6 +257,14 @@ impl<'a> Reader<'a> {
         let is_new = self.header.as_ref().is_none_or(|(last, _)| *last != place);
         if self.reads_ahead && piece.has_slivers && is_new {
             self.window.read_ahead(file.name(), piece.range());
+        }
+        if self.purpose == Purpose::Scrub
+            && !piece.has_slivers
+            && !self.window.has(file.name(), &piece.header())
+        {
+            let Range { start, end } = piece.header();
+            let end = file.len.min(start.saturating_add(HEADERS_AT_ONCE)).max(end);
+            self.window.load(file.name(), start..end, Cache::Bypass);
         }
         Ok(piece.find(&self.header(file, &piece)?, number))
     }

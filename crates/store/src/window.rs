@@ -27,7 +27,7 @@ impl<'a> Window<'a> {
 
     /// An error is left for the short reads to report.
     pub fn load(&mut self, name: Name, range: Range<u64>, cache: Cache) {
-        if self.get(name, &range).is_none() {
+        if !self.has(name, &range) {
             let bytes = self.data_dir.read(name, range.clone(), cache, self.purpose);
             self.loaded = bytes.ok().map(|bytes| (name, range.start, bytes));
         }
@@ -41,9 +41,13 @@ impl<'a> Window<'a> {
     }
 
     pub fn read_ahead(&self, name: Name, range: Range<u64>) {
-        if self.get(name, &range).is_none() {
+        if !self.has(name, &range) {
             self.data_dir.read_ahead(name, range, self.purpose);
         }
+    }
+
+    pub fn has(&self, name: Name, range: &Range<u64>) -> bool {
+        self.get(name, range).is_some()
     }
 
     fn get(&self, name: Name, range: &Range<u64>) -> Option<Bytes> {

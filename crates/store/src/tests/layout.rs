@@ -75,7 +75,7 @@ fn interleaved_uploads_are_written_an_extent_to_a_piece_and_read_back_in_one_go(
     assert_eq!(store.scrub(usize::MAX), 1600 * LEN);
     let parts = file.len.div_ceil(store.0.0.shared.data_dir.gate.longest_request(Purpose::Scrub));
     let (reads, in_log) = (disk.state().direct_reads - before, 1600 - file.held.len());
-    assert_eq!(reads as u64, parts + 1 + in_log, "a scrub also reads the table, and the log");
+    assert!(reads as u64 <= parts + 1 + in_log / 16, "a scrub also reads the table, and the log");
 }
 
 #[test]
@@ -97,6 +97,19 @@ fn a_scrub_reads_what_is_still_gathered_from_the_log_in_long_reads() {
     ));
     let before = disk.state().direct_reads;
     assert_eq!((store.scrub(1 << 20), disk.state().direct_reads - before), (16 * LEN, 1));
+}
+
+#[test]
+fn a_scrub_of_flash_reads_many_headers_at_once() {
+    let disk = disk_of(Flash, 0);
+    disk.state().limits = Limits { tail_slivers: 200, ..Limits::FLASH };
+    let store = Stepped::open(&disk);
+    let alone = Vec::from_iter((0..200).map(|extent| key(extent, 0)));
+    store.wait(store.put(alone.iter().copied().map(plain).collect(), Purpose::Upload)).unwrap();
+    store.finish_chores();
+    let before = disk.state().direct_reads;
+    assert_eq!(store.verify_across(&[slice(0)], &set(&alone), usize::MAX).bytes, 200 * LEN);
+    assert!(disk.state().direct_reads - before < 20);
 }
 
 #[test]
