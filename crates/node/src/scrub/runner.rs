@@ -125,6 +125,10 @@ impl Runner<'_> {
         let schedule = &self.node.scrubber.schedule;
         let date = Date(self.synced.1.0.saturating_add(self.synced.0.elapsed().as_millis() as u64));
         let (commit_number, live) = self.live(slices)?;
+        if self.node.scrubber.wanted() > Some(commit_number) {
+            // A pass would not count, and be made again at once.
+            return Err(RpcError::unavailable("the live set is older than the fsck"));
+        }
         let mut pass = schedule.lock().pass(slices, Stamp { commit_number, date });
         let (began, mut unread) = (pass.began.commit_number, live.within(pass.next..));
         drop(live);
