@@ -123,7 +123,12 @@ impl Coordinator {
         })?;
         if response.is_some() {
             self.probe_if_due(&fleet, call.node);
-            self.reconciler.lock().hear(call);
+            let mut reconciler = self.reconciler.lock();
+            reconciler.hear(call);
+            if reconciler.is_lagging(fleet.settings.dead_after) {
+                // The node then tells the next coordinator too.
+                return Err(RpcError::unavailable("the ledger is slow"));
+            }
         }
         Ok(response)
     }

@@ -42,6 +42,7 @@ pub struct Reconciler {
     pub liveness: Arc<Liveness>,
     /// As of that liveness update. It takes a walk of the committee, and every renewal wants it.
     pub fill: f64,
+    liveness_updated: Instant,
     liveness_due: Instant,
     /// Planning takes too long to repeat in every pass, when no plan will do.
     may_plan_from: Instant,
@@ -57,6 +58,7 @@ impl Reconciler {
             liveness: Arc::default(),
             fill: 0.0,
             reports_due: Instant::now(),
+            liveness_updated: Instant::now(),
             liveness_due: Instant::now(),
             may_plan_from: Instant::now(),
             rollback_check: RollbackCheck::default(),
@@ -75,6 +77,12 @@ impl Reconciler {
         self.seen.note(node, incarnation, Observation::Heartbeat { condition, high_water });
         self.seen.note_vitals(node, vitals);
         self.readiness.insert(node, (incarnation, readiness));
+    }
+
+    /// Whether what it hears is so slow to reach the ledger that another coordinator might call
+    /// those nodes dead.
+    pub fn is_lagging(&self, dead_after: Duration) -> bool {
+        self.liveness_updated.elapsed() > (dead_after / 3).max(3 * RECONCILE_EVERY)
     }
 
     /// `is_awaited` if the node's readiness report doesn't count until a probe succeeds.
@@ -101,8 +109,7 @@ struct ReconcilePass {
     key: PublicKey,
     readiness: Reports,
     commits_on_disk: BTreeMap<NodeId, CommitNumber>,
-    /// `None` if no liveness update is due.
-    seen: Option<Sightings>,
+    updates_liveness: bool,
     liveness: Arc<Liveness>,
     rollback_check: RollbackCheck,
     may_plan: bool,
@@ -152,7 +159,7 @@ impl Coordinator {
                 key: self.notary.public_key(),
                 readiness,
                 commits_on_disk,
-                seen: liveness_due.then(|| mem::take(&mut reconciler.seen)),
+                updates_liveness: liveness_due,
                 liveness: reconciler.liveness.clone(),
                 rollback_check: reconciler.rollback_check,
                 may_plan: liveness_due && now >= reconciler.may_plan_from,
@@ -160,14 +167,18 @@ impl Coordinator {
             };
             (pass, settings)
         };
-        let updates_liveness = pass.seen.is_some();
-        let Outcome { liveness, rollback_check, planned_in_vain } =
-            self.ledger.transact(pass.prefetches(), |txn| pass.decide(txn).boxed()).await?;
+        let (this, updates_liveness) = (self.clone(), pass.updates_liveness);
+        let decided = self.ledger.transact(pass.prefetches(), move |txn| {
+            // Taken only now, or the wait for the lock would count as the nodes' silence.
+            let seen = updates_liveness.then(|| mem::take(&mut this.reconciler.lock().seen));
+            pass.decide(txn, seen).boxed()
+        });
+        let Outcome { liveness, rollback_check, planned_in_vain } = decided.await?;
         if updates_liveness {
             self.progress(&self.ledger.cache(), &liveness);
             let fill = space::fill(&self.ledger.cache(), &liveness);
             let mut reconciler = self.reconciler.lock();
-            reconciler.fill = fill;
+            (reconciler.fill, reconciler.liveness_updated) = (fill, Instant::now());
             (reconciler.liveness, reconciler.rollback_check) = (liveness, rollback_check);
             if planned_in_vain {
                 reconciler.may_plan_from = Instant::now() + settings.dead_after;
@@ -182,20 +193,20 @@ impl Coordinator {
 impl ReconcilePass {
     fn prefetches(&self) -> Vec<Prefetch> {
         let mut prefetches = retention::prefetches();
-        if self.seen.is_some() {
+        if self.updates_liveness {
             prefetches.extend([liveness::prefetch(), Prefetch::longest_silent_session()]);
         }
         prefetches
     }
 
-    async fn decide(mut self, txn: &mut Txn) -> ledger::Result<Outcome> {
-        let (now, updates_liveness) = (txn.now(), self.seen.is_some());
+    async fn decide(mut self, txn: &mut Txn, seen: Option<Sightings>) -> ledger::Result<Outcome> {
+        let now = txn.now();
         let mut outcome = Outcome {
             liveness: self.liveness,
             rollback_check: self.rollback_check,
             planned_in_vain: false,
         };
-        if let Some(seen) = self.seen {
+        if let Some(seen) = seen {
             outcome.liveness = Arc::new(liveness::update(txn, seen).await?);
             outcome.rollback_check = self.rollback_check.after(&outcome.liveness, txn);
         }
@@ -217,7 +228,7 @@ impl ReconcilePass {
         if self.may_plan {
             outcome.planned_in_vain = change_if_due(txn, evidence, &self.usage) == Some(false);
         }
-        if updates_liveness {
+        if self.updates_liveness {
             let timeout = SESSION_TIMEOUT_FACTOR * txn.fleet().settings.dead_after;
             for session in txn.sessions_silent_for(timeout).await? {
                 txn.end_session(session).await?;
