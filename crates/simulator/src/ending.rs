@@ -85,9 +85,12 @@ async fn await_routine_scrub(cluster: &Rc<Cluster>) {
     };
     // A scrub begins a minute after a start, and then ever more seldom.
     for node in cluster.all(Role::Node).iter().filter(|node| !node.is_beyond_repair()) {
+        let (name, kind) = (String::from(node.name()), Kind::Restart);
+        cluster.record(Event::Fault { at: now(), name: name.clone(), role: Role::Node, kind });
         node.stop();
         sleep(seconds(0.01)).await;
         node.start(cluster);
+        cluster.record(Event::Healed { at: now(), name, kind });
     }
     eventually("the routine scrub dates every blob", 2.0 * WITHIN, async || {
         last_checked().await.and_then(|date| date.ok_or("it is unchecked".to_owned()))

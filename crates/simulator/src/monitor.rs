@@ -209,6 +209,7 @@ impl Monitor {
         if let Some(before) = self.fleet.replace(Some(fleet.clone())) {
             self.maintenance.look(cluster, &before, &fleet, self.blind_until.get());
         }
+        self.check_false_deaths(&status);
         cluster.truth.check_disks(cluster);
         cluster.truth.check_margin(cluster, &status, asked, self.blind_until.get());
         for retired in status.nodes.iter().filter(|node| node.state == NodeState::Retired) {
@@ -229,13 +230,23 @@ impl Monitor {
         }
     }
 
+    /// For runs that deal no faults but to their leavers.
+    fn check_false_deaths(&self, status: &Status) {
+        let cluster = &*self.cluster;
+        let is_well = |name| cluster.server(name).is_some_and(|it| !it.was_impaired_after(0.0));
+        let mut dead = status.nodes.iter().filter(|node| node.state == NodeState::Dead);
+        if cluster.scenario.faults.kinds.is_empty()
+            && let Some(node) = dead.find(|node| is_well(&node.name))
+        {
+            report::fail("load alone makes no node dead", format!("{} counts as dead", node.name));
+        }
+    }
+
     fn sample(&self, asked: Moment, status: &Status, fleet: &Fleet) -> Sample {
         let mut known = self.nodes.borrow_mut();
-        let members = fleet.members.iter().zip(fleet.shares());
-        let holders: BTreeSet<_> =
-            members.filter(|(_, share)| share.held > 0).map(|(it, _)| &it.profile.name).collect();
-        let mut nodes: Vec<_> =
-            status.nodes.iter().map(|it| describe(it, holders.contains(&it.name))).collect();
+        let held = held_shards(fleet);
+        let describe = |it: &NodeStatus| describe(it, held.get(&*it.name).copied().unwrap_or(0));
+        let mut nodes: Vec<_> = status.nodes.iter().map(describe).collect();
         for name in self.holders_of_the_lost(fleet) {
             let node = nodes.iter_mut().find(|it| it.name == name);
             node.into_iter().for_each(|it| it.unready_slices = it.unready_slices.saturating_sub(1));
@@ -247,7 +258,7 @@ impl Monitor {
             shards: 0,
             unready_slices: 0,
             maintenance_seconds: None,
-            is_holder: Some(false),
+            held_shards: Some(0),
             ..it.clone()
         }));
         nodes.retain(|node| known.get(&node.name) != Some(node));
@@ -274,7 +285,20 @@ impl Monitor {
     }
 }
 
-fn describe(node: &NodeStatus, is_holder: bool) -> history::Node {
+/// The most shards that each node is the holder of in any one volume.
+fn held_shards(fleet: &Fleet) -> BTreeMap<&str, usize> {
+    let mut most = vec![0; fleet.members.len()];
+    for assignments in &fleet.committee {
+        let mut shards = vec![0; most.len()];
+        for node in assignments.iter().map(|it| it.holder.index()) {
+            shards[node] += 1;
+            most[node] = usize::max(most[node], shards[node]);
+        }
+    }
+    fleet.members.iter().map(|member| &*member.profile.name).zip(most).collect()
+}
+
+fn describe(node: &NodeStatus, held_shards: usize) -> history::Node {
     let state = serde_json::to_value(node.state).and_then(serde_json::from_value);
     history::Node {
         name: node.name.clone(),
@@ -283,6 +307,6 @@ fn describe(node: &NodeStatus, is_holder: bool) -> history::Node {
         unready_slices: node.unready_slices,
         leaving: node.leaving,
         maintenance_seconds: node.maintenance_seconds,
-        is_holder: Some(is_holder),
+        held_shards: Some(held_shards),
     }
 }

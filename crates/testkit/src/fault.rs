@@ -122,7 +122,7 @@ impl Kind {
             // A disk that hangs gives no error.
             NoReads | NoWrites if self == SlowDisk => true,
             CrashLoop => {
-                matches!(self, Freeze | PowerCut | Wipe | Rollback | SlowDisk | Partition | OneWay)
+                self.is_silent() || matches!(self, Wipe | Rollback | SlowDisk | Partition | OneWay)
             }
             _ => self.is_silent() || self.restarts() || matches!(self, Partition | OneWay),
         }

@@ -107,6 +107,14 @@ impl Copies {
         self.held_in.get(&key).is_some_and(|&last| last >= epoch)
     }
 
+    /// A ledger recovery brings back blobs that were being deleted. What had gone by then is no
+    /// part of their new certificates.
+    pub fn forget_the_deleted(&mut self) {
+        let mut held_in = std::mem::take(&mut self.held_in);
+        held_in.retain(|&key, _| !self.holders(key).is_empty());
+        self.held_in = held_in;
+    }
+
     /// Returns whether any disk has changed.
     pub fn update(&mut self, cluster: &Cluster) -> bool {
         let (fleet, mut changed) = (cluster.fleet(), false);

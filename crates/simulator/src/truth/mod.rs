@@ -77,6 +77,7 @@ impl Truth {
     /// To be called when the ledger has been recovered from what is on the disks.
     pub fn note_recovery(&self, cluster: &Cluster) {
         self.check_disks(cluster);
+        self.copies.borrow_mut().forget_the_deleted();
         let copies = self.copies.borrow();
         self.fragile.borrow_mut().extend(copies.stripes().filter(|&it| self.lacks_a_quorum(it)));
     }

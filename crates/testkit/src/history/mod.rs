@@ -153,9 +153,16 @@ pub struct Node {
     pub leaving: bool,
     #[serde(default)]
     pub maintenance_seconds: Option<u64>,
-    /// Whether it is in this epoch's committee, if the driver can tell. `status` doesn't say.
+    /// The same as `shards` but without its old copies, if the driver can tell. `status` doesn't say.
     #[serde(default)]
-    pub is_holder: Option<bool>,
+    pub held_shards: Option<usize>,
+}
+
+impl Node {
+    /// Whether it is in this epoch's committee, if that is known.
+    pub fn is_holder(&self) -> Option<bool> {
+        self.held_shards.map(|shards| shards > 0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

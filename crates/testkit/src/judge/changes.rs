@@ -133,7 +133,7 @@ fn check_retirements(run: &Run, verdict: &mut Verdict) {
     for sample in history::samples(run.events) {
         for node in &sample.nodes {
             let (held, was_holder) =
-                shards.insert(&node.name, (node.shards, node.is_holder)).unwrap_or_default();
+                shards.insert(&node.name, (node.shards, node.is_holder())).unwrap_or_default();
             if matches!(node.state, NodeState::Active | NodeState::Joining) {
                 left_in.remove(&node.name);
                 continue;

@@ -41,7 +41,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
                 None => seen.maintained_until.min(sample.answered),
             };
             // Its retirement may be undone, but that doesn't bring its shards back.
-            seen.held.take_if(|_| node.leaving && node.is_holder == Some(false));
+            seen.held.take_if(|_| node.leaving && node.is_holder() == Some(false));
             if let Some(held) = seen.held.take_if(|_| node.shards == 0).filter(|_| !node.leaving) {
                 let (from, to) = (held.asked - notice, sample.answered);
                 // A ledger that has gone back knows of no holder that had nothing yet, nor who was
@@ -65,7 +65,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         let has_room = has_room(run, &fleet, switched_after, sample.answered);
         for seen in fleet.values_mut().filter(|it| it.node.shards > 0) {
             let is_new = seen.held.is_none_or(|held| held.epoch != sample.epoch);
-            if seen.node.is_holder.unwrap_or(settled || seen.node.unready_slices > 0) {
+            if seen.node.is_holder().unwrap_or(settled || seen.node.unready_slices > 0) {
                 seen.held = Some(sample);
                 if is_new && switched_after.is_finite() && seen.maintained_until < switched_after {
                     let name = &seen.node.name;
@@ -193,7 +193,10 @@ fn check_margin(
     let holders = || fleet.values().filter(|it| it.held.is_some_and(|it| it.epoch == sample.epoch));
     // What a holder has at least in every volume: volumes share the shards evenly, to within one.
     let share = run.setup.shards / fleet.values().filter(|it| it.node.shards > 0).count().max(1);
-    let weight = |it: &Seen| if it.node.shards >= share { share } else { it.node.shards - 1 };
+    let weight = |it: &Seen| match it.node.held_shards.unwrap_or(it.node.shards) {
+        shards if shards >= share => share,
+        shards => shards.saturating_sub(1),
+    };
     let is_sick =
         |it: &&Seen| is_known_sick(run, &it.node.name, notice, sample.asked, sample.answered);
     let sick: Vec<_> = holders().filter(is_sick).collect();

@@ -13,7 +13,7 @@ fn node(name: &str, state: NodeState, shards: usize, unready_slices: usize) -> N
         unready_slices,
         leaving,
         maintenance_seconds: None,
-        is_holder: None,
+        held_shards: None,
     }
 }
 
@@ -115,11 +115,11 @@ fn a_node_that_retires_too_soon() {
         |seen| broken_by_samples(&[retiring.clone(), seen, retired(3, true, 0)], vec![]);
     assert_eq!(left_over(sample(2.0, 2, false, &[])), []);
     assert_eq!(left_over(sample(2.0, 3, true, &[])), [RetiredCanBeWiped]);
-    let seen_as = |is_holder| {
-        let node = Node { is_holder: Some(is_holder), ..node("n0", Retiring, 4, 0) };
+    let seen_as = |held_shards| {
+        let node = Node { held_shards: Some(held_shards), ..node("n0", Retiring, 4, 0) };
         left_over(sample(2.0, 2, false, &[node]))
     };
-    assert_eq!((seen_as(false), seen_as(true)), (vec![], vec![RetiredCanBeWiped]));
+    assert_eq!((seen_as(0), seen_as(4)), (vec![], vec![RetiredCanBeWiped]));
 }
 
 #[test]
@@ -147,6 +147,7 @@ fn a_margin_that_ignores_a_fault() {
     }
     let looping = |kind| [sick("n0", CrashLoop, 10.0, 30.0), sick("n0", kind, 11.0, 18.0)].concat();
     assert_eq!(claims(8, 2, looping(NoReads)), []);
+    assert_eq!(claims(8, 2, looping(Kill)), []);
     assert_eq!(claims(8, 2, looping(Rot)), [MarginIsTrue]);
     // One that can't start from its disk is silent instead.
     let unable =
@@ -159,6 +160,17 @@ fn a_margin_that_ignores_a_fault() {
     let cut_off = |to| [sick("n0", Kill, 10.0, 30.0), sick("n0", Partition, 9.0, to)].concat();
     assert_eq!(claims(8, 2, cut_off(18.0)), []);
     assert_eq!(claims(8, 2, cut_off(25.0)), [MarginIsTrue]);
+}
+
+#[test]
+fn a_sick_node_counts_for_the_shards_that_it_holds_and_not_for_its_old_copies() {
+    let claims = |margin_shards, held_shards| {
+        let node = Node { held_shards: Some(held_shards), ..node("n0", Active, 6, 0) };
+        let sample = Sample { margin_shards, ..sample(20.0, 1, false, &[node]) };
+        broken_by_samples(&[sample], sick("n0", Kind::NoWrites, 10.0, 30.0))
+    };
+    assert_eq!((claims(5, 3), claims(5, 4)), (vec![], vec![MarginIsTrue]));
+    assert_eq!(claims(7, 3), [MarginIsTrue]);
 }
 
 #[test]
