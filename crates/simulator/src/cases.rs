@@ -1,8 +1,10 @@
 //! Bugs that the simulator has found. Each case narrows a drawn scenario until many seeds meet its
 //! bug, so that its test doesn't depend on what one seed happens to do.
 
+use std::time::Duration;
+
 use clap::ValueEnum;
-use protocol::Code;
+use protocol::{Code, PageSize};
 use testkit::fault::Kind;
 
 use crate::{
@@ -16,6 +18,10 @@ pub enum Case {
     InstantCalls,
     /// A ledger recovery keeps the stripes of failed uploads, and a wipe loses them before repair
     FragileStripes,
+    /// Live sets come an extent at a time, so an `fsck` finds some that are older than itself
+    LaggingLiveSets,
+    /// Edits keep one coordinator so busy that the others can't get SQLite's lock
+    BusyLedger,
 }
 
 impl Case {
@@ -41,6 +47,25 @@ impl Case {
                     wipes_after_recovery: true,
                     ..FaultMix::default()
                 };
+            }
+            Case::LaggingLiveSets => {
+                (scenario.settings.page_size, scenario.changes.count) = (PageSize(1), 8);
+                (scenario.timing.network, scenario.timing.disk) = (Latency(5), Latency(0));
+                scenario.load =
+                    Load { requests_per_second: 20.0, largest_blob: 2000, blobs_kept: 5 };
+                // Each ends with an `fsck`.
+                scenario.faults =
+                    FaultMix { kinds: vec![Kind::Rot], per_second: 10.0, ..FaultMix::default() };
+            }
+            Case::BusyLedger => {
+                (scenario.code, scenario.nodes) = (Code::red_stuff(7, 2).expect("n is over 3f"), 8);
+                (scenario.coordinators, scenario.gateways) = (3, 1);
+                (scenario.timing.network, scenario.timing.disk) = (Latency(0), Latency(0));
+                scenario.timing.ledger = Latency(3);
+                scenario.settings.dead_after = Duration::from_secs(2);
+                scenario.load =
+                    Load { requests_per_second: 200.0, largest_blob: 200, blobs_kept: 5 };
+                (scenario.changes.count, scenario.faults) = (3, FaultMix::default());
             }
         }
         scenario

@@ -58,3 +58,13 @@ fn a_gateway_that_has_not_heard_of_the_first_committee_waits_for_it() {
 fn a_stripe_that_a_recovery_kept_on_too_few_shards_can_be_lost_and_holds_nothing_up() {
     simulate(&["0..16", "--case", "fragile-stripes"]);
 }
+
+#[test]
+fn an_fsck_waits_for_a_live_set_that_is_older_than_itself() {
+    simulate(&["0..12", "--case", "lagging-live-sets"]);
+}
+
+#[test]
+fn a_coordinator_that_cannot_get_the_lock_gets_no_node_called_dead() {
+    simulate(&["0..8", "--case", "busy-ledger"]);
+}

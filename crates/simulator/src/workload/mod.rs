@@ -17,7 +17,8 @@ use crate::{
     world::seconds,
 };
 
-/// Requests are due whether or not others have been answered, but no more than this many wait.
+/// Requests are due whether or not others have been answered, but no more than this many wait, or a
+/// second's worth.
 const EDITORS: usize = 8;
 
 /// So many blobs are saved first and never released, to go through every change.
@@ -44,10 +45,10 @@ impl Workload {
 
     /// Makes requests until it is dropped.
     pub async fn run(self: &Rc<Self>) {
+        let rate = self.cluster.scenario.load.requests_per_second;
         loop {
-            sleep(seconds(random_range(0.0..2.0) / self.cluster.scenario.load.requests_per_second))
-                .await;
-            if self.editors.len() < EDITORS {
+            sleep(seconds(random_range(0.0..2.0) / rate)).await;
+            if self.editors.len() < EDITORS.max(rate as usize) {
                 self.editors.spawn_local(self.clone().edit());
             }
         }
