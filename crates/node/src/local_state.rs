@@ -43,6 +43,9 @@ pub struct LocalState {
     pub acknowledged: Epoch,
     /// Slices that are being deleted, for which nothing may be acknowledged.
     pub dropping: BTreeSet<Slice>,
+    /// Slices that it keeps for a successor, and that have lost a sliver to rot. Nobody repairs
+    /// those here, and the successor may take hours to come to the gap.
+    damaged: BTreeSet<Slice>,
 }
 
 impl LocalState {
@@ -84,6 +87,12 @@ impl LocalState {
         self.is_trusted_snapshot = response.rollback_checked && self.volumes_loading() == 0;
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
         self.page_size = response.page_size;
+    }
+
+    /// Takes in the slices in which the store has found rot since the last response.
+    pub fn note_damaged(&mut self, slices: BTreeSet<Slice>) {
+        self.damaged.extend(slices);
+        self.damaged.retain(|slice| self.assignments.kept.binary_search(slice).is_ok());
     }
 
     pub fn cursors(&self) -> BTreeMap<Volume, Cursor> {
@@ -162,7 +171,9 @@ impl LocalState {
     }
 
     pub fn behind(&self) -> Vec<Volume> {
-        self.volumes.iter().filter(|(_, it)| it.is_behind()).map(|(&volume, _)| volume).collect()
+        let lagging = self.volumes.iter().filter(|(_, it)| it.is_behind()).map(|(&it, _)| it);
+        let damaged = self.damaged.iter().map(|slice| slice.volume);
+        BTreeSet::from_iter(lagging.chain(damaged)).into_iter().collect()
     }
 
     pub fn some_lost(&self) -> Vec<StripeId> {

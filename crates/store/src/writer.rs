@@ -291,6 +291,7 @@ impl Writer {
 
     /// Even if the log can't say so, it stops vouching for them.
     pub fn forget_damaged(&mut self, damaged: &Unwanted, is_entry_lost: bool) {
+        self.shared.damaged.lock().extend(damaged.keys().map(|partition| partition.slice));
         if self.forget(damaged, is_entry_lost).is_err()
             && let Ok((removals, _)) = locate(&self.shared, damaged)
         {

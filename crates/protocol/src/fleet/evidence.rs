@@ -34,7 +34,7 @@ pub struct Condition {
     /// Its repairs are storing nothing, or it has none to make and can't call its peers.
     pub stalled: bool,
     /// Volumes in which it has for some seconds lacked slivers that no previous holder has, or has
-    /// not had the whole live set.
+    /// not had the whole live set. Also those in which a copy that it keeps for a successor has rotted.
     pub behind: Vec<Volume>,
 }
 
