@@ -3,7 +3,10 @@
 //! A new node lacks everything, so only counts are kept. The stripes themselves are worked out
 //! again when a span's turn comes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
 
 use protocol::{Extent, NodeId, ShardSet, Slice, StripeNumber, StripeSet, fleet::Loss};
 use tokio::time::Instant;
@@ -166,6 +169,11 @@ impl Gaps {
 
     pub(super) fn first_from(&self, from: Extent) -> Option<Extent> {
         self.tallies.range(from..).next().map(|(&span, _)| span)
+    }
+
+    pub(super) fn last_before(&self, end: Option<Extent>) -> Option<Extent> {
+        let end = end.map_or(Bound::Unbounded, Bound::Excluded);
+        self.tallies.range((Bound::Unbounded, end)).next_back().map(|(&span, _)| span)
     }
 
     pub(super) fn first_missed_from(&self, from: Extent) -> Option<Extent> {

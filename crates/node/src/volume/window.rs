@@ -20,7 +20,7 @@ pub struct Window {
     pub all_is_lost: bool,
     spans: Vec<Extent>,
     /// There are further gaps, which did not fit.
-    is_partial: bool,
+    pub is_partial: bool,
     is_for_missed: bool,
 }
 
@@ -86,6 +86,34 @@ impl FollowedVolume {
             }
         }
         window
+    }
+
+    /// About a window of the last required stripes that are lacking before `end`, and its first
+    /// extent.
+    pub fn gaps_before(
+        &mut self,
+        mut end: Option<Extent>,
+        lacking: Lacking,
+    ) -> Option<(Extent, StripeSet)> {
+        let (mut stripes, mut spans) = (StripeSet::new(), 0);
+        while spans < self.size.spans()
+            && stripes.extents().count() < self.size.extents()
+            && let Some(span) = self.gaps.last_before(end)
+        {
+            let lacked = self.look_at(span, lacking);
+            stripes |= self.required.as_ref()?.older_of(&lacked);
+            (end, spans) = (Some(span), spans + 1);
+        }
+        Some((end.filter(|_| spans > 0)?, stripes))
+    }
+
+    /// Records that no previous holder has these stripes, which may lie outside the window.
+    pub fn note_no_copy(&mut self, stripes: &StripeSet, lacking: Lacking) {
+        let finding = Finding::NoCopy(stripes.clone());
+        for span in self.spans_of(stripes) {
+            self.gaps.note(self.size.span_of(span), &finding);
+            self.look_at(span, lacking);
+        }
     }
 
     pub fn begin_pass(&mut self, window: Window) {

@@ -1,0 +1,65 @@
+//! Finding out early what a handoff can't copy.
+//!
+//! Repair comes to each window in its turn, which can be a day away. But a stripe that no previous
+//! holder has counts against f now. It may have been uploaded while this node was down.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use protocol::{Epoch, Extent, NodeId, StripeSet, Volume, to_coordinator::GetRoster};
+use tokio::time::sleep;
+
+use super::{availability::AvailabilityMap, missing::MissingSet};
+use crate::{Node, helper_schedule::HelperSchedule};
+
+/// A survey ends when this many windows have had such stripes. It begins with those that repair
+/// comes to last, so the node is behind for as long as if it had found them all.
+const ENOUGH: usize = 16;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+impl Node {
+    /// Asks the previous holders about everything that this node lacks in a volume.
+    pub(super) async fn survey(self: Arc<Self>, me: NodeId, epoch: Epoch, volume: Volume) {
+        let roster = loop {
+            match self.coordinators.call(&GetRoster(volume)).await {
+                Ok(roster) => break roster,
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        };
+        let (mut end, mut found) = (None, 0);
+        while found < ENOUGH
+            && let Some((first, mut missing)) = self.missing_before(epoch, volume, end)
+        {
+            let mut availability = AvailabilityMap::new(volume, missing.stripes(), roster.clone());
+            let previous_holders = availability.previous_holders_of(missing.shards());
+            let asked = BTreeSet::from_iter(previous_holders.filter(|&node| node != me));
+            availability.query_inventory(&self, asked.clone(), HelperSchedule::AT_ONCE).await;
+            if !asked.iter().all(|&node| availability.has_answered(node)) {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            availability.take_copies(&mut missing);
+            self.note_no_copy(epoch, volume, &missing.stripes());
+            (end, found) = (Some(first), found + usize::from(!missing.is_empty()));
+        }
+    }
+
+    /// The last window before `end`, and where it begins.
+    fn missing_before(
+        &self,
+        epoch: Epoch,
+        volume: Volume,
+        end: Option<Extent>,
+    ) -> Option<(Extent, MissingSet)> {
+        let mut state = self.state.lock();
+        let (first, stripes) = state.volume_in(epoch, volume)?.gaps_before(end, &self.lacking())?;
+        let assignments = &state.assignments;
+        Some((first, MissingSet::of(&self.store, self.axes(), assignments, volume, &stripes)))
+    }
+
+    fn note_no_copy(&self, epoch: Epoch, volume: Volume, stripes: &StripeSet) {
+        if let Some(followed) = self.state.lock().volume_in(epoch, volume) {
+            followed.note_no_copy(stripes, &self.lacking());
+        }
+    }
+}
