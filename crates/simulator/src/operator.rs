@@ -158,7 +158,13 @@ impl Operator {
         eventually("a change can be started", STUCK_AFTER, async || {
             let from = Some(self.status(0.0).await.epoch);
             let command = Advance { from, supersede: true, trust_ledger: false };
-            self.cluster.ask(async move |client| client.call(&command).await).await
+            let outcome = self.cluster.ask(async move |client| Ok(client.call(&command).await));
+            let outcome = outcome.await?;
+            if let Err(client::Error::Invalid(_)) = outcome {
+                // Newcomers that it was counting on may have failed for good.
+                self.replace(0).await;
+            }
+            outcome.map_err(|why| why.to_string())
         })
         .await;
         self.cluster.record(Event::Advanced { from: began, to: now() });
@@ -168,8 +174,14 @@ impl Operator {
 
     /// Waits until some time after its bound, so that the judge sees a change that is late.
     pub async fn await_finish(&self) {
+        let epoch = self.status(0.0).await.epoch;
+        // On a short schedule, the next begins as one finishes.
         let is_over = |status: &Status| {
-            status.change.as_ref().is_none_or(|it| it.elapsed_seconds > it.bound_seconds + 5.0)
+            status.epoch != epoch
+                || status
+                    .change
+                    .as_ref()
+                    .is_none_or(|it| it.elapsed_seconds > it.bound_seconds + 5.0)
         };
         self.await_status(is_over).await;
     }

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use protocol::{
     Epoch, NodeId,
-    fleet::{Assignment, Contents, Fault, Fleet, Member},
+    fleet::{Assignment, Contents, Fault, Fleet, Member, ReplicaSet},
 };
 
 use crate::{cluster::Cluster, server::Server, world::now};
@@ -62,9 +62,14 @@ fn count(
     let most = |counts: &dyn Fn(&&Assignment) -> bool| {
         fleet.committee.iter().map(|volume| volume.iter().filter(counts).count()).max().unwrap_or(0)
     };
+    // After superseded changes, the assignments no longer show each old committee that is needed.
+    let failed_in = |replicas: &ReplicaSet| -> usize {
+        replicas.iter().filter(|(node, _)| is_alike(node)).map(|(_, shards)| shards).sum()
+    };
+    let replicas = fleet.mark_replicas().iter().map(failed_in).max().unwrap_or(0);
     Failed {
-        in_one_committee: most(&in_new).max(most(&in_old)),
-        in_all: most(&|it| in_new(it) || in_old(it)),
+        in_one_committee: most(&in_new).max(most(&in_old)).max(replicas),
+        in_all: most(&|it| in_new(it) || in_old(it)).max(replicas),
     }
 }
 
