@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use ledger::LedgerCache;
 use protocol::{
     ClusterId, CommitNumber, Incarnation, LiveSetPage, RpcError, Stripe, Volume,
@@ -115,22 +116,22 @@ impl Coordinator {
         if fleet.history.was_recovered_after(call.commit_number) {
             return Ok(None); // Its number may be another node's now.
         }
-        self.require_commit(call.commit_number).await?;
-        self.require_commit(call.high_water).await?;
+        // Told that, a node tries the next coordinator, and so is heard by one that can say so.
+        let slow = || RpcError::unavailable("the ledger is slow");
+        let is_lagging = self.reconciler.lock().is_lagging(fleet.settings.dead_after);
+        for seen in [call.commit_number, call.high_water] {
+            let checked = self.require_commit(seen);
+            if is_lagging { checked.now_or_never().ok_or_else(slow)?? } else { checked.await? }
+        }
         let rollback_check = self.reconciler.lock().rollback_check;
         let (response, fleet) = self.with_cache(|cache| {
             (self.heartbeat_response(cache, &call, rollback_check), cache.view().fleet.clone())
         })?;
         if response.is_some() {
             self.probe_if_due(&fleet, call.node);
-            let mut reconciler = self.reconciler.lock();
-            reconciler.hear(call);
-            if reconciler.is_lagging(fleet.settings.dead_after) {
-                // The node then tells the next coordinator too.
-                return Err(RpcError::unavailable("the ledger is slow"));
-            }
+            self.reconciler.lock().hear(call);
         }
-        Ok(response)
+        if is_lagging { Err(slow()) } else { Ok(response) }
     }
 
     fn heartbeat_response(
