@@ -264,6 +264,19 @@ mod tests {
     }
 
     #[test]
+    fn rot_in_a_copy_that_is_kept_for_a_successor_counts_until_that_is_released() {
+        let mut state = LocalState::default();
+        (state.assignments.held, state.assignments.kept) = (vec![SLICES[0]], vec![SLICES[1]]);
+        for damaged in [SLICES.into(), BTreeSet::new()] {
+            state.note_damaged(damaged);
+            assert_eq!(state.behind(), [Volume(1)]);
+        }
+        state.assignments.kept.clear();
+        state.note_damaged(BTreeSet::new());
+        assert_eq!(state.behind(), []);
+    }
+
+    #[test]
     fn a_slice_that_came_back_while_it_was_being_removed_is_counted_anew() {
         let mut state = LocalState::default();
         state.dropping.insert(SLICES[0]);

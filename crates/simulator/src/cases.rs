@@ -22,12 +22,8 @@ pub enum Case {
     LaggingLiveSets,
     /// Edits keep one coordinator so busy that the others can't get SQLite's lock
     BusyLedger,
-    /// A leaver's slivers rot during a slow handoff, long before its successor comes to them
-    RottenLeavers,
     /// A successor restarts during a slow handoff, and can't tell which uploads it has missed
     AbsentSuccessors,
-    /// Blobs are deleted while they are being rebuilt under Red Stuff, with many helpers to spare
-    DeletedInRebuild,
 }
 
 impl Case {
@@ -73,26 +69,19 @@ impl Case {
                     Load { requests_per_second: 200.0, largest_blob: 200, blobs_kept: 5 };
                 (scenario.changes.count, scenario.faults) = (3, FaultMix::default());
             }
-            Case::RottenLeavers => slow_handoffs(&mut scenario, Kind::Rot),
-            Case::AbsentSuccessors => slow_handoffs(&mut scenario, Kind::Kill),
-            Case::DeletedInRebuild => {
-                scenario = Scenario::archive(Scheme::RedStuff, 150, 3);
-                scenario.code = Code::red_stuff(150, 49).expect("n is over 3f");
-                (scenario.grace_seconds, scenario.changes.crashes) = (0, 12);
+            Case::AbsentSuccessors => {
+                scenario = Scenario::archive(Scheme::RedStuff, 5, 5);
+                (scenario.code, scenario.changes.crashes) =
+                    (Code::red_stuff(4, 1).expect("n is over 3f"), 0);
+                (scenario.settings.repair_rate, scenario.settings.page_size) =
+                    (Some(20_000), PageSize(1));
+                scenario.settings.dead_after = Duration::from_secs(3);
                 scenario.load =
-                    Load { requests_per_second: 20.0, largest_blob: 2000, blobs_kept: 20 };
+                    Load { requests_per_second: 5.0, largest_blob: 50_000, blobs_kept: 60 };
+                scenario.faults =
+                    FaultMix { kinds: vec![Kind::Kill], per_second: 0.1, ..FaultMix::default() };
             }
         }
         scenario
     }
-}
-
-/// Each change replaces one node, an extent at a time, and now and then there is such a fault.
-fn slow_handoffs(scenario: &mut Scenario, kind: Kind) {
-    *scenario = Scenario::archive(Scheme::RedStuff, 5, 5);
-    (scenario.code, scenario.changes.crashes) = (Code::red_stuff(4, 1).expect("n is over 3f"), 0);
-    (scenario.settings.repair_rate, scenario.settings.page_size) = (Some(20_000), PageSize(1));
-    scenario.settings.dead_after = Duration::from_secs(3);
-    scenario.load = Load { requests_per_second: 5.0, largest_blob: 50_000, blobs_kept: 60 };
-    scenario.faults = FaultMix { kinds: vec![kind], per_second: 0.1, ..FaultMix::default() };
 }

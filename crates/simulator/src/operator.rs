@@ -190,7 +190,7 @@ impl Operator {
     pub async fn found(&self) {
         self.await_status(|status| status.nodes.len() == self.size).await;
         self.advance().await;
-        self.await_status(|status| status.epoch > Epoch(0) && !status.changing).await;
+        self.await_status(|it| it.epoch > Epoch(1) || it.epoch == Epoch(1) && !it.changing).await;
     }
 
     async fn status(&self, after: Moment) -> Rc<Status> {

@@ -68,3 +68,8 @@ fn an_fsck_waits_for_a_live_set_that_is_older_than_itself() {
 fn a_coordinator_that_cannot_get_the_lock_gets_no_node_called_dead() {
     simulate(&["0..8", "--case", "busy-ledger"]);
 }
+
+#[test]
+fn a_successor_that_restarts_in_a_slow_handoff_counts_against_f_for_the_uploads_that_it_missed() {
+    simulate(&["0..32", "--case", "absent-successors"]);
+}

@@ -5,7 +5,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use protocol::{Epoch, Extent, NodeId, StripeSet, Volume, to_coordinator::GetRoster};
+use protocol::{
+    Epoch, Extent, NodeId, StripeSet, Volume,
+    to_coordinator::{GetRoster, Roster},
+};
 use tokio::time::sleep;
 
 use super::{availability::AvailabilityMap, missing::MissingSet};
@@ -20,28 +23,38 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 impl Node {
     /// Asks the previous holders about everything that this node lacks in a volume.
     pub(super) async fn survey(self: Arc<Self>, me: NodeId, epoch: Epoch, volume: Volume) {
-        let roster = loop {
-            match self.coordinators.call(&GetRoster(volume)).await {
-                Ok(roster) => break roster,
-                Err(_) => sleep(RETRY_PAUSE).await,
-            }
-        };
         let (mut end, mut found) = (None, 0);
-        while found < ENOUGH
-            && let Some((first, mut missing)) = self.missing_before(epoch, volume, end)
-        {
-            let mut availability = AvailabilityMap::new(volume, missing.stripes(), roster.clone());
-            let previous_holders = availability.previous_holders_of(missing.shards());
-            let asked = BTreeSet::from_iter(previous_holders.filter(|&node| node != me));
-            availability.query_inventory(&self, asked.clone(), HelperSchedule::AT_ONCE).await;
-            if !asked.iter().all(|&node| availability.has_answered(node)) {
-                sleep(RETRY_PAUSE).await;
-                continue;
+        // A roster has no address for a dead node, so each try needs a new one.
+        loop {
+            if let Ok(roster) = self.coordinators.call(&GetRoster(volume)).await {
+                loop {
+                    let next = self.missing_before(epoch, volume, end);
+                    let Some((first, missing)) = next.filter(|_| found < ENOUGH) else { return };
+                    let Some(no_copy) = self.not_offered(me, volume, &roster, missing).await else {
+                        break;
+                    };
+                    self.note_no_copy(epoch, volume, &no_copy);
+                    (end, found) = (Some(first), found + usize::from(!no_copy.is_empty()));
+                }
             }
-            availability.take_copies(&mut missing);
-            self.note_no_copy(epoch, volume, &missing.stripes());
-            (end, found) = (Some(first), found + usize::from(!missing.is_empty()));
+            sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// The stripes that no previous holder has, if they all answer.
+    async fn not_offered(
+        &self,
+        me: NodeId,
+        volume: Volume,
+        roster: &Roster,
+        mut missing: MissingSet,
+    ) -> Option<StripeSet> {
+        let mut availability = AvailabilityMap::new(volume, missing.stripes(), roster.clone());
+        let previous_holders = availability.previous_holders_of(missing.shards());
+        let asked = BTreeSet::from_iter(previous_holders.filter(|&node| node != me));
+        availability.query_inventory(self, asked.clone(), HelperSchedule::AT_ONCE).await;
+        availability.take_copies(&mut missing);
+        asked.iter().all(|&node| availability.has_answered(node)).then(|| missing.stripes())
     }
 
     /// The last window before `end`, and where it begins.

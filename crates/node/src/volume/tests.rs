@@ -212,3 +212,20 @@ async fn a_node_that_goes_on_lacking_one_upload_is_behind_until_it_has_it() {
 async fn a_node_that_was_out_of_touch_is_behind_at_once_if_it_missed_anything() {
     assert_eq!(behind_after(&[(60, &[]), (60, &[1])]).await, [false, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stripe_with_no_copy_counts_long_before_its_window_has_its_turn() {
+    let mut rig = Rig::counted(0..100, 0..0);
+    let (first, last) = rig.volume.gaps_before(None, &rig.disk.lacking()).unwrap();
+    assert_eq!((first, last), (Extent(64), set(64..100)));
+    let mut before = |end| rig.volume.gaps_before(Some(Extent(end)), &rig.disk.lacking());
+    assert_eq!((before(64), before(0)), (Some((Extent(32), set(32..64))), None));
+
+    rig.volume.note_no_copy(&set([99]), &rig.disk.lacking());
+    sleep(2 * BEHIND_AFTER).await;
+    rig.heartbeat();
+    assert!(rig.volume.is_behind());
+    rig.disk.held.replace(set([99]));
+    rig.heartbeat();
+    assert!(!rig.volume.is_behind());
+}

@@ -361,6 +361,7 @@ fn verifying_names_the_stripes_that_failed_and_says_where_it_stopped() {
 
     store.discard(StripeId { volume: Volume(1), number: numbered(0) }, Shard(0), Axis::Secondary);
     assert_eq!((verify(usize::MAX).bytes, store.stats().rotten), (30_000, 2));
+    assert_eq!((store.take_damaged(), store.take_damaged()), ([slice(0)].into(), [].into()));
 }
 
 #[test]
