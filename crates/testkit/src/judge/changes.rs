@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Promise, Verdict, run::Run, spans::Spans};
+use super::{FULL_FOR, Promise, Verdict, run::Run, spans::Spans};
 use crate::{
     fault::{Kind, Role},
     history::{self, Event, Moment, Node, NodeState, Sample},
@@ -109,7 +109,13 @@ fn check_successors(
                 .is_some_and(|bound| waited > limit(slowed, bound, change.began.0, sample.asked));
             // Nodes that no coordinator could hear may count as failed.
             let disturbed = run.excused.overlap(change.began.0 - notice, sample.answered);
-            let passed_over = !sample.changing && well_since < change.began.0 && !disturbed;
+            let is_full = run.faults_of(name).iter().any(|it| {
+                it.kind == Kind::FullDisk
+                    && it.from <= sample.answered
+                    && it.to + FULL_FOR >= change.began.0
+            });
+            let passed_over =
+                !sample.changing && well_since < change.began.0 && !disturbed && !is_full;
 
             let (ready, late) = (!unready.contains(name), overdue || passed_over);
             if ready || late {

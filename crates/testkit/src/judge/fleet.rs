@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Promise, Verdict,
+    FULL_FOR, Promise, Verdict,
     run::{Fault, Run},
     spans::Spans,
 };
@@ -128,13 +128,15 @@ fn had_crash_loop(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
         Kind::CrashLoop => 4,
         kind => kind.restarts().into(),
     });
-    restarts.sum::<usize>() >= 4 && faults().any(|it| age(it) <= stable)
+    // Recovering the ledger restarts every node.
+    let recovered = run.recoveries().any(|(_, at)| at <= to && from - at <= 4.0 * stable);
+    restarts.sum::<usize>() + usize::from(recovered) >= 4 && faults().any(|it| age(it) <= stable)
 }
 
-/// Whether enough nodes are well to take f shards each. A disk goes on counting as full for 30 s.
+/// Whether enough nodes are well to take f shards each.
 fn has_room(run: &Run, fleet: &BTreeMap<&str, Seen>, from: Moment, to: Moment) -> bool {
     let lingers =
-        |it: &Fault| if it.kind == Kind::FullDisk { 30.0 } else { 3.0 * run.setup.dead_after };
+        |it: &Fault| if it.kind == Kind::FullDisk { FULL_FOR } else { 3.0 * run.setup.dead_after };
     let is_well =
         |name| run.faults_of(name).iter().all(|it| it.from > to || it.to + lingers(it) < from);
     let may_gain = |it: &Seen| !it.node.leaving && it.maintained_until < from;

@@ -17,6 +17,9 @@ use serde::Serialize;
 use self::run::Run;
 use crate::history::{self, Blob, Event};
 
+/// Seconds for which a disk goes on counting as full, unless a write shows that it isn't.
+const FULL_FOR: f64 = 30.0;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Promise {

@@ -88,6 +88,9 @@ fn a_change_that_is_called_finished_though_a_healthy_successor_is_not_ready() {
     assert_eq!(finished(30.0, 1, sick("n1", Kind::Kill, 21.0, 25.0)), [SuccessorsReady]);
     assert_eq!(finished(30.0, 1, sick("n0", Kind::Kill, 2.0, 3.0)), [SuccessorsReady]);
     assert_eq!(finished(30.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), []);
+    assert_eq!(finished(30.0, 1, sick("n0", Kind::FullDisk, 2.0, 3.0)), []);
+    assert_eq!(finished(30.0, 1, sick("n0", Kind::FullDisk, -20.0, -12.0)), [SuccessorsReady]);
+    assert_eq!(finished(41.0, 1, sick("n0", Kind::FullDisk, 2.0, 3.0)), [SuccessorsReady]);
     // Once it is well again, it has the bound.
     assert_eq!(finished(49.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), []);
     assert_eq!(finished(51.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), [SuccessorsReady]);
@@ -181,8 +184,12 @@ fn a_healthy_node_that_is_replaced() {
     };
     let advance = Event::Advanced { from: 19.2, to: 19.3 };
     let restart = |at| sick("n0", Kind::Restart, 15.0 + f64::from(at), 15.1 + f64::from(at));
-    let restarts = |count| (0..count).flat_map(restart).collect();
+    let restarts = |count| Vec::from_iter((0..count).flat_map(restart));
     assert_eq!(replaced(Joining, restarts(4)), []);
+    let recovered =
+        |count| [restarts(count), vec![Event::Recovered { backup: 1.0, at: 9.0 }]].concat();
+    assert_eq!(replaced(Joining, recovered(3)), []);
+    assert_eq!(replaced(Joining, recovered(2)), [HealthyNodesStay]);
     assert_eq!(replaced(Joining, [no_ledger(2.0, 19.0), vec![advance.clone()]].concat()), []);
     assert_eq!(replaced(Joining, vec![Event::Recovered { backup: 18.0, at: 19.5 }]), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::FullDisk, 19.0, 19.5)), []);
