@@ -45,27 +45,29 @@ The last guards against a holder that is 128 MB behind, and no test is that larg
 
 ## Measured
 
-Real processes on tmpfs, with a release build and editors' load, one run each. Other work kept the load average between 40 and 110, so trust the bytes
+Real processes, with a release build of 117f0e4 and editors' load, one run each. Other work kept the load average between 80 and 140, so trust the bytes
 more than the times.
 
 | nodes; crashed | received; read, for each byte rebuilt | ready after, s | dead-after + 1.5 T + 5 s |
 | --- | --- | --- | --- |
-| 20; 1 | 4.02; 4.01 | 11.5 | 23.5 |
-| 400; 30, before the next paragraph | 9.12; 10.31 | 25.1 | 25.7 |
+| 20; 1, on tmpfs | 4.02; 4.00 | 11.4 | 23.5 |
+| 400; 30, on tmpfs | 8.91; 10.03 | 19.8 | 25.7 |
+| 20; 2, on emulated hard disks, with n = 20 | 4.78; 5.01 | 19.0 | 26.4 |
 
 **Sums ran ahead of the rate.** With the whole window of 2 s, a holder was once 480 KB ahead, where the test of the rate allows 450. Only decodes need
 that long, so a sum now waits until at most a quarter of a second's worth is in flight.
 
-**Fewer decoders.** In that storm each node decoded about one stripe, and had to connect to 330 others for it. So now only as many nodes decode as the
-repair rate can keep busy, at 50 MB/s each: all of them in the archive, and 16 of these 400.
+**Fewer decoders.** In the first storm on 400 nodes each decoded about one stripe, and had to connect to 330 others for it. So now only as many nodes decode as the
+repair rate can keep busy, at 50 MB/s each: all of them in the archive, and 16 of these 400. That storm then took 19.8 s where it had taken 25.1, and
+nodes 298 CPU seconds where they had taken 359. A decoder's memory rose from 180 to 343 MB.
 
-On 2,000 nodes with 30 crashes the simulator gave 5.21 received and 5.09 read, and 77 s of the 100 allowed. The same with real processes overloaded the
-shared machine before its change began. So that is unmeasured, and so are 167 nodes that rebuild on one machine.
+On 2,000 nodes with 30 crashes the simulator gave 5.21 received and 5.09 read, and 77 s of the 100 allowed. Real processes overloaded the
+shared machine before their change began, and on an idle one gave 5.18 and 5.11 at 773f80b. We have not tried 167 nodes that rebuild on one machine.
 
 **Hard disks.** On 20 emulated disks, with two leavers crashing and a bound of 29 s, the first run took 93 s. Helpers read a sliver at a time, and a holder stored
 each sum by itself, for three seeks. Now a copy or a sum is one read of each slice, and sums are stored 3 MB at a time. Gateways began to ask for read-ahead at about
-the same time, so we can't say what each gave. Two runs then took 17.4 s and 28.1 s, with bounds of 29 and 31. The second had some decodes, the disk scheduler, and a load
-average over 200, and its disks were under two thirds busy.
+the same time, so we can't say what each gave. The new disks now fill at 43 MB/s, short of the 50 that we want. They are 78% busy, with 50 flushes a second, so
+larger writes are the next thing to try. With a load average over 200 the same run took 28.1 s.
 
 ## Limits
 
