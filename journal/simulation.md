@@ -67,6 +67,7 @@ In a replay that switched the fix on just before, that change took 13 s.
 | A heartbeat that found two coordinators cut off for a moment then waited 3 s for the third, though the first two were back. The node counted as dead, and was replaced. | A slow server's answer is still taken while the next is tried. | `a_late_answer_ends_the_wait_for_the_last_server` |
 | A successor said that no previous holder had a stripe only if all of them had answered its first query. Otherwise `status` overstated the margin until the next pass, which can be 30 s away. | It reports whatever nobody has offered. | `a_successor_counts_against_f_for_what_nobody_offers_though_its_predecessor_is_silent` |
 | A disk fault showed for half of dead-after beyond its end, so one of a little under half got its node replaced. | A short fault ends with its first success. | `successes_end_a_streak_of_failures_only_until_it_has_lasted_dead_after` |
+| A pass that a switch had made void wrote nothing, so its node backed off for 2 s of the new change. After 3 s for each of two nodes that lost power in turn, the change took 14.6 s of 12.5. A wrong guess blamed two waits for one silent node, but its link is down after the first. | A switch ends the pause. The same history then took 7.4 s. | `a_switch_ends_the_pause_after_a_pass_that_wrote_nothing` |
 | A successor that was wiped late in a change was waited for as if it were only slow: 24.5 s, of a bound of 21.5. | It is given up on a second before the bound. The first fix did that to any node that had ever lost a disk, and so cut a healthy one short. | `a_successor_that_has_lost_its_disk_is_waited_for_only_until_the_bound` |
 | A leaver that had missed uploads stopped counting against f at the switch, until its successor had found that out again. | The switch marks its slices as lacking. | `what_a_leaver_was_behind_with_counts_against_f_until_its_successor_has_healed` |
 | A gateway whose lookup took over 20 ms served a deleted blob from its cache. | It waits, unless the ledger is known to be away. | the judge, in `a_read_may_be_cut_as_its_blob_is_deleted_but_not_long_after` |
@@ -78,6 +79,7 @@ It also showed these, which stay:
 - A recovered certificate names the shards that have a primary sliver, whether or not they have the secondary.
 - An upload that needs a hung disk, because other holders have failed, waits up to 20 s for it even if those come back. That is beyond f.
 - A plan moves shards off a full disk even if its node is in maintenance. A wrong guess blamed the planner's lower bounds, until all twelve of the unexplained seeds turned out to have a full disk.
+- A pass waits about 3 s for a node that has just lost power, and as long again if another does before its next inventory query. A switch doesn't end those waits.
 - An operator's change during a partition replaces the nodes that are cut off. One that starts by itself doesn't.
 
 ## False alarms
