@@ -186,6 +186,9 @@ impl Coordinator {
     pub(crate) async fn roster(self: Arc<Self>, call: GetRoster) -> Result<Roster, RpcError> {
         let fleet = self.with_cache(|cache| cache.view().fleet.clone())?;
         let assignments = fleet.assignments(call.0).to_vec();
+        if assignments.is_empty() {
+            return Err(RpcError::unavailable("this coordinator hasn't heard of that volume yet"));
+        }
         let nodes = || assignments.iter().flat_map(Assignment::nodes);
         let living = nodes().filter(|&node| !fleet.member(node).is_dead());
         Ok(Roster {

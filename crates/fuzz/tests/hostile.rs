@@ -67,6 +67,12 @@ fn try_calls(rig: Rig) {
         while rig.offer(call).is_none() {} // Each is safe to repeat.
     }
     assert_eq!(rig.call(&rig.coordinator, &GetStatus).unwrap().blobs, 1, "the seeds are sound");
+    // Volumes, shards and epochs that don't exist are one byte away from those that do.
+    for call in &calls {
+        for at in 2..call.len().min(64) {
+            rig.offer(&[&call[..at], &[127], &call[at + 1..]].concat());
+        }
+    }
     try_mutations(&calls, 5000, |call| drop(rig.offer(call)));
     rig.assert_sound();
 }
