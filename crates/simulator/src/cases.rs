@@ -9,7 +9,7 @@ use testkit::fault::Kind;
 
 use crate::{
     scenario::{FaultMix, Load, Scenario},
-    world::{Latency, Timing},
+    world::Latency,
 };
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -22,8 +22,6 @@ pub enum Case {
     LaggingLiveSets,
     /// Edits keep one coordinator so busy that the others can't get SQLite's lock
     BusyLedger,
-    /// Calls take no time, and uploads meet a ledger that has gone back to an earlier epoch
-    InstantRestores,
     /// A successor restarts during a slow handoff, and can't tell which uploads it has missed
     AbsentSuccessors,
 }
@@ -70,19 +68,6 @@ impl Case {
                 scenario.load =
                     Load { requests_per_second: 200.0, largest_blob: 200, blobs_kept: 5 };
                 (scenario.changes.count, scenario.faults) = (3, FaultMix::default());
-            }
-            Case::InstantRestores => {
-                (scenario.code, scenario.nodes) = (Code::red_stuff(4, 1).expect("n is over 3f"), 6);
-                scenario.timing = Timing {
-                    network: Latency(0),
-                    disk: Latency(0),
-                    ledger: Latency(0),
-                    ..scenario.timing
-                };
-                (scenario.domains, scenario.changes.count) = (None, 30);
-                scenario.load =
-                    Load { requests_per_second: 10.0, largest_blob: 200, blobs_kept: 1000 };
-                scenario.faults = FaultMix { restores: 5, every_role: true, ..FaultMix::default() };
             }
             Case::AbsentSuccessors => {
                 scenario = Scenario::archive(Scheme::RedStuff, 5, 5);

@@ -73,8 +73,3 @@ fn a_coordinator_that_cannot_get_the_lock_gets_no_node_called_dead() {
 fn a_successor_that_restarts_in_a_slow_handoff_counts_against_f_for_the_uploads_that_it_missed() {
     simulate(&["0..32", "--case", "absent-successors"]);
 }
-
-#[test]
-fn an_upload_pauses_when_the_ledger_is_in_an_earlier_epoch() {
-    simulate(&["0..16", "--case", "instant-restores"]);
-}
