@@ -185,3 +185,19 @@ async fn a_late_answer_ends_the_wait_for_the_last_server() {
     let call = either.call_with_timeout(&Hold(()), Duration::from_secs(1));
     soon(async { tokio::join!(call, recover) }).await.0.unwrap();
 }
+
+/// The one that refused may do better next time, and a node must not fall silent meanwhile.
+#[tokio::test]
+async fn a_silent_last_server_is_given_up_on_if_another_has_answered() {
+    let (server, silent) = (Server::start().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let addresses = [server.address.clone(), silent.local_addr().unwrap().to_string()];
+    // Which one it tries first is drawn at random.
+    let tries = (0..12).map(async |_| {
+        let network = member();
+        let either = wire::AnyOf::new(&network, &addresses);
+        let refusal = Fail(Some("lagging".into()));
+        either.call_with_timeout(&refusal, Duration::from_secs(60)).await.unwrap_err();
+        assert!(!network.peer(&addresses[1]).is_down(), "it waited for the link to fail");
+    });
+    soon(join_all(tries)).await;
+}
