@@ -40,7 +40,19 @@ That commit is from before extents and the grid code. Earlier, two seeds gave th
 | cc88562, with narrower allowances and maintenance | 5,600 | 21 | Two bugs of the product, three false alarms, and 16 of a new check that forgot full disks. |
 | the next | 8,400 | 7 | One from the first fix for a wiped successor, and six false alarms. |
 | 4aaff78 | 8,400 | 0 | |
-| d7dc046, with the year's fix | 5,500 | 2 | **Both are open.** In seed 741, with dead-after at 2 s, several healthy nodes counted as dead for half a second while no coordinator had a fault, and a change finished without one. In seed 1690 the judge seems to weigh a sick node by its old copies too; the check against the disks passed. |
+| d7dc046, with the year's fix | 5,500 | 2 | Seed 741 was a wait for the ledger's lock, and seed 1690 a false alarm. |
+| e15cd4a, with extents, the grid and the new store | 3,600 | 8 | Four were a loop that never waited, the scrub's in the two that were traced. Four were false alarms. |
+| with those mended | 4,576 | 6 | Three margins that were too high, and three faults of the simulator. |
+| with the survey | 4,565 | 4 | A part that was wrongly called lost, two faults of the simulator, and a holder that was late. |
+| about 2504ed5 | 6,102 | 3 | An upload that retried with no pause, and two false alarms. |
+| 23525b1 | 5,414 | 2 | 256,645 epochs passed, 207,353 of them with faults. Both failures are below. |
+
+**No commit since extents and the grid has had 5,000 seeds without a failure.** None of those 24,000 seeds lost data or gave wrong bytes. Three of the runs were
+stopped by the clock, and leave out the 96 to 184 seeds that were then running.
+
+- **Still open: repair meets unreachable nodes one timeout after another.** In seed 319187 of 23525b1 a restarted successor took 6 s to rebuild a few hundred bytes beside two nodes that
+  couldn't be called, and the change took 12.5 s of 11.5. The late holder of the earlier run looked the same. The cause is read from the logs, and not proved.
+- In seed 303061 a healthy node was replaced. A lagging coordinator had refused its heartbeat, and it seems then to have waited 3 s for a frozen one. With the fix for that, 1,550 more seeds passed.
 
 Each of those runs had other code, and so other seeds. Up to one in a thousand met something new, so a clean run is no proof that the next commit's will be.
 
@@ -57,7 +69,14 @@ That was found by reading. With it mended, the same watchdog lets the year end. 
 288 changes on other seeds were not. Three rebuilds had begun just as an editor's deletion reached the nodes, and one of them took 60 s. Each helper that no longer had the stripe
 was replaced by the next, at that one's time slot, up to 2 s later, and there are nearly f to try. Since d7dc046 only a batch's first round waits for time slots.
 In a replay that switched the fix on just before, that change took 13 s.
-**A whole year has yet to be recorded with that fix,** which has no smaller test: the waits add up only with hundreds of helpers.
+That fix has no smaller test. Deleting blobs all through rebuilds on 150 or 200 nodes made no change late without it, in over 20 seeds.
+
+**The year passes under both codes,** with 52 changes and 1,560 crashes on 2,000 nodes, and a bound of 17.5 s.
+
+| commit | code | the longest change | real time, on a busy machine |
+| --- | --- | --- | --- |
+| d7dc046 | Red Stuff | under 14 s | 28 minutes |
+| e15cd4a | the grid | under 11 s | 24 minutes |
 
 ## Bugs that it found
 
@@ -71,9 +90,17 @@ In a replay that switched the fix on just before, that change took 13 s.
 | A successor that was wiped late in a change was waited for as if it were only slow: 24.5 s, of a bound of 21.5. | It is given up on a second before the bound. The first fix did that to any node that had ever lost a disk, and so cut a healthy one short. | `a_successor_that_has_lost_its_disk_is_waited_for_only_until_the_bound` |
 | A leaver that had missed uploads stopped counting against f at the switch, until its successor had found that out again. | The switch marks its slices as lacking. | `what_a_leaver_was_behind_with_counts_against_f_until_its_successor_has_healed` |
 | A gateway whose lookup took over 20 ms served a deleted blob from its cache. | It waits, unless the ledger is known to be away. | the judge, in `a_read_may_be_cut_as_its_blob_is_deleted_but_not_long_after` |
+| With pages, one volume's live set can be older than the node's last heartbeat. The scrub read such a slice for an `fsck`, found that the pass didn't count, and began again at once. | It waits for the live set. | `an_fsck_waits_for_a_live_set_that_is_older_than_itself` |
+| SQLite's lock isn't fair, so a burst of edits on one coordinator kept the others out for 1.5 s. They went on answering heartbeats that the ledger never heard of, and the nodes counted as dead. | A coordinator whose liveness update is a third of dead-after old refuses heartbeats, so the node tries another. What it has heard is taken under the lock. Going by the ledger cache's age was not enough: the busy coordinator's own update waits in its queue. | `a_coordinator_that_cannot_get_the_lock_gets_no_node_called_dead` |
+| After that refusal a node could wait 3 s for a frozen coordinator. | It waits for the last one only until that falls silent. | `a_silent_last_server_is_given_up_on_if_another_has_answered` |
+| A successor that restarted in a handoff took the uploads that it had missed for stripes to copy. It found out only in their window, which at full size can be a day later, and until then `status` overstated the margin. | It [surveys](../crates/node/src/heal/survey.rs) the previous holders about all that it lacks. The first version kept a roster that had no address for a node that was dead just then. | `a_stripe_with_no_copy_counts_long_before_its_window_has_its_turn`, and the case `absent-successors`, which found it in 1 seed of 32 |
+| Rot in a previous holder's copy didn't count either, until the successor came to it. | That holder says that it is behind in the volume, until the copy is released. | `rot_in_a_copy_that_is_kept_for_a_successor_counts_until_that_is_released` |
+| Beyond f, a listing left out a part as lost, probably for want of holders that were only dead for the moment. | 503, until dead holders are back or replaced. | none |
+| A ledger that had gone back unnoticed answered that the epoch had changed, to an earlier one. The gateway tried again with no pause. | It pauses. | none. The seed passes with the fix, but 16 of a case made for it passed without |
 
 It also showed these, which stay:
 
+- A previous holder that restarts forgets the rot that it had found. With a repair rate far below the rate of uploads, and rot and `fsck` every few seconds, one change took 224 s of 219.
 - A ledger recovery keeps whatever it can read, even a failed upload's stripe on exactly n − 2f shards. The next fault loses that, and it stays lost in `status`.
 - After a recovery, garbage on a disk that is then rolled back has no lease, and is never collected.
 - A recovered certificate names the shards that have a primary sliver, whether or not they have the secondary.
@@ -93,7 +120,11 @@ Most failures were the checks' own. The judge was written for drills, whose faul
 - A slow disk or a partial partition may make a change late, up to twice its bound.
 - A node can't be seen to restart while its disk keeps it from joining, though it is then silent, or during an outage. An outage that is too short to be noticed adds to its silence.
 - A part may be told that there is no such upload, if the ledger goes back while it is being sent.
-- `status` doesn't tell a holder from a previous one, so the simulator's samples do.
+- `status` doesn't tell a holder from a previous one, so the simulator's samples do. They also say how many shards it holds, since old copies don't weigh.
+- A node that is killed can't be seen to restart. A ledger recovery restarts every node, and so does the check of the routine scrub.
+- A disk counts as full for 30 s unless it takes a write, and a change may finish without it.
+- A recovery brings back a half-deleted blob, whose missing slivers were rightly deleted.
+- After superseded changes, each old committee that must store the high-water mark has its own f.
 
 The simulator's own were in counting f. Its faults keep within f at each moment, and a change's bound holds only if all since its start are within f. An old committee counts until it has heard of the switch, and a restored ledger can't say who holds what.
 
