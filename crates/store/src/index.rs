@@ -149,12 +149,17 @@ impl Index {
         self.unflushed.iter().flat_map(|&it| self.memtable(it).map(move |item| (it, item)))
     }
 
-    /// It replaces any other copy. There is one only if it is damaged, and not yet forgotten.
+    /// It replaces any other copy. There is one only if it is damaged and not yet forgotten, or
+    /// when the log is replayed over a rebuilt index.
     pub fn insert(&mut self, key: Key, item: Item) {
         self.change(key.partition(), |contents| {
             if !contents.held.insert(key.number) {
                 contents.drop_from_memtable(&StripeSet::from_iter([key.number]));
-                contents.file.as_mut().map(|file| Arc::make_mut(file).held.remove(key.number));
+                if let Some(file) = contents.file.as_mut().map(Arc::make_mut)
+                    && file.held.remove(key.number)
+                {
+                    file.bytes = file.bytes.saturating_sub(item.entry.len.into());
+                }
             }
             contents.memtable_bytes += u64::from(item.entry.len);
             contents.memtable.insert(key.number, item);

@@ -264,6 +264,28 @@ fn a_lost_index_costs_no_sliver_of_a_file_whose_last_append_failed_or_was_cut_sh
     }
 }
 
+#[test]
+fn a_sliver_that_both_the_log_and_a_rebuilt_index_name_is_counted_once() {
+    for kind in [Hdd, Flash] {
+        let disk = disk_of(kind, 0);
+        disk.state().limits.tail_records = 1;
+        let store = Stepped::open(&disk);
+        for key in keys(&Vec::from_iter(0..20)) {
+            store.wait(store.put(vec![sliver(key)], Purpose::Upload)).unwrap();
+            store.finish_chores();
+        }
+        let stored_bytes = store.stats().stored_bytes;
+        drop(store);
+
+        for name in [names(&disk, "index"), names(&disk, "checkpoint")].concat() {
+            disk.delete(&name).unwrap();
+        }
+        let store = Stepped::open(&disk);
+        store.finish_chores();
+        assert_eq!(store.stats().stored_bytes, stored_bytes, "{kind:?}");
+    }
+}
+
 /// A trailer still names what has been removed since it was written.
 #[test]
 fn a_rebuilt_index_does_not_prefer_a_removed_copy_to_a_later_put() {
