@@ -11,7 +11,7 @@ third year, since the disks fill and are replaced by larger ones.
 | A controller that follows editors' latency | The bound would move during the change, and it is one more loop to tune. |
 | **Derive it for each change** | Chosen. It is one division in the plan, which already knows the fullest node. |
 
-The rate is what moves the bound's bytes in three quarters of the epoch, and at least 50 MB/s. By arithmetic, disks that hold 16 TB get
+The rate is what makes the bound three quarters of the epoch, and at least 50 MB/s. By arithmetic, disks that hold 16 TB get
 53 MB/s on the grid, and 99 under Red Stuff.
 
 A bound at a rate that the disks can't deliver would be false. So each node times its long background reads, with their waits for
@@ -19,8 +19,8 @@ editors, and reports the rate once it has seen 500 MB. The scrub keeps that figu
 that is slowest after those of f shards, since a change can finish without those. Going by the very slowest would let one sick disk
 stretch the bound for everybody.
 
-Limits: writes are not timed, so a new disk that fills slowly isn't foreseen. The fixed part of the bound is left out of the
-division, which shows only in epochs of under a minute; an independent check found that the documents said otherwise.
+Limits: writes are not timed, so a new disk that fills slowly isn't foreseen. The first version left the fixed part of the bound
+out of the division, which an independent check found with an epoch of 19 s.
 
 ## The scheduler
 

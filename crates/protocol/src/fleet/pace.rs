@@ -10,7 +10,7 @@ use crate::Scheme;
 /// A derived rate is never less, so that a small fleet doesn't spread an hour's work over a week.
 const LEAST_DERIVED_RATE: u64 = 50_000_000;
 
-/// A derived rate moves a change's bytes in this share of the epoch. The rest is for running late.
+/// A derived rate gives the bound this share of the epoch. The rest is for a change that runs late.
 const SHARE_OF_EPOCH: f64 = 0.75;
 
 /// The epoch that is planned for where operators start every change.
@@ -51,9 +51,11 @@ impl Fleet {
     /// The pace of a change whose fullest node stores so much, and its bound in seconds.
     pub(super) fn pace(&self, fullest: u64, disk_rate: Option<u64>) -> (Pace, f64) {
         let work = self.scans() * fullest as f64;
-        let needed = (work / (SHARE_OF_EPOCH * self.epoch_length().as_secs_f64())) as u64;
-        let pace = Pace { needed, disk_rate };
-        (pace, self.fixed_time().as_secs_f64() + work / pace.speed(self.settings.repair_rate))
+        let fixed = self.fixed_time().as_secs_f64();
+        // In an epoch too short for the fixed part, no rate would do.
+        let time = (SHARE_OF_EPOCH * self.epoch_length().as_secs_f64() - fixed).max(0.5);
+        let pace = Pace { needed: (work / time) as u64, disk_rate };
+        (pace, fixed + work / pace.speed(self.settings.repair_rate))
     }
 
     /// Why a change with this bound may not have finished when the next is due.
@@ -134,6 +136,13 @@ mod tests {
         }
         let (fleet, usage) = archive(1, None);
         assert_eq!(fleet.plan_to_fit(&usage, NOW).unwrap().forecast.repair_rate, 50 * MB);
+    }
+
+    #[test]
+    fn in_a_short_epoch_the_derived_rate_allows_for_the_time_to_notice_a_crash() {
+        let (mut fleet, usage) = archive(1, None);
+        fleet.settings.auto_epoch = Some(Duration::from_secs(40));
+        assert_eq!(fleet.plan_to_fit(&usage, NOW).unwrap().forecast.bound_seconds.round(), 30.0);
     }
 
     #[test]
