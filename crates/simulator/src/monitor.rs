@@ -246,7 +246,8 @@ impl Monitor {
     fn sample(&self, asked: Moment, status: &Status, fleet: &Fleet) -> Sample {
         let mut known = self.nodes.borrow_mut();
         let held = held_shards(fleet);
-        let describe = |it: &NodeStatus| describe(it, held.get(&*it.name).copied().unwrap_or(0));
+        let describe =
+            |it: &NodeStatus| describe(it, held.get(&*it.name).copied().unwrap_or((0, 0)));
         let mut nodes: Vec<_> = status.nodes.iter().map(describe).collect();
         for name in self.holders_of_the_lost(fleet) {
             let node = nodes.iter_mut().find(|it| it.name == name);
@@ -260,6 +261,7 @@ impl Monitor {
             unready_slices: 0,
             maintenance_seconds: None,
             held_shards: Some(0),
+            fewest_shards: Some(0),
             ..it.clone()
         }));
         nodes.retain(|node| known.get(&node.name) != Some(node));
@@ -286,20 +288,21 @@ impl Monitor {
     }
 }
 
-/// The most shards that each node is the holder of in any one volume.
-fn held_shards(fleet: &Fleet) -> BTreeMap<&str, usize> {
-    let mut most = vec![0; fleet.members.len()];
+/// The fewest and the most shards that each node is the holder of in any one volume.
+fn held_shards(fleet: &Fleet) -> BTreeMap<&str, (usize, usize)> {
+    let mut ranges = vec![(usize::MAX, 0); fleet.members.len()];
     for assignments in &fleet.committee {
-        let mut shards = vec![0; most.len()];
-        for node in assignments.iter().map(|it| it.holder.index()) {
-            shards[node] += 1;
-            most[node] = usize::max(most[node], shards[node]);
+        let mut shards = vec![0; ranges.len()];
+        assignments.iter().for_each(|it| shards[it.holder.index()] += 1);
+        for ((fewest, most), shards) in ranges.iter_mut().zip(shards) {
+            (*fewest, *most) = (shards.min(*fewest), shards.max(*most));
         }
     }
-    fleet.members.iter().map(|member| &*member.profile.name).zip(most).collect()
+    let ranges = ranges.into_iter().map(|(fewest, most)| (fewest.min(most), most));
+    fleet.members.iter().map(|member| &*member.profile.name).zip(ranges).collect()
 }
 
-fn describe(node: &NodeStatus, held_shards: usize) -> history::Node {
+fn describe(node: &NodeStatus, (fewest, most): (usize, usize)) -> history::Node {
     let state = serde_json::to_value(node.state).and_then(serde_json::from_value);
     history::Node {
         name: node.name.clone(),
@@ -308,6 +311,7 @@ fn describe(node: &NodeStatus, held_shards: usize) -> history::Node {
         unready_slices: node.unready_slices,
         leaving: node.leaving,
         maintenance_seconds: node.maintenance_seconds,
-        held_shards: Some(held_shards),
+        held_shards: Some(most),
+        fewest_shards: Some(fewest),
     }
 }

@@ -156,6 +156,9 @@ pub struct Node {
     /// The same as `shards` but without its old copies, if the driver can tell. `status` doesn't say.
     #[serde(default)]
     pub held_shards: Option<usize>,
+    /// The same in the volume where it has fewest.
+    #[serde(default)]
+    pub fewest_shards: Option<usize>,
 }
 
 impl Node {

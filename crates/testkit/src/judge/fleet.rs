@@ -193,9 +193,11 @@ fn check_margin(
     verdict: &mut Verdict,
 ) {
     let holders = || fleet.values().filter(|it| it.held.is_some_and(|it| it.epoch == sample.epoch));
-    // What a holder has at least in every volume: volumes share the shards evenly, to within one.
+    // What a holder has at least in every volume. If the driver can't tell, its nodes are of one
+    // size, and volumes share the shards evenly, to within one.
     let share = run.setup.shards / fleet.values().filter(|it| it.node.shards > 0).count().max(1);
     let weight = |it: &Seen| match it.node.held_shards.unwrap_or(it.node.shards) {
+        _ if let Some(fewest) = it.node.fewest_shards => fewest,
         shards if shards >= share => share,
         shards => shards.saturating_sub(1),
     };

@@ -14,6 +14,7 @@ fn node(name: &str, state: NodeState, shards: usize, unready_slices: usize) -> N
         leaving,
         maintenance_seconds: None,
         held_shards: None,
+        fewest_shards: None,
     }
 }
 
@@ -174,6 +175,16 @@ fn a_sick_node_counts_for_the_shards_that_it_holds_and_not_for_its_old_copies() 
     };
     assert_eq!((claims(5, 3), claims(5, 4)), (vec![], vec![MarginIsTrue]));
     assert_eq!(claims(7, 3), [MarginIsTrue]);
+}
+
+#[test]
+fn a_small_sick_node_counts_for_what_it_holds_in_every_volume() {
+    let claims = |margin_shards| {
+        let node = Node { fewest_shards: Some(3), ..node("n0", Active, 4, 0) };
+        let sample = Sample { margin_shards, ..sample(20.0, 1, false, &[node]) };
+        broken_by_samples(&[sample], sick("n0", Kind::NoWrites, 10.0, 30.0))
+    };
+    assert_eq!((claims(5), claims(6)), (vec![], vec![MarginIsTrue]));
 }
 
 #[test]
