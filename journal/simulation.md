@@ -98,7 +98,7 @@ That fix has no smaller test. Deleting blobs all through rebuilds on 150 or 200 
 | Beyond f, a listing left out a part as lost, probably for want of holders that were only dead for the moment. | 503, until dead holders are back or replaced. | none |
 | A ledger that had gone back unnoticed answered that the epoch had changed, to an earlier one. The gateway tried again with no pause. | It pauses. | none. The seed passes with the fix, but 16 of a case made for it passed without |
 
-Seed 37 of d85e5aa was a false alarm: the judge took two sick nodes of unequal size to hold an even share in every volume. It is now told the fewest that each holds.
+Seed 37 of d85e5aa was a false alarm: the judge took two sick nodes of unequal size to hold an even share in every volume. It is now told what each holds of each volume. A review rejected a first fix, which told it only the fewest, as looser than the old check.
 
 It also showed these, which stay:
 

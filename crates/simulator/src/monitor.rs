@@ -247,7 +247,7 @@ impl Monitor {
         let mut known = self.nodes.borrow_mut();
         let held = held_shards(fleet);
         let describe =
-            |it: &NodeStatus| describe(it, held.get(&*it.name).copied().unwrap_or((0, 0)));
+            |it: &NodeStatus| describe(it, held.get(&*it.name).cloned().unwrap_or_default());
         let mut nodes: Vec<_> = status.nodes.iter().map(describe).collect();
         for name in self.holders_of_the_lost(fleet) {
             let node = nodes.iter_mut().find(|it| it.name == name);
@@ -261,7 +261,7 @@ impl Monitor {
             unready_slices: 0,
             maintenance_seconds: None,
             held_shards: Some(0),
-            fewest_shards: Some(0),
+            shards_by_volume: vec![],
             ..it.clone()
         }));
         nodes.retain(|node| known.get(&node.name) != Some(node));
@@ -288,21 +288,16 @@ impl Monitor {
     }
 }
 
-/// The fewest and the most shards that each node is the holder of in any one volume.
-fn held_shards(fleet: &Fleet) -> BTreeMap<&str, (usize, usize)> {
-    let mut ranges = vec![(usize::MAX, 0); fleet.members.len()];
-    for assignments in &fleet.committee {
-        let mut shards = vec![0; ranges.len()];
-        assignments.iter().for_each(|it| shards[it.holder.index()] += 1);
-        for ((fewest, most), shards) in ranges.iter_mut().zip(shards) {
-            (*fewest, *most) = (shards.min(*fewest), shards.max(*most));
-        }
+/// How many shards of each volume each node is the holder of.
+fn held_shards(fleet: &Fleet) -> BTreeMap<&str, Vec<usize>> {
+    let mut counts = vec![vec![0; fleet.committee.len()]; fleet.members.len()];
+    for (volume, assignments) in fleet.committee.iter().enumerate() {
+        assignments.iter().for_each(|it| counts[it.holder.index()][volume] += 1);
     }
-    let ranges = ranges.into_iter().map(|(fewest, most)| (fewest.min(most), most));
-    fleet.members.iter().map(|member| &*member.profile.name).zip(ranges).collect()
+    fleet.members.iter().map(|member| &*member.profile.name).zip(counts).collect()
 }
 
-fn describe(node: &NodeStatus, (fewest, most): (usize, usize)) -> history::Node {
+fn describe(node: &NodeStatus, shards_by_volume: Vec<usize>) -> history::Node {
     let state = serde_json::to_value(node.state).and_then(serde_json::from_value);
     history::Node {
         name: node.name.clone(),
@@ -311,7 +306,7 @@ fn describe(node: &NodeStatus, (fewest, most): (usize, usize)) -> history::Node 
         unready_slices: node.unready_slices,
         leaving: node.leaving,
         maintenance_seconds: node.maintenance_seconds,
-        held_shards: Some(most),
-        fewest_shards: Some(fewest),
+        held_shards: Some(shards_by_volume.iter().copied().max().unwrap_or(0)),
+        shards_by_volume,
     }
 }

@@ -156,9 +156,9 @@ pub struct Node {
     /// The same as `shards` but without its old copies, if the driver can tell. `status` doesn't say.
     #[serde(default)]
     pub held_shards: Option<usize>,
-    /// The same in the volume where it has fewest.
+    /// Those that it holds of each volume. Empty if the driver can't tell.
     #[serde(default)]
-    pub fewest_shards: Option<usize>,
+    pub shards_by_volume: Vec<usize>,
 }
 
 impl Node {

@@ -193,24 +193,36 @@ fn check_margin(
     verdict: &mut Verdict,
 ) {
     let holders = || fleet.values().filter(|it| it.held.is_some_and(|it| it.epoch == sample.epoch));
-    // What a holder has at least in every volume. If the driver can't tell, its nodes are of one
-    // size, and volumes share the shards evenly, to within one.
+    // If the driver can't tell what a holder has of a volume, its nodes are of one size, and
+    // volumes share the shards evenly, to within one. So it has at least this.
     let share = run.setup.shards / fleet.values().filter(|it| it.node.shards > 0).count().max(1);
-    let weight = |it: &Seen| match it.node.held_shards.unwrap_or(it.node.shards) {
-        _ if let Some(fewest) = it.node.fewest_shards => fewest,
+    let at_least = |it: &Seen| match it.node.held_shards.unwrap_or(it.node.shards) {
         shards if shards >= share => share,
         shards => shards.saturating_sub(1),
     };
     let is_sick =
         |it: &&Seen| is_known_sick(run, &it.node.name, notice, sample.asked, sample.answered);
-    let sick: Vec<_> = holders().filter(is_sick).collect();
-    let lost = sick.iter().map(|it| weight(it)).sum::<usize>().max(sick.len().min(1));
-    let left = run.setup.tolerate as i64 - lost as i64;
-
-    let mut sound: Vec<_> = holders().filter(|it| !is_sick(it)).map(weight).collect();
-    sound.sort_unstable();
-    let spared = sound.iter().take(sample.nodes_can_fail).sum::<usize>() as i64;
-    let is_true = sample.margin_shards <= left && spared <= left.max(0);
+    let (sick, sound): (Vec<_>, Vec<_>) = holders().partition(is_sick);
+    let volumes = holders().map(|it| it.node.shards_by_volume.len()).max().unwrap_or(0);
+    let (mut left, mut is_true) = (i64::MAX, true);
+    for volume in 0..volumes.max(1) {
+        let weight = |it: &&Seen| match volumes {
+            0 => at_least(it),
+            _ => it.node.shards_by_volume.get(volume).copied().unwrap_or(0),
+        };
+        let lost = sick.iter().map(weight).sum::<usize>();
+        let lost = if volumes == 0 { lost.max(sick.len().min(1)) } else { lost };
+        let left_here = run.setup.tolerate as i64 - lost as i64;
+        let mut weights = Vec::from_iter(sound.iter().map(weight));
+        weights.sort_unstable();
+        // The promise is about the worst nodes, but those can be told only from exact counts.
+        if volumes > 0 {
+            weights.reverse();
+        }
+        let spared = weights.iter().take(sample.nodes_can_fail).sum::<usize>() as i64;
+        is_true &= sample.margin_shards <= left_here && spared <= left_here.max(0);
+        left = left.min(left_here);
+    }
     verdict.expect(Promise::MarginIsTrue, is_true, || {
         let Sample { asked, margin_shards, nodes_can_fail, .. } = sample;
         let sick: Vec<_> = sick.iter().map(|it| &it.node.name).collect();

@@ -14,7 +14,7 @@ fn node(name: &str, state: NodeState, shards: usize, unready_slices: usize) -> N
         leaving,
         maintenance_seconds: None,
         held_shards: None,
-        fewest_shards: None,
+        shards_by_volume: vec![],
     }
 }
 
@@ -178,13 +178,21 @@ fn a_sick_node_counts_for_the_shards_that_it_holds_and_not_for_its_old_copies() 
 }
 
 #[test]
-fn a_small_sick_node_counts_for_what_it_holds_in_every_volume() {
-    let claims = |margin_shards| {
-        let node = Node { fewest_shards: Some(3), ..node("n0", Active, 4, 0) };
-        let sample = Sample { margin_shards, ..sample(20.0, 1, false, &[node]) };
-        broken_by_samples(&[sample], sick("n0", Kind::NoWrites, 10.0, 30.0))
+fn sick_nodes_count_for_what_they_hold_together_in_the_worst_volume() {
+    let claims = |margin_shards, holdings: [[usize; 2]; 2]| {
+        let held = |name, shards: [usize; 2]| Node {
+            shards_by_volume: shards.into(),
+            ..node(name, Active, 4, 0)
+        };
+        let nodes = [held("n0", holdings[0]), held("n1", holdings[1])];
+        let sample = Sample { margin_shards, ..sample(20.0, 1, false, &nodes) };
+        let faults = ["n0", "n1"].into_iter().flat_map(|it| sick(it, Kind::NoWrites, 10.0, 30.0));
+        broken_by_samples(&[sample], faults.collect())
     };
-    assert_eq!((claims(5), claims(6)), (vec![], vec![MarginIsTrue]));
+    assert_eq!(claims(1, [[4, 3], [3, 4]]), []);
+    assert_eq!(claims(2, [[4, 3], [3, 4]]), [MarginIsTrue]);
+    assert_eq!(claims(1, [[4, 3], [4, 3]]), [MarginIsTrue]);
+    assert_eq!(claims(5, [[3, 4], [0, 0]]), [MarginIsTrue]);
 }
 
 #[test]
