@@ -34,6 +34,9 @@ short change it makes the rebuild late instead.
 
 **When every node was new, new holders decoded,** and received 1.54 times what they stored. A leaver is now asked before a new holder is.
 
+**A decoder's coordinator had not heard of the switch.** Its roster didn't name the new holders, so the first caller went on to the next decoder, and
+30 ms later the others were served by the first. Two stripes of 121 were decoded twice. A decoder now waits up to 2 s for a roster of its caller's epoch.
+
 | switched off, in a storm on 50 nodes | without | with |
 | --- | --- | --- |
 | Callers share a decode that is under way | 350 decodes, 155 s | 131 decodes, 63 s |

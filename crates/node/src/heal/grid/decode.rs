@@ -19,7 +19,7 @@ use protocol::{
 use store::Sliver;
 use tokio::{
     sync::{Semaphore, SemaphorePermit, watch},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::state_of;
@@ -34,6 +34,10 @@ const DELIVER_WITHIN: Duration = Duration::from_secs(10);
 
 /// Within an epoch a roster changes little, and callers say which of its nodes have gone silent.
 const ROSTER_FOR: Duration = Duration::from_secs(60);
+
+/// A caller may have heard of a switch before this node's coordinator has. That one is asked this
+/// often, and for this long, before the caller is left to try the next decoder.
+const CATCH_UP: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(2));
 
 /// What a node has in hand for others.
 pub struct Survivor {
@@ -163,15 +167,22 @@ impl Node {
             .ok();
     }
 
+    /// An earlier epoch's roster doesn't name the new holders. The caller would go on to the next
+    /// decoder, and later callers would have the stripe decoded here as well.
     async fn roster_for(&self, call: &Decode) -> Result<Roster, RpcError> {
-        let volume = call.stripe.id.volume;
+        let (volume, until) = (call.stripe.id.volume, Instant::now() + CATCH_UP.1);
         let mut rosters = self.healing.survivor.rosters.lock().await;
         rosters.retain(|_, (fetched, _)| fetched.elapsed() < ROSTER_FOR);
         let serves = |roster: &Roster| {
             roster.epoch >= call.epoch && roster.addresses.contains_key(&call.caller)
         };
         if !rosters.get(&volume).is_some_and(|(_, roster)| serves(roster)) {
-            let roster = self.coordinators.call(&GetRoster(volume)).await?;
+            let mut roster = self.coordinators.call(&GetRoster(volume)).await?;
+            while roster.epoch < call.epoch && Instant::now() < until {
+                tracing::debug!(volume = volume.0, "a decode waits for its epoch's roster");
+                sleep(CATCH_UP.0).await;
+                roster = self.coordinators.call(&GetRoster(volume)).await?;
+            }
             rosters.insert(volume, (Instant::now(), roster));
         }
         Ok(rosters[&volume].1.clone())
