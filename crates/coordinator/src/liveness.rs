@@ -10,7 +10,7 @@ use ledger::{Prefetch, Txn};
 use protocol::{
     Incarnation, NodeId,
     fleet::{Evidence, Observation},
-    to_coordinator::Vitals,
+    to_coordinator::{Heartbeat, Vitals},
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -28,6 +28,8 @@ pub struct Liveness {
 #[derive(Default)]
 pub struct Sightings {
     observations: Vec<(NodeId, Incarnation, Instant, Observation)>,
+    /// Each run's latest heartbeat that the ledger cache was too old to check.
+    unchecked: BTreeMap<(NodeId, Incarnation), (Instant, Heartbeat)>,
     vitals: BTreeMap<NodeId, Vitals>,
     /// The nodes that every gateway has failed to call, of those that have reported.
     cut_off: Option<BTreeSet<NodeId>>,
@@ -36,6 +38,10 @@ pub struct Sightings {
 impl Sightings {
     pub fn note(&mut self, node: NodeId, run: Incarnation, seen: Observation) {
         self.observations.push((node, run, Instant::now(), seen));
+    }
+
+    pub fn note_unchecked(&mut self, heartbeat: Heartbeat) {
+        self.unchecked.insert((heartbeat.node, heartbeat.incarnation), (Instant::now(), heartbeat));
     }
 
     pub fn note_vitals(&mut self, node: NodeId, vitals: Vitals) {
@@ -66,6 +72,18 @@ pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> 
 impl Liveness {
     fn add(&mut self, txn: &Txn, mut seen: Sightings, now: Duration) {
         self.evidence.note_joins(txn.fleet(), now);
+        // The rollback check takes a node that was heard to have vouched for the ledger (rule 6).
+        let (cluster, history) = (txn.fleet().cluster, &txn.fleet().history);
+        let has = |commit| !history.lacks(commit, txn.commit_number());
+        for ((node, run), (when, heartbeat)) in seen.unchecked {
+            let Heartbeat { commit_number, high_water, condition, .. } = heartbeat;
+            let is_ours =
+                heartbeat.cluster == cluster && !history.was_recovered_after(commit_number);
+            if is_ours && has(commit_number) && has(high_water) {
+                let observation = Observation::Heartbeat { condition, high_water };
+                seen.observations.push((node, run, when, observation));
+            }
+        }
         for (node, run, when, observation) in seen.observations {
             self.evidence.note(node, run, now.saturating_sub(when.elapsed()), observation);
         }

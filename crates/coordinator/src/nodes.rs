@@ -111,7 +111,15 @@ impl Coordinator {
         self: Arc<Self>,
         call: Heartbeat,
     ) -> Result<Option<HeartbeatResponse>, RpcError> {
-        let fleet = self.with_cache(|cache| cache.view().fleet.clone())?;
+        // The others may refuse it too, and this coordinator be the first to get the lock.
+        let refuse = |call, why| {
+            self.reconciler.lock().hear_unchecked(call);
+            Err(why)
+        };
+        let fleet = match self.with_cache(|cache| cache.view().fleet.clone()) {
+            Ok(fleet) => fleet,
+            Err(why) => return refuse(call, why),
+        };
         same_cluster(call.cluster, fleet.cluster)?;
         if fleet.history.was_recovered_after(call.commit_number) {
             return Ok(None); // Its number may be another node's now.
@@ -121,7 +129,9 @@ impl Coordinator {
         let is_lagging = self.reconciler.lock().is_lagging(fleet.settings.dead_after);
         for seen in [call.commit_number, call.high_water] {
             let checked = self.require_commit(seen);
-            if is_lagging { checked.now_or_never().ok_or_else(slow)?? } else { checked.await? }
+            let checked = if is_lagging { checked.now_or_never() } else { Some(checked.await) };
+            let Some(checked) = checked else { return refuse(call, slow()) };
+            checked?;
         }
         let rollback_check = self.reconciler.lock().rollback_check;
         let (response, fleet) = self.with_cache(|cache| {

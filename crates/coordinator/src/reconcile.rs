@@ -79,6 +79,12 @@ impl Reconciler {
         self.readiness.insert(node, (incarnation, readiness));
     }
 
+    /// For a heartbeat that the ledger cache is too old to check. It shows only that the node is
+    /// up, and only if it passes the same checks in the next liveness update.
+    pub fn hear_unchecked(&mut self, heartbeat: Heartbeat) {
+        self.seen.note_unchecked(heartbeat);
+    }
+
     /// Whether what it hears is so slow to reach the ledger that another coordinator might call
     /// those nodes dead.
     pub fn is_lagging(&self, dead_after: Duration) -> bool {
