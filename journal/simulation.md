@@ -92,7 +92,7 @@ That fix has no smaller test. Deleting blobs all through rebuilds on 150 or 200 
 | A gateway whose lookup took over 20 ms served a deleted blob from its cache. | It waits, unless the ledger is known to be away. | the judge, in `a_read_may_be_cut_as_its_blob_is_deleted_but_not_long_after` |
 | With pages, one volume's live set can be older than the node's last heartbeat. The scrub read such a slice for an `fsck`, found that the pass didn't count, and began again at once. | It waits for the live set. | `an_fsck_waits_for_a_live_set_that_is_older_than_itself` |
 | SQLite's lock isn't fair, so a burst of edits on one coordinator kept the others out for 1.5 s. They went on answering heartbeats that the ledger never heard of, and the nodes counted as dead. | A coordinator whose liveness update is a third of dead-after old refuses heartbeats, so the node tries another. What it has heard is taken under the lock. Going by the ledger cache's age was not enough: the busy coordinator's own update waits in its queue. | `a_coordinator_that_cannot_get_the_lock_gets_no_node_called_dead` |
-| When all three lagged, one that was locked out dropped the heartbeats that its ledger cache was too old to check. It then got the lock first, and called those nodes dead. | It keeps each node's latest, and checks it under the lock, in its next liveness update. | the case `busy-ledger`, which found it in 1 seed of 41 |
+| When all three lagged, one that was locked out dropped the heartbeats that its ledger cache was too old to check. It then got the lock first, and called those nodes dead. A heartbeat that came just before the lag could also wait for the lock, with its node silent meanwhile. | It keeps each node's latest, and checks it under the lock, in its next liveness update. A heartbeat waits for a third of dead-after at most. | the case `busy-ledger`, which found these in 5 seeds of 241 |
 | After a lagging coordinator's refusal a node could wait 3 s for a frozen coordinator. | It waits for the last one only until that falls silent. | `a_silent_last_server_is_given_up_on_if_another_has_answered` |
 | A successor that restarted in a handoff took the uploads that it had missed for stripes to copy. It found out only in their window, which at full size can be a day later, and until then `status` overstated the margin. | It [surveys](../crates/node/src/heal/survey.rs) the previous holders about all that it lacks. The first version kept a roster that had no address for a node that was dead just then. | `a_stripe_with_no_copy_counts_long_before_its_window_has_its_turn`, and the case `absent-successors`, which found it in 1 seed of 32 |
 | Rot in a previous holder's copy didn't count either, until the successor came to it. | That holder says that it is behind in the volume, until the copy is released. | `rot_in_a_copy_that_is_kept_for_a_successor_counts_until_that_is_released` |

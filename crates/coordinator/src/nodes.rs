@@ -10,9 +10,9 @@ use protocol::{
     fleet::{Assignment, NodeAssignments},
     to_coordinator::{Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster},
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::{Coordinator, rollback_check::RollbackCheck};
+use crate::{Coordinator, reconcile::lag_limit, rollback_check::RollbackCheck};
 
 /// Joins that may be in the ledger's queue. Each walks the committee, so when the whole fleet
 /// restarts, editors would otherwise wait for seconds behind thousands of them.
@@ -129,7 +129,11 @@ impl Coordinator {
         let is_lagging = self.reconciler.lock().is_lagging(fleet.settings.dead_after);
         for seen in [call.commit_number, call.high_water] {
             let checked = self.require_commit(seen);
-            let checked = if is_lagging { checked.now_or_never() } else { Some(checked.await) };
+            let checked = match is_lagging {
+                true => checked.now_or_never(),
+                // A node waits for the last coordinator that it tries, and is silent meanwhile.
+                false => timeout(lag_limit(fleet.settings.dead_after), checked).await.ok(),
+            };
             let Some(checked) = checked else { return refuse(call, slow()) };
             checked?;
         }

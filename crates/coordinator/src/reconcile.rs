@@ -33,6 +33,11 @@ const RECONCILE_EVERY: Duration = Duration::from_millis(200);
 /// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
 const SESSION_TIMEOUT_FACTOR: u32 = 6;
 
+/// How long the ledger may keep a coordinator waiting before that refuses heartbeats.
+pub fn lag_limit(dead_after: Duration) -> Duration {
+    (dead_after / 3).max(3 * RECONCILE_EVERY)
+}
+
 pub struct Reconciler {
     seen: Sightings,
     /// Each node's newest readiness report since the last pass that took them.
@@ -88,7 +93,7 @@ impl Reconciler {
     /// Whether what it hears is so slow to reach the ledger that another coordinator might call
     /// those nodes dead.
     pub fn is_lagging(&self, dead_after: Duration) -> bool {
-        self.liveness_updated.elapsed() > (dead_after / 3).max(3 * RECONCILE_EVERY)
+        self.liveness_updated.elapsed() > lag_limit(dead_after)
     }
 
     /// `is_awaited` if the node's readiness report doesn't count until a probe succeeds.
