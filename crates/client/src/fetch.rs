@@ -74,7 +74,11 @@ impl Client {
                     why
                 }
             };
-            if began.elapsed() > READ_TIMEOUT {
+            // A view from before the stripe names the wrong holders. One silent node can make that
+            // try use up all the time, so it doesn't count once the view has caught up.
+            let was_outdated =
+                fleet.epoch < certified.epoch && certified.epoch <= self.view()?.fleet.epoch;
+            if began.elapsed() > READ_TIMEOUT && !was_outdated {
                 return Err(why);
             }
         }
