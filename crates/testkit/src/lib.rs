@@ -7,3 +7,4 @@
 pub mod fault;
 pub mod history;
 pub mod judge;
+pub mod known_bug;
