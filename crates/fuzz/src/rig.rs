@@ -10,13 +10,14 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
+use erasure::WorkerPool;
 use protocol::{
     Call, Code, HighWaterMark, RpcError, Secrets,
     catalog::{self, Edit},
     encoding,
     fleet::Settings,
     to_coordinator::{Advance, Attest, GetStatus, Heartbeat, Join, Renew},
+    to_node::Put,
     to_survivor::AddUp,
 };
 use tempfile::TempDir;
@@ -40,6 +41,7 @@ pub struct Rig {
     pub coordinator: Peer,
     /// The node that holds shard 0.
     pub node: Peer,
+    code: Code,
     panics_before: usize,
     runtime: Runtime,
     _dir: TempDir,
@@ -56,8 +58,14 @@ impl Rig {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let dir = TempDir::with_prefix("shardtide-fuzz-").unwrap();
         let (coordinator, node) = runtime.block_on(found(&dir, code));
-        let rig =
-            Rig { coordinator, node, panics_before: PANICS.load(Relaxed), runtime, _dir: dir };
+        let rig = Rig {
+            coordinator,
+            node,
+            code,
+            panics_before: PANICS.load(Relaxed),
+            runtime,
+            _dir: dir,
+        };
         rig.call(&rig.coordinator, &Advance::default()).unwrap();
         let renew = Renew { leases: vec![], ..seeds::renew() };
         while rig.call(&rig.coordinator, &renew).is_err() {
@@ -66,9 +74,28 @@ impl Rig {
         rig
     }
 
-    /// Sends a body of zeros that is enough for any of the seeds.
     pub fn call<C: Call>(&self, to: &Peer, call: &C) -> Result<C::Reply, RpcError> {
-        Ok(self.runtime.block_on(to.exchange(call, body()))?.0)
+        self.send(to, call, self.body(call))
+    }
+
+    pub fn send<C: Call>(&self, to: &Peer, call: &C, body: Vec<u8>) -> Result<C::Reply, RpcError> {
+        Ok(self.runtime.block_on(to.exchange(call, vec![body.into()]))?.0)
+    }
+
+    /// Slivers that pass their checksums for a small `Put`, and otherwise zeros that are enough for
+    /// any of the seeds.
+    pub fn body<C: Call>(&self, call: &C) -> Vec<u8> {
+        let (code, zeros) = (self.code, vec![0; 1 << 14]);
+        let slivers = |Put { stripe, sent, .. }| {
+            let payload = zeros.get(..stripe.tree_range().end).filter(|it| !it.is_empty())?;
+            let is_sane = sent.is_sorted_by(|a, b| a < b)
+                && sent.iter().all(|shard| shard.index() < code.shards());
+            let of = |&axis| sent.iter().map(move |&it| vec![(axis, stripe.sliver_on(code, it))]);
+            let lists = is_sane.then(|| Vec::from_iter(code.axes().iter().flat_map(of)))?;
+            Some(stripe.layout(code).encode(&stripe.root.0, payload, &lists, WorkerPool::ALONE))
+        };
+        let put = (C::KIND == Put::KIND).then(|| encoding::decode(&encoding::encode(call)).ok());
+        put.flatten().and_then(slivers).map_or_else(|| zeros.clone(), |made| made.concat())
     }
 
     /// Makes the call that these bytes spell, if they do: a role, a kind and a head.
@@ -91,7 +118,8 @@ impl Rig {
 
     fn offer_as<C: Call>(&self, to: &Peer, head: &[u8]) -> Option<Vec<u8>> {
         let call: C = encoding::decode(head).ok()?;
-        let exchange = async { timeout(ANSWER_WITHIN, to.exchange(&call, body())).await };
+        let body = vec![self.body(&call).into()];
+        let exchange = async { timeout(ANSWER_WITHIN, to.exchange(&call, body)).await };
         let answer = self.runtime.block_on(exchange);
         assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
         Some(encoding::encode(&answer.ok()?.map(|(reply, _)| reply).map_err(RpcError::from)))
@@ -103,10 +131,6 @@ impl Rig {
         self.call(&self.node, &protocol::Many(vec![seeds::inventory_query()])).unwrap();
         assert_eq!(PANICS.load(Relaxed), self.panics_before, "a server has panicked");
     }
-}
-
-fn body() -> Vec<Bytes> {
-    vec![Bytes::from_static(&[0; 1 << 14])]
 }
 
 /// Any member can stop the ledger by that, as rule 6 means it to, and no later call would get far.

@@ -140,6 +140,25 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
 }
 
 #[test]
+fn a_sliver_that_fails_its_checksum_is_neither_acknowledged_nor_stored() {
+    for code in [Code::red_stuff(4, 1).unwrap(), Code::grid(4, 1, 2).unwrap()] {
+        let (rig, shards) = (Rig::start_with(code), vec![Shard(0)]);
+        let stripe = Sealed::new(vec![0; 10_000], None)
+            .named(StripeId { volume: Volume(0), number: StripeNumber(0) });
+        let put = Put { epoch: Epoch(1), stripe, sent: shards.clone(), sent_before: vec![] };
+        let right = rig.body(&put);
+        for at in [0, right.len() - 1] {
+            let mut wrong = right.clone();
+            wrong[at] ^= 1;
+            assert_invalid(rig.send(&rig.node, &put, wrong));
+        }
+        let again = Put { epoch: Epoch(1), stripe, sent: vec![], sent_before: shards.clone() };
+        assert_eq!(rig.call(&rig.node, &again).unwrap().shards, []);
+        assert_eq!(rig.send(&rig.node, &put, right).unwrap().shards, shards);
+    }
+}
+
+#[test]
 fn a_stripe_is_not_padded_to_a_length_that_it_never_had() {
     let (rig, shards) = (Rig::start(), vec![Shard(0)]);
     let stripe = Sealed::new(vec![0; 10_000], None)

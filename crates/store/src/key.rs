@@ -86,6 +86,10 @@ impl Item {
         self.entry.stripe.id.number
     }
 
+    pub fn sliver(self, slice: Slice, axis: Axis) -> Option<Sliver> {
+        Some(Sliver { stripe: self.entry.stripe, shard: slice.shard, axis, bytes: self.bytes? })
+    }
+
     pub fn bytes_in_memory(&self) -> u64 {
         self.bytes.as_ref().map_or(0, |bytes| bytes.len() as u64)
     }

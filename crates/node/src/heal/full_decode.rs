@@ -10,6 +10,7 @@ use protocol::{
     Axis, Code, NodeId, Purpose, RpcError, Shard, Stripe, Tree,
     to_node::{Fetch, FetchForDecode, Portion},
 };
+use rand::seq::SliceRandom;
 use store::Sliver;
 use wire::Peer;
 
@@ -20,6 +21,9 @@ use super::{
 use crate::{Node, background};
 
 type Primaries = BTreeMap<Shard, Bytes>;
+
+/// Whom to ask, and for which shards.
+type Requests = BTreeMap<NodeId, (Peer, Vec<Shard>)>;
 
 impl Pass<'_> {
     pub(super) async fn full_decode(
@@ -51,14 +55,30 @@ impl Node {
         targets: Vec<Shard>,
     ) -> Result<Vec<Sliver>, RpcError> {
         let code = self.joined()?.code;
-        let primaries = self.fetch_primaries(code, availability, stripe).await?;
-        let _turn = self.healing.decoding.lock().await;
+        let mut primaries = self.fetch_primaries(code, availability, stripe).await?;
+        if let Ok(slivers) = self.make(code, stripe, primaries.clone(), axis, &targets).await {
+            return Ok(slivers);
+        }
+        // One was wrong before its checksum was made, and every later try would choose it again.
+        tracing::error!("stripe {}: its primaries don't give its root", stripe.id);
+        let spare = offers(code, availability, stripe, &primaries, &BTreeSet::new());
+        self.fetch_more(stripe, by_node(&spare), &mut primaries).await;
+        self.make(code, stripe, primaries, axis, &targets).await
+    }
+
+    async fn make(
+        &self,
+        code: Code,
+        stripe: Stripe,
+        primaries: Primaries,
+        axis: Axis,
+        targets: &[Shard],
+    ) -> Result<Vec<Sliver>, RpcError> {
+        let (targets, _turn) = (targets.to_vec(), self.healing.decoding.lock().await);
         background::run(move || {
             let (layout, index) = (stripe.layout(code), |shard| stripe.sliver_on(code, shard));
-            let numbered = primaries.iter().map(|(&shard, bytes)| (index(shard), &bytes[..]));
-            let payload = layout.decode(numbered).map_err(RpcError::unavailable)?;
-            drop(primaries);
-            Tree::check_payload(&stripe, &payload).map_err(RpcError::unavailable)?;
+            let payload = decode(code, stripe, primaries)
+                .ok_or_else(|| RpcError::unavailable("the primaries don't give the root"))?;
             let lists = Vec::from_iter(targets.iter().map(|&shard| vec![(axis, index(shard))]));
             let made = layout.encode(&stripe.root.0, &payload, &lists, WorkerPool::ALONE);
             let sliver =
@@ -79,17 +99,29 @@ impl Node {
         while primaries.len() < stripe.layout(code).primaries_needed() {
             let chosen = choose(code, availability, stripe, &primaries, &failed)
                 .ok_or_else(|| RpcError::unavailable("too few nodes gave their primaries"))?;
-            let fetches = chosen.into_iter().map(async |(node, (peer, shards))| {
-                let asked = shards.len();
-                let fetch = Fetch { portion: Portion::Primary, wanted: vec![(stripe, shards)] };
-                (node, asked, self.fetch_to_rebuild(node, &peer, fetch).await.unwrap_or_default())
-            });
-            for (node, asked, given) in join_all(fetches).await {
-                failed.extend((given.len() < asked).then_some(node));
-                primaries.extend(given.into_iter().map(|(_, shard, bytes)| (shard, bytes)));
-            }
+            failed.extend(self.fetch_more(stripe, chosen, &mut primaries).await);
         }
         Ok(primaries)
+    }
+
+    /// Returns the nodes that didn't give all that they were asked for.
+    async fn fetch_more(
+        &self,
+        stripe: Stripe,
+        requests: Requests,
+        primaries: &mut Primaries,
+    ) -> Vec<NodeId> {
+        let fetches = requests.into_iter().map(async |(node, (peer, shards))| {
+            let asked = shards.len();
+            let fetch = Fetch { portion: Portion::Primary, wanted: vec![(stripe, shards)] };
+            (node, asked, self.fetch_to_rebuild(node, &peer, fetch).await.unwrap_or_default())
+        });
+        let mut failed = vec![];
+        for (node, asked, given) in join_all(fetches).await {
+            failed.extend((given.len() < asked).then_some(node));
+            primaries.extend(given.into_iter().map(|(_, shard, bytes)| (shard, bytes)));
+        }
+        failed
     }
 
     /// Fetches from a helper, which may be this node.
@@ -110,15 +142,47 @@ impl Node {
     }
 }
 
-/// Whom to ask for the primaries that are still needed, if there are enough. Leavers come last. The
-/// choice is the same throughout an extent, so a helper that reads ahead does so for a reason.
+/// The payload that has the stripe's root. Any spare primaries are used to do without the others,
+/// a group at a time, since a wrong one spoils every row that is decoded from it.
+fn decode(code: Code, stripe: Stripe, primaries: Primaries) -> Option<Vec<u8>> {
+    let layout = stripe.layout(code);
+    let without = |left_out: &[Shard]| {
+        let used = primaries.iter().filter(|(shard, _)| !left_out.contains(shard));
+        let numbered = used.map(|(&shard, bytes)| (stripe.sliver_on(code, shard), &bytes[..]));
+        layout.decode(numbered).ok().filter(|it| Tree::check_payload(&stripe, it).is_ok())
+    };
+    match primaries.len().checked_sub(layout.primaries_needed())? {
+        0 => without(&[]),
+        spare => {
+            // So that several wrong ones fall into one group sooner or later.
+            let mut shards = Vec::from_iter(primaries.keys().copied());
+            shards.shuffle(&mut rand::rng());
+            shards.chunks(spare).find_map(without)
+        }
+    }
+}
+
+/// Whom to ask for the primaries that are still needed, if there are enough.
 fn choose(
     code: Code,
     availability: &AvailabilityMap,
     stripe: Stripe,
     have: &Primaries,
     failed: &BTreeSet<NodeId>,
-) -> Option<BTreeMap<NodeId, (Peer, Vec<Shard>)>> {
+) -> Option<Requests> {
+    let needed = stripe.layout(code).primaries_needed() - have.len();
+    offers(code, availability, stripe, have, failed).get(..needed).map(by_node)
+}
+
+/// The other primaries that can be had. Leavers come last. The order is the same throughout an
+/// extent, so a helper that reads ahead does so for a reason.
+fn offers<'a>(
+    code: Code,
+    availability: &'a AvailabilityMap,
+    stripe: Stripe,
+    have: &Primaries,
+    failed: &BTreeSet<NodeId>,
+) -> Vec<(Shard, &'a Source)> {
     let (layout, sources) =
         (stripe.layout(code), availability.best_sources(stripe.id.number, failed));
     let offer = |index: SliverIndex| -> Option<(Shard, &Source)> {
@@ -128,9 +192,13 @@ fn choose(
     };
     let mut offers = Vec::from_iter(code.indices().filter_map(offer));
     offers.sort_by_key(|(_, source)| source.role == Role::Leaving);
-    let mut chosen = BTreeMap::new();
-    for (shard, source) in offers.get(..layout.primaries_needed() - have.len())? {
+    offers
+}
+
+fn by_node(offers: &[(Shard, &Source)]) -> Requests {
+    let mut chosen = Requests::new();
+    for (shard, source) in offers {
         chosen.entry(source.node).or_insert_with(|| (source.peer.clone(), vec![])).1.push(*shard);
     }
-    Some(chosen)
+    chosen
 }

@@ -1,5 +1,5 @@
-//! Reading what is stored, to find rot before an editor or a rebuild does. The store forgets a
-//! sliver that fails its checksum, and the healing loop then finds it missing.
+//! Reading what is stored, to find rot before an editor or a rebuild does. A sliver that fails the
+//! store's checksum or its gateway's is forgotten, and the healing loop then finds it missing.
 //!
 //! One loop goes through the slices, slowly by default, and at full speed while an `fsck` asks for
 //! that. It keeps its place in the ledger, where each slice's record also dates the blobs' fixity.
@@ -14,7 +14,7 @@ use protocol::{
     Axis, CommitNumber, Purpose, RpcError, Slice, StripeSet,
     to_node::{Check, Scrub, ScrubProgress, SliceCheck},
 };
-use store::{Store, Verified};
+use store::{Sliver, Store, Verified};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
@@ -23,6 +23,7 @@ use tokio::{
 pub use self::runner::run;
 use crate::{
     Node, background,
+    serve::verified,
     watchdog::{Watchdog, hung},
 };
 
@@ -147,15 +148,21 @@ impl Node {
         unread: &mut StripeSet,
         bytes: usize,
     ) -> Result<Step, RpcError> {
-        let (store, axes, slices) = (self.store.clone(), self.axes(), slices.to_vec());
+        let (store, code, slices) = (self.store.clone(), self.joined()?.code, slices.to_vec());
+        let axes = code.axes();
         let page = StripeSet::from_iter(unread.iter().take(STRIPES_A_READ));
         let read = background::run(move || {
             // Beforehand, since one that is healed during the read may not have been read.
             let missing = incomplete(&store, axes, &slices, &page);
-            let Verified { bytes, failed, rest } = match slices[..] {
+            let Verified { bytes, sound, mut failed, rest } = match slices[..] {
                 [slice] => store.verify(slice, &page, bytes),
                 _ => store.verify_across(&slices, &page, bytes),
             };
+            for Sliver { stripe, shard, axis, bytes } in sound {
+                if verified(&store, code, &stripe, axis, shard, bytes).is_none() {
+                    failed.insert(stripe.id.number);
+                }
+            }
             let read = page.iter().take_while(|&number| rest.is_none_or(|rest| number < rest));
             let read = StripeSet::from_iter(read);
             let refused = incomplete(&store, axes, &slices, &failed) != failed;
