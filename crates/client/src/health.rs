@@ -8,15 +8,16 @@ use std::{
 
 use futures::future::join_all;
 use protocol::{
-    Axis, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
+    Axis, Blob, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
     catalog::Duplicate,
     fleet::{Assignment, Fleet},
     report::{BlobHealth, StripeHealth},
+    to_coordinator::Lookup,
     to_node::InventoryQuery,
 };
 
 use crate::{
-    Client, Error, Result,
+    Client, Result,
     audit::{Holdings, Until},
     failures::NodeFailures,
 };
@@ -41,7 +42,7 @@ enum Silent {
 impl Client {
     /// Goes by the nodes' indexes. Only `fsck` and the scrub read the bytes.
     pub async fn health(self: &Arc<Self>, id: ContentId) -> Result<BlobHealth> {
-        let stripes = self.stripes_of(id).await?;
+        let stripes = stripes_of(&*self.find(id).await?);
         let fleet = self.view()?.fleet;
         let findings = self.findings(&fleet, stripes, Until::AllHaveAnswered).await;
         let stripes = findings.stripes.iter().map(|&id| findings.health(id)).collect();
@@ -57,11 +58,9 @@ impl Client {
     pub async fn examine(self: &Arc<Self>, id: ContentId) -> Result<Duplicate> {
         self.found.forget(id);
         self.refresh_view().await?;
-        let stripes = match self.stripes_of(id).await {
-            // It has been deleted since, so any that takes its place is new.
-            Err(Error::Denied(_)) => return Ok(Duplicate::Readable),
-            stripes => stripes?,
-        };
+        // If it has been deleted since, any that takes its place is new.
+        let Some(blob) = self.call(&Lookup(id)).await? else { return Ok(Duplicate::Readable) };
+        let stripes = stripes_of(&blob);
         let lost = self.lost_among(&self.view()?.fleet, &stripes).await?;
         Ok(if lost.is_empty() { Duplicate::Readable } else { Duplicate::Lost(stripes[0]) })
     }
@@ -87,10 +86,6 @@ impl Client {
         Ok(lost)
     }
 
-    async fn stripes_of(self: &Arc<Self>, id: ContentId) -> Result<Vec<StripeId>> {
-        Ok(self.find(id).await?.stripes.iter().map(|certified| certified.stripe.id).collect())
-    }
-
     async fn findings<'a>(
         &self,
         fleet: &'a Fleet,
@@ -110,6 +105,10 @@ impl Client {
         let holdings = join_all(audits).await.into_iter().collect();
         Findings { fleet, stripes, holdings }
     }
+}
+
+fn stripes_of(blob: &Blob) -> Vec<StripeId> {
+    blob.stripes.iter().map(|certified| certified.stripe.id).collect()
 }
 
 impl Findings<'_> {
