@@ -1,7 +1,8 @@
 //! The API's description. It comes from the same list as the routes, so none can be left out.
 
+use axum::http::StatusCode;
 use utoipa::openapi::{
-    ContentBuilder, Info, OpenApi, Ref, ResponseBuilder, SecurityRequirement,
+    ContentBuilder, Info, OpenApi, Ref, RefOr, Response, ResponseBuilder, SecurityRequirement,
     security::{Http, HttpAuthScheme, SecurityScheme},
 };
 
@@ -28,8 +29,21 @@ pub fn complete(mut api: OpenApi) -> OpenApi {
         let methods = [&mut path.get, &mut path.head, &mut path.put, &mut path.post];
         for operation in methods.into_iter().chain([&mut path.patch, &mut path.delete]).flatten() {
             operation.tags = None;
+            for (status, response) in &mut operation.responses.responses {
+                describe(status, response);
+            }
             operation.responses.responses.insert("default".into(), failure.clone().into());
         }
     }
     api
+}
+
+/// OpenAPI requires a description, and for most responses the name of the status says it all.
+fn describe(status: &str, response: &mut RefOr<Response>) {
+    if let RefOr::T(Response { description, .. }) = response
+        && description.is_empty()
+    {
+        let name = status.parse().ok().and_then(|status: StatusCode| status.canonical_reason());
+        *description = name.unwrap_or(status).into();
+    }
 }

@@ -21,6 +21,9 @@ fn the_api_describes_itself() {
             let method = method.to_uppercase().parse().unwrap();
             let status = cluster.anonymous(method, path).send().unwrap().status();
             assert_eq!(status, if operation["security"].is_null() { 401 } else { 200 }, "{path}");
+            for (status, response) in operation["responses"].as_object().unwrap() {
+                assert!(response["description"].is_string(), "{path}: {status} is not described");
+            }
             let parameters = operation["parameters"].as_array().into_iter().flatten();
             assert_eq!(parameters.filter(|p| p["in"] == "path").count(), path.matches('{').count());
         }
