@@ -1,6 +1,14 @@
 //! Calling the gateways' HTTP API: choosing one, noticing that it has gone, and trying again.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::select_ok};
@@ -20,6 +28,10 @@ use crate::{
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// and given this long to say so.
 const PROBE_WITHIN: Duration = Duration::from_secs(8);
+
+/// Behind a load balancer another gateway may answer the probes, so a request is also given up
+/// once none of its bytes has moved for this long. A sound gateway refuses well before that.
+pub const STALLED_AFTER: Duration = Duration::from_secs(60);
 
 /// Where the cluster is.
 #[derive(clap::Args)]
@@ -73,6 +85,7 @@ impl Api {
             http: http.clone(),
             base: url.as_str().trim_end_matches('/').into(),
             token: token.into(),
+            progress: Progress::default(),
         };
         Ok(Api {
             gateways: urls.iter().map(gateway).collect(),
@@ -113,7 +126,7 @@ impl Api {
         let mut refusal = None;
         while !untried.is_empty() {
             let gateway = match self.choose(&untried).await {
-                Ok(gateway) => gateway,
+                Ok(gateway) => &Gateway { progress: Progress::default(), ..gateway.clone() },
                 Err(silence) => return Err(refusal.unwrap_or(silence)),
             };
             let outcome = tokio::select! {
@@ -178,6 +191,24 @@ pub struct Gateway {
     http: Client,
     base: String,
     token: String,
+    /// Of the one piece of work that this was handed to.
+    pub progress: Progress,
+}
+
+/// Counts the probes since bytes last moved. A clock would also count the time for which this
+/// process was suspended.
+#[derive(Clone, Default)]
+pub struct Progress(Arc<AtomicU32>);
+
+impl Progress {
+    /// Work that sends or receives a long body must call this as it goes.
+    pub fn note(&self) {
+        self.0.store(0, Relaxed);
+    }
+
+    fn has_stalled_by_this_probe(&self) -> bool {
+        PROBE_EVERY * (self.0.fetch_add(1, Relaxed) + 1) > STALLED_AFTER
+    }
 }
 
 impl Gateway {
@@ -195,6 +226,9 @@ impl Gateway {
             sleep(PROBE_EVERY).await;
             if let Err(silence) = self.probe().await {
                 return silence;
+            }
+            if self.progress.has_stalled_by_this_probe() {
+                return later(format!("a request to {} has stalled", self.base));
             }
         }
     }

@@ -1,22 +1,20 @@
 //! An editor's commands: `put`, `get` and `verify`.
 
 use std::{
-    fs::{self, File},
-    io::{self, Read},
+    fs,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use protocol::{Certificate, ContentId, PublicKey, report::Saved};
 use serde_json::{Value, json};
-use walkdir::WalkDir;
 
 use crate::{
     api::{Api, Connection},
     output::{self, Output},
     process::interruptible,
-    transfer,
+    transfer::{self, Folder, Source, Stamp},
 };
 
 #[derive(clap::Subcommand)]
@@ -26,7 +24,7 @@ pub enum Command {
         /// `-` is standard input
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
-        /// Take folders, and print each file's path beside its ID, as `b3sum` does
+        /// Take folders, following links, and print each file's path beside its ID, as `b3sum` does
         #[arg(short, long)]
         recursive: bool,
         #[command(flatten)]
@@ -35,6 +33,7 @@ pub enum Command {
     /// Fetch a blob into a file, which appears whole and verified or not at all. It resumes too
     Get {
         id: ContentId,
+        /// `-` is standard output
         #[arg(short = 'o', long = "output", value_name = "FILE")]
         file: PathBuf,
         #[command(flatten)]
@@ -77,27 +76,24 @@ impl Command {
             Command::Put { files, recursive: false, transfer } => {
                 let (api, output) = transfer.open()?;
                 for path in files {
-                    let saved = put(&api, &path).await?;
+                    let (saved, _) = put(&api, &path).await?;
                     output.show(&saved, saved.id)?;
                 }
                 Ok(())
             }
             Command::Put { files: folders, recursive: true, transfer } => {
                 let (api, output) = transfer.open()?;
-                for folder in folders {
-                    for path in files_in(&folder)? {
-                        let Saved { id, size, certificate } = put(&api, &path).await?;
-                        let path = path.to_string_lossy();
-                        let saved = json!({"path": path, "id": id, "size": size, "certificate": certificate});
-                        output.show(&saved, format!("{id}  {path}"))?;
-                    }
-                }
-                Ok(())
+                put_folders(&api, &folders, output).await
             }
             Command::Get { id, file, transfer } => {
                 let (api, output) = transfer.open()?;
+                let is_printed = transfer::is_standard_output(&file);
                 let size =
                     interruptible(transfer::download_into(&api, id, &file, &bar(&file))).await?;
+                // A report would pass for the end of the blob.
+                if is_printed {
+                    return Ok(());
+                }
                 let done = format!("{}: {}, verified", file.display(), output::size(size));
                 output.show(&json!({"id": id, "size": size}), done)
             }
@@ -116,39 +112,41 @@ impl Command {
     }
 }
 
-async fn put(api: &Api, path: &Path) -> Result<Saved> {
-    let put = async { transfer::upload(api, source(path)?, &bar(path)).await };
+/// Also returns how the file was when it was saved.
+async fn put(api: &Api, path: &Path) -> Result<(Saved, Option<Stamp>)> {
+    let put = async {
+        let source = Source::open(path)?;
+        let saved = transfer::upload(api, source.file.try_clone()?, &bar(path)).await?;
+        source.check_saved(saved.size)?;
+        anyhow::Ok((saved, source.stamp))
+    };
     put.await.with_context(|| path.display().to_string())
+}
+
+/// Succeeds only if all that the folders hold at the end has been saved.
+async fn put_folders(api: &Api, paths: &[PathBuf], output: Output) -> Result<()> {
+    let mut folders = Vec::from_iter(paths.iter().map(|path| Folder::new(path)));
+    for folder in &mut folders {
+        // What can't be listed holds up no other file, and is named below.
+        for path in folder.files().into_iter().flatten() {
+            let (Saved { id, size, certificate }, stamp) = put(api, &path).await?;
+            let shown = path.to_string_lossy();
+            let saved = json!({"path": shown, "id": id, "size": size, "certificate": certificate});
+            output.show(&saved, format!("{id}  {shown}"))?;
+            folder.note_saved(path, stamp);
+        }
+    }
+    let unsaved = Vec::from_iter(folders.iter().flat_map(Folder::unsaved));
+    for why in &unsaved {
+        eprintln!("not saved: {}", output::printable(why));
+    }
+    ensure!(unsaved.is_empty(), "not everything has been saved");
+    Ok(())
 }
 
 fn bar(path: &Path) -> ProgressBar {
     let name = path.file_name().unwrap_or_default();
     output::bar(name.display(), "{decimal_bytes_per_sec}, {eta} left")
-}
-
-/// A file that can be read twice. A pipe is copied to one, or a retry would have nothing to send.
-fn source(path: &Path) -> Result<File> {
-    let mut pipe: Box<dyn Read> = if path == "-" {
-        Box::new(io::stdin())
-    } else {
-        let file = File::open(path)?;
-        let kind = file.metadata()?.file_type();
-        anyhow::ensure!(!kind.is_dir(), "it is a folder; `put -r` saves the files in it");
-        if kind.is_file() {
-            return Ok(file);
-        }
-        Box::new(file)
-    };
-    let mut copy = tempfile::tempfile()?;
-    io::copy(&mut pipe, &mut copy)?;
-    Ok(copy)
-}
-
-/// The files in a folder and below it, in order. Links to files count, but not those to folders.
-fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
-    let paths = WalkDir::new(folder).sort_by_file_name().into_iter();
-    let paths: Vec<_> = paths.map(|entry| Ok(entry?.into_path())).collect::<Result<_>>()?;
-    Ok(paths.into_iter().filter(|path| path.is_file()).collect())
 }
 
 fn read_certificate(path: &Path) -> Result<Certificate> {
@@ -158,6 +156,6 @@ fn read_certificate(path: &Path) -> Result<Certificate> {
         return Ok(serde_json::from_slice(&text)?);
     }
     let Saved { id, size, certificate } = serde_json::from_slice(&text)?;
-    anyhow::ensure!((id, size) == (certificate.id, certificate.size), "it is another blob's");
+    ensure!((id, size) == (certificate.id, certificate.size), "it is another blob's");
     Ok(certificate)
 }

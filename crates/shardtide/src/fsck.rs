@@ -1,7 +1,7 @@
 //! `fsck` and `fixity`: checking what is stored, and showing when it was last checked.
 
 use std::{
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
     time::Duration,
 };
 
@@ -12,11 +12,12 @@ use protocol::{
     fsck::{Finding, Fsck, FsckJob, FsckScope, FsckState, StartFsck},
 };
 use reqwest::Method;
+use tokio::time::timeout;
 
 use crate::{
-    api::{Api, Connection, cut_off, send},
-    failure::usage,
-    output::{self, Output, few, percent, size},
+    api::{Api, Connection, STALLED_AFTER, cut_off, send},
+    failure::{later, usage},
+    output::{self, Output, few, percent, printable, size},
 };
 
 /// How long a command that waits for a job tries the gateways before it leaves the job to itself.
@@ -179,7 +180,19 @@ async fn report(api: &Api, url: &str, after: &str) -> Result<()> {
         (format!("/v1/buckets/{bucket}/fixity"), [("prefix", prefix), ("after", after)]);
     let mut report =
         api.attempt(async |to| send(to.request(Method::GET, &path).query(&query)).await).await?;
-    while let Some(rows) = report.chunk().await.map_err(cut_off)? {
+    let stalled = |_| later("the report has stalled");
+    let mut unprinted = vec![];
+    while let Some(chunk) =
+        timeout(STALLED_AFTER, report.chunk()).await.map_err(stalled)?.map_err(cut_off)?
+    {
+        unprinted.extend(chunk);
+        let whole_lines = unprinted.iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
+        let mut rows = Vec::from_iter(unprinted.drain(..whole_lines));
+        // A file gets the keys exactly as they are.
+        if io::stdout().is_terminal() {
+            let lines = String::from_utf8_lossy(&rows);
+            rows = String::from_iter(lines.lines().map(|line| printable(line) + "\n")).into();
+        }
         match io::stdout().write_all(&rows) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => break,
             written => written?,
@@ -226,7 +239,7 @@ fn progress(job: &FsckJob) -> String {
 fn describe_job(job: &FsckJob) -> String {
     let scope = match &job.scope {
         FsckScope::Everything => "everything".into(),
-        FsckScope::Prefix { bucket, prefix } => format!("s3://{bucket}/{prefix}"),
+        FsckScope::Prefix { bucket, prefix } => printable(format!("s3://{bucket}/{prefix}")),
         FsckScope::Blobs(ids) => format!("{} blobs", ids.len()),
         FsckScope::Nodes(names) => few(names, 3),
     };
@@ -235,6 +248,6 @@ fn describe_job(job: &FsckJob) -> String {
 
 fn describe_finding(Finding { id, size: bytes, unreadable, nodes, names }: &Finding) -> String {
     let state = if *unreadable { "unreadable" } else { "degraded" };
-    let names = String::from_iter(names.iter().map(|name| format!("  s3://{name}")));
+    let names = String::from_iter(names.iter().map(|name| format!("  s3://{}", printable(name))));
     format!("{id}  {:>9}  {state:10}  lacking on {}{names}", size(*bytes), few(nodes, 8))
 }

@@ -10,7 +10,7 @@ use reqwest::Method;
 
 use crate::{
     api::{Api, Connection},
-    output::{self, Output},
+    output::{self, Output, printable},
 };
 
 #[derive(clap::Subcommand)]
@@ -152,8 +152,8 @@ async fn list(api: &Api, whose: &Whose, output: Output) -> Result<()> {
 fn describe(
     BlobReferences { id, size, holds, names, grace_left_seconds }: &BlobReferences,
 ) -> String {
-    let holds = holds.iter().map(|holder| format!("\n  held by {holder}"));
-    let names = names.iter().map(|name| format!("\n  named s3://{name}"));
+    let holds = holds.iter().map(|holder| format!("\n  held by {}", printable(holder)));
+    let names = names.iter().map(|name| format!("\n  named s3://{}", printable(name)));
     let outcome = grace_left_seconds.map(|left| {
         format!("\n  nothing refers to it: it is deleted in {}, unless it is restored", time(left))
     });

@@ -29,13 +29,35 @@ impl Output {
 
     /// Returns whether anybody is still reading.
     pub fn offer(self, answer: &impl Serialize, for_people: impl Display) -> Result<bool> {
-        let text = if self.json { serde_json::to_string(answer)? } else { for_people.to_string() };
+        let text = if self.json { printable_json(answer)? } else { for_people.to_string() };
         match writeln!(io::stdout(), "{}", text.trim_end()) {
             // `head` has seen enough.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
             written => Ok(written.map(|()| true)?),
         }
     }
+}
+
+/// Text that somebody else chose, such as a key, without the codes that would command a terminal.
+pub fn printable(text: impl Display) -> String {
+    escape_controls(&text.to_string(), |control| control.escape_default().to_string())
+}
+
+/// JSON itself escapes only the control characters below the space.
+fn printable_json(answer: &impl Serialize) -> Result<String> {
+    let json = serde_json::to_string(answer)?;
+    Ok(escape_controls(&json, |control| format!("\\u{:04x}", u32::from(control))))
+}
+
+fn escape_controls(text: &str, escape: impl Fn(char) -> String) -> String {
+    text.chars().fold(String::new(), |mut escaped, next| {
+        if next.is_control() {
+            escaped += &escape(next)
+        } else {
+            escaped.push(next)
+        }
+        escaped
+    })
 }
 
 /// The first few, and how many more there are.

@@ -61,6 +61,7 @@ impl<W: Write> Download<'_, W> {
         self.bar.set_length(from + response.content_length().unwrap_or(0));
         while let Some(chunk) = response.chunk().await.map_err(cut_off)? {
             self.to.write_all(&chunk).context("can't write it")?;
+            gateway.progress.note();
             self.bar.set_position(self.received.update(&chunk).count());
         }
         Ok(())

@@ -130,8 +130,9 @@ impl Upload<'_> {
     async fn send(&self, path: String, range: Range<u64>) -> Result<Duration> {
         let began = Instant::now();
         let send_once = async |to: &Gateway| {
-            let (file, end) = (self.file.clone(), range.end);
+            let (file, end, progress) = (self.file.clone(), range.end, to.progress.clone());
             let chunks = stream::iter(range.clone().step_by(CHUNK as usize)).map(move |at| {
+                progress.note();
                 let mut chunk = vec![0; CHUNK.min(end - at) as usize];
                 file.read_exact_at(&mut chunk, at).map(|()| chunk)
             });

@@ -10,7 +10,7 @@ use protocol::{ContentId, report::Saved};
 use reqwest::{Body, Method, header::CONTENT_LENGTH};
 
 use super::{CHUNK, parts};
-use crate::api::Api;
+use crate::api::{Api, Progress};
 
 /// About a stripe. An interruption would lose as much of a part.
 const MOST_IN_ONE_REQUEST: u64 = 24_000_000;
@@ -27,7 +27,7 @@ pub async fn upload(api: &Api, file: File, bar: &ProgressBar) -> Result<Saved> {
     let saved: Saved = api
         .ask(|gateway| {
             let request = gateway.request(Method::PUT, "/v1/blobs").header(CONTENT_LENGTH, size);
-            request.body(body(bytes.clone(), bar.clone()))
+            request.body(body(bytes.clone(), bar.clone(), gateway.progress.clone()))
         })
         .await?;
     let certificate = &saved.certificate;
@@ -40,11 +40,12 @@ pub async fn upload(api: &Api, file: File, bar: &ProgressBar) -> Result<Saved> {
 }
 
 /// Moves the bar as it is sent.
-fn body(bytes: Bytes, bar: ProgressBar) -> Body {
+fn body(bytes: Bytes, bar: ProgressBar, progress: Progress) -> Body {
     bar.reset();
     Body::wrap_stream(stream::iter((0..bytes.len()).step_by(CHUNK as usize)).map(move |at| {
         let end = bytes.len().min(at + CHUNK as usize);
         bar.set_position(end as u64);
+        progress.note();
         io::Result::Ok(bytes.slice(at..end))
     }))
 }

@@ -16,6 +16,7 @@ mod deletion;
 mod extents;
 mod failover;
 mod failures;
+mod files;
 mod floods;
 mod fsck;
 mod full_disk;

@@ -1,72 +1,14 @@
 //! `put` and `get` go on from where they were, after the loss of a gateway or of themselves.
 
-use std::{
-    fs,
-    io::{self, Read, Write},
-    net::{Shutdown, TcpListener, TcpStream},
-    process::Stdio,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    thread,
-};
+use std::{fs, process::Stdio, thread};
 
 use protocol::catalog::SavedPart;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::{Blob, Cluster, Ran, eventually, pause, shell};
-
-/// A way to a gateway that counts the bytes that pass, and stalls once they reach a limit.
-struct Line {
-    url: String,
-    passed: Arc<AtomicU64>,
-}
-
-impl Line {
-    fn to(gateway: &str, limit: u64) -> Line {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let (passed, gateway) =
-            (Arc::new(AtomicU64::new(0)), gateway["http://".len()..].to_owned());
-        let counter = passed.clone();
-        thread::spawn(move || {
-            for near in listener.incoming().flatten() {
-                let Ok(far) = TcpStream::connect(&gateway) else { continue };
-                for (from, to) in [(&near, &far), (&far, &near)] {
-                    let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-                    let passed = counter.clone();
-                    thread::spawn(move || {
-                        relay(&from, &to, &passed, limit).ok();
-                        to.shutdown(Shutdown::Both).ok();
-                    });
-                }
-            }
-        });
-        Line { url, passed }
-    }
-
-    fn passed(&self) -> u64 {
-        self.passed.load(Relaxed)
-    }
-}
-
-fn relay(
-    mut from: &TcpStream,
-    mut to: &TcpStream,
-    passed: &AtomicU64,
-    limit: u64,
-) -> io::Result<()> {
-    let mut buffer = vec![0; 64 << 10];
-    while let len @ 1.. = from.read(&mut buffer)? {
-        if passed.load(Relaxed) < limit {
-            passed.fetch_add(len as u64, Relaxed);
-            to.write_all(&buffer[..len])?;
-        }
-    }
-    Ok(())
-}
+use crate::harness::{
+    Blob, Cluster, Line, Ran, Running, SMALL, eventually, pause, shell, wait_for,
+};
 
 fn saved_bytes(cluster: &Cluster, blob: &Blob) -> u64 {
     let parts = cluster.request(Method::GET, &format!("/v1/uploads/{}", blob.id)).send().unwrap();
@@ -151,6 +93,25 @@ fn put_goes_on_through_another_gateway() {
     assert_eq!(put.join().unwrap().ok().trim(), blob.id);
     assert!(spare.passed() < 7 * part + (1 << 20), "{}", spare.passed());
     cluster.read_back(&[blob]);
+}
+
+/// As behind a load balancer: one connection falls silent, and new ones reach a sound gateway.
+#[test]
+fn put_and_get_try_again_when_their_own_connection_stalls() {
+    let cluster = Cluster::up(SMALL);
+    let [fetched, sent] = [(); 2].map(|()| Blob::random(5 << 20));
+    cluster.put(&fetched);
+    fs::write(cluster.path("master"), sent.bytes()).unwrap();
+    let commands = [format!("get {} -o copy", fetched.id), "put master".into()].map(|args| {
+        let only_the_first = |passed, own| own >= 1 << 20 && passed < 2 << 20;
+        let line = Line::stalling(&cluster.listing().gateways[0], only_the_first);
+        Running::of(&mut cluster.command(&format!("{args} --endpoint {}", line.url)))
+    });
+    for mut command in commands {
+        assert!(wait_for("the command has ended", || command.0.try_wait().unwrap()).success());
+    }
+    assert!(fs::read(cluster.path("copy")).unwrap() == fetched.bytes());
+    cluster.read_back(&[sent]);
 }
 
 #[test]
