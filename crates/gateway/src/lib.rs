@@ -4,6 +4,7 @@ mod admin;
 mod auth;
 mod blobs;
 mod console;
+mod expect;
 mod fsck;
 mod heartbeat;
 mod holds;

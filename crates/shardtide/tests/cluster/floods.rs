@@ -13,7 +13,7 @@ use crate::harness::{Blob, Cluster, FOREVER};
 /// Far less than the time for which a stranger was once kept, and more than it is now.
 const WELL_WITHIN_IDLE: Duration = Duration::from_secs(60);
 
-fn connect(url: &str, sending: &[u8]) -> TcpStream {
+pub fn connect(url: &str, sending: &[u8]) -> TcpStream {
     let address = url.trim_start_matches("http://").trim_end_matches("/metrics");
     let mut socket = TcpStream::connect(address).unwrap();
     socket.set_read_timeout(Some(WELL_WITHIN_IDLE)).unwrap();
@@ -22,7 +22,7 @@ fn connect(url: &str, sending: &[u8]) -> TcpStream {
 }
 
 /// All that the server sends before it closes the connection.
-fn last_words(mut socket: TcpStream) -> String {
+pub fn last_words(mut socket: TcpStream) -> String {
     let mut said = vec![];
     if let Err(error) = socket.read_to_end(&mut said) {
         assert_eq!(error.kind(), ErrorKind::ConnectionReset);

@@ -155,14 +155,14 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
 }
 
 /// A process outside the local cluster, which logs all that it can to `ROLE.log`.
-fn extra(cluster: &Cluster, role: &str, flags: &str) -> Running {
+pub fn extra(cluster: &Cluster, role: &str, flags: &str) -> Running {
     let mut command = cluster.command(&format!("{role} --secret-file cluster/secret {flags}"));
     let log = fs::File::create(cluster.path(&format!("{role}.log"))).unwrap();
     Running::of(command.env("RUST_LOG", "trace").stdout(Stdio::piped()).stderr(log))
 }
 
 /// For a gateway, which takes the next port too. Outgoing connections take none this low.
-fn free_address() -> String {
+pub fn free_address() -> String {
     let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut ports = std::iter::repeat_with(|| rand::random_range(2000..7000));
     format!("127.0.0.1:{}", ports.find(|&port| is_free(port) && is_free(port + 1)).unwrap())
