@@ -1,8 +1,8 @@
-//! Who is asking, whether they may, and whether all that they ask was signed and is supported.
+//! Who is asking, whether they may, and whether all that they ask is supported.
 
 use std::sync::Arc;
 
-use axum::http::{HeaderMap, Uri, header::AUTHORIZATION};
+use axum::http::{HeaderMap, Uri};
 use client::Client;
 use protocol::{AccessKey, Grant, Secrets};
 use s3s::{
@@ -16,7 +16,7 @@ use wire::Ticket;
 use crate::{
     body::HeldBody,
     operations::{self, ONLY, Operation},
-    terms::{Result, fail, header, parameters},
+    terms::{Result, fail, parameters},
 };
 
 #[derive(Clone)]
@@ -49,7 +49,6 @@ impl S3Access for Keys {
         if let Some(ticket) = request.extensions_mut().get::<Arc<Ticket>>() {
             ticket.authenticate();
         }
-        require_signed(request.headers(), request.uri())?;
         let asked = request.s3_op().name();
         let Some(operation) = operations::find(asked) else {
             fail!(NotImplemented, "{asked} is not supported");
@@ -66,35 +65,6 @@ impl S3Access for Keys {
         }
         Ok(())
     }
-}
-
-/// `s3s` verifies the headers that a signature lists, and then obeys the others too. With an
-/// unsigned `x-amz-copy-source`, a URL for uploading one key could fetch any other into it.
-fn require_signed(headers: &HeaderMap, uri: &Uri) -> Result<()> {
-    let parameter = |wanted| parameters(uri).find(|(name, _)| name == wanted).map(|(_, v)| v);
-    let ways =
-        (header(headers, AUTHORIZATION), parameter("X-Amz-Signature"), parameter("Signature"));
-    let listed = match ways {
-        (Some(value), None, None) => match value.split("SignedHeaders=").collect::<Vec<_>>()[..] {
-            [before, list] if before.starts_with("AWS4-") => list.split(',').next().map(Into::into),
-            // `s3s` would take a version 2 header of any age.
-            _ => fail!(InvalidRequest, "sign the request with AWS4-HMAC-SHA256"),
-        },
-        (None, Some(_), None) => parameter("X-Amz-SignedHeaders"),
-        // A version 2 URL, which boto3 makes unless told otherwise, signs every `x-amz-` header.
-        (None, None, Some(_)) => None,
-        _ => fail!(InvalidArgument, "a request may be signed in only one way"),
-    };
-    let is_listed = |name| listed.as_ref().is_none_or(|list| list.split(';').any(|n| n == name));
-    for (name, value) in headers.iter().map(|(name, value)| (name.as_str(), value)) {
-        // The payload's hash is signed in a place of its own, or can only add a check.
-        let needed = name == "host" || name.starts_with("x-amz-") && name != "x-amz-content-sha256";
-        // A value that isn't text is left out of what `s3s` verifies.
-        if needed && !(is_listed(name) && str::from_utf8(value.as_bytes()).is_ok()) {
-            fail!(AccessDenied, "the header {name} is not signed");
-        }
-    }
-    Ok(())
 }
 
 fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> Result<()> {

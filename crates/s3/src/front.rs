@@ -15,7 +15,7 @@ use telemetry::RequestContext;
 use crate::{
     Domains,
     body::HeldBody,
-    chunks,
+    chunks, head, signing,
     terms::{header, set},
 };
 
@@ -61,6 +61,14 @@ async fn forward(
 ) -> Result<Response, S3Error> {
     let (mut head, mut body) = request.into_parts();
     domains.check(&head.uri, &head.headers)?;
+    head::normalise(&mut head)?;
+    // `s3s` would gather a form's whole file in memory, even an anonymous one's.
+    let kind = header(&head.headers, name::CONTENT_TYPE).unwrap_or_default().to_lowercase();
+    if head.method == Method::POST && kind.contains("multipart/form-data") {
+        return Err(s3_error!(NotImplemented, "uploading with a form is not supported"));
+    }
+    signing::check(&head)?;
+
     let payload = header(&head.headers, "x-amz-content-sha256").unwrap_or_default();
     if payload.starts_with("STREAMING-") && !body.is_end_stream() {
         let reserve = move |bytes| {
@@ -71,11 +79,6 @@ async fn forward(
     }
     let (held, body) = HeldBody::hold(body);
     head.extensions.insert(held);
-    // `s3s` would gather a form's whole file in memory, even an anonymous one's.
-    let kind = header(&head.headers, name::CONTENT_TYPE).unwrap_or_default().to_lowercase();
-    if head.method == Method::POST && kind.contains("multipart/form-data") {
-        return Err(s3_error!(NotImplemented, "uploading with a form is not supported"));
-    }
 
     match service.call(Request::from_parts(head, s3s::Body::http_body_unsync(body))).await {
         // No operation of ours says so. It is how `s3s` reports a bad body that it read itself.

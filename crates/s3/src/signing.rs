@@ -1,0 +1,58 @@
+//! How a request is signed, and what its signature covers. `s3s` verifies the signature, but would
+//! take more kinds than we do, and ones that cover too little. It is shown none of those.
+
+use std::collections::BTreeSet;
+
+use axum::http::{header::AUTHORIZATION, request::Parts};
+
+use crate::terms::{Result, fail, header, parameters};
+
+/// For a head that has been [normalised](crate::head::normalise).
+pub fn check(Parts { headers, uri, .. }: &Parts) -> Result<()> {
+    let parameter = |wanted| parameters(uri).find(|(name, _)| name == wanted).map(|(_, v)| v);
+    // Any part of a URL's signature counts, or that could be moved to the header, and last longer.
+    let is_version_4_url = parameter("X-Amz-Signature").or(parameter("X-Amz-Credential")).is_some();
+    let list = match (header(headers, AUTHORIZATION), is_version_4_url, parameter("Signature")) {
+        (None, false, None) => fail!(AccessDenied, "sign the request"),
+        (Some(authorization), false, None) => signed_headers_in(authorization)?.into(),
+        (None, true, None) => parameter("X-Amz-SignedHeaders").unwrap_or_default(),
+        // A version 2 URL, which boto3 makes unless told otherwise, signs every `x-amz-` header.
+        (None, false, Some(_)) => return Ok(()),
+        _ => fail!(InvalidArgument, "a request may be signed in only one way"),
+    };
+
+    // `s3s` copies and hashes a header as often as it is listed, before it knows who is asking.
+    let mut signed = BTreeSet::new();
+    if !list.split(';').all(|name| signed.insert(name)) {
+        fail!(InvalidArgument, "a signed header is listed twice");
+    }
+    // It obeys the headers that aren't listed too. With an unsigned `x-amz-copy-source`, a URL for
+    // uploading one key could fetch any other into it.
+    for name in headers.keys().map(|name| name.as_str()) {
+        // The payload's hash is signed in a place of its own, or can only add a check.
+        let needed = name == "host" || name.starts_with("x-amz-") && name != "x-amz-content-sha256";
+        if needed && !signed.contains(name) {
+            fail!(AccessDenied, "the header {name} is not signed");
+        }
+    }
+    Ok(())
+}
+
+/// Takes only `AWS4-HMAC-SHA256 Credential=…, SignedHeaders=…, Signature=…`. With just those two
+/// commas, no parser can find another list in it.
+fn signed_headers_in(authorization: &str) -> Result<&str> {
+    // `s3s` would take a version 2 header of any age, and an expired URL's signature makes one.
+    let Some(fields) = authorization.strip_prefix("AWS4-HMAC-SHA256 ") else {
+        fail!(InvalidRequest, "sign the request with AWS4-HMAC-SHA256");
+    };
+    let list = match Vec::from_iter(fields.split(','))[..] {
+        [_credential, list, _signature] => list.trim_ascii_start().strip_prefix("SignedHeaders="),
+        _ => None,
+    };
+    match list {
+        Some(list) => Ok(list),
+        None => {
+            fail!(AuthorizationHeaderMalformed, "it takes Credential, SignedHeaders, Signature")
+        }
+    }
+}

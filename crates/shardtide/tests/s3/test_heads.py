@@ -1,0 +1,69 @@
+"""Heads that could be read in two ways, or that say more than was signed."""
+
+import http.client
+import re
+import time
+from urllib.parse import parse_qsl, urlsplit
+
+from rig import S3, Case, Signed, client, crc32
+
+UNSIGNED = "UNSIGNED-PAYLOAD"
+
+
+def send_pairs(method, url, headers, body=b""):
+    """Headers may repeat. Gives the status, S3's error code, and whether the connection ends."""
+    url = urlsplit(url)
+    connection = http.client.HTTPConnection(url.netloc, timeout=60)
+    connection.putrequest(method, f"{url.path}?{url.query}".rstrip("?"), skip_host=True)
+    for name, value in [("host", url.netloc), ("content-length", len(body))] + [it for it in headers if it[0] != "host"]:
+        connection.putheader(name, value)
+    connection.endheaders(body)
+    answer = connection.getresponse()
+    code = re.search(rb"<Code>(\w+)</Code>", answer.read())
+    connection.close()
+    return answer.status, code and code[1].decode(), answer.will_close
+
+
+class Heads(Case):
+    def setUp(self):
+        super().setUp()
+        self.put("a", b"master")
+        self.path = f"/{self.bucket}/a"
+        self.url = S3["endpoints"][0] + self.path
+
+    def tearDown(self):
+        self.assertEqual(self.read("a"), b"master")
+
+    def test_an_expired_link_makes_no_header(self):
+        for method, call in ("GET", "get_object"), ("PUT", "put_object"):
+            link = dict(parse_qsl(urlsplit(self.s3.generate_presigned_url(call, self.at("a"), -60)).query))
+            old = ("authorization", f"AWS {link['AWSAccessKeyId']}:{link['Signature']}")
+            odd, sound = ("authorization", b"\xff"), ("authorization", Signed(method, self.path, UNSIGNED).headers["authorization"])
+            for headers in [old], [odd, old], [old, odd], [sound, old], [old, sound]:
+                for query in "", "?X-Amz-Signature=x&X-Amz-SignedHeaders=host":
+                    status, _, ends = send_pairs(method, self.url + query, headers + [("date", link["Expires"])])
+                    self.assertEqual((status, ends), (400, True), (method, headers, query))
+
+    def test_a_header_that_is_listed_twice_is_refused_before_it_is_hashed(self):
+        request = Signed("GET", self.path, UNSIGNED)
+        request.headers["authorization"] = request.headers["authorization"].replace("=host;", "=host;host;")
+        self.assertEqual(request.send(), (400, "InvalidArgument"))
+        link = client(signature_version="s3v4").generate_presigned_url("get_object", self.at("a"))
+        self.assertEqual(send_pairs("GET", link.replace("=host", "=host%3Bhost"), []), (400, "InvalidArgument", True))
+
+    def test_no_second_header_hides_chunks_from_their_bound(self):
+        more = {"x-amz-decoded-content-length": "4", "x-amz-trailer": "x-amz-checksum-crc32"}
+        headers = list(Signed("PUT", self.path, "STREAMING-UNSIGNED-PAYLOAD-TRAILER", more).headers.items())
+        body = f"4\r\ntake\r\n0\r\nx-amz-checksum-crc32:{crc32(b'take')}\r\n\r\n".encode()
+        for value, status in (b"\xff", 400), (UNSIGNED, 403):
+            self.assertEqual(send_pairs("PUT", self.url, [("x-amz-content-sha256", value)] + headers, body)[0], status)
+
+    def test_a_repeated_parameter_adds_nothing_to_a_link(self):
+        link = self.s3.generate_presigned_url("get_object", self.at("a"))
+        self.assertEqual(send_pairs("GET", link + "&response-content-type=text/html" * 2, [])[:2], (400, "InvalidArgument"))
+
+    def test_repeated_and_foreign_headers_that_do_no_harm_are_taken(self):
+        headers = Signed("GET", self.path, UNSIGNED, {"via": "a,b"}).headers
+        del headers["via"]
+        pairs = [*headers.items(), ("via", "a"), ("via", "b"), ("cookie", b"caf\xe9")]
+        self.assertEqual(send_pairs("GET", self.url, pairs), (200, None, False))
