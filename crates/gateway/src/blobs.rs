@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use axum::{
     Json,
-    body::{Body, BodyDataStream},
-    extract::{Path, State},
+    body::{Body, BodyDataStream, HttpBody},
+    extract::{FromRequest, Path, Request, State},
     http::{HeaderMap, Method, StatusCode, header},
     response::{IntoResponse, Response},
 };
@@ -32,9 +32,23 @@ pub struct Bytes(());
 /// An upload's body.
 pub struct Incoming(BodyDataStream);
 
+impl<S: Sync> FromRequest<S> for Incoming {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, _: &S) -> Result<Incoming, Problem> {
+        // A part of a file would be taken for the whole (RFC 9110, section 14.5).
+        if request.headers().contains_key(header::CONTENT_RANGE) {
+            let why = "Content-Range is not supported; send the whole, or upload in parts";
+            return Err(Problem::new(StatusCode::BAD_REQUEST, why));
+        }
+        Ok(Incoming(request.into_body().into_data_stream()))
+    }
+}
+
 impl Incoming {
-    pub fn new(body: Body) -> Incoming {
-        Incoming(body.into_data_stream())
+    /// If the request gives it.
+    pub fn size(&self) -> Option<u64> {
+        HttpBody::size_hint(&self.0).exact()
     }
 
     pub async fn next(&mut self) -> Result<Option<bytes::Bytes>, Problem> {
@@ -53,8 +67,12 @@ impl Incoming {
     request_body(content = Bytes, content_type = "application/octet-stream"),
     responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
 )]
-pub async fn put(State(gateway): Via, writer: Writer, body: Body) -> Result<Response, Problem> {
-    upload(&gateway, writer, None, Incoming::new(body)).await
+pub async fn put(
+    State(gateway): Via,
+    writer: Writer,
+    incoming: Incoming,
+) -> Result<Response, Problem> {
+    upload(&gateway, writer, None, incoming).await
 }
 
 /// Save a blob, and hold it, if it hashes to this ID
@@ -67,9 +85,9 @@ pub async fn put_as(
     State(gateway): Via,
     writer: Writer,
     Path(id): Path<ContentId>,
-    body: Body,
+    incoming: Incoming,
 ) -> Result<Response, Problem> {
-    upload(&gateway, writer, Some(id), Incoming::new(body)).await
+    upload(&gateway, writer, Some(id), incoming).await
 }
 
 async fn upload(

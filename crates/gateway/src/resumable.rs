@@ -5,7 +5,6 @@
 
 use axum::{
     Json,
-    body::{Body, HttpBody},
     extract::{Path, State},
     http::StatusCode,
     response::{IntoResponse, Response},
@@ -49,10 +48,9 @@ pub async fn save_part(
     State(gateway): Via,
     writer: Writer,
     Path((id, number)): Path<(ContentId, u32)>,
-    body: Body,
+    mut incoming: Incoming,
 ) -> Result<StatusCode, Problem> {
-    let (id, size, mut incoming) =
-        (upload_of(&writer, id), body.size_hint().exact(), Incoming::new(body));
+    let (id, size) = (upload_of(&writer, id), incoming.size());
     let size = size.ok_or(Problem::new(StatusCode::LENGTH_REQUIRED, "a part needs a length"))?;
     let (began, attributes) = (host::now(), Default::default());
     let upload = Multipart { id, name: None, began, attributes, algorithm: None, composite: false };

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::http::{HeaderMap, Uri};
+use axum::http::{HeaderMap, Uri, header::CONTENT_RANGE};
 use client::Client;
-use protocol::{AccessKey, Grant, Secrets};
+use protocol::{AccessKey, Grant, Role, Secrets};
 use s3s::{
     S3Result,
     access::{S3Access, S3AccessContext},
@@ -68,6 +68,10 @@ impl S3Access for Keys {
 }
 
 fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> Result<()> {
+    // A part of a file would be taken for the whole (RFC 9110, section 14.5).
+    if operation.role > Role::Read && headers.contains_key(CONTENT_RANGE) {
+        fail!(InvalidRequest, "Content-Range is not supported; send the whole, or upload in parts");
+    }
     let headers = headers.iter().map(|(name, value)| (name.to_string(), value.as_bytes().into()));
     let headers = headers.filter(|(name, _)| name.starts_with("x-amz-") || name.starts_with("if-"));
     let parameters = parameters(uri).map(|(name, v)| (format!("?{name}"), v.as_bytes().to_vec()));

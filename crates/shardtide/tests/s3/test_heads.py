@@ -2,10 +2,9 @@
 
 import http.client
 import re
-import time
 from urllib.parse import parse_qsl, urlsplit
 
-from rig import S3, Case, Signed, client, crc32
+from rig import CLUSTER, S3, Case, Signed, b3sum, client, crc32
 
 UNSIGNED = "UNSIGNED-PAYLOAD"
 
@@ -67,3 +66,17 @@ class Heads(Case):
         del headers["via"]
         pairs = [*headers.items(), ("via", "a"), ("via", "b"), ("cookie", b"caf\xe9")]
         self.assertEqual(send_pairs("GET", self.url, pairs), (200, None, False))
+
+    def test_the_tail_of_a_file_is_not_taken_for_the_whole(self):
+        tail = [("content-range", "bytes 2-5/6")]
+        part = self.at("a") | {"UploadId": self.s3.create_multipart_upload(**self.at("a"))["UploadId"]}
+        for call, to in ("put_object", self.at("a")), ("upload_part", part | {"PartNumber": 1}):
+            link = self.s3.generate_presigned_url(call, to)
+            self.assertEqual(send_pairs("PUT", link, tail, b"ster")[:2], (400, "InvalidRequest"))
+        self.assertNotIn("Parts", self.s3.list_parts(**part))
+
+        api, id = CLUSTER["gateways"][0], b3sum(b"ster")
+        bearer = [("authorization", f"Bearer {CLUSTER['token']}")]
+        for path in "blobs", f"blobs/{id}", f"uploads/{id}/parts/1":
+            self.assertEqual(send_pairs("PUT", f"{api}/v1/{path}", bearer + tail, b"ster")[0], 400)
+        self.assertEqual(send_pairs("GET", f"{api}/v1/blobs/{id}", bearer)[0], 404)
