@@ -100,6 +100,10 @@ async fn gather(mut pieces: BodyDataStream, most: usize) -> Result<Bytes> {
         if xml.iter().filter(|&&byte| byte == b'<').count() > MOST_TAGS {
             fail!(MalformedXML, "the XML has more elements than any request needs");
         }
+        // `s3s` would skip it, and so delete another key than the one that is named.
+        if xml.array_windows().any(|bytes| bytes == b"<![") {
+            fail!(MalformedXML, "CDATA is not supported; escape the text");
+        }
         Ok(xml.into())
     };
     let late = |_| s3_error!(RequestTimeout, "the body took too long to arrive");

@@ -8,7 +8,9 @@ use axum::{
     http::{Method, StatusCode, header as name},
     response::{IntoResponse, Response},
 };
+use bytes::Bytes;
 use client::Client;
+use futures::TryStreamExt;
 use s3s::{S3Error, s3_error, service::S3Service};
 use telemetry::RequestContext;
 
@@ -16,7 +18,7 @@ use crate::{
     Domains,
     body::HeldBody,
     chunks, head, signing,
-    terms::{header, set},
+    terms::{CONTENT_ID, header, set},
 };
 
 #[derive(Clone)]
@@ -27,6 +29,7 @@ pub struct Front {
 }
 
 pub async fn serve(State(front): State<Front>, request: Request) -> Response {
+    let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
     let mut response = forward(front, request).await.unwrap_or_else(|error| {
         let answer = error.to_http_response().expect("an error is plain XML");
         answer.map(Body::new)
@@ -39,7 +42,25 @@ pub async fn serve(State(front): State<Front>, request: Request) -> Response {
         }
         _ => {}
     }
-    with_request_id(response).await
+    match is_read && response.headers().contains_key(CONTENT_ID) {
+        true => response,
+        false => escape_returns(with_request_id(response).await).await,
+    }
+}
+
+/// For any answer but an object's own bytes. `s3s` writes a key's carriage return as it is, and an
+/// XML parser reads that as a line feed.
+async fn escape_returns(response: Response) -> Response {
+    let escape = |xml: Bytes| match xml.contains(&b'\r') {
+        true => Vec::from_iter(xml.split(|&byte| byte == b'\r')).join(&b"&#13;"[..]).into(),
+        false => xml,
+    };
+    let (head, body) = response.into_parts();
+    let body = match body.size_hint().exact() {
+        Some(_) => escape(axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default()).into(),
+        None => Body::from_stream(body.into_data_stream().map_ok(escape)),
+    };
+    Response::from_parts(head, body)
 }
 
 /// `s3s` has no way to put it in the errors that it makes itself, such as for a bad signature.

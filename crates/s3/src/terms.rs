@@ -124,10 +124,12 @@ pub fn set(headers: &mut HeaderMap, name: &str, value: &str) {
     }
 }
 
+pub const CONTENT_ID: &str = "x-shardtide-content-id";
+
 /// An answer that shows its object's content ID.
 pub fn about<T>(blob: ContentId, output: T) -> S3Response<T> {
     let mut response = S3Response::new(output);
-    set(&mut response.headers, "x-shardtide-content-id", &blob.to_string());
+    set(&mut response.headers, CONTENT_ID, &blob.to_string());
     response
 }
 
