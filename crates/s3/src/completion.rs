@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::{FutureExt, TryFutureExt};
 use md5::{Digest, Md5};
 use protocol::catalog::{
@@ -16,10 +17,12 @@ use tokio::time::timeout;
 
 use crate::{
     Archive,
-    checksum::{self, ALGORITHMS, fields},
+    checksum::{self, ALGORITHMS, Hasher, fields},
     multipart::Target,
     terms::{self, Error, Reply, Result, about, etag, fail},
 };
+
+type Request = S3Request<CompleteMultipartUploadInput>;
 
 /// Of every part but the last, as in S3.
 const LEAST_PART: u64 = 5 << 20;
@@ -31,7 +34,7 @@ const SILENT_FOR: Duration = Duration::from_secs(2);
 impl Archive {
     pub async fn complete_multipart_upload(
         &self,
-        request: S3Request<CompleteMultipartUploadInput>,
+        request: Request,
     ) -> Reply<CompleteMultipartUploadOutput> {
         let (bucket, key) = (request.input.bucket.clone(), request.input.key.clone());
         // Relative to the request's host, which may name the bucket.
@@ -62,19 +65,19 @@ impl Archive {
         }
     }
 
-    /// A client whose answer was lost asks again, and gets the same.
-    async fn complete_once(
-        self,
-        request: S3Request<CompleteMultipartUploadInput>,
-    ) -> Result<Object> {
+    /// A client whose answer was lost asks again, and gets the same. One that asks for another
+    /// object than was made doesn't.
+    async fn complete_once(self, request: Request) -> Result<Object> {
         let input = &request.input;
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
-        let refusal = match self.complete(&target, request).await {
+        let refusal = match self.complete(&target, &request).await {
             Err(Error(why)) if why.status_code().is_some_and(|code| code.is_client_error()) => why,
             outcome => return outcome,
         };
         match self.client.ask(&GetObject(target.name)).await {
-            Ok((object, _)) if object.multipart == Some(target.id) => {
+            Ok((object, _))
+                if object.multipart == Some(target.id) && is_asked(&object, &request) =>
+            {
                 // The first try may have ended before the nodes had stored its high-water mark
                 // (rule 6).
                 self.client.certificate(object.blob).await?;
@@ -85,37 +88,23 @@ impl Archive {
         }
     }
 
-    async fn complete(
-        &self,
-        target: &Target,
-        S3Request { input, headers, .. }: S3Request<CompleteMultipartUploadInput>,
-    ) -> Result<Object> {
+    async fn complete(&self, target: &Target, request: &Request) -> Result<Object> {
         let (upload, saved) = self.client.parts(target.id).await?;
         target.check(&upload)?;
-        let listed = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
-        let parts = choose(&saved, &listed)?;
+        let listed = listed(request)?;
+        let parts = choose(&saved, listed)?;
         let size: u64 = parts.iter().map(|part| part.size).sum();
-        if input.mpu_object_size.is_some_and(|claimed| claimed != size as i64) {
-            fail!(InvalidRequest, "the parts have {size} bytes, not what the request says");
-        }
         let checksum = checksum_of(&upload, &parts);
-        if input.checksum_type.is_some_and(|kind| kind != checksum::kind(upload.composite)) {
-            fail!(InvalidRequest, "the upload was begun with another type of checksum");
-        }
-        if let Some((algorithm, claimed)) = checksum::given(&headers)?
-            && !checksum.iter().any(|c| c.algorithm == algorithm && checksum::is(c, &claimed))
-        {
-            fail!(BadDigest, "the parts don't match the object's checksum");
-        }
-        let (name, expect) = (target.name.clone(), terms::expect(&headers)?);
+        check_claims(request, size, checksum.as_ref(), upload.composite)?;
+        let (name, expect) = (target.name.clone(), terms::expect(&request.headers)?);
         self.precheck(&name, &expect).await?;
 
         let staged = self.client.assemble(target.id, &parts, None).await?;
-        let md5s: Vec<u8> = parts.iter().filter_map(|part| part.md5).flatten().collect();
+        let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();
         let object = Object {
             blob: staged.id,
             size,
-            etag: format!("{}-{}", hex::encode(Md5::digest(md5s)), parts.len()),
+            etag: etag_of(&md5s),
             checksum,
             modified: host::now(),
             multipart: Some(target.id),
@@ -126,14 +115,70 @@ impl Archive {
     }
 }
 
-/// The parts that the request lists, if each is as it says.
-fn choose(saved: &[Part], listed: &[CompletedPart]) -> Result<Vec<Part>> {
+/// Whether this request would have made that object. Its parts are gone, but its ETag and a
+/// composite checksum are hashes of theirs.
+fn is_asked(object: &Object, request: &Request) -> bool {
+    let Ok(listed) = listed(request) else { return false };
+    let md5 = |part: &CompletedPart| hex::FromHex::from_hex(part.e_tag.as_ref()?.value()).ok();
+    let md5s: Option<Vec<_>> = listed.iter().map(md5).collect();
+    let composite = object.checksum.as_ref().filter(|checksum| checksum.parts.is_some());
+    md5s.is_some_and(|md5s| etag_of(&md5s) == object.etag)
+        && composite.is_none_or(|composite| may_compose(listed, composite))
+        && check_claims(request, object.size, object.checksum.as_ref(), composite.is_some()).is_ok()
+}
+
+/// A request needn't give its parts' checksums.
+fn may_compose(listed: &[CompletedPart], composite: &Checksum) -> bool {
+    let mut hasher = Hasher::new(composite.algorithm);
+    for part in listed {
+        let mut claims = fields!(part &).into_iter().zip(ALGORITHMS);
+        let Some((Some(claim), _)) = claims.find(|&(_, it)| it == composite.algorithm) else {
+            return true;
+        };
+        hasher.update(&BASE64_STANDARD.decode(claim).unwrap_or_default());
+    }
+    hasher.finish().digest == composite.digest
+}
+
+fn etag_of(md5s: &[[u8; 16]]) -> String {
+    format!("{}-{}", hex::encode(Md5::digest(md5s.as_flattened())), md5s.len())
+}
+
+/// What the request says of the object as a whole.
+fn check_claims(
+    S3Request { input, headers, .. }: &Request,
+    size: u64,
+    checksum: Option<&Checksum>,
+    composite: bool,
+) -> Result<()> {
+    if input.mpu_object_size.is_some_and(|claimed| claimed != size as i64) {
+        fail!(InvalidRequest, "the parts have {size} bytes, not what the request says");
+    }
+    if input.checksum_type.as_ref().is_some_and(|kind| *kind != checksum::kind(composite)) {
+        fail!(InvalidRequest, "the upload was begun with another type of checksum");
+    }
+    if let Some((algorithm, claimed)) = checksum::given(headers)?
+        && !checksum.is_some_and(|c| c.algorithm == algorithm && checksum::is(c, &claimed))
+    {
+        fail!(BadDigest, "the parts don't match the object's checksum");
+    }
+    Ok(())
+}
+
+fn listed(request: &Request) -> Result<&[CompletedPart]> {
+    let upload = request.input.multipart_upload.as_ref();
+    let listed = upload.and_then(|upload| upload.parts.as_deref()).unwrap_or_default();
     if listed.is_empty() || listed.iter().any(|p| p.part_number.is_none() || p.e_tag.is_none()) {
         fail!(MalformedXML, "the request must list parts, each with its number and its ETag");
     }
     if !listed.is_sorted_by(|a, b| a.part_number < b.part_number) {
         fail!(InvalidPartOrder, "the parts must be listed by rising number");
     }
+    Ok(listed)
+}
+
+/// The parts that the request lists, if each is as it says.
+fn choose(saved: &[Part], listed: &[CompletedPart]) -> Result<Vec<Part>> {
     let find = |listed: &CompletedPart| {
         let at = saved.binary_search_by_key(&listed.part_number, |part| Some(part.number as i32));
         let part = &saved[at.ok()?];

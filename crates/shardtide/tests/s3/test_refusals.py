@@ -149,3 +149,23 @@ class Refusals(Case):
         form = {"content-type": "multipart/form-data; boundary=x"}
         self.assertEqual(send("POST", f"{S3['endpoints'][0]}/{self.bucket}", self.data, form), (501, "NotImplemented"))
         self.stored_nothing()
+
+    def test_a_second_completion_is_confirmed_only_if_it_asks_for_what_was_made(self):
+        begun = self.s3.create_multipart_upload(**self.at("a"), ChecksumAlgorithm="CRC32")
+        upload = self.at("a") | {"UploadId": begun["UploadId"]}
+
+        def part(number, data):
+            saved = self.s3.upload_part(**upload, PartNumber=number, Body=data, ChecksumCRC32=crc32(data))
+            return {"PartNumber": number, "ETag": saved["ETag"], "ChecksumCRC32": crc32(data)}
+
+        def complete(*parts, **more):
+            return self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts}, **more)
+
+        first, second = part(1, self.data), part(2, b"tail")
+        made = complete(first)
+        for parts in [first, second], [second], [first | {"ChecksumCRC32": crc32(b"other")}], []:
+            self.refused("NoSuchUpload", complete, *parts)
+        for claim in {"MpuObjectSize": 1}, {"ChecksumCRC32": crc32(b"other")}, {"ChecksumType": "FULL_OBJECT"}:
+            self.refused("NoSuchUpload", complete, first, **claim)
+        again = complete(first, MpuObjectSize=len(self.data), ChecksumCRC32=made["ChecksumCRC32"], IfNoneMatch="*")
+        self.assertEqual((again["ETag"], self.read("a")), (made["ETag"], self.data))
