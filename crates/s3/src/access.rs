@@ -79,6 +79,9 @@ fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> R
         if !operation.knows(&word) {
             fail!(NotImplemented, "{word} is not supported here");
         }
+        if word.starts_with("x-amz-meta-") && has_empty_encoded_word(&value) {
+            fail!(InvalidArgument, "{word} is not encoded as RFC 2047 says");
+        }
         if let Some((_, only)) = ONLY.iter().find(|(setting, _)| *setting == word)
             && !only.iter().any(|allowed| allowed.as_bytes() == value)
         {
@@ -86,4 +89,12 @@ fn require_supported(operation: &Operation, headers: &HeaderMap, uri: &Uri) -> R
         }
     }
     Ok(())
+}
+
+/// `s3s` takes `=?=` for both ends of an encoded word, and panics.
+fn has_empty_encoded_word(value: &[u8]) -> bool {
+    let value = str::from_utf8(value).unwrap_or_default().trim();
+    value.starts_with("=?")
+        && value.ends_with("?=")
+        && value.split_whitespace().any(|word| word == "=?=")
 }

@@ -1,6 +1,6 @@
 //! What has to happen before `s3s` sees a request, and after it has answered.
 
-use std::sync::Arc;
+use std::{panic::AssertUnwindSafe, sync::Arc};
 
 use axum::{
     body::{Body, HttpBody},
@@ -10,7 +10,7 @@ use axum::{
 };
 use bytes::Bytes;
 use client::Client;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use s3s::{S3Error, s3_error, service::S3Service};
 use telemetry::RequestContext;
 
@@ -101,7 +101,11 @@ async fn forward(
     let (held, body) = HeldBody::hold(body);
     head.extensions.insert(held);
 
-    match service.call(Request::from_parts(head, s3s::Body::http_body_unsync(body))).await {
+    let answer = service.call(Request::from_parts(head, s3s::Body::http_body_unsync(body)));
+    let Ok(answer) = AssertUnwindSafe(answer).catch_unwind().await else {
+        return Err(s3_error!(InternalError, "the gateway failed; its log says where"));
+    };
+    match answer {
         // No operation of ours says so. It is how `s3s` reports a bad body that it read itself.
         Ok(answer) if answer.status() == StatusCode::INTERNAL_SERVER_ERROR => {
             Err(s3_error!(BadDigest, "the body is cut short, or is not what was signed"))

@@ -80,3 +80,8 @@ class Heads(Case):
         for path in "blobs", f"blobs/{id}", f"uploads/{id}/parts/1":
             self.assertEqual(send_pairs("PUT", f"{api}/v1/{path}", bearer + tail, b"ster")[0], 400)
         self.assertEqual(send_pairs("GET", f"{api}/v1/blobs/{id}", bearer)[0], 404)
+
+    def test_metadata_that_only_looks_encoded(self):
+        for note in "=?=", "=?= =?=", "=?UTF-8?B?YQ==?= =?=":
+            self.refused("InvalidArgument", self.put, "a", Metadata={"note": note})
+        self.put("b", Metadata={"note": "a =?= b"})
