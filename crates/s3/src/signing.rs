@@ -1,11 +1,17 @@
 //! How a request is signed, and what its signature covers. `s3s` verifies the signature, but would
 //! take more kinds than we do, and ones that cover too little. It is shown none of those.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::UNIX_EPOCH};
 
 use axum::http::{header::AUTHORIZATION, request::Parts};
 
 use crate::terms::{Result, fail, header, parameters};
+
+/// The most seconds that a URL lasts, as in S3.
+const WEEK: u64 = 7 * 24 * 3600;
+
+/// The seconds by which a signer's clock may be ahead.
+const SKEW: u64 = 15 * 60;
 
 /// For a head that has been [normalised](crate::head::normalise).
 pub fn check(Parts { headers, uri, .. }: &Parts) -> Result<()> {
@@ -15,9 +21,15 @@ pub fn check(Parts { headers, uri, .. }: &Parts) -> Result<()> {
     let list = match (header(headers, AUTHORIZATION), is_version_4_url, parameter("Signature")) {
         (None, false, None) => fail!(AccessDenied, "sign the request"),
         (Some(authorization), false, None) => signed_headers_in(authorization)?.into(),
-        (None, true, None) => parameter("X-Amz-SignedHeaders").unwrap_or_default(),
+        (None, true, None) => {
+            check_expiry(parameter("X-Amz-Expires").as_deref(), WEEK)?;
+            parameter("X-Amz-SignedHeaders").unwrap_or_default()
+        }
         // A version 2 URL, which boto3 makes unless told otherwise, signs every `x-amz-` header.
-        (None, false, Some(_)) => return Ok(()),
+        (None, false, Some(_)) => {
+            let now = host::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+            return check_expiry(parameter("Expires").as_deref(), now + WEEK + SKEW);
+        }
         _ => fail!(InvalidArgument, "a request may be signed in only one way"),
     };
 
@@ -36,6 +48,13 @@ pub fn check(Parts { headers, uri, .. }: &Parts) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn check_expiry(seconds: Option<&str>, most: u64) -> Result<()> {
+    match seconds.and_then(|seconds| seconds.parse::<u64>().ok()) {
+        Some(seconds) if seconds <= most => Ok(()),
+        _ => fail!(AccessDenied, "a URL must expire within 7 days"),
+    }
 }
 
 /// Takes only `AWS4-HMAC-SHA256 Credential=…, SignedHeaders=…, Signature=…`. With just those two

@@ -85,3 +85,9 @@ class Heads(Case):
         for note in "=?=", "=?= =?=", "=?UTF-8?B?YQ==?= =?=":
             self.refused("InvalidArgument", self.put, "a", Metadata={"note": note})
         self.put("b", Metadata={"note": "a =?= b"})
+
+    def test_a_link_lasts_at_most_a_week(self):
+        for s3 in self.s3, client(signature_version="s3v4"):
+            for days, answer in (7, (200, None)), (8, (403, "AccessDenied")), (36500, (403, "AccessDenied")):
+                link = s3.generate_presigned_url("get_object", self.at("a"), days * 86400)
+                self.assertEqual(send_pairs("GET", link, [])[:2], answer)
