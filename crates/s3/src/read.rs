@@ -16,6 +16,10 @@ use crate::{
     terms::{self, Reply, Result, STORED, about, fail, header, parameters, set},
 };
 
+/// A stored page runs no scripts and sends no forms in a browser. A video's tab has to keep its
+/// origin to fetch the video, and a link has to be able to start a download.
+const SANDBOX: &str = "sandbox allow-same-origin allow-downloads";
+
 /// What a GET and a HEAD have in common.
 struct Found {
     object: Object,
@@ -110,6 +114,8 @@ impl Archive {
                 set(&mut headers, name, &value);
             }
         }
+        set(&mut headers, "content-security-policy", SANDBOX);
+        set(&mut headers, "x-content-type-options", "nosniff");
         let metadata = Some(attributes.metadata.into_iter().collect());
         Ok(Found { object, metadata, range, headers })
     }

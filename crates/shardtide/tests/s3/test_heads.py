@@ -91,3 +91,9 @@ class Heads(Case):
             for days, answer in (7, (200, None)), (8, (403, "AccessDenied")), (36500, (403, "AccessDenied")):
                 link = s3.generate_presigned_url("get_object", self.at("a"), days * 86400)
                 self.assertEqual(send_pairs("GET", link, [])[:2], answer)
+
+    def test_a_stored_page_is_served_in_a_sandbox(self):
+        self.put("page", b"<script></script>", ContentType="text/html")
+        headers = self.s3.get_object(**self.at("page"))["ResponseMetadata"]["HTTPHeaders"]
+        self.assertRegex(headers["content-security-policy"], "^sandbox(?!.*allow-scripts)")
+        self.assertEqual(headers["x-content-type-options"], "nosniff")
