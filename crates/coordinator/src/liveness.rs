@@ -54,15 +54,19 @@ impl Sightings {
     }
 }
 
-/// What [`take`] reads.
+/// What [`read`] and [`update`] read.
 pub fn prefetch() -> Prefetch {
     Prefetch::document(DOCUMENT)
+}
+
+pub async fn read(txn: &mut Txn) -> ledger::Result<Liveness> {
+    Ok(txn.document(DOCUMENT).await?.unwrap_or_default())
 }
 
 /// Adds what this coordinator has seen to what the others have, and diagnoses every node.
 pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> {
     let now = txn.now();
-    let mut liveness: Liveness = txn.document(DOCUMENT).await?.unwrap_or_default();
+    let mut liveness = read(txn).await?;
     liveness.add(txn, seen, now);
     txn.fleet_mut().diagnose(&mut liveness.evidence, now);
     txn.set_document(DOCUMENT, &liveness).await?;

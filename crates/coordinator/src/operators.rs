@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::{LedgerCache, Prefetch, Txn};
+use ledger::{Prefetch, Txn};
 use protocol::{
     Epoch, Extent, RpcError, StripeSet,
     catalog::{Edit, Idempotent},
-    fleet::{Evidence, Plan, Usage},
+    fleet::{Evidence, Fleet},
     report::Forecast,
     to_coordinator::{
         Advance, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken, SetRepairRate,
@@ -18,61 +18,41 @@ use crate::{
     Coordinator,
     catalog::Reply,
     idempotency::{answer, apply_once},
-    space::usage,
+    liveness,
+    planning::{Snapshot, switch},
 };
-
-/// Begins a change. `epoch plan` shows the same plan without the switch.
-pub fn switch(txn: &mut Txn, plan: &Plan, evidence: &Evidence) -> Epoch {
-    let (now, commit_number) = (txn.now(), txn.changes());
-    let fleet = txn.fleet_mut();
-    fleet.retain_mark_replicas(commit_number, now);
-    fleet.note_behind(|node, volume| evidence.is_behind(node, volume));
-    fleet.switch(plan, now);
-    fleet.epoch
-}
 
 impl Coordinator {
     pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, RpcError> {
-        let liveness = self.liveness();
-        let look = |cache: &LedgerCache| {
-            (cache.view().fleet.clone(), usage(cache, &liveness), cache.now())
-        };
-        let (fleet, usage, now) = self.current(look).await?;
-        Ok(fleet.plan_to_fit(&usage, now).map_err(RpcError::invalid)?.forecast)
+        Ok(self.snapshot().await?.plan().await?.map_err(RpcError::invalid)?.forecast)
     }
 
+    /// It plans again only if another command or a node has changed the fleet meanwhile.
     pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, RpcError> {
-        // This detects a new instance, if there is one, so that the rollback check below is for it.
-        let liveness = self.liveness();
-        let usage = self.current(|cache| usage(cache, &liveness)).await?;
-        // A restored ledger could otherwise choose mark replicas that can't detect the rollback
-        // (rule 6).
-        let checked = if call.trust_ledger { None } else { self.await_rollback_check().await.ok() };
-        let advance = self.ledger.decide(move |txn| {
-            let believed = call.trust_ledger || checked == Some(txn.instance());
-            let epoch = txn.fleet().epoch;
-            match call.from.unwrap_or(epoch) {
-                from if from < epoch => Ok(from.next()),
-                from if from > epoch => {
-                    Err(RpcError::Invalid(format!("the epoch is {epoch}, not yet {from}")))
-                }
-                _ if !believed && epoch > Epoch(0) => Err(RpcError::unavailable(
-                    "too few nodes have been heard to tell whether the ledger was restored from a \
-                     backup; start them, or if it never was, advance with --trust-ledger",
-                )),
-                _ if txn.fleet().change().is_some() && !call.supersede => {
-                    Err(RpcError::Unavailable(format!(
-                        "the change to epoch {epoch} is still running; wait for it, or supersede it"
-                    )))
-                }
-                _ => {
-                    let plan =
-                        txn.fleet().plan_to_fit(&usage, txn.now()).map_err(RpcError::invalid)?;
-                    Ok(switch(txn, &plan, &liveness.evidence))
-                }
+        loop {
+            // This detects a new instance, if there is one, so that the rollback check below is for
+            // it.
+            let snapshot = self.snapshot().await?;
+            // A restored ledger could otherwise choose mark replicas that can't detect the rollback
+            // (rule 6).
+            let checked =
+                if call.trust_ledger { None } else { self.await_rollback_check().await.ok() };
+            if let Some(epoch) = already_advanced(&snapshot.fleet, call, checked.is_some())? {
+                return Ok(epoch);
             }
-        });
-        Ok(advance.await?)
+            let plan = snapshot.plan().await?.map_err(RpcError::invalid)?;
+            let advanced = self.ledger.transact(vec![liveness::prefetch()], move |txn| {
+                Box::pin(async move {
+                    match already_advanced(txn.fleet(), call, checked == Some(txn.instance()))? {
+                        None => switch(txn, &plan, &snapshot.fleet).await,
+                        done => Ok(done),
+                    }
+                })
+            });
+            if let Some(epoch) = advanced.await? {
+                return Ok(epoch);
+            }
+        }
     }
 
     /// Applies a command idempotently. It assigns no slices, so it needn't wait for the rollback
@@ -89,10 +69,37 @@ impl Coordinator {
         Ok(answer(obeyed.await)?)
     }
 
+    /// The fleet must be able to do without those nodes, which takes a plan to find out.
     pub(crate) async fn retire(self: Arc<Self>, call: Idempotent<Retire>) -> Reply<()> {
-        let liveness = self.liveness();
-        let usage = self.with_cache(|cache| usage(cache, &liveness))?;
-        self.apply_command(call, move |txn, command| retire(txn, command, &usage)).await
+        let Idempotent(idempotency_key, Retire { names, undo }) = call;
+        if undo {
+            let call = Idempotent(idempotency_key, Retire { names, undo });
+            let take_back =
+                |txn: &mut Txn, it: Retire| txn.fleet_mut().set_leaving(&it.names, false);
+            return self.apply_command(call, take_back).await;
+        }
+        loop {
+            let snapshot = self.snapshot().await?;
+            let (before, names) = (snapshot.fleet.clone(), names.clone());
+            let allowed = may_retire(snapshot, &names).await;
+            let retired =
+                self.ledger.transact(vec![Prefetch::answer_to(idempotency_key)], move |txn| {
+                    Box::pin(async move {
+                        if !txn.fleet().may_use_plan_of(&before) {
+                            return Ok(None);
+                        }
+                        let retired = apply_once(txn, idempotency_key, move |txn| {
+                            let retired =
+                                allowed.and_then(|()| txn.fleet_mut().set_leaving(&names, true));
+                            async { Ok(retired?) }.boxed()
+                        });
+                        retired.await.map(Some)
+                    })
+                });
+            if let Some(retired) = retired.await.transpose() {
+                return Ok(answer(retired)?);
+            }
+        }
     }
 
     pub(crate) async fn maintain(self: Arc<Self>, call: Idempotent<Maintain>) -> Reply<()> {
@@ -125,16 +132,33 @@ impl Coordinator {
     }
 }
 
-fn retire(txn: &mut Txn, command: Retire, usage: &Usage) -> Result<(), RpcError> {
-    let mut fleet = txn.fleet().clone();
-    fleet.set_leaving(&command.names, !command.undo)?;
-    if !command.undo {
-        fleet.plan_to_fit(usage, txn.now()).map_err(|why| {
-            RpcError::Invalid(format!("the fleet can't do without those nodes: {why}"))
-        })?;
+/// The answer to a command that has been carried out before. It fails if no change may begin.
+fn already_advanced(
+    fleet: &Fleet,
+    call: Advance,
+    is_checked: bool,
+) -> Result<Option<Epoch>, RpcError> {
+    let (epoch, believed) = (fleet.epoch, call.trust_ledger || is_checked);
+    match call.from.unwrap_or(epoch) {
+        from if from < epoch => Ok(Some(from.next())),
+        from if from > epoch => {
+            Err(RpcError::Invalid(format!("the epoch is {epoch}, not yet {from}")))
+        }
+        _ if !believed && epoch > Epoch(0) => Err(RpcError::unavailable(
+            "too few nodes have been heard to tell whether the ledger was restored from a backup; \
+             start them, or if it never was, advance with --trust-ledger",
+        )),
+        _ if fleet.change().is_some() && !call.supersede => Err(RpcError::Unavailable(format!(
+            "the change to epoch {epoch} is still running; wait for it, or supersede it"
+        ))),
+        _ => Ok(None),
     }
-    *txn.fleet_mut() = fleet;
-    Ok(())
+}
+
+async fn may_retire(mut snapshot: Snapshot, names: &[String]) -> Result<(), RpcError> {
+    Arc::make_mut(&mut snapshot.fleet).set_leaving(names, true)?;
+    let needed = |why| RpcError::Invalid(format!("the fleet can't do without those nodes: {why}"));
+    snapshot.plan().await?.map(drop).map_err(needed)
 }
 
 fn maintain(txn: &mut Txn, command: Maintain, evidence: &Evidence) -> Result<(), RpcError> {

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use ledger::{Prefetch, Txn};
 use protocol::{
     CommitNumber, Incarnation, NodeId, PublicKey,
-    fleet::{Evidence, Observation, Reports, Usage},
+    fleet::{Observation, Reports},
     to_coordinator::Heartbeat,
 };
 use tokio::time::{Instant, sleep};
@@ -21,7 +21,7 @@ use crate::{
     Coordinator,
     events::EventLog,
     liveness::{self, Liveness, Sightings},
-    operators, retention,
+    retention,
     rollback_check::RollbackCheck,
     space,
 };
@@ -49,8 +49,6 @@ pub struct Reconciler {
     pub fill: f64,
     liveness_updated: Instant,
     liveness_due: Instant,
-    /// Planning takes too long to repeat in every pass, when no plan will do.
-    may_plan_from: Instant,
     pub rollback_check: RollbackCheck,
 }
 
@@ -65,7 +63,6 @@ impl Reconciler {
             reports_due: Instant::now(),
             liveness_updated: Instant::now(),
             liveness_due: Instant::now(),
-            may_plan_from: Instant::now(),
             rollback_check: RollbackCheck::default(),
         }
     }
@@ -123,15 +120,12 @@ struct ReconcilePass {
     updates_liveness: bool,
     liveness: Arc<Liveness>,
     rollback_check: RollbackCheck,
-    may_plan: bool,
-    usage: Usage,
 }
 
 /// What comes out of it.
 struct Outcome {
     liveness: Arc<Liveness>,
     rollback_check: RollbackCheck,
-    planned_in_vain: bool,
 }
 
 impl Coordinator {
@@ -152,7 +146,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn reconcile(self: &Arc<Self>) -> ledger::Result<()> {
-        let (pass, settings) = {
+        let pass = {
             let (cache, now) = (self.ledger.cache(), Instant::now());
             let (settings, mut reconciler) = (cache.view().fleet.settings, self.reconciler.lock());
             let liveness_due =
@@ -166,17 +160,14 @@ impl Coordinator {
                 readiness = mem::take(&mut reconciler.readiness);
                 commits_on_disk = mem::take(&mut reconciler.commits_on_disk);
             }
-            let pass = ReconcilePass {
+            ReconcilePass {
                 key: self.notary.public_key(),
                 readiness,
                 commits_on_disk,
                 updates_liveness: liveness_due,
                 liveness: reconciler.liveness.clone(),
                 rollback_check: reconciler.rollback_check,
-                may_plan: liveness_due && now >= reconciler.may_plan_from,
-                usage: space::usage(&cache, &reconciler.liveness),
-            };
-            (pass, settings)
+            }
         };
         let (this, updates_liveness) = (self.clone(), pass.updates_liveness);
         let decided = self.ledger.transact(pass.prefetches(), move |txn| {
@@ -184,16 +175,13 @@ impl Coordinator {
             let seen = updates_liveness.then(|| mem::take(&mut this.reconciler.lock().seen));
             pass.decide(txn, seen).boxed()
         });
-        let Outcome { liveness, rollback_check, planned_in_vain } = decided.await?;
+        let Outcome { liveness, rollback_check } = decided.await?;
         if updates_liveness {
             self.progress(&self.ledger.cache(), &liveness);
             let fill = space::fill(&self.ledger.cache(), &liveness);
             let mut reconciler = self.reconciler.lock();
             (reconciler.fill, reconciler.liveness_updated) = (fill, Instant::now());
             (reconciler.liveness, reconciler.rollback_check) = (liveness, rollback_check);
-            if planned_in_vain {
-                reconciler.may_plan_from = Instant::now() + settings.dead_after;
-            }
             drop(reconciler);
             self.probe_suspects();
         }
@@ -212,11 +200,7 @@ impl ReconcilePass {
 
     async fn decide(mut self, txn: &mut Txn, seen: Option<Sightings>) -> ledger::Result<Outcome> {
         let now = txn.now();
-        let mut outcome = Outcome {
-            liveness: self.liveness,
-            rollback_check: self.rollback_check,
-            planned_in_vain: false,
-        };
+        let mut outcome = Outcome { liveness: self.liveness, rollback_check: self.rollback_check };
         if let Some(seen) = seen {
             outcome.liveness = Arc::new(liveness::update(txn, seen).await?);
             outcome.rollback_check = self.rollback_check.after(&outcome.liveness, txn);
@@ -236,9 +220,6 @@ impl ReconcilePass {
         fleet.settle(now);
         fleet.release_despite_losses(&self.readiness);
         fleet.expire_maintenance(now);
-        if self.may_plan {
-            outcome.planned_in_vain = change_if_due(txn, evidence, &self.usage) == Some(false);
-        }
         if self.updates_liveness {
             let timeout = SESSION_TIMEOUT_FACTOR * txn.fleet().settings.dead_after;
             for session in txn.sessions_silent_for(timeout).await? {
@@ -248,15 +229,4 @@ impl ReconcilePass {
         retention::collect(txn).await?;
         Ok(outcome)
     }
-}
-
-/// If a change is due, says whether it has begun. `status` tells operators why none can.
-fn change_if_due(txn: &mut Txn, evidence: &Evidence, usage: &Usage) -> Option<bool> {
-    let (fleet, now) = (txn.fleet(), txn.now());
-    let trigger = fleet.trigger(evidence, now)?;
-    let plan = fleet.plan_to_fit(usage, now).ok();
-    let plan = plan.filter(|plan| fleet.is_worth_starting(trigger, plan, now));
-    let began = plan.map(|plan| operators::switch(txn, &plan, evidence));
-    began.inspect(|epoch| tracing::info!(epoch = epoch.0, ?trigger, "starting a change"));
-    Some(began.is_some())
 }

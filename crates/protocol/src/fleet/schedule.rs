@@ -1,8 +1,9 @@
-//! When a change starts without an operator: on schedule, or early to replace failed nodes.
+//! When a change starts without an operator: on schedule, or early to replace failed nodes. And
+//! whether a plan still holds by the time that it has been made.
 
 use std::time::Duration;
 
-use super::{Evidence, Fleet, Member, Plan};
+use super::{Evidence, Fleet, Member, Plan, Profile};
 use crate::NodeId;
 
 /// An early change is for failures that have lasted this many times dead-after beyond the first,
@@ -42,5 +43,53 @@ impl Fleet {
         let is_due = |member: &Member| self.is_due_for_replacement(member, now);
         let stays = |&node: &NodeId| is_due(self.member(node));
         trigger == Trigger::Schedule || !plan.holders.iter().flatten().any(stays)
+    }
+
+    /// Whether a plan that was made from an earlier state of this fleet may be carried out now.
+    ///
+    /// It must honour every command that has been answered. But nodes may have joined, failed or
+    /// recovered: they could as well have done so just after the switch, and in a large fleet one
+    /// always has.
+    pub fn may_use_plan_of(&self, earlier: &Fleet) -> bool {
+        fn holders(fleet: &Fleet) -> impl Iterator<Item = NodeId> {
+            fleet.committee.iter().flatten().map(|assignment| assignment.holder)
+        }
+        fn intent(member: &Member) -> (&str, &str, u64, bool, bool) {
+            let Profile { name, domain, capacity, .. } = &member.profile;
+            (name, domain, *capacity, member.leaving, member.is_in_maintenance())
+        }
+        let known = self.members.iter().take(earlier.members.len());
+        (self.cluster, self.epoch, self.settings)
+            == (earlier.cluster, earlier.epoch, earlier.settings)
+            && known.map(intent).eq(earlier.members.iter().map(intent))
+            && holders(self).eq(holders(earlier))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::fleet::{
+        Diagnosis, Fault, Fleet,
+        tests::{NOW, add, formed},
+    };
+
+    #[test]
+    fn a_plan_outlasts_joins_and_failures_but_no_command() {
+        let holds_after = |event: fn(&mut Fleet)| {
+            let mut fleet = formed();
+            event(&mut fleet);
+            fleet.may_use_plan_of(&formed())
+        };
+        const SILENT: Diagnosis = Diagnosis { fault: Fault::Silent, since: NOW };
+        assert!(holds_after(|fleet| _ = add(fleet, "n10")));
+        assert!(holds_after(|fleet| _ = fleet.join(fleet.members[0].profile.clone())));
+        assert!(holds_after(|fleet| fleet.members[0].diagnosis = Some(SILENT)));
+
+        assert!(!holds_after(|fleet| fleet.members[0].leaving = true));
+        assert!(!holds_after(|fleet| fleet.members[0].maintenance_until = Some(NOW)));
+        assert!(!holds_after(|fleet| fleet.members[0].profile.name = "in its place".into()));
+        assert!(!holds_after(|fleet| fleet.members[0].profile.capacity /= 2));
+        assert!(!holds_after(|fleet| fleet.set_repair_rate(Some(7), NOW)));
+        assert!(!holds_after(|fleet| fleet.switch(&fleet.plan(&[], NOW).unwrap(), NOW)));
     }
 }

@@ -1,0 +1,105 @@
+//! Planning a change, and beginning it.
+//!
+//! A plan for a large fleet that is nearly full takes many seconds, which is longer than a
+//! transaction may last. So it is made from a snapshot, on a thread of its own. The transaction only
+//! checks that the plan is still one for this fleet, and switches.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use ledger::{LedgerCache, Txn};
+use protocol::{
+    Epoch, RpcError,
+    fleet::{Fleet, Plan, Usage},
+    planner::Unplannable,
+};
+use tokio::time::sleep;
+
+use crate::{
+    Coordinator,
+    liveness::{self, Liveness},
+    space::usage,
+};
+
+/// All that a plan is made from.
+pub struct Snapshot {
+    pub fleet: Arc<Fleet>,
+    usage: Usage,
+    now: Duration,
+}
+
+impl Snapshot {
+    fn of(cache: &LedgerCache, liveness: &Liveness) -> Snapshot {
+        let fleet = cache.view().fleet.clone();
+        Snapshot { fleet, usage: usage(cache, liveness), now: cache.now() }
+    }
+
+    pub async fn plan(&self) -> Result<Result<Plan, Unplannable>, RpcError> {
+        let (fleet, usage, now) = (self.fleet.clone(), self.usage.clone(), self.now);
+        let planned = host::spawn_blocking(move || fleet.plan_to_fit(&usage, now));
+        planned.await.map_err(RpcError::unavailable)
+    }
+}
+
+/// Begins a change, unless the plan was made from a fleet that differs from this one in a way that
+/// matters. The transaction should prefetch the liveness record.
+pub async fn switch(txn: &mut Txn, plan: &Plan, from: &Fleet) -> ledger::Result<Option<Epoch>> {
+    if !txn.fleet().may_use_plan_of(from) {
+        return Ok(None);
+    }
+    let evidence = liveness::read(txn).await?.evidence;
+    let (now, commit_number) = (txn.now(), txn.changes());
+    let fleet = txn.fleet_mut();
+    fleet.retain_mark_replicas(commit_number, now);
+    fleet.note_behind(|node, volume| evidence.is_behind(node, volume));
+    fleet.switch(plan, now);
+    Ok(Some(fleet.epoch))
+}
+
+impl Coordinator {
+    /// It has all that was committed before this call.
+    pub(crate) async fn snapshot(&self) -> Result<Snapshot, RpcError> {
+        let liveness = self.liveness();
+        self.current(|cache| Snapshot::of(cache, &liveness)).await
+    }
+
+    /// Starts the changes that need no operator.
+    pub(crate) async fn schedule_loop(&self) {
+        loop {
+            let settings = self.ledger.cache().view().fleet.settings;
+            // The reconcile loop logs what is wrong with the ledger, and `status` tells operators
+            // why no plan will do.
+            let planned_in_vain = matches!(self.change_if_due().await, Ok(Some(false)));
+            sleep(if planned_in_vain { settings.dead_after } else { settings.heartbeat() }).await;
+        }
+    }
+
+    /// If a change is due, says whether it could be planned.
+    async fn change_if_due(&self) -> Result<Option<bool>, RpcError> {
+        let liveness = self.liveness();
+        let due = self.with_cache(|cache| {
+            let trigger = cache.view().fleet.trigger(&liveness.evidence, cache.now())?;
+            Some((trigger, Snapshot::of(cache, &liveness)))
+        })?;
+        let Some((trigger, snapshot)) = due else { return Ok(None) };
+        let plan = snapshot.plan().await?.ok();
+        let Snapshot { fleet, now, .. } = snapshot;
+        let Some(plan) = plan.filter(|plan| fleet.is_worth_starting(trigger, plan, now)) else {
+            return Ok(Some(false));
+        };
+        let began = self.prove(vec![liveness::prefetch()], move |txn| {
+            async move {
+                let evidence = liveness::read(txn).await?.evidence;
+                if txn.fleet().trigger(&evidence, txn.now()) != Some(trigger) {
+                    return Ok(None);
+                }
+                switch(txn, &plan, &fleet).await
+            }
+            .boxed()
+        });
+        if let Some(epoch) = began.await? {
+            tracing::info!(epoch = epoch.0, ?trigger, "starting a change");
+        }
+        Ok(Some(true))
+    }
+}
