@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::{FutureExt, future::BoxFuture};
 use ledger::{Prefetch, Txn};
 use protocol::{CommitNumber, RpcError, catalog::*};
+use tokio::sync::Semaphore;
 use wire::Routes;
 
 use crate::{
@@ -15,13 +16,34 @@ use crate::{
 
 pub type Reply<T> = Result<Answer<T>, RpcError>;
 
+/// Batch deletions take turns to join the ledger's queue.
+pub struct Batches {
+    places: Semaphore,
+    turns: Semaphore,
+}
+
+impl Batches {
+    const AT_ONCE: usize = 4;
+    /// Each of them takes one of the 1,024 calls of its gateway's connection.
+    const MOST_WAITING: usize = 512;
+
+    pub fn new() -> Batches {
+        Batches { places: Semaphore::new(Self::MOST_WAITING), turns: Semaphore::new(Self::AT_ONCE) }
+    }
+
+    async fn turn(&self) -> Result<impl Sized, RpcError> {
+        let busy = |_| RpcError::unavailable("too many deletions are waiting");
+        Ok((self.places.try_acquire().map_err(busy)?, self.turns.acquire().await))
+    }
+}
+
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     routes
         .call(Coordinator::commit_blob)
         .call(Coordinator::edit::<DropHolds>)
         .call(Coordinator::edit::<CreateBucket>)
-        .call(Coordinator::edit::<DeleteBucket>)
-        .call(Coordinator::edit::<DeleteObjects>)
+        .call(Coordinator::delete_bucket)
+        .call(Coordinator::delete_objects)
         .call(Coordinator::edit::<BeginMultipart>)
         .call(Coordinator::edit::<AddPart>)
         .call(Coordinator::edit::<AbortMultipart>)
@@ -79,6 +101,22 @@ impl Coordinator {
             }
             other => other.map(|(kept, _)| kept),
         })
+    }
+
+    async fn delete_bucket(self: Arc<Self>, call: Idempotent<DeleteBucket>) -> Reply<()> {
+        // The first search of a bucket that has been emptied visits every name that it had, and marks
+        // them as dead. So that one is made without the lock.
+        self.ledger.reader().seek_first_object(&call.1.0).await?;
+        self.edit(call).await
+    }
+
+    /// One of these is as much work as a hundred other edits, so uploads wait behind only a few.
+    async fn delete_objects(
+        self: Arc<Self>,
+        call: Idempotent<DeleteObjects>,
+    ) -> Reply<Vec<Answer<()>>> {
+        let _turn = if call.1.keys.len() > 1 { Some(self.batches.turn().await?) } else { None };
+        self.clone().edit(call).await
     }
 
     async fn bucket(self: Arc<Self>, name: String) -> Reply<()> {

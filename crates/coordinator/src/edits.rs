@@ -218,6 +218,6 @@ impl Decide for AbortMultipart {
 
     async fn decide(self, txn: &mut Txn) -> Result<()> {
         txn.multipart(self.0).await?;
-        txn.end_multipart(self.0).await.map(drop)
+        txn.end_multipart(self.0).await
     }
 }

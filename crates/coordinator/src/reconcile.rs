@@ -21,17 +21,12 @@ use crate::{
     Coordinator,
     events::EventLog,
     liveness::{self, Liveness, Sightings},
-    retention,
     rollback_check::RollbackCheck,
     space,
 };
 
 /// Also the longest that a coordinator takes to learn of what another has decided.
 const RECONCILE_EVERY: Duration = Duration::from_millis(200);
-
-/// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
-/// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
-const SESSION_TIMEOUT_FACTOR: u32 = 6;
 
 /// How long the ledger may keep a coordinator waiting before that refuses heartbeats.
 pub fn lag_limit(dead_after: Duration) -> Duration {
@@ -191,11 +186,7 @@ impl Coordinator {
 
 impl ReconcilePass {
     fn prefetches(&self) -> Vec<Prefetch> {
-        let mut prefetches = retention::prefetches();
-        if self.updates_liveness {
-            prefetches.extend([liveness::prefetch(), Prefetch::longest_silent_session()]);
-        }
-        prefetches
+        Vec::from_iter(self.updates_liveness.then(liveness::prefetch))
     }
 
     async fn decide(mut self, txn: &mut Txn, seen: Option<Sightings>) -> ledger::Result<Outcome> {
@@ -220,13 +211,7 @@ impl ReconcilePass {
         fleet.settle(now);
         fleet.release_despite_losses(&self.readiness);
         fleet.expire_maintenance(now);
-        if self.updates_liveness {
-            let timeout = SESSION_TIMEOUT_FACTOR * txn.fleet().settings.dead_after;
-            for session in txn.sessions_silent_for(timeout).await? {
-                txn.end_session(session).await?;
-            }
-        }
-        retention::collect(txn).await?;
+        txn.forget_old_answers();
         Ok(outcome)
     }
 }

@@ -1,31 +1,67 @@
-//! Deleting what is no longer needed: blobs past their grace, and abandoned uploads.
+//! Deleting what is no longer needed: blobs past their grace, abandoned uploads, and the sessions of
+//! gateways that have gone.
+//!
+//! It has transactions of its own, so that however slow it is, liveness and changes go on.
 
-use ledger::{Prefetch, Txn};
+use std::time::Duration;
 
-/// A reconcile pass stops deleting once it has dropped this many stripes, since uploads wait for
-/// its lock.
-const STRIPES_A_PASS: usize = 4096;
+use futures::FutureExt;
+use ledger::{Expired, Prefetch, STRIPES_AT_ONCE};
+use tokio::time::{Instant, sleep};
 
-/// A blob's or an upload's own round trips cost about as much as this many stripes. So five passes a
-/// second delete 160 small blobs or 85 of the archive's, which takes in 7.
-const OVERHEAD: usize = 128;
+use crate::Coordinator;
 
-/// What [`collect`] reads when nothing is due.
-pub fn prefetches() -> Vec<Prefetch> {
-    vec![Prefetch::retention(), Prefetch::longest_in_grace(), Prefetch::longest_silent_multipart()]
-}
+/// Between passes. Five a second delete 640 small blobs or 140 of the archive's, which takes in 7.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 
-pub async fn collect(txn: &mut Txn) -> ledger::Result<()> {
-    let retention = txn.retention().await?;
-    let mut work = 0;
-    while work < STRIPES_A_PASS {
-        let blob = txn.delete_a_blob(retention.grace()).await?;
-        let upload = txn.expire_a_multipart(retention.abandon_after()).await?;
-        if blob.is_none() && upload.is_none() {
-            break;
+/// A pass that took longer met an outage or a freeze.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
+/// How many times `dead_after` a gateway may be silent before its leases close. It is generous,
+/// since a wrong guess fails editors' uploads, and waiting only leaves garbage a while longer.
+const SESSION_TIMEOUT_FACTOR: u32 = 6;
+
+impl Coordinator {
+    pub(crate) async fn retention_loop(&self) {
+        let mut stripes = STRIPES_AT_ONCE;
+        loop {
+            let mut took = Duration::ZERO;
+            // The reconcile loop logs what is wrong with the ledger.
+            if let Ok((expired, session_timeout)) = self.expired(stripes).await {
+                let began = Instant::now();
+                // It may have been too much for one transaction, and would be so every time.
+                stripes = match self.delete(expired, session_timeout).await {
+                    Ok(()) => (stripes * 2).min(STRIPES_AT_ONCE),
+                    Err(_) => stripes.div_ceil(4),
+                };
+                took = began.elapsed();
+            }
+            // Uploads get the lock for most of the time, however far away the ledger is.
+            sleep((2 * took).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
         }
-        work += blob.into_iter().chain(upload).map(|stripes| OVERHEAD + stripes).sum::<usize>();
     }
-    txn.forget_old_answers();
-    Ok(())
+
+    async fn expired(&self, stripes: usize) -> ledger::Result<(Expired, Duration)> {
+        let (now, fleet) = self.with_cache(|cache| (cache.now(), cache.view().fleet.clone()))?;
+        let timeout = SESSION_TIMEOUT_FACTOR * fleet.settings.dead_after;
+        Ok((self.ledger.reader().expired(now, timeout, fleet.code, stripes).await?, timeout))
+    }
+
+    async fn delete(&self, expired: Expired, session_timeout: Duration) -> ledger::Result<()> {
+        let Expired { blobs, multiparts, session } = expired;
+        if let Some(session) = session {
+            self.prove(Prefetch::to_end(session), move |txn| {
+                txn.end_session_if_silent(session, session_timeout).boxed()
+            })
+            .await?;
+        }
+        if !blobs.is_empty() {
+            self.prove(Prefetch::to_delete(&blobs), |txn| txn.delete_blobs(blobs).boxed()).await?;
+        }
+        if !multiparts.is_empty() {
+            let prefetches = Prefetch::to_expire(&multiparts);
+            self.prove(prefetches, |txn| txn.expire_multiparts(multiparts).boxed()).await?;
+        }
+        Ok(())
+    }
 }

@@ -114,9 +114,8 @@ pub fn prefetches_of_blob(id: ContentId) -> Vec<Prefetch> {
 async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<(BTreeSet<Lease>, bool)> {
     let Renew { session, leases: in_use, wanted, uploads, next_upload, .. } = call;
     txn.renew_session(session);
-    let mut abandoned = txn.uploads_of(session).await?;
-    abandoned.retain(|UploadId { serial, .. }| *serial < next_upload && !uploads.contains(serial));
-    txn.drop_uploads(&abandoned).await?;
+    let is_abandoned = |it: UploadId| it.serial < next_upload && !uploads.contains(&it.serial);
+    txn.drop_uploads(session, is_abandoned).await?;
     for lease in txn.leases_of(session) {
         match in_use.iter().find(|(kept, _)| *kept == lease) {
             Some(&(_, finished)) => txn.close_extents(lease, finished).await?,
@@ -196,7 +195,7 @@ pub async fn enter_blob(
     dedup: DedupDecision,
 ) -> ledger::Result<()> {
     if dedup == DedupDecision::Dropped {
-        return txn.drop_stripes_of(from).await.map(drop);
+        return txn.drop_stripes_of(from).await;
     }
     if stripes.is_empty() {
         return Err(RpcError::invalid("a blob has at least the stripe with its manifest").into());
@@ -221,9 +220,7 @@ pub async fn choose_stripes(
     let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
     let stripes: Option<Vec<_>> = stripes.iter().map(|id| owned.remove(id)).collect();
     let stripes = stripes.ok_or_else(expired)?;
-    for unused in owned.values() {
-        txn.drop_stripe(&unused.stripe).await?;
-    }
+    txn.drop_stripes(&Vec::from_iter(owned.into_values())).await?;
     Ok(stripes)
 }
 

@@ -18,3 +18,7 @@ ALTER TABLE multiparts SET (vacuum_truncate = false, autovacuum_vacuum_cost_dela
 
 -- Open leases are rewritten all the time, and each transaction looks for those that have been.
 ALTER TABLE leases SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 20000);
+
+-- Its tombstones stay for ever, so a fifth of it is months of deletions. Each of those leaves a dead
+-- entry at the head of `deletions_pending`, which the search for the next has to step over.
+ALTER TABLE deletions SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000);

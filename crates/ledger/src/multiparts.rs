@@ -51,9 +51,17 @@ impl Prefetch {
         Prefetch::keyed("parts", sql!(select, id.0, i64::from(number)))
     }
 
-    pub fn longest_silent_multipart() -> Prefetch {
-        let select = "SELECT id, touched_ms FROM multiparts ORDER BY touched_ms LIMIT 1";
-        Prefetch::broad("multiparts", sql!(select))
+    /// What [`Txn::expire_multiparts`] reads.
+    pub fn to_expire(multiparts: &[MultipartId]) -> Vec<Prefetch> {
+        let of = |&id| [Prefetch::touched(id), Prefetch::stripes_of(Owner::Multipart(id))];
+        multiparts.iter().flat_map(of).chain([Prefetch::retention()]).collect()
+    }
+
+    fn touched(id: MultipartId) -> Prefetch {
+        Prefetch::broad(
+            "multiparts",
+            sql!("SELECT id, touched_ms FROM multiparts WHERE id = $1", id.0),
+        )
     }
 }
 
@@ -84,9 +92,7 @@ impl Txn {
         let owned = owned + part.stripes.len() as i64 - replaced.len() as i64;
         // Its completion adds one. This also bounds the work of ending it.
         Blob::check_stripe_count(owned as usize + 1)?;
-        for certified in replaced {
-            self.drop_stripe(&certified.stripe).await?;
-        }
+        self.drop_stripes(&replaced).await?;
         let row = (encode(part), i64::from(part.number));
         let upsert = sql!(
             "INSERT INTO parts VALUES ($1, $2, $3)
@@ -106,22 +112,30 @@ impl Txn {
         Ok(())
     }
 
-    /// Forgets an upload and drops the stripes that it still owns. Says how many those were.
-    pub async fn end_multipart(&mut self, id: MultipartId) -> Result<usize> {
-        self.changes();
-        let delete = sql!("DELETE FROM parts WHERE multipart = $1", id.0);
-        self.db.write_keys(delete).forget_about("parts", id.0);
-        let delete = sql!("DELETE FROM multiparts WHERE id = $1", id.0);
-        self.db.write_keys(delete).amend(&Prefetch::multipart(id), Vec::clear);
-        self.drop_stripes_of(Owner::Multipart(id)).await
+    /// Forgets an upload and drops the stripes that it still owns.
+    pub async fn end_multipart(&mut self, id: MultipartId) -> Result<()> {
+        self.end_multiparts(vec![id]).await
     }
 
-    /// Ends the upload that has been silent longest, if that is too long.
-    pub async fn expire_a_multipart(&mut self, silence: Duration) -> Result<Option<usize>> {
-        let Some(id) = self.due(Prefetch::longest_silent_multipart(), silence).await? else {
-            return Ok(None);
-        };
-        Ok(Some(self.end_multipart(id).await?))
+    /// Ends those of these uploads that have been silent for too long, in one round trip.
+    pub async fn expire_multiparts(&mut self, multiparts: Vec<MultipartId>) -> Result<()> {
+        self.db.declare(Prefetch::to_expire(&multiparts));
+        let (silence, mut due) = (self.retention().await?.abandon_after(), vec![]);
+        for id in multiparts {
+            due.extend(self.is_due(Prefetch::touched(id), silence).await?.then_some(id));
+        }
+        self.end_multiparts(due).await
+    }
+
+    async fn end_multiparts(&mut self, multiparts: Vec<MultipartId>) -> Result<()> {
+        for &id in &multiparts {
+            self.changes();
+            let delete = sql!("DELETE FROM parts WHERE multipart = $1", id.0);
+            self.db.write_keys(delete).forget_about("parts", id.0);
+            let delete = sql!("DELETE FROM multiparts WHERE id = $1", id.0);
+            self.db.write_keys(delete).amend(&Prefetch::multipart(id), Vec::clear);
+        }
+        self.drop_stripes_of_all(multiparts.into_iter().map(Owner::Multipart).collect()).await
     }
 
     /// Hides a bucket's uploads, whose stripes then go by expiry. If they are many it hides some and

@@ -1,10 +1,14 @@
 //! Buckets, and the names in them.
 
+use futures::FutureExt;
 use protocol::catalog::{Attributes, Bucket, CatalogError, Name, Object};
+use sqlx::{AssertSqlSafe, raw_sql};
 
 use crate::{
-    Prefetch, Result, Txn, decode, encode,
-    sql::sql,
+    Prefetch, Reader, Result, Txn, decode,
+    dialect::Dialect,
+    encode,
+    sql::{Sql, sql},
     walk::{beyond, path},
 };
 
@@ -23,6 +27,24 @@ impl Prefetch {
     pub fn object(name: &Name) -> Prefetch {
         let select = "SELECT CAST(body || attributes AS BYTEA), 0 FROM objects WHERE path = $1";
         Prefetch::keyed("objects", sql!(select, path(&name.bucket, &name.key)))
+    }
+}
+
+fn first_object_in(bucket: &str) -> Sql {
+    let select = "SELECT 1 FROM objects WHERE path >= $1 AND path < $2 ORDER BY path LIMIT 1";
+    sql!(select, path(bucket, ""), beyond(&path(bucket, "")))
+}
+
+impl Reader {
+    /// Makes the search that [`Txn::delete_bucket`] will.
+    pub async fn seek_first_object(&self, bucket: &str) -> Result<()> {
+        let _turn = self.turn_to_list().await?;
+        let select = first_object_in(bucket);
+        self.read(|db| {
+            let select = raw_sql(AssertSqlSafe(select.spell(Dialect::of(db))));
+            async { Ok(select.execute(db).await.map(drop)?) }.boxed()
+        })
+        .await
     }
 }
 
@@ -55,10 +77,7 @@ impl Txn {
 
     pub async fn delete_bucket(&mut self, name: &str) -> Result<()> {
         self.require_bucket(name).await?;
-        let (first, beyond) = (path(name, ""), beyond(&path(name, "")));
-        let any =
-            sql!("SELECT 1 FROM objects WHERE path >= $1 AND path < $2 LIMIT 1", first, beyond);
-        if self.db.first::<()>(any).await?.is_some() {
+        if self.db.first::<()>(first_object_in(name)).await?.is_some() {
             return Err(CatalogError::BucketNotEmpty.into());
         }
         self.changes();

@@ -13,13 +13,11 @@ use crate::{
     decode,
     dialect::Dialect,
     encode,
+    expiry::{STRIPES_AT_ONCE, first_with},
     packed::{StripeRow, extent_key},
     sql::{Sql, Value, sql},
-    statement_batch::Rows,
+    statement_batch::{Rows, parse},
 };
-
-/// Abandoned uploads that one decision drops, since editors wait for its lock.
-const UPLOADS_AT_ONCE: usize = 128;
 
 /// Extents that one statement looks up.
 const EXTENTS_AT_ONCE: usize = 1024;
@@ -59,6 +57,12 @@ fn rows_of(extent_keys: Vec<i64>) -> Sql {
     )
 }
 
+fn selects_for(stripes: impl IntoIterator<Item = StripeId>) -> Vec<Sql> {
+    let mut keys = Vec::from_iter(stripes.into_iter().map(extent_key));
+    keys.dedup();
+    keys.chunks(EXTENTS_AT_ONCE).map(|keys| rows_of(keys.into())).collect()
+}
+
 fn with_owners(rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Vec<(CertifiedStripe, Owner)>> {
     let mut stripes = vec![];
     for (body, owner) in rows {
@@ -80,13 +84,22 @@ pub async fn find(
     numbers: StripeSet,
 ) -> Result<Vec<(CertifiedStripe, Owner)>> {
     let firsts = numbers.extents().map(|(extent, _)| StripeId { volume, number: extent.stripe(0) });
-    let (keys, mut found) = (Vec::from_iter(firsts.map(extent_key)), vec![]);
-    for keys in keys.chunks(EXTENTS_AT_ONCE) {
-        let select = AssertSqlSafe(rows_of(keys.into()).spell(Dialect::of(db)));
-        found.extend(with_owners(query_as(select).persistent(false).fetch_all(&mut *db).await?)?);
-    }
+    let mut found = in_extents_of(db, Vec::from_iter(firsts)).await?;
     found.retain(|(certified, _)| numbers.contains(certified.stripe.id.number));
     found.sort_unstable_by_key(|(certified, _)| certified.stripe.id);
+    Ok(found)
+}
+
+/// Every live stripe in the extents that these are in.
+pub async fn in_extents_of(
+    db: &mut SqlConnection,
+    stripes: impl IntoIterator<Item = StripeId>,
+) -> Result<Vec<(CertifiedStripe, Owner)>> {
+    let mut found = vec![];
+    for select in selects_for(stripes) {
+        let select = AssertSqlSafe(select.spell(Dialect::of(db)));
+        found.extend(with_owners(query_as(select).persistent(false).fetch_all(&mut *db).await?)?);
+    }
     Ok(found)
 }
 
@@ -98,7 +111,8 @@ impl Prefetch {
 
     pub fn uploads_of(session: Session) -> Prefetch {
         let [first, last] = [0, u64::MAX].map(|serial| Owner::from(UploadId { session, serial }));
-        let select = "SELECT DISTINCT owner, 0 FROM stripes WHERE owner BETWEEN $1 AND $2";
+        let select = "SELECT owner, count(*) FROM stripes WHERE owner BETWEEN $1 AND $2
+                      GROUP BY owner";
         Prefetch::broad("stripes", sql!(select, first.key(), last.key()))
     }
 }
@@ -111,9 +125,23 @@ impl Txn {
 
     /// A live stripe and its owner. It takes a round trip.
     pub async fn stripe(&mut self, id: StripeId) -> Result<Option<(CertifiedStripe, Owner)>> {
-        let mut found = with_owners(self.db.query(rows_of(vec![extent_key(id)])).await?)?;
+        let mut found = self.in_extents_of([id]).await?;
         found.retain(|(certified, _)| certified.stripe.id == id);
         Ok(found.pop())
+    }
+
+    /// As [`in_extents_of`], in one round trip.
+    pub(crate) async fn in_extents_of(
+        &mut self,
+        stripes: impl IntoIterator<Item = StripeId>,
+    ) -> Result<Vec<(CertifiedStripe, Owner)>> {
+        let (selects, mut found) = (selects_for(stripes), vec![]);
+        if !selects.is_empty() {
+            for rows in self.db.exchange(selects).await? {
+                found.extend(with_owners(parse(&rows)?)?);
+            }
+        }
+        Ok(found)
     }
 
     pub async fn stripes_of(&mut self, owner: Owner) -> Result<Vec<CertifiedStripe>> {
@@ -135,35 +163,46 @@ impl Txn {
         Ok(())
     }
 
-    /// Makes a live stripe that no blob owns garbage, as soon as its lease has closed.
-    pub async fn drop_stripe(&mut self, stripe: &Stripe) -> Result<()> {
-        self.db.write(sql!(
-            "DELETE FROM stripes WHERE extent = $1 AND place = $2",
-            extent_key(stripe.id),
-            i64::from(stripe.id.number.place()),
-        ));
-        self.strike_from_lease(stripe).await
-    }
-
-    /// Says how many they were.
-    pub async fn drop_stripes_of(&mut self, owner: Owner) -> Result<usize> {
-        let owned = self.stripes_of(owner).await?;
-        self.fetch_leases(owned.iter().map(|s| Lease::of(s.stripe.id)).collect()).await?;
-        self.delete_rows(owner);
-        for certified in &owned {
-            self.strike_from_lease(&certified.stripe).await?;
+    /// Makes live stripes that no blob owns garbage, as soon as their leases have closed.
+    pub async fn drop_stripes(&mut self, stripes: &[CertifiedStripe]) -> Result<()> {
+        for CertifiedStripe { stripe, .. } in stripes {
+            self.db.write(sql!(
+                "DELETE FROM stripes WHERE extent = $1 AND place = $2",
+                extent_key(stripe.id),
+                i64::from(stripe.id.number.place()),
+            ));
         }
-        Ok(owned.len())
+        self.strike_from_leases(stripes).await
     }
 
-    /// Drops the stripes of some of these uploads, and says whether that was all of them.
-    pub async fn drop_uploads(&mut self, uploads: &[UploadId]) -> Result<bool> {
-        let owners = uploads.iter().take(UPLOADS_AT_ONCE).map(|&upload| Owner::from(upload));
-        self.db.declare(owners.clone().map(Prefetch::stripes_of));
+    pub async fn drop_stripes_of(&mut self, owner: Owner) -> Result<()> {
+        self.drop_stripes_of_all(vec![owner]).await
+    }
+
+    /// It takes no more round trips for many owners than for one.
+    pub(crate) async fn drop_stripes_of_all(&mut self, owners: Vec<Owner>) -> Result<()> {
+        self.db.declare(owners.iter().copied().map(Prefetch::stripes_of));
+        let mut owned = vec![];
         for owner in owners {
-            self.drop_stripes_of(owner).await?;
+            owned.extend(self.stripes_of(owner).await?);
+            self.delete_rows(owner);
         }
-        Ok(uploads.len() <= UPLOADS_AT_ONCE)
+        self.strike_from_leases(&owned).await
+    }
+
+    /// Drops the stripes of some of a session's abandoned uploads, and says whether that was all of
+    /// them.
+    pub async fn drop_uploads(
+        &mut self,
+        session: Session,
+        is_abandoned: impl Fn(UploadId) -> bool,
+    ) -> Result<bool> {
+        let mut abandoned = self.uploads_of(session).await?;
+        abandoned.retain(|&(upload, _)| is_abandoned(upload));
+        let (count, first) = (abandoned.len(), first_with(STRIPES_AT_ONCE, abandoned));
+        let is_all = first.len() == count;
+        self.drop_stripes_of_all(first.into_iter().map(Owner::from).collect()).await?;
+        Ok(is_all)
     }
 
     /// Gives `to` these stripes, which must be exactly those that `from` owns.
@@ -190,12 +229,12 @@ impl Txn {
         Ok(())
     }
 
-    /// The session's uploads that own any stripe.
-    pub async fn uploads_of(&mut self, session: Session) -> Result<Vec<UploadId>> {
+    /// The session's uploads that own any stripe, and how many each does.
+    pub async fn uploads_of(&mut self, session: Session) -> Result<Vec<(UploadId, usize)>> {
         let mut uploads = vec![];
-        for (owner, _) in self.db.read(Prefetch::uploads_of(session)).await? {
+        for (owner, stripes) in self.db.read(Prefetch::uploads_of(session)).await? {
             if let Owner::Upload(upload) = Owner::from_key(owner)? {
-                uploads.push(upload);
+                uploads.push((upload, *stripes as usize));
             }
         }
         Ok(uploads)
@@ -224,15 +263,19 @@ impl Txn {
             .amend(&Prefetch::stripes_of(owner), Vec::clear);
     }
 
-    async fn strike_from_lease(&mut self, stripe: &Stripe) -> Result<()> {
-        let (id, bytes) = (stripe.id, self.stored_len(stripe));
-        self.change_lease(Lease::of(id), |row| {
-            let was_live = row.live()?.remove(id.number);
-            row.dropped = row.dropped.saturating_add(was_live.into());
-            row.bytes -= bytes;
-            Ok(())
-        })
-        .await
+    async fn strike_from_leases(&mut self, stripes: &[CertifiedStripe]) -> Result<()> {
+        self.fetch_leases(stripes.iter().map(|it| Lease::of(it.stripe.id)).collect()).await?;
+        for CertifiedStripe { stripe, .. } in stripes {
+            let (id, bytes) = (stripe.id, self.stored_len(stripe));
+            self.change_lease(Lease::of(id), |row| {
+                let was_live = row.live()?.remove(id.number);
+                row.dropped = row.dropped.saturating_add(was_live.into());
+                row.bytes -= bytes;
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
     }
 
     fn stored_len(&self, stripe: &Stripe) -> u64 {

@@ -51,10 +51,14 @@ fn every_prefetch() -> Vec<Prefetch> {
             Prefetch::part(multipart, 2),
             Prefetch::last_lease(Volume(n.into())),
         ];
-        owners.map(Prefetch::stripes_of).into_iter().chain(others)
+        owners
+            .map(Prefetch::stripes_of)
+            .into_iter()
+            .chain(others)
+            .chain(Prefetch::to_delete(&[id]))
+            .chain(Prefetch::to_expire(&[multipart]))
     };
-    let others =
-        [Prefetch::bucket("b"), Prefetch::uploads_of(SESSION), Prefetch::longest_in_grace()];
+    let others = [Prefetch::bucket("b"), Prefetch::uploads_of(SESSION)];
     (0..FEW).flat_map(about).chain(others).collect()
 }
 
@@ -81,9 +85,9 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             txn.add_blob(&Blob { id, size: serial.into(), stripes }, upload(b));
             txn.add_hold(id, Text::new("editor")?);
         }
-        4 => drop(txn.drop_stripes_of(upload(a)).await?),
+        4 => txn.drop_stripes_of(upload(a)).await?,
         5 => match stripes_of(txn, upload(a)).await?.first() {
-            Some(first) => txn.drop_stripe(&first.stripe).await?,
+            Some(first) => txn.drop_stripes(&[*first]).await?,
             None => txn.drop_holds(id, None).await?,
         },
         6 => txn.create_bucket(&Bucket { name: "b".into(), created: EPOCH }).await?,
@@ -121,10 +125,11 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
             };
             txn.add_part(multipart, &part, upload(b)).await?
         }
-        14 => drop(txn.end_multipart(multipart).await?),
+        14 => txn.end_multipart(multipart).await?,
         _ => {}
     }
-    let mut uploads: Vec<_> = txn.uploads_of(SESSION).await?.iter().map(|u| u.serial).collect();
+    let mut uploads: Vec<_> =
+        txn.uploads_of(SESSION).await?.iter().map(|(u, n)| (u.serial, *n)).collect();
     uploads.sort_unstable();
     let seen = (
         (

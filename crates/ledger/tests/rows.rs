@@ -99,10 +99,8 @@ async fn folding_keeps_every_stripe_and_their_order(db: &Scratch) {
             (first.stripes[0].stripe, Owner::Blob(first.id)),
         ]
     );
-    assert_eq!(
-        run(&ledger, move |txn| txn.drop_stripes_of(Owner::Blob(first.id)).boxed()).await,
-        4
-    );
+    assert_eq!(ledger.cache().live_stripes(), 7);
+    run(&ledger, move |txn| txn.drop_stripes_of(Owner::Blob(first.id)).boxed()).await;
     assert_eq!(ledger.cache().live_stripes(), 3);
 }
 
@@ -140,12 +138,13 @@ async fn a_dead_gateways_uploads_are_dropped_a_page_at_a_time(db: &Scratch) {
         })
     })
     .await;
-    for (live, sessions) in [(72, vec![SESSION]), (0, vec![])] {
-        run(&ledger, |txn| txn.end_session(SESSION).boxed()).await;
-        assert_eq!(ledger.cache().live_stripes(), live);
+    for (live, session) in [(76, Some(SESSION)), (0, None)] {
         db.execute("UPDATE sessions SET renewed_ms = -1");
-        let silent = run(&ledger, |txn| txn.sessions_silent_for(Duration::ZERO).boxed());
-        assert_eq!(silent.await, sessions);
+        run(&ledger, |txn| txn.end_session_if_silent(SESSION, Duration::ZERO).boxed()).await;
+        assert_eq!(ledger.cache().live_stripes(), live);
+        let code = ledger.cache().view().fleet.code;
+        let expired = ledger.reader().expired(Duration::ZERO, Duration::ZERO, code, 1);
+        assert_eq!(expired.await.unwrap().session, session);
     }
 }
 

@@ -10,7 +10,7 @@ use ledger::{
 use protocol::{
     Blob, CertifiedStripe, ClusterId, Code, CommitNumber, ContentId, Epoch, History,
     IdempotencyKey, RpcError, Sealed, StripeId, StripeNumber, StripeSet, Volume,
-    catalog::CatalogError,
+    catalog::{CatalogError, Retention},
     fleet::{Fleet, Settings},
 };
 use sqlx::{Connection, PgConnection, query_scalar, raw_sql};
@@ -209,11 +209,15 @@ async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &
         tokio::time::sleep(Duration::from_millis(5)).await;
     };
     let delete = async |ledger: &Ledger| {
-        ledger
-            .transact(vec![], |txn| txn.delete_a_blob(Duration::ZERO).boxed())
-            .await
-            .unwrap()
-            .is_some()
+        let deleted = ledger.transact(vec![], |txn| {
+            Box::pin(async move {
+                let before = txn.blob_count();
+                txn.set_retention(Retention { grace_seconds: 0, ..Retention::default() }).await?;
+                txn.delete_blobs(Vec::from([1, 2, 3].map(|id| ContentId([id; 32])))).await?;
+                Ok(txn.blob_count() < before)
+            })
+        });
+        deleted.await.unwrap()
     };
     drop(open(db).await);
     let old = recover(&[1, 2, 3]).await;

@@ -7,6 +7,7 @@ use futures::FutureExt;
 use ledger::{Ledger, Owner, Prefetch, Text, Txn, testing::MadeUpLiveSets};
 use protocol::{
     Blob, CertifiedStripe, Epoch, Lease, Session, StripeId, StripeSet, Volume, catalog::Bucket,
+    catalog::Retention,
 };
 
 use crate::{
@@ -50,11 +51,16 @@ impl Filled {
             ledger.transact(prefetches, |txn| record(txn, blobs).boxed()).await?;
         }
         self.leases = leases;
+        let retention = ledger.transact(vec![], |txn| txn.retention().boxed()).await?;
+        let set = |to| ledger.transact(vec![], move |txn| txn.set_retention(to).boxed());
+        set(Retention { grace_seconds: 0, ..retention }).await?;
         for uploads in doomed.chunks(BLOBS_A_TRANSACTION).map(<[_]>::to_vec) {
+            let ids = uploads.iter().map(|upload| upload.id).collect();
             ledger.transact(vec![], |txn| let_go(txn, uploads).boxed()).await?;
             tokio::time::sleep(Duration::from_millis(2)).await;
-            ledger.transact(vec![], |txn| delete_all_due(txn).boxed()).await?;
+            ledger.transact(vec![], |txn| txn.delete_blobs(ids).boxed()).await?;
         }
+        set(retention).await?;
         rig.servers.execute("VACUUM ANALYZE").await
     }
 
@@ -128,10 +134,5 @@ async fn let_go(txn: &mut Txn, uploads: Vec<Upload>) -> ledger::Result<()> {
             None => txn.drop_holds(upload.id, None).await?,
         }
     }
-    Ok(())
-}
-
-async fn delete_all_due(txn: &mut Txn) -> ledger::Result<()> {
-    while txn.delete_a_blob(Duration::ZERO).await?.is_some() {}
     Ok(())
 }

@@ -1,0 +1,91 @@
+//! However much there is to delete, and however slow that is, other decisions go on.
+
+use std::time::{Duration, SystemTime};
+
+use futures::{FutureExt, future::join_all};
+use ledger::{
+    Ledger, on_both_databases,
+    testing::{Postgres, Scratch},
+};
+use protocol::{ContentId, catalog::*};
+use tokio::{sync::oneshot, time::sleep};
+
+use crate::{
+    line::Line,
+    rig::{Desk, NEVER, NODES, cluster, eventually},
+};
+
+on_both_databases!(an_edit_passes_hundreds_of_batch_deletions);
+
+fn grace(seconds: u64) -> Idempotent<ChangeRetention> {
+    Idempotent::new(ChangeRetention { grace_seconds: Some(seconds), abandon_seconds: None })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uploads_go_on_while_the_next_blob_to_delete_cannot_be_found() {
+    let db = Scratch::postgres();
+    let [desk, _] = cluster(&db, NEVER).await;
+    let gateway = desk.gateway().await;
+    // The first row takes as long as years of dead ones would.
+    db.execute(
+        "ALTER TABLE deletions RENAME TO rows; INSERT INTO rows VALUES ('', -1);
+         CREATE VIEW deletions AS SELECT * FROM rows WHERE blob <> '' OR pg_sleep(30) IS NULL",
+    );
+    for nth in 0..10 {
+        sleep(Duration::from_millis(200)).await;
+        let upload = gateway.record(nth.into(), ContentId([nth; 32]), &[nth.into()]);
+        desk.ask(&upload).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_far_from_the_ledger_deletes_a_backlog() {
+    const BLOBS: u8 = 100;
+    let db = Scratch::postgres();
+    let [near, _] = cluster(&db, NEVER).await;
+    // Each blob is in a lease of its own, which has closed.
+    for nth in 0..BLOBS {
+        let (gateway, id) = (near.gateway().await, ContentId([nth; 32]));
+        near.ask(&gateway.record(0, id, &[0])).await.unwrap();
+        near.ask(&protocol::to_coordinator::Renew { leases: vec![], ..gateway.renew() }).await;
+        near.ask(&Idempotent::new(DropHolds(id, None))).await.unwrap();
+    }
+    let Scratch::Postgres(server) = &db else { unreachable!() };
+    let line = Line::to(server, Duration::from_millis(100)).unwrap();
+    let far = Desk::open_at(Postgres::url_of(&[&line.dir]), NEVER).await;
+    for node in 0..NODES {
+        near.join(node, None).await.unwrap();
+    }
+    eventually(async || far.call(&GetRetention).await.is_ok()).await;
+    near.pause().await;
+
+    far.ask(&grace(0)).await.unwrap();
+    eventually(async || far.live().await.is_empty()).await;
+}
+
+async fn an_edit_passes_hundreds_of_batch_deletions(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let other = Ledger::open(&db.url(), desk.fleet().await).await.unwrap();
+    let (locked, is_locked) = oneshot::channel();
+    let hold_the_lock = other.transact(vec![], |_| {
+        locked.send(()).unwrap();
+        sleep(Duration::from_millis(1500)).map(Ok).boxed()
+    });
+    let batch = async || {
+        let keys = (0..DeleteObjects::MOST_KEYS).map(|key| (key.to_string(), Expect::Anything));
+        desk.ask(&Idempotent::new(DeleteObjects { bucket: "b".into(), keys: keys.collect() })).await
+    };
+    let create = async {
+        sleep(Duration::from_millis(500)).await;
+        let bucket = Bucket { name: "b".into(), created: SystemTime::UNIX_EPOCH };
+        desk.ask(&Idempotent::new(CreateBucket(bucket))).await.unwrap();
+    };
+    let edits = async {
+        is_locked.await.unwrap();
+        tokio::join!(join_all((0..300).map(|_| batch())), create).0
+    };
+    let answers = tokio::join!(hold_the_lock, edits).1;
+    // Those that were decided first found no bucket.
+    let ahead = answers.iter().filter(|answer| answer.is_err()).count();
+    assert!(ahead < 100, "it waited for {ahead}");
+}

@@ -1,0 +1,1 @@
+-- No table changes. It has postgres_storage.sql run again, which now tunes `deletions`.

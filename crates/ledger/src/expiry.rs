@@ -1,0 +1,95 @@
+//! Finding what has expired: blobs past their grace, abandoned uploads, and silent sessions.
+//!
+//! Each is a queue in an index, whose head is behind every entry that has died since the last
+//! vacuum. So they are read without the lock. The transaction that deletes looks each one up again,
+//! by its key.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use protocol::{Code, ContentId, MultipartId, Session, Stripe, catalog::Retention};
+use sqlx::{AssertSqlSafe, raw_sql};
+
+use crate::{
+    Reader, Result, connection::SqlConnection, decode, dialect::Dialect, sql::sql,
+    statement_batch::parse, txn,
+};
+
+/// One decision drops about this many stripes at most, since editors wait for its lock.
+pub const STRIPES_AT_ONCE: usize = 4096;
+
+/// An owner's own statements cost about as much as this many stripes.
+const OVERHEAD: usize = 32;
+
+/// Of each kind, those that expired first.
+pub struct Expired {
+    pub blobs: Vec<ContentId>,
+    pub multiparts: Vec<MultipartId>,
+    pub session: Option<Session>,
+}
+
+/// The first of these owners, each given with its number of stripes, that have up to so many
+/// together. An owner can't be dropped in part, so the very first is taken whatever it has.
+pub fn first_with<T>(stripes: usize, owners: impl IntoIterator<Item = (T, usize)>) -> Vec<T> {
+    let (mut first, mut work) = (vec![], 0);
+    for (owner, owned) in owners {
+        work += OVERHEAD + owned;
+        if work > stripes && !first.is_empty() {
+            break;
+        }
+        first.push(owner);
+    }
+    first
+}
+
+impl Reader {
+    /// As of this time on the ledger's clock. Each list has about so many stripes.
+    pub async fn expired(
+        &self,
+        now: Duration,
+        session_timeout: Duration,
+        code: Code,
+        stripes: usize,
+    ) -> Result<Expired> {
+        self.read(|db| expired(db, now, session_timeout, code, stripes).boxed()).await
+    }
+}
+
+async fn expired(
+    db: &mut SqlConnection,
+    now: Duration,
+    session_timeout: Duration,
+    code: Code,
+    stripes: usize,
+) -> Result<Expired> {
+    let retention: Retention = txn::document(db, "retention").await?.unwrap_or_default();
+    let ms_ago = |ago| now.saturating_sub(ago).as_millis() as i64;
+    // One round trip, since a far coordinator has time for few.
+    let select = sql!(
+        "SELECT * FROM (
+             SELECT 0, blob, coalesce((SELECT size FROM blobs WHERE id = blob), 0) / $5 FROM deletions
+             WHERE since_ms < $1 ORDER BY since_ms LIMIT $4
+         ) AS past_grace UNION ALL SELECT * FROM (
+             SELECT 1, id, stripes FROM multiparts WHERE touched_ms < $2 ORDER BY touched_ms LIMIT $4
+         ) AS abandoned UNION ALL SELECT * FROM (
+             SELECT 2, $6, id FROM sessions WHERE renewed_ms < $3 ORDER BY renewed_ms LIMIT 1
+         ) AS silent",
+        ms_ago(retention.grace()),
+        ms_ago(retention.abandon_after()),
+        ms_ago(session_timeout),
+        stripes.div_ceil(OVERHEAD) as i64,
+        Stripe::capacity(code) as i64,
+        Vec::new(),
+    );
+    let rows = raw_sql(AssertSqlSafe(select.spell(Dialect::of(db)))).fetch_all(db).await?;
+    let (mut blobs, mut multiparts, mut session) = (vec![], vec![], None);
+    for (kind, id, number) in parse::<(i64, Vec<u8>, i64)>(&rows)? {
+        match kind {
+            0 => blobs.push((decode(&id)?, number as usize)),
+            1 => multiparts.push((decode(&id)?, number as usize)),
+            _ => session = Some(Session(number as u64)),
+        }
+    }
+    let (blobs, multiparts) = (first_with(stripes, blobs), first_with(stripes, multiparts));
+    Ok(Expired { blobs, multiparts, session })
+}

@@ -1,0 +1,122 @@
+//! What PostgreSQL reads when its tables are large, and what happens when a read is slow.
+
+use std::time::{Duration, SystemTime};
+
+use futures::{FutureExt, future::join_all};
+use ledger::{Ledger, testing::Scratch};
+use protocol::{
+    ClusterId, Code, CommitNumber, ContentId,
+    catalog::{Bucket, ListBlobs},
+    fleet::{Fleet, Settings},
+};
+use sqlx::{Connection, PgConnection, query_scalar};
+use tokio::time::{Instant, sleep};
+
+async fn open(db: &Scratch) -> Ledger {
+    let settings = Settings {
+        repair_rate: None,
+        dead_after: Duration::MAX,
+        delete_after: Duration::ZERO,
+        auto_epoch: None,
+        page_size: Default::default(),
+    };
+    let fleet = Fleet::new(ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap(), settings);
+    Ledger::open(&db.url(), fleet).await.unwrap()
+}
+
+async fn number(db: &Scratch, select: &'static str) -> i64 {
+    let mut sql = PgConnection::connect(&db.url()).await.unwrap();
+    query_scalar(select).fetch_one(&mut sql).await.unwrap()
+}
+
+async fn until_none(db: &Scratch, count: &'static str) {
+    let began = Instant::now();
+    while number(db, count).await > 0 {
+        assert!(began.elapsed() < Duration::from_secs(20), "never none: {count}");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// A connection's counts are certain to be in only once it has ended.
+async fn rows_read(db: &Scratch) -> i64 {
+    let others = "SELECT count(*) FROM pg_stat_activity
+                  WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()";
+    until_none(db, others).await;
+    let read =
+        "SELECT sum(seq_tup_read + coalesce(idx_tup_fetch, 0))::bigint FROM pg_stat_user_tables";
+    number(db, read).await
+}
+
+fn page(after: u8) -> ListBlobs {
+    ListBlobs { holder: Some("ingest".into()), after: Some(ContentId([after; 32])) }
+}
+
+#[tokio::test]
+async fn a_late_page_of_a_large_holder_reads_only_its_own_rows() {
+    let db = Scratch::postgres();
+    drop(open(&db).await);
+    db.execute(
+        "INSERT INTO blobs SELECT sha256(int8send(generate_series(1, 50000))), 1, '', 1;
+         INSERT INTO holds SELECT id, 'ingest' FROM blobs ORDER BY id; ANALYZE",
+    );
+    // With millions of rows the planner comes to prefer a merge by itself.
+    db.execute("ALTER ROLE shardtide SET enable_nestloop = off");
+    let before = rows_read(&db).await;
+    let listed = open(&db).await.reader().blobs(CommitNumber(0), page(0xc0)).await.unwrap();
+    let read = rows_read(&db).await - before;
+    assert!(listed.len() == 1000 && read < 5000, "{read} rows");
+}
+
+#[tokio::test]
+async fn listings_that_are_stuck_hold_no_lookup_up_and_end_with_their_callers() {
+    let db = Scratch::postgres();
+    let ledger = open(&db).await;
+    db.execute("ALTER TABLE holds RENAME TO rows; INSERT INTO rows VALUES ('\\xff', 'ingest')");
+    db.execute("CREATE VIEW holds AS SELECT * FROM rows WHERE pg_sleep(60) IS NULL");
+    let listings = join_all((0..20).map(|_| ledger.reader().blobs(CommitNumber(0), page(0))));
+    let lookup = async {
+        sleep(Duration::from_millis(100)).await;
+        ledger.reader().blob(ContentId([0; 32])).await
+    };
+    tokio::select! {
+        _ = listings => panic!("the lookup waited for them"),
+        found = lookup => assert_eq!(found.unwrap(), None),
+    }
+    assert!(ledger.reader().blobs(CommitNumber(0), page(0)).await.is_err());
+    until_none(&db, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'").await;
+}
+
+#[tokio::test]
+async fn no_decision_scans_the_names_whatever_the_statistics_say() {
+    let (db, id) = (Scratch::postgres(), ContentId([7; 32]));
+    let bucket = Bucket { name: "gone".into(), created: SystemTime::UNIX_EPOCH };
+    let ledger = open(&db).await;
+    ledger
+        .transact(vec![], |txn| async move { txn.create_bucket(&bucket).await }.boxed())
+        .await
+        .unwrap();
+    drop(ledger);
+    // A tenth of the names were in one bucket, and stood for one blob.
+    db.execute("ALTER TABLE objects SET (autovacuum_enabled = false);
+        INSERT INTO objects SELECT 'kept/'::bytea || int4send(generate_series(1, 45000)), '', '', '';
+        INSERT INTO objects SELECT 'gone/'::bytea || int4send(generate_series(1, 5000)),
+                                   decode(repeat('07', 32), 'hex'), '', '';
+        ANALYZE objects; DELETE FROM objects WHERE blob <> ''");
+
+    let before = rows_read(&db).await;
+    let ledger = open(&db).await;
+    ledger.transact(vec![], |txn| txn.delete_bucket("gone").boxed()).await.unwrap();
+    ledger.transact(vec![], move |txn| txn.drop_holds(id, None).boxed()).await.unwrap();
+    drop(ledger);
+    let read = rows_read(&db).await - before;
+    assert!(read < 1000, "{read} rows");
+}
+
+#[tokio::test]
+async fn deletions_are_vacuumed_however_many_tombstones_there_are() {
+    let db = Scratch::postgres();
+    drop(open(&db).await);
+    let tuned = "SELECT count(*) FROM pg_class
+                 WHERE relname = 'deletions' AND 'autovacuum_vacuum_scale_factor=0' = ANY (reloptions)";
+    assert_eq!(number(&db, tuned).await, 1);
+}

@@ -1,0 +1,15 @@
+# ledger-3: deleting many blobs held the lock for 64 round trips
+
+**How it showed.** A week after a large `rm`, uploads stalled for 10 s. With every coordinator 90 ms from the ledger, no reconcile pass ever committed.
+
+**Cause.** Each blob of a pass took two round trips under the lock, and a pass that timed out was tried again at the same size.
+
+**Fix.** [Deleting](../../crates/coordinator/src/retention.rs) has its own loop and transactions. A pass takes one round trip of its own, however many blobs
+it has, and then leaves the lock alone for twice as long as it took. After a failure it does a quarter as much, and so does the sequencer's next group.
+
+The other decisions that made a round trip for each of many things now make one: expiring uploads, ending sessions (one to a pass), dropping abandoned
+uploads (now bounded by their stripes, and not their number), replacing a part, and looking up a blob whose stripes are shared after a rebuild.
+
+**Test.** `a_coordinator_far_from_the_ledger_deletes_a_backlog`.
+
+**Cost.** Nothing. **What remains:** one blob is still deleted in one transaction, which for the largest takes over a second.
