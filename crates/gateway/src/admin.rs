@@ -124,8 +124,7 @@ pub async fn revoke_token(
     admin: Admin,
     Path(name): Path<String>,
 ) -> Answer<Revoked> {
-    gateway.client.ask(&admin.command(RevokeToken(name.clone()))).await?;
-    gateway.client.refresh_view().await?;
+    gateway.client.revoke(&admin.command(RevokeToken(name.clone()))).await?;
     Ok(Json(Revoked { revoked: name }))
 }
 

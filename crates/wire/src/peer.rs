@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use protocol::{Call, RpcError, encoding};
 
-use crate::{frame::Outgoing, link::Link};
+use crate::{
+    frame::Outgoing,
+    link::{Link, Place},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -42,8 +45,18 @@ impl Peer {
         call: &C,
         body: Vec<Bytes>,
     ) -> Result<(C::Reply, Bytes), Error> {
+        self.exchange_holding(call, body, None).await
+    }
+
+    pub(crate) async fn exchange_holding<C: Call>(
+        &self,
+        call: &C,
+        body: Vec<Bytes>,
+        place: Place,
+    ) -> Result<(C::Reply, Bytes), Error> {
         let frame = Outgoing::new(call, body)?;
-        let answer = self.0.send(C::KIND, C::PURPOSE, frame).await.map_err(Error::Unreachable)?;
+        let answer = self.0.send(C::KIND, C::PURPOSE, frame, place).await;
+        let answer = answer.map_err(Error::Unreachable)?;
         let reply: Result<C::Reply, RpcError> = encoding::decode(&answer.head)
             .map_err(|error| RpcError::Invalid(format!("the reply can't be read: {error}")))?;
         Ok((reply?, answer.body))

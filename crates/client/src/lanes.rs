@@ -1,0 +1,82 @@
+//! The bounds on the calls that a client has at the coordinators.
+//!
+//! A coordinator finishes a call whether or not anybody still wants the answer, and takes only 1,024
+//! at a time from one link. So each call first takes a place in the lane for its kind, and keeps it
+//! until it is answered. The lanes together don't fill the link, so no backlog delays another lane.
+
+use protocol::{
+    Call,
+    catalog::{
+        AddPart, CommitBlob, GetMultipart, Idempotent, ListBlobs, ListBuckets, ListMultiparts,
+        ListObjects,
+    },
+    fixity::{GetFixity, ListFixity},
+    processes::Announce,
+    to_coordinator::{
+        Attest, Certify, GetCertificate, GetStatus, OnBehalf, PlanEpoch, Renew, RevokeToken,
+    },
+};
+use wire::AnyOf;
+
+use crate::{Result, memory::Pool};
+
+#[derive(Clone, Copy)]
+pub enum Lane {
+    /// The client's own view and session. No request can add to these.
+    Upkeep,
+    Revocations,
+    /// What finishes uploads that are already on the nodes.
+    Saving,
+    Status,
+    /// Each reads up to a page of the ledger's rows.
+    Listings,
+    /// So do these, but uploads wait for them.
+    Parts,
+    /// Each takes a thousand reads of the ledger, or a plan for the whole fleet.
+    Reports,
+    Other,
+}
+
+impl Lane {
+    /// In the order of their declaration.
+    const PLACES: [usize; 8] = [8, 8, 512, 8, 16, 16, 2, 256];
+
+    pub fn of<C: Call>() -> Lane {
+        match C::KIND {
+            Renew::KIND | Announce::KIND => Lane::Upkeep,
+            Idempotent::<RevokeToken>::KIND | OnBehalf::<Idempotent<RevokeToken>>::KIND => {
+                Lane::Revocations
+            }
+            Certify::KIND
+            | Idempotent::<AddPart>::KIND
+            | Idempotent::<CommitBlob>::KIND
+            | Attest::KIND => Lane::Saving,
+            GetStatus::KIND => Lane::Status,
+            ListBlobs::KIND
+            | ListBuckets::KIND
+            | ListObjects::KIND
+            | ListMultiparts::KIND
+            | GetCertificate::KIND
+            | GetFixity::KIND => Lane::Listings,
+            GetMultipart::KIND => Lane::Parts,
+            ListFixity::KIND | PlanEpoch::KIND => Lane::Reports,
+            _ => Lane::Other,
+        }
+    }
+}
+
+pub struct Lanes {
+    coordinators: AnyOf,
+    places: [Pool; Lane::PLACES.len()],
+}
+
+impl Lanes {
+    pub fn new(coordinators: AnyOf) -> Lanes {
+        Lanes { coordinators, places: Lane::PLACES.map(Pool::new) }
+    }
+
+    pub async fn call<C: Call>(&self, lane: Lane, call: &C) -> Result<C::Reply> {
+        let place = self.places[lane as usize].take(1).await?;
+        Ok(self.coordinators.call_holding(call, place).await?)
+    }
+}
