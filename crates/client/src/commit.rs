@@ -11,7 +11,7 @@ use protocol::{
     to_coordinator::{Certify, GetCertificate},
 };
 
-use crate::{Client, Error, Result, deliver::Delivery, memory::MemoryPermit, session::Claim};
+use crate::{Client, Error, Result, deliver::Delivery, session::Claim};
 
 impl Client {
     pub async fn ask<T>(&self, question: &impl Call<Reply = Answer<T>>) -> Result<T> {
@@ -61,7 +61,6 @@ pub struct Staged {
     /// again.
     pub(crate) last: Delivery,
     pub(crate) quorum: Certify,
-    pub(crate) _permit: Option<MemoryPermit>,
 }
 
 impl Staged {

@@ -25,6 +25,10 @@ use crate::{
 /// An upload may be waiting, and the answer comes from memory.
 const AUDIT_WITHIN: Duration = Duration::from_secs(5);
 
+/// Each check of a blob's health calls every node, on the links that reads use. This many at once
+/// leave nearly all of a link's places to those.
+pub const CHECKS_AT_ONCE: usize = 16;
+
 /// What the living nodes have said of some stripes.
 struct Findings<'a> {
     fleet: &'a Fleet,
@@ -43,14 +47,17 @@ impl Client {
     /// Goes by the nodes' indexes. Only `fsck` and the scrub read the bytes.
     pub async fn health(self: &Arc<Self>, id: ContentId) -> Result<BlobHealth> {
         let stripes = stripes_of(&*self.find(id).await?);
-        let fleet = self.view()?.fleet;
-        let findings = self.findings(&fleet, stripes, Until::AllHaveAnswered).await;
-        let stripes = findings.stripes.iter().map(|&id| findings.health(id)).collect();
-        Ok(BlobHealth {
-            shards: fleet.code.shards(),
-            needed: fleet.code.quorum().to_read(),
-            stripes,
-        })
+        let place = self.health_checks.take(1).await?;
+        let (client, fleet) = (self.clone(), self.view()?.fleet);
+        // It keeps its place until the nodes have answered, even if nobody waits for it.
+        let check = async move {
+            let _place = place;
+            let findings = client.findings(&fleet, stripes, Until::AllHaveAnswered).await;
+            let stripes = findings.stripes.iter().map(|&id| findings.health(id)).collect();
+            let (shards, needed) = (fleet.code.shards(), fleet.code.quorum().to_read());
+            BlobHealth { shards, needed, stripes }
+        };
+        Ok(host::spawn(check).await?)
     }
 
     /// Judges the blob that an upload or a copy repeats. A guess either way could do harm: it
