@@ -1,7 +1,6 @@
 //! What operators ask for. Nearly all of it is passed on to a coordinator.
 
 use axum::{
-    Json,
     extract::{Path, State},
     http::HeaderMap,
 };
@@ -18,6 +17,7 @@ use utoipa::ToSchema;
 use crate::{
     Answer, Via,
     auth::{Admin, Reader, token_in},
+    json::Json,
 };
 
 #[derive(Serialize, ToSchema)]

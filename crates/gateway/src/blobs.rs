@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use axum::{
-    Json,
     body::{Body, BodyDataStream, HttpBody},
     extract::{FromRequest, Path, Request, State},
     http::{HeaderMap, Method, StatusCode, header},
@@ -17,6 +16,7 @@ use utoipa::ToSchema;
 use crate::{
     Answer, Gateway, Via,
     auth::{Reader, Writer},
+    json::Json,
     problem::Problem,
     range::{self, Wanted},
 };

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use axum::{
-    Json,
     body::Body,
     extract::{Path, Query, State},
     http::{StatusCode, header},
@@ -22,6 +21,7 @@ use utoipa::IntoParams;
 use crate::{
     Answer, Via,
     auth::{Admin, Reader},
+    json::Json,
     problem::Problem,
 };
 

@@ -1,7 +1,6 @@
 //! Blobs' references: holds, dropping them, and the grace period in which that can be undone.
 
 use axum::{
-    Json,
     extract::{Path, Query, State},
     http::StatusCode,
 };
@@ -18,6 +17,7 @@ use utoipa::IntoParams;
 use crate::{
     Answer, Via,
     auth::{Admin, Reader, Writer},
+    json::Json,
     problem::Problem,
 };
 

@@ -8,6 +8,7 @@ mod expect;
 mod fsck;
 mod heartbeat;
 mod holds;
+mod json;
 mod linger;
 mod metrics;
 mod openapi;
@@ -21,7 +22,7 @@ mod traffic;
 
 use std::sync::Arc;
 
-use axum::{Json, Router, extract::State, middleware, routing::get};
+use axum::{Router, extract::State, middleware, routing::get};
 use client::Client;
 use protocol::Secrets;
 pub use server::{Server, Tls};
@@ -30,7 +31,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use utoipa_axum::{router::OpenApiRouter, routes};
 use wire::Network;
 
-use crate::problem::Problem;
+use crate::{json::Json, problem::Problem};
 
 /// An S3 copy may name two keys of 3 KB, once they are escaped, and store 8 KB of headers.
 const MOST_HEAD: usize = 32 << 10;

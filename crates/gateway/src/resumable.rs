@@ -4,7 +4,6 @@
 //! it hashes its file, and asks what has arrived.
 
 use axum::{
-    Json,
     extract::{Path, State},
     http::StatusCode,
     response::{IntoResponse, Response},
@@ -21,6 +20,7 @@ use crate::{
     Via,
     auth::Writer,
     blobs::{self, Bytes, Incoming},
+    json::Json,
     problem::Problem,
 };
 
