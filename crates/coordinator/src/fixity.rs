@@ -73,10 +73,11 @@ impl Coordinator {
     }
 
     pub(crate) async fn list_fixity(self: Arc<Self>, call: ListFixity) -> Reply<Page<Fixity>> {
-        let objects = match self.clone().list_objects(ListObjects(call.walk)).await? {
+        let mut objects = match self.clone().list_objects(ListObjects(call.walk)).await? {
             Ok(objects) => objects,
             Err(absent) => return Ok(Err(absent)),
         };
+        objects.shorten(str::len);
         let (mut reader, mut entries) = (self.fixity_reader()?, vec![]);
         for (key, object) in objects.entries {
             let fixity = match object {

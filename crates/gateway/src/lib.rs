@@ -22,7 +22,7 @@ mod traffic;
 
 use std::sync::Arc;
 
-use axum::{Router, extract::State, middleware, routing::get};
+use axum::{Router, extract::State, middleware, response::Response, routing::get};
 use client::Client;
 use protocol::Secrets;
 pub use server::{Server, Tls};
@@ -128,9 +128,14 @@ impl Gateway {
         routes
             .route("/openapi.json", get(async || api))
             .merge(console::routes())
+            .layer(middleware::map_response_with_state(self.clone(), charge_answer))
             .layer(middleware::map_response(problem::from_rejection))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify))
             .with_state(self.clone())
     }
+}
+
+async fn charge_answer(State(gateway): Via, answer: Response) -> Result<Response, Problem> {
+    Ok(s3::charge_answer(&gateway.client, answer).await?)
 }

@@ -17,8 +17,8 @@ use telemetry::RequestContext;
 use crate::{
     Domains,
     body::HeldBody,
-    chunks, head, signing,
-    terms::{CONTENT_ID, header, set},
+    charge_answer, chunks, head, signing,
+    terms::{CONTENT_ID, Error, header, set},
 };
 
 #[derive(Clone)]
@@ -30,7 +30,17 @@ pub struct Front {
 
 pub async fn serve(State(front): State<Front>, request: Request) -> Response {
     let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
-    let mut response = forward(front, request).await.unwrap_or_else(|error| {
+    let client = front.client.clone();
+    let response = finish(forward(front, request).await, is_read).await;
+    // This comes last, since a copy of the answer would not be counted.
+    match charge_answer(&client, response).await {
+        Ok(response) => response,
+        Err(why) => finish(Err(Error::from(why).into()), is_read).await,
+    }
+}
+
+async fn finish(outcome: Result<Response, S3Error>, is_read: bool) -> Response {
+    let mut response = outcome.unwrap_or_else(|error| {
         let answer = error.to_http_response().expect("an error is plain XML");
         answer.map(Body::new)
     });

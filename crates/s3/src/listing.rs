@@ -58,6 +58,13 @@ impl Listing {
         if self.escape { utf8_percent_encode(key, ESCAPED).to_string() } else { key.into() }
     }
 
+    /// S3 may give fewer keys than were asked for, and clients go by `IsTruncated`.
+    fn fit<T>(&self, mut page: Page<T>) -> Page<T> {
+        let in_xml = |byte| if b"&<>'\"\r".contains(&byte) { "&quot;".len() } else { 1 };
+        page.shorten(|key| self.write(key).bytes().map(in_xml).sum());
+        page
+    }
+
     fn maybe(&self, key: Option<&String>) -> Option<String> {
         key.map(|key| self.write(key))
     }
@@ -103,7 +110,7 @@ impl Archive {
         S3Request { input, .. }: S3Request<ListObjectsInput>,
     ) -> Reply<ListObjectsOutput> {
         let listing = listing!(input, after: input.marker, limit: input.max_keys);
-        let page = self.client.ask(&ListObjects(listing.walk.clone())).await?;
+        let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
         let shown = listing.show(page, |key, found| object(key, found, owner()));
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(input.bucket),
@@ -132,7 +139,7 @@ impl Archive {
             },
         };
         let listing = listing!(input, after: after, limit: input.max_keys);
-        let page = self.client.ask(&ListObjects(listing.walk.clone())).await?;
+        let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
         let (count, owner) =
             (page.entries.len(), owner().filter(|_| input.fetch_owner == Some(true)));
         let shown = listing.show(page, |key, found| object(key, found, owner.clone()));
@@ -162,7 +169,7 @@ impl Archive {
             fail!(InvalidArgument, "the only version is null");
         }
         let listing = listing!(input, after: input.key_marker, limit: input.max_keys);
-        let page = self.client.ask(&ListObjects(listing.walk.clone())).await?;
+        let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
         let shown = listing.show(page, |key, found| {
             let Object {
                 key, size, e_tag, last_modified, checksum_algorithm, checksum_type, ..
@@ -206,7 +213,8 @@ impl Archive {
         let after =
             input.upload_id_marker.as_ref().filter(|id| !id.is_empty()).map(|id| id.parse());
         let after = after.transpose().map_err(|_| s3_error!(InvalidArgument, "no such marker"))?;
-        let page = self.client.ask(&ListMultiparts(listing.walk.clone(), after)).await?;
+        let page =
+            listing.fit(self.client.ask(&ListMultiparts(listing.walk.clone(), after)).await?);
         let last_id = page.entries.last().and_then(|(_, upload)| Some(upload.as_ref()?.id));
         let shown = listing.show(page, |key, upload| MultipartUpload {
             key,

@@ -298,3 +298,21 @@ pub struct Page<T> {
     pub entries: Vec<(String, Option<T>)>,
     pub truncated: bool,
 }
+
+impl<T> Page<T> {
+    /// Enough for a full page of keys of 131 bytes.
+    const MOST_KEY_BYTES: usize = 128 << 10;
+
+    /// Ends a page of long keys early, so that a gateway can hold it for a slow reader. `written`
+    /// gives the bytes that a key takes in the answer.
+    pub fn shorten(&mut self, written: impl Fn(&str) -> usize) {
+        let mut bytes = 0;
+        let fits = |(key, _): &&(String, _)| {
+            bytes += written(key);
+            bytes <= Self::MOST_KEY_BYTES
+        };
+        let fitting = self.entries.iter().take_while(fits).count();
+        self.truncated |= fitting < self.entries.len();
+        self.entries.truncate(fitting);
+    }
+}

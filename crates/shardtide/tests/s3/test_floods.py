@@ -37,6 +37,23 @@ class Floods(Case):
         self.assertEqual(set(statuses), {b"100", b"503"})
         self.assertLessEqual(statuses.count(b"100"), 7)
 
+    def test_a_page_of_long_keys_fits_in_a_connections_memory_and_the_pages_leave_none_out(self):
+        self.put("z")
+        keys = [f"{number:04}" + "&" * 1020 for number in range(250)]
+        for key in keys:
+            self.s3.copy_object(**self.at(key), CopySource=self.at("z"))
+            self.s3.create_multipart_upload(**self.at(key))
+        for listing, field, expected in [
+            ("list_objects", "Contents", keys + ["z"]),
+            ("list_objects_v2", "Contents", keys + ["z"]),
+            ("list_object_versions", "Versions", keys + ["z"]),
+            ("list_multipart_uploads", "Uploads", keys),
+        ]:
+            pages = list(self.s3.get_paginator(listing).paginate(Bucket=self.bucket))
+            self.assertEqual([entry["Key"] for page in pages for entry in page[field]], expected)
+            for page in pages:
+                self.assertLess(int(page["ResponseMetadata"]["HTTPHeaders"]["content-length"]), 640 << 10)
+
     def test_a_signed_connection_is_kept_alive(self):
         request = Signed("HEAD", f"/{self.bucket}", UNSIGNED)
         connection = begin(request, 0)
