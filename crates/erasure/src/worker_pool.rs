@@ -1,6 +1,6 @@
 //! Sharing the work on one stripe among threads.
 
-use std::sync::{LazyLock, Mutex};
+use std::sync::{LazyLock, Mutex, OnceLock};
 
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
@@ -9,8 +9,13 @@ const THREADS: usize = 4;
 
 /// Started on first use, if the system has threads to give. They are kept, since starting or ending
 /// one locks the process's memory map, and so waits for every other thread's page faults.
-static POOL: LazyLock<Option<ThreadPool>> =
-    LazyLock::new(|| ThreadPoolBuilder::new().thread_name(|_| "pool".into()).build().ok());
+static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    let threads = POOL_SIZE.get().copied().unwrap_or_default();
+    ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "pool".into()).build().ok()
+});
+
+/// Without it, the pool has a thread for each core.
+static POOL_SIZE: OnceLock<usize> = OnceLock::new();
 
 /// How much of a payload one job should take on. That is about a millisecond's work, and far
 /// more than it costs to wake a thread.
@@ -25,6 +30,11 @@ pub struct WorkerPool(usize);
 
 impl WorkerPool {
     pub const ALONE: WorkerPool = WorkerPool(1);
+
+    /// Sets how many threads the process keeps for all its stripes, if it has not yet used any.
+    pub fn limit(threads: usize) {
+        POOL_SIZE.get_or_init(|| threads);
+    }
 
     /// For a payload that somebody is waiting for.
     pub fn hurrying(len: usize) -> WorkerPool {

@@ -3,6 +3,7 @@
 
 use std::{
     cell::Cell,
+    fs, io, thread,
     time::{Duration, Instant},
 };
 
@@ -16,8 +17,26 @@ pub fn refuse_huge_pages() {
 }
 
 /// Keeps freed memory through the pauses between uploads, which would otherwise fault it in anew.
-pub fn keep_freed_memory() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 10_000);
+/// But while the process is larger than `most`, what is freed goes back at once.
+pub fn keep_freed_memory(most: usize) -> io::Result<()> {
+    let watch = move || {
+        loop {
+            let is_over = resident_bytes().is_some_and(|bytes| bytes > most);
+            let milliseconds = if is_over { 0 } else { 10_000 };
+            if is_over {
+                mimalloc::collect(true);
+            }
+            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, milliseconds);
+            thread::sleep(Duration::from_millis(50));
+        }
+    };
+    thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+fn resident_bytes() -> Option<usize> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes = status.split_once("VmRSS:")?.1.split_whitespace().next()?;
+    Some(kibibytes.parse::<usize>().ok()? << 10)
 }
 
 /// Returns memory that has long been free. Left alone, the allocator does so only while it is busy.
@@ -32,4 +51,17 @@ pub fn tidy_now_and_then() {
 /// What a gateway takes for stripes in transit, unless it is told.
 pub fn gateways_share() -> nix::Result<u64> {
     Ok(nix::sys::sysinfo::sysinfo()?.ram_total() / 4)
+}
+
+/// How many of the threads that a gateway wants it can have, and the memory that leaves for blobs.
+///
+/// The allocator gives each thread pages of its own, where freed buffers wait for that thread to use
+/// them again. So threads take memory that no pool counts, and they may have a quarter of it.
+pub fn afford_threads(wanted: usize, memory: usize) -> (usize, usize) {
+    /// These are part of the program's own size.
+    const FREE: usize = 4;
+    /// Measured at 6 to 18 MB, for a worker and the two threads that compute beside it.
+    const COST: usize = 20_000_000;
+    let paid = wanted.saturating_sub(FREE).min(memory / 4 / COST);
+    (wanted.min(FREE) + paid, memory - paid * COST)
 }

@@ -231,6 +231,10 @@ impl Gateway {
             _ => return Err(usage("--tls-certificate and --tls-key go together")),
         };
         let memory = memory.map_or(memory::gateways_share()?, |bytes| bytes.0).try_into()?;
+        memory::keep_freed_memory(memory)?;
+        let (threads, memory) = memory::afford_threads(service.threads(), memory);
+        let service = service.with_threads(threads);
+        erasure::WorkerPool::limit(threads);
         let config = gateway::Config {
             name: name_or_default(name, listen)?,
             coordinators,
@@ -238,7 +242,6 @@ impl Gateway {
             tls,
             s3_domains: s3_domains.check()?,
         };
-        memory::keep_freed_memory();
         let mut runtime = service.runtime();
         // They only compute, and each keeps its own encoders and its own heap.
         runtime.max_blocking_threads(service.threads() + 1).build()?.block_on(async {

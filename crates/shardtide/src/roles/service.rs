@@ -45,6 +45,10 @@ impl Service {
         self.threads.map_or_else(process::cores, NonZero::get)
     }
 
+    pub fn with_threads(self, threads: usize) -> Service {
+        Service { threads: NonZero::new(threads), ..self }
+    }
+
     /// Starts the log too.
     pub fn runtime(&self) -> runtime::Builder {
         log::start(self.log_json);
