@@ -12,6 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use protocol::{
     Cause, Code, Epoch, Lease, MultipartId, UploadId,
+    catalog::CatalogError,
     fleet::{Fleet, Settings},
     to_coordinator::Renew,
 };
@@ -41,6 +42,9 @@ struct State {
     /// By serial number.
     uploads: BTreeMap<u64, Writer>,
     next_upload: u64,
+    /// Those of them that have had a stripe certified, and those that have lost it since.
+    with_stripes: BTreeSet<u64>,
+    expired: BTreeSet<u64>,
     /// Why the last renewal failed, if it did.
     rpc_error: Option<Error>,
 }
@@ -53,10 +57,22 @@ pub struct Claim {
     state: Arc<Mutex<State>>,
 }
 
+impl Claim {
+    /// Fails if the ledger has dropped the upload's stripes, so that the rest would be of no use.
+    pub fn check(&self) -> Result<()> {
+        match self.state.lock().expired.contains(&self.id.serial) {
+            true => Err(CatalogError::Expired.into()),
+            false => Ok(()),
+        }
+    }
+}
+
 impl Drop for Claim {
     fn drop(&mut self) {
         let mut state = self.state.lock();
         state.uploads.remove(&self.id.serial);
+        state.with_stripes.remove(&self.id.serial);
+        state.expired.remove(&self.id.serial);
         if let Writer::Request(_) = self.writer {
             state.numbering.end(self.writer);
         }
@@ -124,6 +140,13 @@ impl Session {
         state.next_upload += 1;
         state.uploads.insert(serial, writer);
         Claim { id: UploadId { session: self.id, serial }, writer, state: self.state.clone() }
+    }
+
+    pub fn note_certified(&self, UploadId { serial, .. }: UploadId) {
+        let mut state = self.state.lock();
+        if state.uploads.contains_key(&serial) {
+            state.with_stripes.insert(serial);
+        }
     }
 
     /// The upload has been completed or aborted. Other gateways learn that from its silence.
@@ -203,6 +226,8 @@ impl Client {
         while let Ok(view) = self.view() {
             let unreachable = self.unreachable_nodes(&view.fleet);
             let renew = Renew { unreachable, ..session.renewal(&view.fleet) };
+            // A stripe that is certified later may be too late for the answer.
+            let had_stripes = session.state.lock().with_stripes.clone();
             let answer = self.call(&renew).await;
             session.state.lock().rpc_error = answer.as_ref().err().cloned();
             let Ok(renewed) = answer else {
@@ -212,6 +237,11 @@ impl Client {
             let may_rest = {
                 let mut state = session.state.lock();
                 (state.fill, state.exhausted) = (renewed.fill, renewed.exhausted);
+                if let Some(with_stripes) = &renewed.with_stripes {
+                    let State { uploads, expired, .. } = &mut *state;
+                    let lost = had_stripes.difference(with_stripes);
+                    expired.extend(lost.filter(|serial| uploads.contains_key(serial)));
+                }
                 state.numbering.adopt(&renew.leases, renewed.leases, renewed.volume_bytes);
                 state.numbering.has_extents() || state.exhausted
             };

@@ -10,8 +10,7 @@ use protocol::{Moment, MultipartId, RpcError, StripeId, UploadId, catalog::*};
 use crate::{
     idempotency::apply_once,
     uploads::{
-        DedupDecision, certify, choose_stripes, dedup_decision, enter_blob, expired,
-        prefetches_of_blob,
+        DedupDecision, certify, choose_stripes, dedup_decision, enter_blob, prefetches_of_blob,
     },
 };
 
@@ -111,7 +110,7 @@ async fn absorb(
     let (manifest, of_parts) = stripes.split_last().ok_or(CatalogError::NoSuchPart)?;
     let last = txn.stripes_of(upload.into()).await?;
     if !last.iter().any(|certified| certified.stripe.id == *manifest) {
-        return Err(expired().into());
+        return Err(CatalogError::Expired.into());
     }
     let owned = txn.stripes_of(Owner::Multipart(multipart)).await?;
     let mut owned: BTreeSet<_> = owned.iter().map(|certified| certified.stripe.id).collect();

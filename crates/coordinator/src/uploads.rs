@@ -10,7 +10,7 @@ use std::{
 use futures::FutureExt;
 use ledger::{LedgerCache, Owner, Prefetch, Txn};
 use protocol::{
-    Blob, Certificate, CertifiedStripe, ContentId, Lease, Moment, RpcError, StripeId, UploadId,
+    Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, StripeId, UploadId,
     catalog::{CatalogError, Duplicate, Source},
     fleet::NoQuorum,
     to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, RetryReason, View, Watch},
@@ -40,14 +40,9 @@ impl Coordinator {
         let wanted = self.ledger.cache().view().fleet.volumes().filter(|v| call.wanted.contains(v));
         let prefetches =
             wanted.map(Prefetch::last_lease).chain([Prefetch::uploads_of(call.session)]).collect();
-        let (leases, exhausted) = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
+        let renewed = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
         let fill = self.reconciler.lock().fill;
-        self.with_cache(|cache| Renewed {
-            leases,
-            exhausted,
-            volume_bytes: cache.volume_bytes(),
-            fill,
-        })
+        self.with_cache(|cache| Renewed { volume_bytes: cache.volume_bytes(), fill, ..renewed })
     }
 
     pub(crate) async fn certify(
@@ -110,10 +105,11 @@ pub fn prefetches_of_blob(id: ContentId) -> Vec<Prefetch> {
     vec![Prefetch::blob(id), Prefetch::stripes_of(Owner::Blob(id))]
 }
 
-/// Returns the open leases, and whether a volume had none left to give.
-async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<(BTreeSet<Lease>, bool)> {
+/// Leaves out what the ledger cache knows.
+async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<Renewed> {
     let Renew { session, leases: in_use, wanted, uploads, next_upload, .. } = call;
     txn.renew_session(session);
+    let with_stripes = txn.uploads_of(session).await?.iter().map(|(it, _)| it.serial).collect();
     let is_abandoned = |it: UploadId| it.serial < next_upload && !uploads.contains(&it.serial);
     txn.drop_uploads(session, is_abandoned).await?;
     for lease in txn.leases_of(session) {
@@ -126,7 +122,14 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<(BTreeSet<Lease>, b
     for volume in txn.fleet().volumes().filter(|volume| wanted.contains(volume)) {
         exhausted |= txn.grant_lease(session, volume).await?.is_none();
     }
-    Ok((txn.leases_of(session).into_iter().collect(), exhausted))
+    let leases = txn.leases_of(session).into_iter().collect();
+    Ok(Renewed {
+        leases,
+        exhausted,
+        with_stripes: Some(with_stripes),
+        volume_bytes: vec![],
+        fill: 0.0,
+    })
 }
 
 /// The transaction's lock keeps out the switch and the extent's closing (rules 1 and 2).
@@ -219,11 +222,7 @@ pub async fn choose_stripes(
     let owned = txn.stripes_of(owner).await?;
     let mut owned: BTreeMap<_, _> = owned.into_iter().map(|s| (s.stripe.id, s)).collect();
     let stripes: Option<Vec<_>> = stripes.iter().map(|id| owned.remove(id)).collect();
-    let stripes = stripes.ok_or_else(expired)?;
+    let stripes = stripes.ok_or(CatalogError::Expired)?;
     txn.drop_stripes(&Vec::from_iter(owned.into_values())).await?;
     Ok(stripes)
-}
-
-pub fn expired() -> RpcError {
-    RpcError::unavailable("the gateway was silent for so long that the upload expired")
 }

@@ -185,6 +185,9 @@ pub struct Renewed {
     pub volume_bytes: Vec<u64>,
     /// See [`Fleet::fill`].
     pub fill: f64,
+    /// The session's uploads that own stripes. One that has lost its own has expired.
+    #[serde(default)]
+    pub with_stripes: Option<BTreeSet<u64>>,
 }
 
 /// Makes a stripe live, on a quorum of acknowledgements.

@@ -75,9 +75,10 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
     match catalog_error {
         // The name has changed since it was looked up, and the next try will see how.
         CatalogError::NoSuchBlob | CatalogError::Deleted => S3ErrorCode::ServiceUnavailable,
-        CatalogError::Retry(_) | CatalogError::Doubt | CatalogError::NoSuchJob => {
-            S3ErrorCode::ServiceUnavailable
-        }
+        CatalogError::Retry(_)
+        | CatalogError::Doubt
+        | CatalogError::NoSuchJob
+        | CatalogError::Expired => S3ErrorCode::ServiceUnavailable,
         CatalogError::NoSuchBucket => S3ErrorCode::NoSuchBucket,
         CatalogError::NoSuchKey => S3ErrorCode::NoSuchKey,
         CatalogError::NoSuchUpload => S3ErrorCode::NoSuchUpload,

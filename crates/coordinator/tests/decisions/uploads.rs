@@ -222,7 +222,8 @@ async fn an_abandoned_upload_becomes_garbage_once_its_lease_closes(db: &Scratch)
     let closed = CatalogError::Retry(RetryReason::LeaseClosed);
     assert_eq!(a.ask(&gateway.record(5, BLOB, &[0])).await.err(), Some(closed));
     // Its last stripe is live, so that only the one that was dropped stands in the way.
-    assert!(a.call(&gateway.record_with(gateway.certify(5, 2), BLOB, &[0])).await.is_err());
+    let late = gateway.record_with(gateway.certify(5, 2), BLOB, &[0]);
+    assert!(matches!(a.ask(&late).await, Err(CatalogError::Expired)));
     assert!(a.ask(&gateway.record(201, BLOB, &[2])).await.unwrap().created);
 }
 
@@ -288,7 +289,7 @@ async fn a_silent_gateway_loses_its_uploads_and_not_its_blobs(db: &Scratch) {
     assert_eq!(garbage(&a, &silent).await, silent.numbers(&[1, 2, 3]));
     assert_eq!(a.ask(&silent.certify(1, 1)).await, Err(RetryReason::LeaseClosed));
     let late = silent.record_with(silent.certify(1, 0), ContentId([8; 32]), &[1]);
-    assert!(a.call(&late).await.is_err());
+    assert!(matches!(a.ask(&late).await, Err(CatalogError::Expired)));
     assert!(a.ask(&Lookup(BLOB)).await.is_some());
 }
 

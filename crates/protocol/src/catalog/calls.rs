@@ -42,6 +42,8 @@ pub enum CatalogError {
     Doubt,
     #[error("there is no such fsck, or it is too old to be remembered")]
     NoSuchJob,
+    #[error("the gateway was silent for so long that the upload expired")]
+    Expired,
 }
 
 pub type Answer<T> = Result<T, CatalogError>;
