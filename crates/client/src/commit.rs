@@ -18,9 +18,14 @@ impl Client {
         Ok(self.call(question).await??)
     }
 
+    /// The same for an upload, which waits for the ledger if that is away.
+    pub async fn ask_with_retries<T>(&self, question: &impl Call<Reply = Answer<T>>) -> Result<T> {
+        Ok(self.call_with_retries(question).await??)
+    }
+
     /// Sends an edit with an idempotency key, so that retries of it take effect only once.
     pub async fn edit<E: Edit>(&self, edit: E) -> Result<E::Outcome> {
-        Ok(self.call_with_retries(&Idempotent::new(edit)).await??)
+        self.ask_with_retries(&Idempotent::new(edit)).await
     }
 
     /// The same for an operator, who is told at once if the ledger is away.

@@ -20,6 +20,7 @@ use crate::{
     Client, Result,
     audit::{Holdings, Until},
     failures::NodeFailures,
+    with_retries,
 };
 
 /// An upload may be waiting, and the answer comes from memory.
@@ -64,9 +65,11 @@ impl Client {
     /// would throw away the only good copy, or cut off those who are reading a sound one.
     pub async fn examine(self: &Arc<Self>, id: ContentId) -> Result<Duplicate> {
         self.found.forget(id);
-        self.refresh_view().await?;
+        with_retries(|| self.refresh_view()).await?;
         // If it has been deleted since, any that takes its place is new.
-        let Some(blob) = self.call(&Lookup(id)).await? else { return Ok(Duplicate::Readable) };
+        let Some(blob) = self.call_with_retries(&Lookup(id)).await? else {
+            return Ok(Duplicate::Readable);
+        };
         let stripes = stripes_of(&blob);
         let lost = self.lost_among(&self.view()?.fleet, &stripes).await?;
         Ok(if lost.is_empty() { Duplicate::Readable } else { Duplicate::Lost(stripes[0]) })

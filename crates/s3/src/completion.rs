@@ -74,7 +74,7 @@ impl Archive {
             Err(Error(why)) if why.status_code().is_some_and(|code| code.is_client_error()) => why,
             outcome => return outcome,
         };
-        match self.client.ask(&GetObject(target.name)).await {
+        match self.client.ask_with_retries(&GetObject(target.name)).await {
             Ok((object, _))
                 if object.multipart == Some(target.id) && is_asked(&object, &request) =>
             {

@@ -134,7 +134,7 @@ impl Archive {
             }
             _ => fail!(NotImplemented, "the source must be a bucket and a key, with no version"),
         };
-        let (object, attributes) = self.client.ask(&GetObject(name.clone())).await?;
+        let (object, attributes) = self.client.ask_with_retries(&GetObject(name.clone())).await?;
         if !is_wanted(&object, headers, "x-amz-copy-source-")? {
             fail!(PreconditionFailed, "the source has not changed");
         }

@@ -49,9 +49,9 @@ impl Archive {
     /// Refuses a write that would be refused at its end, before the work is done.
     pub async fn precheck(&self, name: &Name, expect: &Expect) -> Result<()> {
         if let Expect::Anything = expect {
-            return Ok(self.client.ask(&GetBucket(name.bucket.clone())).await?);
+            return Ok(self.client.ask_with_retries(&GetBucket(name.bucket.clone())).await?);
         }
-        let found = match self.client.ask(&GetObject(name.clone())).await {
+        let found = match self.client.ask_with_retries(&GetObject(name.clone())).await {
             Err(client::Error::Denied(CatalogError::NoSuchKey)) => None,
             found => Some(found?.0),
         };

@@ -5,7 +5,7 @@ use std::fs;
 
 use protocol::report::NodeState;
 
-use crate::harness::{Blob, Cluster, Ledger, nodes, shell};
+use crate::harness::{Blob, Cluster, Ledger, SMALL, nodes, shell};
 
 on_both_ledgers!(boto3_is_answered_as_s3_would);
 
@@ -32,6 +32,15 @@ fn boto3_is_answered_as_s3_would(ledger: Ledger) {
     let script = format!("python3 -B -m unittest discover --start-directory '{tests}'");
     let cluster = during_a_change(ledger, |cluster| drop(shell(cluster, &script)));
     assert_eq!(cluster.fsck().unreadable, 0);
+}
+
+#[test]
+fn s3_uploads_wait_for_a_coordinator_that_is_away() {
+    let cluster = Cluster::up(SMALL);
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    let pid = cluster.process("coordinator-0").pid;
+    shell(&cluster, &format!("python3 -B '{tests}/outage.py' {pid}"));
+    cluster.driver.adopt_started().unwrap();
 }
 
 #[test]
