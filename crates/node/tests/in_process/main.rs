@@ -1,5 +1,6 @@
 //! Real nodes and a real coordinator in one process, for faults that no signal can deal.
 
+mod abandoned;
 mod duplicates;
 mod hung_disk;
 mod rig;

@@ -1,17 +1,26 @@
 //! The parts of a cluster that runs in one process: four shards, of which one may fail.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
 use client::Client;
 use coordinator::Coordinator;
+use node::Node;
 use protocol::{
-    Code, Secret,
+    Code, ContentId, Secret,
     fleet::Settings,
     report::{NodeState, NodeStatus, Status},
     to_coordinator::{Advance, GetStatus},
 };
+use tempfile::TempDir;
 use tokio::{
     net::TcpListener,
+    runtime::{Builder, Handle},
+    sync::oneshot,
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -74,6 +83,49 @@ pub async fn place_node(
         },
         listener,
     )
+}
+
+/// It gets a runtime of one thread to itself.
+pub async fn start_node(
+    name: String,
+    dir: &TempDir,
+    coordinators: &[String],
+    stop: CancellationToken,
+) -> Handle {
+    let (dir, coordinators) = (dir.path().to_owned(), coordinators.to_vec());
+    let (secrets, (joined, has_joined)) = (SECRET.into(), oneshot::channel());
+    let run = async move {
+        let (config, listener) = place_node(&dir, name, coordinators).await;
+        let node = Node::open(config, &secrets, Network::new(&secrets)).unwrap();
+        let running = tokio::spawn(node.clone().run(listener, stop));
+        node.wait_until_joined().await;
+        joined.send(Handle::current()).unwrap();
+        running.await
+    };
+    thread::spawn(|| Builder::new_current_thread().enable_all().build().unwrap().block_on(run));
+    has_joined.await.unwrap()
+}
+
+/// They neither beat nor answer a gateway until what this returns is dropped.
+pub async fn freeze(nodes: &[Handle]) -> Vec<mpsc::Sender<()>> {
+    let mut frozen = vec![];
+    for node in nodes {
+        let ((stopped, has_stopped), (thaw, thawed)) = (oneshot::channel(), mpsc::channel());
+        node.spawn(async move {
+            stopped.send(()).unwrap();
+            thawed.recv().ok();
+        });
+        has_stopped.await.unwrap();
+        frozen.push(thaw);
+    }
+    frozen
+}
+
+/// The client must be running.
+pub async fn save(client: &Arc<Client>, bytes: Vec<u8>) -> ContentId {
+    let mut upload = client.upload().await.unwrap();
+    upload.write(bytes.into()).await.unwrap();
+    upload.stage(None).await.unwrap().hold("editor".into()).await.unwrap().0.id
 }
 
 /// Waits until this many of the nodes, the first to have joined, are retired.

@@ -1,29 +1,22 @@
-//! Where a gateway replicates the high-water mark when its view is out of date. A separate process
-//! can't be kept from refreshing its view, so this cluster runs in one process, and its gateway
-//! learns of a change only when it asks.
+//! What a gateway does when its view is out of date. A separate process can't be kept from
+//! refreshing its view, so this cluster runs in one process, and its gateway learns of a change
+//! only when it asks.
 
-use std::{
-    sync::{Arc, mpsc},
-    thread,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use client::Client;
-use node::Node;
+use futures::TryStreamExt;
 use protocol::{
     ContentId,
     catalog::{CommitBlob, Reference},
     to_coordinator::Retire,
 };
 use tempfile::TempDir;
-use tokio::{
-    runtime::{Builder, Handle},
-    sync::oneshot,
-};
+use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::Network;
 
-use crate::rig::{ADVANCE, SECRET, await_retirement, place_node, start_coordinator};
+use crate::rig::{ADVANCE, SECRET, await_retirement, freeze, save, start_coordinator, start_node};
 
 /// A backup from just before the hold would wait for the new committee, not for those who left.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -56,8 +49,39 @@ async fn retired_nodes_can_be_unplugged_before_a_gateway_has_heard_that_they_are
     cluster.hold_again().await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_gateway_that_has_missed_a_whole_change_reads_a_blob_from_before_it() {
+    let cluster = Cluster::about_to_be_replaced().await;
+    cluster.gateway.call(&ADVANCE).await.unwrap();
+    await_retirement(&cluster.gateway, cluster.leavers.len()).await;
+
+    let _unplugged = freeze(&cluster.leavers).await;
+    assert_eq!(cluster.read(cluster.blob).await.unwrap(), [7; 1000]);
+}
+
+/// The view catches up while the first try waits for silent nodes, which uses up all the time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_read_that_began_with_a_view_from_before_its_stripe_is_tried_again() {
+    let cluster = Cluster::about_to_be_replaced().await;
+    cluster.gateway.call(&ADVANCE).await.unwrap();
+    await_retirement(&cluster.gateway, cluster.leavers.len()).await;
+    cluster.uploader.refresh_view().await.unwrap();
+    let blob = tokio::select! {
+        id = save(&cluster.uploader, vec![8; 1000]) => id,
+        () = cluster.uploader.run() => unreachable!(),
+    };
+
+    let _unplugged = freeze(&cluster.leavers).await;
+    let hear_of_it = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.gateway.refresh_view().await.unwrap();
+    };
+    assert_eq!(tokio::join!(cluster.read(blob), hear_of_it).0.unwrap(), [8; 1000]);
+}
+
 struct Cluster {
     gateway: Arc<Client>,
+    uploader: Arc<Client>,
     blob: ContentId,
     /// Each node has a runtime of one thread to itself.
     leavers: Vec<Handle>,
@@ -82,23 +106,23 @@ impl Cluster {
 
         let leavers = start("leaver").await;
         gateway.call(&ADVANCE).await.unwrap();
-        let save = async {
-            uploader.refresh_view().await.unwrap();
-            let mut upload = uploader.upload().await.unwrap();
-            upload.write(vec![7; 1000].into()).await.unwrap();
-            let staged = upload.stage(None).await.unwrap();
-            let id = staged.id;
-            staged.hold("editor".into()).await.unwrap();
-            id
-        };
+        uploader.refresh_view().await.unwrap();
         let blob = tokio::select! {
-            id = save => id,
+            id = save(&uploader, vec![7; 1000]) => id,
             () = uploader.run() => unreachable!(),
         };
         let successors = start("successor").await;
         gateway.command(Retire { names: names("leaver"), undo: false }).await.unwrap();
         gateway.refresh_view().await.unwrap();
-        Cluster { gateway, blob, leavers, successors, _running: stop.drop_guard(), _dir: dir }
+        let _running = stop.drop_guard();
+        Cluster { gateway, uploader, blob, leavers, successors, _running, _dir: dir }
+    }
+
+    async fn read(&self, id: ContentId) -> client::Result<Vec<u8>> {
+        let blob = self.gateway.find(id).await?;
+        let frames: Vec<_> =
+            self.gateway.download(blob.clone(), 0..blob.size).try_collect().await?;
+        Ok(frames.concat())
     }
 
     async fn hold_again(&self) -> client::Result<()> {
@@ -109,39 +133,4 @@ impl Cluster {
         };
         self.gateway.commit_blob(commit_blob).await.map(drop)
     }
-}
-
-async fn start_node(
-    name: String,
-    dir: &TempDir,
-    coordinators: &[String],
-    stop: CancellationToken,
-) -> Handle {
-    let (dir, coordinators) = (dir.path().to_owned(), coordinators.to_vec());
-    let (secrets, (joined, has_joined)) = (SECRET.into(), oneshot::channel());
-    let run = async move {
-        let (config, listener) = place_node(&dir, name, coordinators).await;
-        let node = Node::open(config, &secrets, Network::new(&secrets)).unwrap();
-        let running = tokio::spawn(node.clone().run(listener, stop));
-        node.wait_until_joined().await;
-        joined.send(Handle::current()).unwrap();
-        running.await
-    };
-    thread::spawn(|| Builder::new_current_thread().enable_all().build().unwrap().block_on(run));
-    has_joined.await.unwrap()
-}
-
-/// They neither beat nor answer a gateway until what this returns is dropped.
-async fn freeze(nodes: &[Handle]) -> Vec<mpsc::Sender<()>> {
-    let mut frozen = vec![];
-    for node in nodes {
-        let ((stopped, has_stopped), (thaw, thawed)) = (oneshot::channel(), mpsc::channel());
-        node.spawn(async move {
-            stopped.send(()).unwrap();
-            thawed.recv().ok();
-        });
-        has_stopped.await.unwrap();
-        frozen.push(thaw);
-    }
-    frozen
 }

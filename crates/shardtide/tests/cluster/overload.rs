@@ -6,7 +6,7 @@ use std::{
     net::TcpStream,
     process::Stdio,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use reqwest::Method;
 
 use crate::harness::{
-    Blob, Cluster, FOREVER, Listing, Running, assert_try_later, eventually, nodes,
+    Blob, Cluster, FOREVER, Listing, Running, SMALL, assert_try_later, eventually, nodes,
 };
 
 /// Takes the place of the cluster's own.
@@ -25,9 +25,14 @@ struct SmallGateway {
 
 impl SmallGateway {
     fn start(cluster: &Cluster, megabytes: u64) -> SmallGateway {
+        SmallGateway::with_cores(cluster, megabytes, 4)
+    }
+
+    fn with_cores(cluster: &Cluster, megabytes: u64, cores: usize) -> SmallGateway {
         cluster.kill(&["gateway-0".into()]);
         let flags = format!("--config cluster/config/gateway-0.toml --memory {megabytes}MB");
-        let mut command = cluster.command(&format!("gateway --threads 4 {flags}"));
+        let mut command = cluster.command(&format!("gateway --threads {cores} {flags}"));
+        command.env("RAYON_NUM_THREADS", cores.to_string());
         let process = Running::of(command.stdout(Stdio::null()).stderr(Stdio::null()));
         let gateway = SmallGateway { process, metrics: cluster.process("gateway-0").metrics };
         let ready = || cluster.anonymous(Method::GET, "/readyz").send()?.error_for_status();
@@ -107,6 +112,54 @@ fn the_excess_gets_503_and_the_rest_is_served() {
     assert!(saved.len() >= 32, "{} of {arrivals} were saved", saved.len());
     assert!(gateway.peak_megabytes() < 300, "{} MB", gateway.peak_megabytes());
     cluster.read_back(&saved);
+}
+
+#[test]
+fn a_gateway_keeps_to_its_memory_however_many_cores_it_has() {
+    let cluster = Cluster::up("");
+    let gateway = SmallGateway::with_cores(&cluster, 64, 128);
+    let blob = Blob::random(6_000_000);
+    cluster.put(&blob);
+    let (bytes, began) = (bytes::Bytes::from(blob.bytes()), Instant::now());
+    let work = |uploads| {
+        while began.elapsed() < Duration::from_secs(8) {
+            let request = match uploads {
+                true => cluster.request(Method::PUT, "/v1/blobs").body(bytes.clone()),
+                false => cluster.request(Method::GET, &blob.path()),
+            };
+            request.send().and_then(|mut answer| answer.copy_to(&mut std::io::sink())).ok();
+        }
+    };
+    let clients = 200;
+    thread::scope(|scope| (0..clients).for_each(|nth| _ = scope.spawn(move || work(nth % 3 == 0))));
+    // The program itself has 60 MB.
+    let (peak, most) = (gateway.peak_megabytes(), 64 + clients * 768 / 1000 + 60);
+    assert!(peak < most, "{peak} MB, where it may take {most}");
+}
+
+#[test]
+fn json_that_comes_a_byte_at_a_time_takes_little_memory() {
+    let cluster = Cluster::up(SMALL);
+    let (gateway, listing) = (SmallGateway::start(&cluster, 64), cluster.listing());
+    let (mut socket, before) = (connect(&listing), gateway.peak_megabytes());
+    let json = format!("{}{{\"parts\": 1}}", " ".repeat(30_000));
+    let (id, token, len) = (Blob::random(1).id, listing.token, json.len());
+    let head = format!(
+        "POST /v1/uploads/{id} HTTP/1.1\r\nHost: reel\r\nAuthorization: Bearer {token}\r\n\
+         Content-Type: application/json\r\nContent-Length: {len}\r\n\r\n"
+    );
+    socket.set_nodelay(true).unwrap();
+    socket.write_all(head.as_bytes()).unwrap();
+    let began = Instant::now();
+    let mut rest = json.as_bytes();
+    while rest.len() > 1 && began.elapsed() < Duration::from_secs(10) {
+        socket.write_all(rest.split_off(..1).unwrap()).unwrap();
+        thread::sleep(Duration::from_micros(50));
+    }
+    socket.write_all(rest).unwrap();
+    assert_eq!(status(&mut BufReader::new(socket)), "404");
+    let grown = gateway.peak_megabytes() - before;
+    assert!(grown < 30, "it has grown by {grown} MB");
 }
 
 #[test]
