@@ -5,13 +5,12 @@ use std::sync::Arc;
 use protocol::{
     Call, Cause, Certificate, ContentId, MultipartId, StripeId,
     catalog::{
-        Answer, CatalogError, CommitBlob, CommittedBlob, Duplicate, Edit, Idempotent, Reference,
-        Source,
+        Answer, CatalogError, CommitBlob, CommittedBlob, Duplicate, Edit, Reference, Source,
     },
     to_coordinator::{Certify, GetCertificate},
 };
 
-use crate::{Client, Error, Result, deliver::Delivery, session::Claim};
+use crate::{Client, Error, Result, as_requested, deliver::Delivery, session::Claim};
 
 impl Client {
     pub async fn ask<T>(&self, question: &impl Call<Reply = Answer<T>>) -> Result<T> {
@@ -25,12 +24,12 @@ impl Client {
 
     /// Sends an edit with an idempotency key, so that retries of it take effect only once.
     pub async fn edit<E: Edit>(&self, edit: E) -> Result<E::Outcome> {
-        self.ask_with_retries(&Idempotent::new(edit)).await
+        self.ask_with_retries(&as_requested(edit)).await
     }
 
     /// The same for an operator, who is told at once if the ledger is away.
     pub async fn command<E: Edit>(&self, command: E) -> Result<E::Outcome> {
-        self.ask(&Idempotent::new(command)).await
+        self.ask(&as_requested(command)).await
     }
 
     /// Gives a blob a hold or a name, on which the editor can rely from then on.

@@ -23,12 +23,14 @@ pub trait Decide: Edit {
     fn decide(self, txn: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send;
 }
 
-pub fn prefetches_of(Idempotent(idempotency_key, edit): &Idempotent<impl Decide>) -> Vec<Prefetch> {
+pub fn prefetches_of(
+    Idempotent(idempotency_key, edit, _): &Idempotent<impl Decide>,
+) -> Vec<Prefetch> {
     [edit.prefetches(), vec![Prefetch::answer_to(*idempotency_key)]].concat()
 }
 
 pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Idempotent<E>) -> Result<E::Outcome> {
-    apply_once(txn, call.0, |txn| call.1.decide(txn).boxed()).await
+    apply_once(txn, call.0, call.2, |txn| call.1.decide(txn).boxed()).await
 }
 
 impl Decide for CommitBlob {

@@ -2,7 +2,10 @@
 
 use futures::future::BoxFuture;
 use ledger::{Error, Result, Txn};
-use protocol::{IdempotencyKey, RpcError, catalog::Answer};
+use protocol::{
+    IdempotencyKey, RpcError, TokenHash,
+    catalog::{Answer, CatalogError},
+};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Separates a catalog error, which is an answer, from a failure to get an answer.
@@ -13,14 +16,19 @@ pub fn answer<T>(outcome: Result<T>) -> Result<Answer<T>> {
     }
 }
 
-/// Runs the decision, unless an answer is already stored for this idempotency key.
+/// Runs the decision, unless an answer is already stored for this idempotency key, or the token
+/// that asks has been revoked. A gateway may have checked that long ago, or in an old view.
 pub async fn apply_once<T: Serialize + DeserializeOwned>(
     txn: &mut Txn,
     idempotency_key: IdempotencyKey,
+    token: Option<TokenHash>,
     decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, Result<T>>,
 ) -> Result<T> {
     if let Some(first) = txn.answer_to::<Result<Answer<T>, RpcError>>(idempotency_key).await? {
         return Ok(first??);
+    }
+    if token.is_some_and(|token| !txn.access().has(token)) {
+        return Err(CatalogError::Revoked.into());
     }
     // A catalog error is stored too, or a delayed copy of the request might yet succeed.
     let first = match answer(decide(txn).await) {

@@ -59,21 +59,23 @@ impl Coordinator {
     /// check.
     async fn apply_command<E: Edit>(
         &self,
-        Idempotent(idempotency_key, command): Idempotent<E>,
+        Idempotent(idempotency_key, command, token): Idempotent<E>,
         decide: impl FnOnce(&mut Txn, E) -> Result<(), RpcError> + Send + 'static,
     ) -> Reply<()> {
         let obeyed = self.ledger.transact(vec![Prefetch::answer_to(idempotency_key)], move |txn| {
-            apply_once(txn, idempotency_key, |txn| async { Ok(decide(txn, command)?) }.boxed())
-                .boxed()
+            apply_once(txn, idempotency_key, token, |txn| {
+                async { Ok(decide(txn, command)?) }.boxed()
+            })
+            .boxed()
         });
         Ok(answer(obeyed.await)?)
     }
 
     /// The fleet must be able to do without those nodes, which takes a plan to find out.
     pub(crate) async fn retire(self: Arc<Self>, call: Idempotent<Retire>) -> Reply<()> {
-        let Idempotent(idempotency_key, Retire { names, undo }) = call;
+        let Idempotent(idempotency_key, Retire { names, undo }, token) = call;
         if undo {
-            let call = Idempotent(idempotency_key, Retire { names, undo });
+            let call = Idempotent(idempotency_key, Retire { names, undo }, token);
             let take_back =
                 |txn: &mut Txn, it: Retire| txn.fleet_mut().set_leaving(&it.names, false);
             return self.apply_command(call, take_back).await;
@@ -88,7 +90,7 @@ impl Coordinator {
                         if !txn.fleet().may_use_plan_of(&before) {
                             return Ok(None);
                         }
-                        let retired = apply_once(txn, idempotency_key, move |txn| {
+                        let retired = apply_once(txn, idempotency_key, token, move |txn| {
                             let retired =
                                 allowed.and_then(|()| txn.fleet_mut().set_leaving(&names, true));
                             async { Ok(retired?) }.boxed()

@@ -182,7 +182,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             b'c',
             OnBehalf(
                 operator(),
-                Idempotent(IdempotencyKey([9; 16]), Retire { names: vec![], undo: true }),
+                Idempotent(IdempotencyKey([9; 16]), Retire { names: vec![], undo: true }, None),
             ),
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
@@ -200,7 +200,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
 }
 
 fn edit<E: Edit>(edit: E) -> Vec<u8> {
-    spell(b'c', Idempotent(IdempotencyKey([0; 16]), edit))
+    spell(b'c', Idempotent(IdempotencyKey([0; 16]), edit, None))
 }
 
 /// What takes away comes first, so that a bucket, an object and an upload are left to be hit.

@@ -20,6 +20,7 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
         let edit = Idempotent(
             IdempotencyKey([idempotency_key; 16]),
             CommitBlob { id: blob, source: None, reference },
+            None,
         );
         rig.call(&rig.coordinator, &edit).unwrap().map(drop)
     };
@@ -28,12 +29,13 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
         let edit = Idempotent(
             IdempotencyKey([idempotency_key; 16]),
             DeleteObjects { bucket: name.bucket.clone(), keys },
+            None,
         );
         rig.call(&rig.coordinator, &edit).unwrap().unwrap();
     };
     let etag = || Some(rig.call(&rig.coordinator, &GetObject(name.clone())).unwrap().ok()?.0.etag);
     let bucket = Bucket { name: name.bucket.clone(), created: SystemTime::now() };
-    rig.call(&rig.coordinator, &Idempotent(IdempotencyKey([0; 16]), CreateBucket(bucket)))
+    rig.call(&rig.coordinator, &Idempotent(IdempotencyKey([0; 16]), CreateBucket(bucket), None))
         .unwrap()
         .unwrap();
 

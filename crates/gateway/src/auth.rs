@@ -7,7 +7,7 @@ use axum::{
     http::{HeaderMap, StatusCode, header, request::Parts},
 };
 use protocol::{
-    Call, Grant, Role,
+    Call, Grant, Role, TokenHash,
     catalog::{Edit, Idempotent},
     to_coordinator::{OnBehalf, Operator},
 };
@@ -32,7 +32,7 @@ impl Admin {
 
     /// The same, with an idempotency key, for a command that must take effect only once.
     pub fn command<E: Edit>(self, command: E) -> OnBehalf<Idempotent<E>> {
-        self.sign(Idempotent::new(command))
+        self.sign(client::as_requested(command))
     }
 }
 
@@ -43,11 +43,11 @@ impl<const ROLE: u8> FromRequestParts<Arc<Gateway>> for Bearer<ROLE> {
         parts: &mut Parts,
         gateway: &Arc<Gateway>,
     ) -> Result<Self, Problem> {
-        let grant = gateway.client.grant_of(token_in(&parts.headers)?).await?;
+        let token = token_in(&parts.headers)?;
+        let grant = gateway.client.grant_of(token).await?;
         let grant = grant.ok_or_else(|| unauthorized("the token is wrong, or has been revoked"))?;
-        if let Some(ticket) = parts.extensions.get::<Arc<Ticket>>() {
-            ticket.authenticate();
-        }
+        let connection = parts.extensions.get::<Arc<Ticket>>().map(Arc::as_ref);
+        gateway.client.authenticate(TokenHash::of(token), connection);
         if (grant.role as u8) < ROLE {
             let why = format!("the token {} lacks the role that this takes", grant.name);
             return Err(Problem::new(StatusCode::FORBIDDEN, why));

@@ -17,6 +17,7 @@ mod problem;
 mod range;
 mod requests;
 mod resumable;
+mod revocation;
 mod server;
 mod traffic;
 
@@ -86,6 +87,7 @@ impl Gateway {
         let client = self.client.clone();
         let _client = AbortOnDropHandle::new(host::spawn(async move { client.run().await }));
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())
+            .layer(middleware::from_fn_with_state(self.clone(), revocation::guard_s3))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify_s3));
         let serve = self.server.serve([(listener, self.routes()), (s3_listener, s3)], stop.clone());
@@ -130,6 +132,7 @@ impl Gateway {
             .merge(console::routes())
             .layer(middleware::map_response_with_state(self.clone(), charge_answer))
             .layer(middleware::map_response(problem::from_rejection))
+            .layer(middleware::from_fn_with_state(self.clone(), revocation::guard))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe))
             .layer(middleware::from_fn_with_state(self.clone(), requests::identify))
             .with_state(self.clone())

@@ -45,6 +45,7 @@ impl From<client::Error> for Problem {
                 return Problem { status, detail, cause: Some(cause) };
             }
             client::Error::Invalid(_) | client::Error::WrongId { .. } => StatusCode::BAD_REQUEST,
+            client::Error::Denied(CatalogError::Revoked) => StatusCode::UNAUTHORIZED,
             client::Error::Denied(CatalogError::Deleted) => StatusCode::GONE,
             client::Error::Denied(
                 CatalogError::NoSuchBlob

@@ -49,6 +49,10 @@ impl Access {
         self.tokens.get(&TokenHash::of(token))
     }
 
+    pub fn has(&self, token: TokenHash) -> bool {
+        self.tokens.contains_key(&token)
+    }
+
     pub fn grants(&self) -> impl Iterator<Item = &Grant> {
         self.tokens.values()
     }

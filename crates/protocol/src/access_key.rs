@@ -30,12 +30,16 @@ impl AccessKey {
 }
 
 impl Access {
-    pub fn check_key(&self, access_key: &str, secrets: &Secrets) -> Option<(AccessKey, Grant)> {
+    pub fn check_key(
+        &self,
+        access_key: &str,
+        secrets: &Secrets,
+    ) -> Option<(AccessKey, TokenHash, Grant)> {
         let mut least = TokenHash([0; 32]);
         hex::decode_to_slice(access_key.get(..2 * SHOWN)?, &mut least.0[..SHOWN]).ok()?;
         let (&token, grant) = self.tokens.range(least..).next()?;
         let mut keys = secrets.accepted().iter().map(|secret| AccessKey::of(token, secret));
-        Some((keys.find(|key| key.access_key == access_key)?, grant.clone()))
+        Some((keys.find(|key| key.access_key == access_key)?, token, grant.clone()))
     }
 }
 
@@ -54,7 +58,7 @@ mod tests {
         let (old_key, new_key) = (AccessKey::of(token, &old), AccessKey::of(token, &new));
         assert_ne!(old_key.secret_key, new_key.secret_key);
         for key in [&old_key, &new_key] {
-            let (found, grant) = access.check_key(&key.access_key, &rotating).unwrap();
+            let (found, _, grant) = access.check_key(&key.access_key, &rotating).unwrap();
             assert_eq!((&found.secret_key, grant.role), (&key.secret_key, Role::Read));
         }
         assert!(access.check_key(&old_key.access_key, &new.into()).is_none());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::{HeaderMap, Uri, header::CONTENT_RANGE};
 use client::Client;
-use protocol::{AccessKey, Grant, Role, Secrets};
+use protocol::{AccessKey, Grant, Role, Secrets, TokenHash};
 use s3s::{
     S3Result,
     access::{S3Access, S3AccessContext},
@@ -26,7 +26,7 @@ pub struct Keys {
 }
 
 impl Keys {
-    async fn find(&self, key: &str) -> Result<(AccessKey, Grant)> {
+    async fn find(&self, key: &str) -> Result<(AccessKey, TokenHash, Grant)> {
         match self.client.recognise(|access| access.check_key(key, &self.secrets)).await? {
             Some(found) => Ok(found),
             None => fail!(InvalidAccessKeyId, "the access key is wrong, or has been revoked"),
@@ -45,10 +45,9 @@ impl S3Auth for Keys {
 impl S3Access for Keys {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
         let signer = request.credentials().ok_or(s3_error!(AccessDenied, "sign the request"))?;
-        let (_, Grant { name, role }) = self.find(&signer.access_key).await?;
-        if let Some(ticket) = request.extensions_mut().get::<Arc<Ticket>>() {
-            ticket.authenticate();
-        }
+        let (_, token, Grant { name, role }) = self.find(&signer.access_key).await?;
+        let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
+        self.client.authenticate(token, connection);
         let asked = request.s3_op().name();
         let Some(operation) = operations::find(asked) else {
             fail!(NotImplemented, "{asked} is not supported");

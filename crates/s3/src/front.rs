@@ -40,10 +40,7 @@ pub async fn serve(State(front): State<Front>, request: Request) -> Response {
 }
 
 async fn finish(outcome: Result<Response, S3Error>, is_read: bool) -> Response {
-    let mut response = outcome.unwrap_or_else(|error| {
-        let answer = error.to_http_response().expect("an error is plain XML");
-        answer.map(Body::new)
-    });
+    let mut response = outcome.unwrap_or_else(answer_of);
     match response.status() {
         StatusCode::SERVICE_UNAVAILABLE => set(response.headers_mut(), "retry-after", "1"),
         // `s3s` does this for a GET, but not for a HEAD.
@@ -56,6 +53,15 @@ async fn finish(outcome: Result<Response, S3Error>, is_read: bool) -> Response {
         true => response,
         false => escape_returns(with_request_id(response).await).await,
     }
+}
+
+/// The answer that S3 gives for one of our errors.
+pub fn refusal(error: client::Error) -> Response {
+    answer_of(Error::from(error).into())
+}
+
+fn answer_of(error: S3Error) -> Response {
+    error.to_http_response().expect("an error is plain XML").map(Body::new)
 }
 
 /// For any answer but an object's own bytes. `s3s` writes a key's carriage return as it is, and an

@@ -86,6 +86,7 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
         CatalogError::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
         CatalogError::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
         CatalogError::TooManyBuckets => S3ErrorCode::TooManyBuckets,
+        CatalogError::Revoked => S3ErrorCode::InvalidAccessKeyId,
         CatalogError::Unexpected => S3ErrorCode::PreconditionFailed,
     }
 }

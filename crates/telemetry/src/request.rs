@@ -1,12 +1,15 @@
-//! One HTTP or S3 request: its ID, its log span, and what is recorded when it is refused.
+//! One HTTP or S3 request: its ID, its log span, its token, and what is recorded when it is refused.
 
-use std::{fmt::Display, sync::Arc};
+use std::{
+    fmt::Display,
+    sync::{Arc, OnceLock},
+};
 
 use prometheus_client::{
     metrics::{counter::Counter, family::Family},
     registry::Registry,
 };
-use protocol::Cause;
+use protocol::{Cause, TokenHash};
 use tracing::{Instrument, Span};
 
 /// A client chooses the path, and must not choose how long the log's lines are.
@@ -38,6 +41,7 @@ impl RefusedUploads {
 pub struct RequestContext {
     id: Arc<str>,
     span: Span,
+    token: Arc<OnceLock<TokenHash>>,
     /// If it is an upload.
     refusals: Option<RefusedUploads>,
 }
@@ -49,7 +53,7 @@ impl RequestContext {
         let path = &path[..path.floor_char_boundary(LOGGED_PATH)];
         // At this level, every line that is logged at all has it.
         let span = tracing::error_span!("request", %id, %method, %path);
-        RequestContext { id: id.into(), span, refusals }
+        RequestContext { id: id.into(), span, token: Arc::default(), refusals }
     }
 
     /// That of the request which this task is serving.
@@ -63,6 +67,15 @@ impl RequestContext {
 
     pub fn span(&self) -> &Span {
         &self.span
+    }
+
+    /// Once the request has shown it, or a signature by its key.
+    pub fn token(&self) -> Option<TokenHash> {
+        self.token.get().copied()
+    }
+
+    pub fn set_token(&self, token: TokenHash) {
+        self.token.get_or_init(|| token);
     }
 
     /// Does some work as part of this request.

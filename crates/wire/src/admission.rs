@@ -3,8 +3,11 @@
 //! Such a connection has little time, and there may be only so many. When one more arrives, the
 //! oldest is closed. Refusing the newcomer would let whoever came first keep everybody else out.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, future::poll_fn, net::SocketAddr, sync::Arc, task::Poll, time::Duration,
+};
 
+use futures::{FutureExt, future::BoxFuture};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::{
@@ -71,7 +74,13 @@ impl Admission {
         let number = waiting.admitted;
         let entry = Entry { since, caller, evicted: evicted.clone(), _place: place };
         waiting.by_arrival.insert(number, entry);
-        Ticket { waiting: self.waiting.clone(), number, deadline: since + TIMEOUT, evicted }
+        Ticket {
+            waiting: self.waiting.clone(),
+            number,
+            deadline: since + TIMEOUT,
+            evicted,
+            end: Mutex::default(),
+        }
     }
 
     fn evict_oldest(&self) {
@@ -94,6 +103,8 @@ pub struct Ticket {
     number: u64,
     deadline: Instant,
     evicted: CancellationToken,
+    /// That of the credential which the connection showed last.
+    end: Mutex<Option<BoxFuture<'static, ()>>>,
 }
 
 impl Ticket {
@@ -102,12 +113,20 @@ impl Ticket {
         self.leave();
     }
 
+    /// The same, but the connection is closed when `end` comes, unless it has authenticated anew.
+    /// Call it from within what [`Ticket::supervise`] serves.
+    pub fn authenticate_until(&self, end: impl Future<Output = ()> + Send + 'static) {
+        *self.end.lock() = Some(end.boxed());
+        self.leave();
+    }
+
     pub fn is_authenticated(&self) -> bool {
         let waiting = self.waiting.lock();
         !waiting.by_arrival.contains_key(&self.number) && !self.evicted.is_cancelled()
     }
 
-    /// Serves the connection. Gives `None` if it was evicted, or ran out of time, unauthenticated.
+    /// Serves the connection. Gives `None` if it was evicted, or ran out of time, unauthenticated,
+    /// or if its credential has ended.
     pub async fn supervise<T>(&self, serve: impl Future<Output = T>) -> Option<T> {
         let expired = async {
             timeout_at(self.deadline, self.evicted.cancelled()).await.ok();
@@ -115,9 +134,12 @@ impl Ticket {
                 std::future::pending().await
             }
         };
+        let ended =
+            poll_fn(|cx| self.end.lock().as_mut().map_or(Poll::Pending, |end| end.poll_unpin(cx)));
         tokio::select! {
             biased;
             outcome = serve => Some(outcome),
+            () = ended => None,
             () = expired => None,
         }
     }
@@ -176,6 +198,18 @@ mod tests {
         let hang_up = sleep(LEAST_AGE / 2).map(|()| drop(newer));
         let ((_newest, waited), ()) = tokio::join!(admit(&admission), hang_up);
         assert_eq!((waited, is_closed(&older)), (LEAST_AGE / 2, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_ends_with_the_credential_that_it_showed_last() {
+        let ((ticket, _), began) = (admit(&Admission::with_capacity(1)).await, Instant::now());
+        let serve = async {
+            ticket.authenticate_until(sleep(2 * TIMEOUT));
+            sleep(TIMEOUT).await;
+            ticket.authenticate_until(sleep(2 * TIMEOUT));
+            sleep(100 * TIMEOUT).await;
+        };
+        assert_eq!((ticket.supervise(serve).await, began.elapsed()), (None, 3 * TIMEOUT));
     }
 
     #[tokio::test(start_paused = true)]

@@ -73,7 +73,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn start_fsck(self: Arc<Self>, call: Idempotent<StartFsck>) -> Reply<u32> {
-        let (Idempotent(key, StartFsck { scope }), worker) = (call, self.fscks.worker);
+        let (Idempotent(key, StartFsck { scope }, token), worker) = (call, self.fscks.worker);
         let mut prefetches = vec![Prefetch::answer_to(key)];
         if let FsckScope::Blobs(ids) = &scope {
             if ids.len() > PAGE {
@@ -82,7 +82,7 @@ impl Coordinator {
             prefetches.extend(ids.iter().copied().map(Prefetch::blob));
         }
         let started = self.ledger.transact(prefetches, move |txn| {
-            apply_once(txn, key, move |txn| start(txn, scope, worker).boxed()).boxed()
+            apply_once(txn, key, token, move |txn| start(txn, scope, worker).boxed()).boxed()
         });
         let started = answer(started.await)?;
         self.fscks.started.notify_one();

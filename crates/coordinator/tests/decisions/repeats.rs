@@ -14,6 +14,7 @@ on_both_databases!(
     a_late_copy_of_a_command_undoes_no_later_one,
     a_late_copy_of_a_revocation_spares_the_next_token_of_that_name,
     a_command_that_was_refused_stays_refused,
+    a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
 );
 
 async fn a_late_copy_of_an_upload_restores_no_hold(db: &Scratch) {
@@ -73,4 +74,22 @@ async fn a_command_that_was_refused_stays_refused(db: &Scratch) {
     a.join(NODES, None).await.unwrap();
     assert!(matches!(b.call(&early).await, Err(RpcError::Invalid(_))));
     b.ask(&retire()).await.unwrap();
+}
+
+async fn a_revoked_token_gets_its_old_answers_and_changes_nothing_more(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let grant = |name: &str| {
+        GrantToken(TokenHash::of(name), Grant { name: name.into(), role: Role::Admin })
+    };
+    let stolen = Some(TokenHash::of("stolen"));
+    a.ask(&Idempotent::new(grant("stolen"))).await.unwrap();
+    let early = Idempotent::by(stolen, grant("early"));
+    a.ask(&early).await.unwrap();
+    a.ask(&Idempotent::new(RevokeToken("stolen".into()))).await.unwrap();
+
+    assert_eq!(b.call(&early).await, Ok(Ok(())));
+    let command = b.call(&Idempotent::by(stolen, grant("late"))).await;
+    assert_eq!(command, Ok(Err(CatalogError::Revoked)));
+    let edit = b.call(&Idempotent::by(stolen, DropHolds(BLOB, None))).await;
+    assert_eq!(edit.unwrap().err(), Some(CatalogError::Revoked));
 }

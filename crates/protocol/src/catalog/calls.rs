@@ -5,7 +5,8 @@ use utoipa::ToSchema;
 
 use super::records::*;
 use crate::{
-    Call, Certificate, ContentId, IdempotencyKey, Moment, MultipartId, Purpose, StripeId, UploadId,
+    Call, Certificate, ContentId, IdempotencyKey, Moment, MultipartId, Purpose, StripeId,
+    TokenHash, UploadId,
     call::calls,
     fsck::{CancelFsck, StartFsck},
     to_coordinator::{
@@ -44,6 +45,8 @@ pub enum CatalogError {
     NoSuchJob,
     #[error("the gateway was silent for so long that the upload expired")]
     Expired,
+    #[error("the token has been revoked")]
+    Revoked,
 }
 
 pub type Answer<T> = Result<T, CatalogError>;
@@ -57,11 +60,20 @@ pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
 /// An idempotent edit: its retries get the first attempt's answer. Carried out again, a put or a
 /// delete might undo a later write, or fail the condition that it had itself made false.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Idempotent<E>(pub IdempotencyKey, pub E);
+pub struct Idempotent<E>(
+    pub IdempotencyKey,
+    pub E,
+    /// The token that asks for it, which must still stand when it is applied.
+    pub Option<TokenHash>,
+);
 
 impl<E: Edit> Idempotent<E> {
     pub fn new(edit: E) -> Idempotent<E> {
-        Idempotent(IdempotencyKey(rand::random()), edit)
+        Idempotent::by(None, edit)
+    }
+
+    pub fn by(token: Option<TokenHash>, edit: E) -> Idempotent<E> {
+        Idempotent(IdempotencyKey(rand::random()), edit, token)
     }
 }
 
