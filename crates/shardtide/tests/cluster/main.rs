@@ -18,6 +18,7 @@ mod extents;
 mod failover;
 mod failures;
 mod files;
+mod fleet_script;
 mod floods;
 mod fsck;
 mod full_disk;
