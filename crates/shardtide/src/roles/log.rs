@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tracing::{Event, Level, Metadata, Subscriber, callsite::Identifier};
-use tracing_subscriber::{EnvFilter, Layer, layer::Context, prelude::*};
+use tracing_subscriber::{EnvFilter, Layer, filter::filter_fn, layer::Context, prelude::*};
 
 /// Lines that one statement may log at once. That is one for each node of a week's change, or of
 /// many racks that fail together, or for each order in an operator's script.
@@ -26,15 +26,22 @@ const REPORT_EVERY: Duration = Duration::from_secs(10);
 
 /// Starts the log, on standard error. `RUST_LOG` sets its level.
 pub fn start(json: bool) {
-    // `s3s` logs a client's every mistake, even a missing key, as an error.
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,s3s=off".into());
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
+    // `s3s` logs a client's every mistake as an error, and below that the right signature for a
+    // forged request. A directive wouldn't silence it: a narrower one in `RUST_LOG` would win.
+    let not_s3s = filter_fn(|statement| !statement.target().starts_with("s3s"));
     // A line that can't be written is dropped. Complaining of it, to the same file, would panic.
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     let lines = match json {
         true => lines.json().flatten_event(true).with_span_list(false).boxed(),
         false => lines.with_ansi(io::stderr().is_terminal()).boxed(),
     };
-    tracing_subscriber::registry().with(lines).with(RateLimit::default()).with(filter).init();
+    tracing_subscriber::registry()
+        .with(lines)
+        .with(RateLimit::default())
+        .with(not_s3s)
+        .with(filter)
+        .init();
 }
 
 /// Says now and then how many lines the limit has dropped.

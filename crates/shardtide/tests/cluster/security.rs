@@ -18,7 +18,7 @@ use protocol::{
 use reqwest::Method;
 use wire::{Error, Network};
 
-use crate::harness::{Blob, Cluster, Ran, Running, SMALL, eventually, files};
+use crate::harness::{Blob, Cluster, Ran, Running, SMALL, eventually, files, shell};
 
 #[test]
 fn every_route_takes_its_role() {
@@ -204,6 +204,30 @@ fn https_serves_only_those_who_trust_it_and_logs_no_secret() {
     let (secret, token, key) = (cluster.secret(), cluster.listing().token, key.lines().nth(1));
     let log = fs::read_to_string(cluster.path("gateway.log")).unwrap();
     assert_keeps(&log, &[&secret, &token, "mistyped", created.trim(), key.unwrap()]);
+}
+
+#[test]
+fn no_level_of_the_log_gives_the_right_signature_for_a_forged_request() {
+    let cluster = Cluster::up(SMALL);
+    let (s3, coordinator) = (free_address(), cluster.coordinator());
+    let mut command = cluster.command(&format!(
+        "gateway --secret-file cluster/secret --coordinators {coordinator} \
+         --listen 127.0.0.1:0 --s3-listen {s3}"
+    ));
+    command.env("RUST_LOG", "trace,s3s::ops::signature=trace,[v4_check]=trace");
+    let log = fs::File::create(cluster.path("gateway.log")).unwrap();
+    let mut gateway = Running::of(command.stdout(Stdio::piped()).stderr(log));
+    BufReader::new(gateway.0.stdout.as_mut().unwrap()).lines().next();
+
+    let forge = format!(
+        r#"aws configure set s3.signature_version s3v4
+        link=$(aws s3 presign --endpoint-url http://{s3} s3://reels/a)
+        curl -sS "${{link%=*}}={}" | grep -c SignatureDoesNotMatch >&2
+        echo "${{link##*=}}""#,
+        "0".repeat(64)
+    );
+    let signature = shell(&cluster, &forge);
+    assert_keeps(&fs::read_to_string(cluster.path("gateway.log")).unwrap(), &[signature.trim()]);
 }
 
 #[test]
