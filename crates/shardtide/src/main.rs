@@ -16,6 +16,7 @@ mod memory;
 mod nodes;
 mod output;
 mod parameters;
+mod privacy;
 mod process;
 mod retry;
 mod roles;
@@ -77,11 +78,17 @@ fn main() {
         Command::Fsck(command) => block_on(command.run()),
         Command::Epoch(command) => block_on(command.run()),
         Command::Token(command) => block_on(command.run()),
-        Command::Ledger(command) => block_on(command.run()),
+        Command::Ledger(command) => {
+            privacy::hide_new_files();
+            block_on(command.run())
+        }
         Command::Local(command) => block_on(command.run()),
         Command::Drill(args) => drill::run(args),
         Command::Bench(args) => drill::bench::run(args),
-        Command::Role(command) => command.run(),
+        Command::Role(command) => {
+            privacy::hide_new_files();
+            command.run()
+        }
         Command::Completions { shell } => {
             let mut script = vec![];
             clap_complete::generate(shell, &mut Command::command(), "shardtide", &mut script);

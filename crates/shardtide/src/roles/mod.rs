@@ -124,6 +124,7 @@ impl Node {
         runtime.max_blocking_threads(service.threads() + SPARE_DISK_THREADS);
         runtime.build()?.block_on(async {
             let (secrets, network) = service.network(listen)?;
+            crate::privacy::hide(&config.data_dir);
             let node = node::Node::open(config, &secrets, network)?;
             let (listener, stop) = service.listen(listen, |to| node.register(to)).await?;
             let joining = node.clone();
@@ -161,6 +162,7 @@ impl Coordinator {
         let (code, settings) = parameters.check(auto_epoch)?;
         service.runtime().build()?.block_on(async {
             let (secrets, network) = service.network(listen)?;
+            crate::privacy::hide_ledger(&ledger);
             let config = coordinator::Config { ledger, code, settings };
             let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
             let (listener, stop) = service.listen(listen, |to| coordinator.register(to)).await?;

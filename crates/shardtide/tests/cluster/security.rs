@@ -4,6 +4,8 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     net::TcpListener,
+    os::unix::fs::PermissionsExt,
+    path::Path,
     process::Stdio,
 };
 
@@ -152,6 +154,23 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
         assert_eq!(ledger.call(&certify(ours.current())).await, Ok(Ok(())));
     });
     assert_eq!(cluster.status().nodes.len(), 4);
+}
+
+#[test]
+fn other_users_can_read_neither_a_nodes_files_nor_the_ledger_even_if_they_once_could() {
+    let cluster = Cluster::up(SMALL);
+    cluster.put(&Blob::random(100_000));
+    let is_open = |path: &Path| fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 7 != 0);
+    let all = ["cluster/data", "cluster/ledger"].map(|dir| files(&cluster.path(dir))).concat();
+    assert!(all.len() > 4);
+    assert_eq!(all.iter().find(|file| is_open(file)), None);
+
+    let names = ["node-0".into(), "coordinator-0".into()];
+    let old = ["cluster/data/node-0", "cluster/ledger/ledger.db"].map(|path| cluster.path(path));
+    cluster.kill(&names);
+    old.iter().for_each(|it| fs::set_permissions(it, fs::Permissions::from_mode(0o755)).unwrap());
+    cluster.start(&names);
+    eventually("they have been closed", || !old.iter().any(|path| is_open(path)));
 }
 
 /// A process outside the local cluster, which logs all that it can to `ROLE.log`.
