@@ -9,7 +9,7 @@ use std::{
 use ledger::{Prefetch, Txn};
 use protocol::{
     Incarnation, NodeId,
-    fleet::{Evidence, Observation},
+    fleet::{Evidence, Member, Observation},
     to_coordinator::{Heartbeat, Vitals},
 };
 use serde::{Deserialize, Serialize};
@@ -80,15 +80,23 @@ impl Liveness {
         let (cluster, history) = (txn.fleet().cluster, &txn.fleet().history);
         let has = |commit| !history.lacks(commit, txn.commit_number());
         for ((node, run), (when, heartbeat)) in seen.unchecked {
+            let word = heartbeat.word();
             let Heartbeat { commit_number, high_water, condition, .. } = heartbeat;
             let is_ours =
                 heartbeat.cluster == cluster && !history.was_recovered_after(commit_number);
             if is_ours && has(commit_number) && has(high_water) {
-                let observation = Observation::Heartbeat { condition, high_water };
+                let observation = Observation::Heartbeat { condition, high_water, word };
                 seen.observations.push((node, run, when, observation));
             }
         }
         for (node, run, when, observation) in seen.observations {
+            // It may have been sent before the node died. A node that is back is asked for another.
+            if let Observation::Heartbeat { word, .. } = &observation
+                && word.sent_after < txn.fleet().word_counts_from(now)
+                && txn.fleet().members.get(node.index()).is_some_and(Member::is_dead)
+            {
+                continue;
+            }
             self.evidence.note(node, run, now.saturating_sub(when.elapsed()), observation);
         }
         if let Some(cut_off) = seen.cut_off {

@@ -170,7 +170,7 @@ impl Coordinator {
         Some(HeartbeatResponse {
             commit_number: cache.commit_number(),
             live_sets,
-            ask_again,
+            ask_again: ask_again || call.sent_after < view.fleet.word_counts_from(cache.now()),
             page_size: view.fleet.settings.page_size,
             assignments,
             rollback_checked: rollback_check.covers(cache.instance()),
@@ -178,6 +178,7 @@ impl Coordinator {
             heartbeat: view.fleet.settings.heartbeat(),
             delete_after: view.fleet.settings.delete_after,
             dead_after: view.fleet.settings.dead_after,
+            now: cache.now(),
         })
     }
 

@@ -63,6 +63,7 @@ impl Reconciler {
     }
 
     pub fn hear(&mut self, heartbeat: Heartbeat) {
+        let word = heartbeat.word();
         let Heartbeat { node, incarnation, high_water, readiness, condition, vitals, .. } =
             heartbeat;
         // A change may finish on this report, and `status` must then be able to say what is lost.
@@ -71,7 +72,7 @@ impl Reconciler {
             self.liveness_due = Instant::now();
         }
         self.commits_on_disk.insert(node, high_water);
-        self.seen.note(node, incarnation, Observation::Heartbeat { condition, high_water });
+        self.seen.note(node, incarnation, Observation::Heartbeat { condition, high_water, word });
         self.seen.note_vitals(node, vitals);
         self.readiness.insert(node, (incarnation, readiness));
     }
@@ -144,8 +145,9 @@ impl Coordinator {
         let pass = {
             let (cache, now) = (self.ledger.cache(), Instant::now());
             let (settings, mut reconciler) = (cache.view().fleet.settings, self.reconciler.lock());
-            let liveness_due =
-                reconciler.rollback_check.is_in_question(&cache) || now >= reconciler.liveness_due;
+            let liveness_due = reconciler.rollback_check.is_in_question(&cache)
+                || cache.view().fleet.confirming_since().is_some()
+                || now >= reconciler.liveness_due;
             if liveness_due {
                 reconciler.liveness_due = now + settings.heartbeat();
             }
@@ -208,8 +210,9 @@ impl ReconcilePass {
         if !rollback_checked {
             return Ok(outcome);
         }
-        fleet.settle(now);
-        fleet.release_despite_losses(&self.readiness);
+        let word = |node| evidence.word_of(node);
+        fleet.settle(now, word);
+        fleet.release_despite_losses(&self.readiness, now, word);
         fleet.expire_maintenance(now);
         txn.forget_old_answers();
         Ok(outcome)

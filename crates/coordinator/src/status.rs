@@ -202,7 +202,7 @@ fn machines_with_retired(nodes: &[NodeStatus]) -> Vec<Machine> {
 fn waiting_for(fleet: &Fleet, blocker: Option<Blocker>) -> String {
     let uninformed = Vec::from_iter(fleet.uninformed());
     match blocker {
-        None if uninformed.is_empty() => "the ledger to record that it has finished".into(),
+        None if uninformed.is_empty() => "its holders to confirm that they are still ready".into(),
         None => format!("enough of {} to hear of the change", names(fleet, &uninformed)),
         Some(Blocker::Healing(nodes)) => format!("{} to report ready", names(fleet, &nodes)),
         Some(Blocker::Failed { volume, shards, nodes }) => format!(

@@ -135,6 +135,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         },
         condition: Condition { behind: vec![VOLUME], ..Condition::default() },
         vitals: Vitals::default(),
+        sent_after: Default::default(),
     };
     let source = Source {
         stripes: vec![stripe().id],

@@ -24,6 +24,8 @@ const LOST_NAMED: usize = 8;
 pub struct LocalState {
     /// That of the last heartbeat response. No live set has anything newer.
     pub commit_number: CommitNumber,
+    /// The ledger's time in that response.
+    pub ledger_time: Duration,
     pub assignments: NodeAssignments,
     /// Those that the assignments name.
     pub volumes: BTreeMap<Volume, FollowedVolume>,
@@ -86,7 +88,7 @@ impl LocalState {
         (self.commit_number, self.assignments) = (response.commit_number, response.assignments);
         self.is_trusted_snapshot = response.rollback_checked && self.volumes_loading() == 0;
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
-        self.page_size = response.page_size;
+        (self.page_size, self.ledger_time) = (response.page_size, response.now);
     }
 
     /// Takes in the slices in which the store has found rot since the last response.
@@ -228,6 +230,7 @@ mod tests {
             heartbeat: Duration::ZERO,
             delete_after: Duration::ZERO,
             dead_after: Duration::ZERO,
+            now: Duration::ZERO,
         };
         let lacking =
             |slice, of: &StripeSet| Vec::from_iter((!has.contains(&slice)).then(|| of.clone()));

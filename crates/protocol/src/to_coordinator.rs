@@ -16,7 +16,7 @@ use crate::{
     Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Moment, NodeId, PageSize,
     Purpose, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash, UploadId, Volume,
     call::calls,
-    fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness},
+    fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness, Word},
     report::{Forecast, Status},
 };
 
@@ -77,6 +77,14 @@ pub struct Heartbeat {
     pub readiness: Readiness,
     pub condition: Condition,
     pub vitals: Vitals,
+    /// The ledger's time in its last heartbeat response.
+    pub sent_after: Duration,
+}
+
+impl Heartbeat {
+    pub fn word(&self) -> Word {
+        Word { sent_after: self.sent_after, report_version: self.readiness.version }
+    }
 }
 
 /// Figures for operators, and for judging how full the fleet is. No blob's safety depends on them.
@@ -111,13 +119,16 @@ pub struct HeartbeatResponse {
     /// What follows its cursors, up to about `page_size` in all. A volume is whole as of this
     /// snapshot only if it has a page here that says so.
     pub live_sets: Vec<LiveSetPage>,
-    /// There is more, and it is this node's turn to ask for it at once.
+    /// There is more, and it is this node's turn to ask for it at once. Or the ledger needs a
+    /// fresher [`Word`] of it.
     pub ask_again: bool,
     pub page_size: PageSize,
     pub repair_rate: u64,
     pub heartbeat: Duration,
     pub delete_after: Duration,
     pub dead_after: Duration,
+    /// The ledger's time, for the next heartbeat to repeat.
+    pub now: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -165,20 +165,7 @@ impl Desk {
         joined: Joined,
         cursors: BTreeMap<Volume, Cursor>,
     ) -> Result<Option<HeartbeatResponse>, RpcError> {
-        let Joined { cluster, node, incarnation, commit_number, .. } = joined;
-        let (readiness, condition, vitals) = Default::default();
-        self.call(&Heartbeat {
-            cluster,
-            node,
-            incarnation,
-            high_water: commit_number,
-            commit_number,
-            cursors,
-            readiness,
-            condition,
-            vitals,
-        })
-        .await
+        self.call(&Heartbeat { cursors, ..heartbeat(joined) }).await
     }
 
     /// Begins a gateway's session, with one lease.
@@ -195,6 +182,24 @@ impl Desk {
         };
         let lease = self.ask(&renew).await.leases.into_iter().next().unwrap();
         Gateway { session, lease, fleet: self.fleet().await }
+    }
+}
+
+/// One that counts as fresh whenever it arrives.
+pub fn heartbeat(joined: Joined) -> Heartbeat {
+    let Joined { cluster, node, incarnation, commit_number, .. } = joined;
+    let (cursors, readiness, condition, vitals) = Default::default();
+    Heartbeat {
+        cluster,
+        node,
+        incarnation,
+        high_water: commit_number,
+        commit_number,
+        cursors,
+        readiness,
+        condition,
+        vitals,
+        sent_after: Duration::MAX,
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Contents, Fleet, Member, Pace};
+use super::{Assignment, Contents, Fleet, Member, Pace, Word};
 use crate::{
     Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -19,7 +19,7 @@ const CHANGES_REMEMBERED: usize = 52;
 const REPAIR_STRETCH: f64 = 97.0 / 90.0;
 
 /// Time for the reconcile loop to finish a change, and for every coordinator to hear of that.
-const TIME_TO_FINISH: Duration = Duration::from_secs(1);
+pub(super) const TIME_TO_FINISH: Duration = Duration::from_secs(1);
 
 /// The next committee, and what it takes to get there.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +43,9 @@ pub struct Change {
     pub gave_up_on: Vec<String>,
     pub move_bytes: u64,
     pub rebuild_bytes: u64,
+    /// Since when it has waited only for its holders' [word](super::Word).
+    #[serde(default)]
+    pub confirming_since: Option<Duration>,
 }
 
 /// A node's report on its slices, from what is durably on its disk (rule 3).
@@ -247,6 +250,7 @@ impl Fleet {
             gave_up_on: vec![],
             move_bytes: plan.forecast.move_bytes,
             rebuild_bytes: plan.forecast.rebuild_bytes,
+            confirming_since: None,
         });
     }
 
@@ -276,10 +280,16 @@ impl Fleet {
     /// Rule 4 for slices that lack a lost stripe: each previous holder goes once it has been asked
     /// for it. But "I don't have it" proves nothing from a node whose real disk may only be
     /// unmounted.
-    pub fn release_despite_losses(&mut self, reports: &Reports) {
+    pub fn release_despite_losses(
+        &mut self,
+        reports: &Reports,
+        now: Duration,
+        word: impl Fn(NodeId) -> Option<Word>,
+    ) {
         if self.change().is_some() {
             return;
         }
+        let confirmed = self.confirmed(now, word);
         for (holder, report) in (0..).map(NodeId).zip(self.current_reports(reports)) {
             for Loss { slice, asked } in report.iter().flat_map(|report| &report.lost) {
                 let assignments = self.committee.get_mut(slice.volume.index());
@@ -288,6 +298,7 @@ impl Fleet {
                 if let Some(assignment) =
                     assignment.filter(|assignment| assignment.holder == holder)
                     && !self.members[holder.index()].has_failed()
+                    && confirmed[holder.index()]
                 {
                     assignment.previous_holders.retain(|it| {
                         !asked.contains(it) || self.members[it.index()].lost_a_disk_in.is_some()
@@ -349,17 +360,27 @@ impl Fleet {
     }
 
     /// Finishes the change if it can, and releases the old copies that may then go: those whose
-    /// successor is ready and has not failed, once no change is running (rule 4).
-    pub fn settle(&mut self, now: Duration) {
+    /// successor is ready, has not failed and has just said so, once no change is running (rule 4).
+    pub fn settle(&mut self, now: Duration, word: impl Fn(NodeId) -> Option<Word>) {
         self.dismiss_mark_replicas(now);
+        let is_blocked = self.blocker(now).is_some();
+        if let Some(change) = self.changes.last_mut().filter(|it| it.finished.is_none()) {
+            change.confirming_since = (!is_blocked).then(|| change.confirming_since.unwrap_or(now));
+        }
         // A leaver must not be called safe to unplug while uploads need it as a mark replica.
-        if self.blocker(now).is_some() || !self.outgoing.is_empty() {
+        if is_blocked || !self.outgoing.is_empty() {
             return;
         }
+        let confirmed = self.confirmed(now, word);
         if self.change().is_some() {
+            if !self.may_finish(now, &confirmed) {
+                return;
+            }
             self.finish(now);
         }
-        for assignment in self.committee.iter_mut().flatten() {
+        for assignment in
+            self.committee.iter_mut().flatten().filter(|it| confirmed[it.holder.index()])
+        {
             if assignment.is_ready() && !self.members[assignment.holder.index()].has_failed() {
                 assignment.previous_holders.clear();
             }
@@ -381,6 +402,7 @@ impl Fleet {
         let gave_up_on = distinct(unready).into_iter().map(name).collect();
         let change = self.changes.last_mut().expect("one is running");
         (change.finished, change.gave_up_on) = (Some(now), gave_up_on);
+        change.confirming_since = None;
     }
 }
 

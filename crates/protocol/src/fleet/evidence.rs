@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Diagnosis, Fault, Fleet};
+use super::{Diagnosis, Fault, Fleet, Word};
 use crate::{CommitNumber, Epoch, Incarnation, NodeId, Volume};
 
 /// One more than changing the cluster's secret takes.
@@ -52,6 +52,7 @@ pub enum Observation {
     Heartbeat {
         condition: Condition,
         high_water: CommitNumber,
+        word: Word,
     },
     /// A probe that began in this epoch was answered.
     ProbePassed(Epoch),
@@ -88,6 +89,9 @@ struct Record {
     /// A pass from any coordinator ends the first of these, and from any gateway the second.
     failed_probes: Option<Streak>,
     gateway_complaints: Option<Streak>,
+    /// Of the latest heartbeat of this run.
+    #[serde(default)]
+    word: Option<Word>,
 }
 
 /// Events of one kind, with nothing between them that showed the node to be well.
@@ -122,6 +126,7 @@ impl Evidence {
             }
             if earlier != record.incarnation {
                 (record.heard_at, record.probed_in, record.failed_probes) = (now, None, None);
+                record.word = None;
             }
         }
     }
@@ -132,7 +137,8 @@ impl Evidence {
         let Some(record) = record.filter(|record| record.incarnation == Some(run)) else { return };
         match seen {
             Observation::Heartbeat { .. } if at < record.heard_at => {}
-            Observation::Heartbeat { condition, high_water } => {
+            Observation::Heartbeat { condition, high_water, word } => {
+                record.word = Some(Word { sent_after: word.sent_after.min(at), ..word });
                 let gap = at - record.heard_at;
                 let is_to_blame = gap <= IN_TOUCH && condition.disk == DiskCondition::default();
                 record.stalled_for = match condition.stalled {
@@ -163,6 +169,10 @@ impl Evidence {
 
     pub fn heard_after(&self, node: NodeId, time: Duration) -> bool {
         self.of(node).is_some_and(|record| record.heard_at > time)
+    }
+
+    pub fn word_of(&self, node: NodeId) -> Option<Word> {
+        self.of(node)?.word
     }
 
     /// Whether some coordinator has failed to call it, and none has succeeded since.

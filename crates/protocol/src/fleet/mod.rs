@@ -15,6 +15,7 @@ mod pace;
 mod packed;
 mod schedule;
 mod space;
+mod word;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -27,6 +28,7 @@ pub use pace::Pace;
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use space::Usage;
+pub use word::Word;
 
 use crate::{
     Ack, ClusterId, Code, CommitNumber, Epoch, History, Incarnation, NodeId, PageSize, PublicKey,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::*;
+use super::{word::tests::in_touch, *};
 use crate::{AckKey, Sealed, Secret, StripeId, StripeNumber, report::NodeState};
 
 pub const NOW: Duration = Duration::from_secs(100);
@@ -31,7 +31,7 @@ pub fn formed() -> Fleet {
         add(&mut fleet, &format!("n{i}"));
     }
     advance(&mut fleet);
-    fleet.settle(NOW);
+    fleet.settle(NOW, in_touch);
     fleet
 }
 
@@ -49,7 +49,7 @@ fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
         let readiness = Readiness { version: 0, epoch: fleet.epoch, unready: vec![], lost: vec![] };
         fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
     }
-    fleet.settle(NOW);
+    fleet.settle(NOW, in_touch);
 }
 
 fn unready(fleet: &mut Fleet, node: u32) {
@@ -101,7 +101,7 @@ fn a_dead_successor_holds_up_its_predecessor_and_not_the_change() {
     assert_eq!((fleet.change(), state(&fleet, 0)), (None, NodeState::Retiring));
 
     add(&mut fleet, "n10"); // Back, with who knows what on its disk.
-    fleet.settle(NOW);
+    fleet.settle(NOW, in_touch);
     assert_eq!(state(&fleet, 0), NodeState::Retiring);
     ready(&mut fleet, [10]);
     assert_eq!(state(&fleet, 0), NodeState::Retired);
@@ -111,11 +111,11 @@ fn a_dead_successor_holds_up_its_predecessor_and_not_the_change() {
 fn slow_holders_are_given_up_on_in_the_end_but_only_within_f() {
     let mut fleet = changing();
     ready(&mut fleet, 1..8);
-    fleet.settle(LATE);
+    fleet.settle(LATE, in_touch);
     assert!(fleet.change().is_some());
     ready(&mut fleet, [8]);
     assert!(fleet.change().is_some());
-    fleet.settle(LATE);
+    fleet.settle(LATE, in_touch);
     assert_eq!((fleet.change(), state(&fleet, 0)), (None, NodeState::Retiring));
 }
 
@@ -127,9 +127,9 @@ fn a_change_waits_until_twice_its_bound_or_the_next_is_due_but_for_the_bound_at_
         let (mut fleet, ends) = (fleet.clone(), NOW + Duration::from_secs(waits));
         fleet.settings.auto_epoch = every.map(Duration::from_secs);
         ready(&mut fleet, 1..10);
-        fleet.settle(ends - Duration::from_millis(1));
+        fleet.settle(ends - Duration::from_millis(1), in_touch);
         assert!(fleet.change().is_some());
-        fleet.settle(ends);
+        fleet.settle(ends, in_touch);
         assert_eq!(fleet.changes.last().unwrap().gave_up_on, ["n10"]);
     }
 }
@@ -140,16 +140,16 @@ fn a_successor_that_has_lost_its_disk_is_waited_for_only_until_the_bound() {
     ready(&mut fleet, 1..10);
     fleet.note_lost_disk(NodeId(10));
     let due = fleet.change().unwrap().due;
-    fleet.settle(due - Duration::from_secs(2));
+    fleet.settle(due - Duration::from_secs(2), in_touch);
     assert!(fleet.change().is_some());
-    fleet.settle(due);
+    fleet.settle(due, in_touch);
     assert_eq!(fleet.changes.last().unwrap().gave_up_on, ["n10"]);
     assert_eq!(state(&fleet, 0), NodeState::Retiring);
 
     // In the next change it is as any other.
     advance(&mut fleet);
     ready(&mut fleet, 1..10);
-    fleet.settle(fleet.change().unwrap().due);
+    fleet.settle(fleet.change().unwrap().due, in_touch);
     assert!(fleet.change().is_some());
 }
 
@@ -170,7 +170,7 @@ fn what_a_leaver_was_behind_with_counts_against_f_until_its_successor_has_healed
 fn a_holder_that_was_given_up_on_counts_against_f_and_its_predecessor_stays_until_it_is_ready() {
     let mut fleet = changing();
     ready(&mut fleet, 1..10);
-    fleet.settle(LATE);
+    fleet.settle(LATE, in_touch);
     unready(&mut fleet, 10);
     assert_eq!((fleet.margin(), state(&fleet, 0)), (2, NodeState::Retiring));
     ready(&mut fleet, [10]);
@@ -204,9 +204,9 @@ fn a_change_steps_past_a_lost_stripe_and_releases_only_previous_holders_that_wer
             let readiness = Readiness { version: 0, epoch, unready: held, lost };
             let reports = [(node, (Incarnation(0), readiness))].into();
             fleet.report(&reports);
-            fleet.release_despite_losses(&reports);
+            fleet.release_despite_losses(&reports, NOW, in_touch);
         }
-        fleet.settle(NOW);
+        fleet.settle(NOW, in_touch);
         [0, 10].map(|node| state(fleet, node))
     };
     assert_eq!(report_losses(&mut fleet), [NodeState::Retiring; 2]);
@@ -272,7 +272,7 @@ fn a_stuck_change_says_why_and_releases_nothing_until_another_finishes() {
     assert!(matches!(fleet.blocker(LATE), Some(Blocker::Failed { shards: 6, .. })));
 
     advance(&mut fleet);
-    fleet.settle(NOW);
+    fleet.settle(NOW, in_touch);
     assert_eq!(state(&fleet, 0), NodeState::Retiring);
     ready(&mut fleet, 4..=10);
     assert_eq!((fleet.change(), state(&fleet, 0)), (None, NodeState::Retired));
@@ -528,6 +528,6 @@ fn uploads_do_not_wait_for_an_old_committee_that_is_lost() {
     kill(&mut dead, 0..6);
     replace(&mut dead, 0..10, 50);
     replace(&mut mute, 0..10, 50);
-    mute.settle(LATE);
+    mute.settle(LATE, in_touch);
     assert_eq!((dead.mark_replicas().len(), mute.mark_replicas().len()), (1, 1));
 }

@@ -11,7 +11,7 @@ use std::{
 use protocol::{
     AckKey, ClusterId, Code, Epoch, Incarnation, Lease, LeaseCounts, LeaseUpdate, LiveSet,
     LiveSetPage, NodeId, Root, Secret, Shard, Slice, Stripe, StripeId, StripeNumber, Volume,
-    fleet::{Diagnosis, Fault, Fleet, NodeAssignments, Plan, Profile, Readiness, Settings},
+    fleet::{Diagnosis, Fault, Fleet, NodeAssignments, Plan, Profile, Readiness, Settings, Word},
     report::Forecast,
 };
 
@@ -234,7 +234,8 @@ impl World {
     }
 
     pub fn settle(&mut self, now: Duration) {
-        self.fleet_mut().settle(now);
+        // A node may have failed since its last word, so that proves nothing here.
+        self.fleet_mut().settle(now, |_| Some(Word { sent_after: now, report_version: 0 }));
         if self.fleet.change().is_none() {
             self.charged.drain(..self.charged.len() - 1);
         }

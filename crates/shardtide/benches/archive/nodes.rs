@@ -156,6 +156,7 @@ impl StandIns {
             readiness: Readiness::default(),
             condition: Default::default(),
             vitals: Vitals { space: Some(space), ..Vitals::default() },
+            sent_after: Duration::ZERO,
         };
         let (mut heard, mut is_loading, mut first_epoch) = (Instant::now(), true, None);
         while self.restarts.load(Relaxed) == run {
@@ -169,7 +170,7 @@ impl StandIns {
                 continue;
             };
             self.longest_silence_ms.fetch_max(heard.elapsed().as_millis() as u64, Relaxed);
-            heard = Instant::now();
+            (heard, call.sent_after) = (Instant::now(), response.now);
             (call.high_water, call.commit_number) =
                 (response.commit_number, response.commit_number);
             for page in &response.live_sets {

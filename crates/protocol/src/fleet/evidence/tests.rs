@@ -69,7 +69,8 @@ impl Watch {
                 Behaviour::Stalled => condition.stalled = true,
                 _ => {}
             }
-            note(Observation::Heartbeat { condition, high_water: CommitNumber(7) });
+            let word = Word { sent_after: *now, report_version: 0 };
+            note(Observation::Heartbeat { condition, high_water: CommitNumber(7), word });
             if behaviour(node) != Behaviour::Uncallable {
                 note(Observation::ProbePassed(fleet.epoch));
             }
