@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use protocol::{
-    Axis, NodeId, Shard, StripeSet,
+    Axis, NodeId, Shard, StripeSet, Volume,
     fleet::{Assignment, Fleet},
     to_node::{Audit, Holding, InventoryQuery},
 };
@@ -66,18 +66,20 @@ impl Client {
         &self,
         fleet: &Fleet,
         nodes: BTreeSet<NodeId>,
-        inventory_query: InventoryQuery,
+        volume: Volume,
+        stripes: &StripeSet,
         time_limit: Duration,
         until: Until,
     ) -> Holdings {
-        let assignments = fleet.assignments(inventory_query.volume);
-        let (stripes, audit) = (inventory_query.stripes.clone(), &Audit(inventory_query));
+        let assignments = fleet.assignments(volume);
         let ask = |node| async move {
             let peer = self.reading.peer(&fleet.member(node).profile.address);
-            Some((node, timeout(time_limit, peer.call(audit)).await.ok()?.ok()?))
+            let audit = Audit(InventoryQuery { node, volume, stripes: stripes.clone() });
+            Some((node, timeout(time_limit, peer.call(&audit)).await.ok()?.ok()?))
         };
         let mut answers = stream::iter(nodes).map(ask).buffer_unordered(256).filter_map(ready);
-        let mut holdings = Holdings { stripes, answers: BTreeMap::new(), whole: BTreeSet::new() };
+        let mut holdings =
+            Holdings { stripes: stripes.clone(), answers: BTreeMap::new(), whole: BTreeSet::new() };
         while let Some((node, answer)) = answers.next().await {
             holdings.add(assignments, node, answer);
             if until == Until::Readable && holdings.are_plainly_readable(fleet) {

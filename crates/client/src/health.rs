@@ -13,7 +13,6 @@ use protocol::{
     fleet::{Assignment, Fleet},
     report::{BlobHealth, StripeHealth},
     to_coordinator::Lookup,
-    to_node::InventoryQuery,
 };
 
 use crate::{
@@ -109,8 +108,7 @@ impl Client {
         let audits = volumes.into_iter().map(async |(volume, stripes)| {
             let nodes = fleet.assignments(volume).iter().flat_map(Assignment::nodes);
             let living = nodes.filter(|&node| !fleet.member(node).is_dead()).collect();
-            let inventory_query = InventoryQuery { volume, stripes };
-            (volume, self.audit(fleet, living, inventory_query, AUDIT_WITHIN, until).await)
+            (volume, self.audit(fleet, living, volume, &stripes, AUDIT_WITHIN, until).await)
         });
         let holdings = join_all(audits).await.into_iter().collect();
         Findings { fleet, stripes, holdings }

@@ -38,7 +38,7 @@ fn numbers() -> StripeSet {
 }
 
 pub fn inventory_query() -> InventoryQuery {
-    InventoryQuery { volume: VOLUME, stripes: numbers() }
+    InventoryQuery { node: NodeId(0), volume: VOLUME, stripes: numbers() }
 }
 
 pub fn renew() -> Renew {
@@ -94,8 +94,8 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', FetchForDecode(fetch())),
         spell(b'n', Many(vec![inventory_query()])),
         spell(b'n', Many(vec![symbols])),
-        spell(b'n', Scrub { since: CommitNumber(1) }),
-        spell(b'n', Check { stripes: vec![(VOLUME, numbers())], read: true }),
+        spell(b'n', Scrub { node: NodeId(0), since: CommitNumber(1) }),
+        spell(b'n', Check { node: NodeId(0), stripes: vec![(VOLUME, numbers())], read: true }),
         spell(b'n', AddUp { recipes: vec![recipe], addresses: [(NodeId(1), "x".into())].into() }),
         spell(b'n', decode),
         spell(b'n', Deliver { stripe: stripe(), shards: vec![Shard(0)] }),

@@ -26,7 +26,7 @@ impl Node {
     }
 
     fn holdings(&self, call: InventoryQuery) -> Result<Vec<Holding>, RpcError> {
-        let axes = self.joined()?.code.axes();
+        let axes = self.joined_as(call.node)?.code.axes();
         let mut alike: Vec<Holding> = vec![];
         for slice in self.slices_of(call.volume) {
             let lacks = Axis::BOTH.map(|axis| match axes.contains(&axis) {

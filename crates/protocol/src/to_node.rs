@@ -1,4 +1,7 @@
 //! The calls that a node serves.
+//!
+//! An address may pass to another node. So a call whose answer is believed, and not verified, names
+//! the node that it is for, and any other refuses it.
 
 use std::time::Duration;
 
@@ -6,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, Code, CommitNumber, Epoch, Extent, HighWaterMark, RpcError, Runs, Shard, Slice,
-    Stripe, StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
+    Ack, Axis, Code, CommitNumber, Epoch, Extent, HighWaterMark, NodeId, RpcError, Runs, Shard,
+    Slice, Stripe, StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
 };
 
 calls! {
@@ -153,6 +156,7 @@ pub struct Fetched(pub Vec<Option<u32>>);
 /// Asks which of these stripes a node has, for each slice of the volume that it has at all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InventoryQuery {
+    pub node: NodeId,
     pub volume: Volume,
     pub stripes: StripeSet,
 }
@@ -215,6 +219,7 @@ impl Gave {
 /// that is done, or after a few seconds, and the node slows down again unless it is repeated.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Scrub {
+    pub node: NodeId,
     pub since: CommitNumber,
 }
 
@@ -228,6 +233,7 @@ pub struct ScrubProgress {
 /// Asks, for `fsck`, what a node lacks of these stripes, in each slice that it has at all.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Check {
+    pub node: NodeId,
     pub stripes: Vec<(Volume, StripeSet)>,
     /// Whether to read their slivers, or to answer from memory.
     pub read: bool,

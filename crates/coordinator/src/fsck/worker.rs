@@ -81,14 +81,15 @@ impl Worker<'_> {
     /// Has the nodes scrub until each has finished or failed. One that has failed is asked again
     /// for as long as any other is reading.
     async fn scrub(&mut self) -> ledger::Result<()> {
-        let (scrub, mut done) = (Scrub { since: self.row.since }, BTreeMap::new());
+        let (since, mut done) = (self.row.since, BTreeMap::new());
         while self.row.job.state == FsckState::Scrubbing {
             let fleet = self.fleet()?;
             let in_use = fleet.nodes().zip(fleet.shares()).filter(|(_, it)| it.held + it.kept > 0);
             let due = in_use.map(|((node, _), _)| node);
             let due = due.filter(|node| self.covers(&fleet, *node) && !done.contains_key(node));
-            let calls =
-                due.map(async |node| (node, self.call(&fleet, node, &scrub, ANSWER_WITHIN).await));
+            let calls = due.map(async |node| {
+                (node, self.call(&fleet, node, &Scrub { node, since }, ANSWER_WITHIN).await)
+            });
             let answers = join_all(calls).await;
 
             let job = &mut self.row.job;
@@ -231,8 +232,11 @@ impl Worker<'_> {
             for node in
                 BTreeSet::from_iter(fleet.assignments(volume).iter().flat_map(Assignment::nodes))
             {
-                let check =
-                    checks.entry(node).or_insert(Check { stripes: vec![], read: self.reads() });
+                let check = checks.entry(node).or_insert(Check {
+                    node,
+                    stripes: vec![],
+                    read: self.reads(),
+                });
                 check.stripes.push((volume, stripes.clone()));
             }
         }

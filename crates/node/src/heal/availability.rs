@@ -32,7 +32,8 @@ const QUERY_LULL: Duration = Duration::from_secs(4);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 pub struct AvailabilityMap {
-    inventory_query: InventoryQuery,
+    volume: Volume,
+    stripes: StripeSet,
     roster: Roster,
     asked: BTreeSet<NodeId>,
     answered: BTreeSet<NodeId>,
@@ -88,7 +89,8 @@ impl Source {
 impl AvailabilityMap {
     pub fn new(volume: Volume, stripes: StripeSet, roster: Roster) -> AvailabilityMap {
         AvailabilityMap {
-            inventory_query: InventoryQuery { volume, stripes },
+            volume,
+            stripes,
             roster,
             asked: BTreeSet::new(),
             answered: BTreeSet::new(),
@@ -116,18 +118,15 @@ impl AvailabilityMap {
         nodes: BTreeSet<NodeId>,
         schedule: HelperSchedule,
     ) {
-        let (inventory_query, began) = (&self.inventory_query.clone(), Instant::now());
+        let began = Instant::now();
         self.asked.extend(&nodes);
         let mut answers = FuturesUnordered::new();
         for node in &nodes - &self.answered {
             let Some(address) = self.roster.addresses.get(&node) else { continue };
             let peer = me.network.peer(address);
+            let query = InventoryQuery { node, volume: self.volume, stripes: self.stripes.clone() };
             answers.push(async move {
-                let answer = me
-                    .healing
-                    .inventory_queries
-                    .ask(node, &peer, schedule, inventory_query.clone())
-                    .await;
+                let answer = me.healing.inventory_queries.ask(node, &peer, schedule, query).await;
                 (node, answer.map(|(holdings, _)| holdings), peer)
             });
         }
@@ -381,7 +380,7 @@ impl AvailabilityMap {
         if self.roster.epoch != epoch || self.roster.healable >= code.quorum().to_write() {
             return Excused::default();
         }
-        let (assignments, stripes) = (&self.roster.assignments, &self.inventory_query.stripes);
+        let (assignments, stripes) = (&self.roster.assignments, &self.stripes);
         let mut lacks = vec![None; assignments.len()];
         for Source { node, holding, .. } in &self.sources {
             for shard in &holding.shards {
@@ -418,9 +417,7 @@ impl AvailabilityMap {
         for (shard, lacks) in (0..).map(Shard).zip(lacks) {
             losses.add(
                 shard,
-                lacks
-                    .into_iter()
-                    .fold(self.inventory_query.stripes.clone(), |lost, lacks| lost & lacks),
+                lacks.into_iter().fold(self.stripes.clone(), |lost, lacks| lost & lacks),
             );
         }
         losses

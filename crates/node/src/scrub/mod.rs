@@ -87,9 +87,9 @@ struct Step {
 impl Node {
     pub(crate) async fn scrub(
         self: Arc<Self>,
-        Scrub { since }: Scrub,
+        Scrub { node, since }: Scrub,
     ) -> Result<ScrubProgress, RpcError> {
-        self.joined()?;
+        self.joined_as(node)?;
         self.scrubber.reads.check()?;
         self.scrubber.hurry(since);
         let mut scrubbed = self.scrubber.scrubbed.subscribe();
@@ -103,7 +103,7 @@ impl Node {
     }
 
     pub(crate) async fn check(self: Arc<Self>, call: Check) -> Result<Vec<SliceCheck>, RpcError> {
-        self.joined()?;
+        self.joined_as(call.node)?;
         if self.disk.reads_hang() {
             return Err(hung());
         }

@@ -12,7 +12,7 @@ use client::Client;
 use futures::{StreamExt, future::join_all, stream};
 use node::Node;
 use protocol::{
-    ContentId, Many, Shard, StripeId,
+    ContentId, Many, NodeId, Shard, StripeId,
     catalog::{
         Attributes, Bucket, CommitBlob, CreateBucket, Expect, Idempotent, Name, Naming, Object,
         Reference,
@@ -385,7 +385,8 @@ async fn a_node_whose_reads_fail_offers_no_slivers_for_repair() {
         await_status(client, |status| status.nodes[LEAVER].fault == Some(Fault::ReadErrors)).await;
         let (leaver, fetch) = reads_of(client, LEAVER, 1).await;
         let StripeId { volume, number } = fetch.wanted[0].0.id;
-        let query = Many(vec![InventoryQuery { volume, stripes: [number].into() }]);
+        let node = NodeId(LEAVER as u32);
+        let query = Many(vec![InventoryQuery { node, volume, stripes: [number].into() }]);
         assert!(leaver.call(&query).await.unwrap()[0].is_err());
         assert!(leaver.call(&Handoff(fetch)).await.is_err());
     })

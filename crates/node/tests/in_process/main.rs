@@ -6,5 +6,6 @@ mod hung_disk;
 mod rig;
 mod stale_view;
 mod stalled;
+mod taken_address;
 mod uncallable;
 mod wrong_sums;

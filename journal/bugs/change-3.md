@@ -1,0 +1,11 @@
+# change-3: whoever had a node's address answered for it
+
+**How it showed.** Machines with over 2f shards were switched off, and new nodes took their addresses. After a change the old ones were `retired` at once, and deleted the only copies when they came back.
+
+**Cause.** `InventoryQuery` didn't say whom it was for. A successor took the newcomer's "I have none of it" for the previous holder's, so the stripes were lost and that holder had been asked. `Audit`, `Check` and `Scrub` had the same flaw, which could call parts lost, or date an `fsck` by another node's scrub.
+
+**Fix.** All four name their node, and any other refuses them. Of the other calls to a node, `Probe`, `HasJoined` and `ListHeld` already named it, an acknowledgement names its author, and slivers, symbols and sums are verified.
+
+**Test.** `a_node_that_has_anothers_address_does_not_answer_for_it`.
+
+**Cost.** A field in three messages.
