@@ -276,8 +276,10 @@ impl Fleet {
         let before = self.members.iter().map(|member| member.diagnosis).collect::<Vec<_>>();
         self.diagnose_each(evidence, &before, now);
         // Within f, whatever a node lacks can be had from the others. Beyond it, a node whose
-        // repairs get nowhere may not be to blame.
-        if evidence.nodes.iter().any(|it| it.stalled_for > Duration::ZERO) && self.margin() < 0 {
+        // repairs get nowhere may not be to blame. Before the first committee it has no peers to call.
+        if evidence.nodes.iter().any(|it| it.stalled_for > Duration::ZERO)
+            && (self.committee.is_empty() || self.margin() < 0)
+        {
             evidence.nodes.iter_mut().for_each(|record| record.stalled_for = Duration::ZERO);
             self.diagnose_each(evidence, &before, now);
         }

@@ -313,3 +313,13 @@ fn a_disk_has_gone_back_if_it_lacks_a_commit_number_that_the_node_has_reported()
         [true, true, false, false]
     );
 }
+
+/// A node calls itself stalled from its start until it has called the holders of a volume.
+#[test]
+fn nodes_that_wait_for_the_first_committee_are_not_stalled() {
+    let mut watch = Watch::new();
+    (watch.fleet.epoch, watch.fleet.committee, watch.fleet.changes) = Default::default();
+    watch.run(300, 12, Behaviour::Stalled);
+    assert_eq!(watch.fault(), None);
+    assert_eq!(watch.fleet.plan(&[], watch.now).unwrap().forecast.joining.len(), 12);
+}
