@@ -16,6 +16,7 @@ type Handler =
 pub struct Router {
     handlers: Arc<HashMap<u8, Handler>>,
     pub(crate) background: Option<host::Runtime>,
+    pub(crate) relayed: &'static [u8],
 }
 
 /// A [`Router`] in the making, whose handlers share a state.
@@ -34,6 +35,13 @@ impl Router {
     /// handshakes and frames as well as their handlers.
     pub fn background(self, runtime: host::Runtime) -> Router {
         Router { background: Some(runtime), ..self }
+    }
+
+    /// The kinds of call whose handlers wait for calls to servers like this one. They get a budget
+    /// of their own, so that they can't use up what those calls need. For the same reason they must
+    /// be made on [separate](crate::Network::separate) connections.
+    pub fn relayed(self, kinds: &'static [u8]) -> Router {
+        Router { relayed: kinds, ..self }
     }
 
     /// Every call gets an answer, or its caller would wait for ever on a living server.
@@ -88,6 +96,6 @@ impl<S: Send + Sync + 'static> Routes<S> {
     }
 
     pub fn build(self) -> Router {
-        Router { handlers: Arc::new(self.handlers), background: None }
+        Router { handlers: Arc::new(self.handlers), background: None, relayed: &[] }
     }
 }

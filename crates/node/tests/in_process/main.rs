@@ -3,6 +3,7 @@
 mod abandoned;
 mod duplicates;
 mod hung_disk;
+mod many_sums;
 mod rig;
 mod stale_view;
 mod stalled;

@@ -201,3 +201,18 @@ async fn a_silent_last_server_is_given_up_on_if_another_has_answered() {
     });
     soon(join_all(tries)).await;
 }
+
+#[tokio::test]
+async fn calls_that_wait_for_other_servers_leave_memory_for_the_calls_that_those_make() {
+    let server = Server::start().await;
+    for _ in 0..2 {
+        let peer = member().peer(&server.address);
+        tokio::spawn(
+            async move { peer.exchange(&Forward(()), vec![zeros(MAX_BODY - 1024)]).await },
+        );
+    }
+    until(|| server.entered() == 2).await;
+    let peer = member().peer(&server.address);
+    let echo = peer.exchange(&Echo(7), vec![zeros(1 << 20)]);
+    assert_eq!(soon(echo).await.unwrap().0, 7);
+}

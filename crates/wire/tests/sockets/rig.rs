@@ -43,6 +43,8 @@ calls! {
     Fail(Option<String>) = 3, Control -> ();
     /// Returns this many bytes.
     Fetch(usize) = 4, Download -> ();
+    /// Waits at the gate, as if for another server.
+    Forward(()) = 6, Copy -> ();
     Unserved(()) = 5, Control -> ();
     /// Has the kind of `Echo`, but not its shape.
     Misshapen(()) = 1, Control -> ();
@@ -92,8 +94,10 @@ impl Server {
             .exchange(|_, Echo(number), body| async move { Ok((number, vec![body])) })
             .exchange(|_, Fetch(len), _| async move { Ok(((), vec![zeros(len)])) })
             .exchange(Service::hold)
+            .exchange(|service, Forward(()), body| service.hold(Hold(()), body))
             .call(Service::fail)
-            .build();
+            .build()
+            .relayed(&[Forward::KIND]);
         let serving = network.clone();
         let task = tokio::spawn(async move { serving.serve(listener, router).await });
         Server { address, network, service, task }

@@ -196,7 +196,7 @@ impl Rebuild<'_> {
             Fetch { portion: Portion::Whole(AXIS), wanted: requests::targets(&recipes).collect() };
         let nodes = recipes.iter().flat_map(Recipe::inputs).map(|(_, node)| node);
         let addresses = nodes.map(|node| (node, availability.address(node).to_owned())).collect();
-        let peer = pass.node.network.peer(availability.address(survivor));
+        let peer = pass.node.survivors.peer(availability.address(survivor));
         let (fetched, body) = peer.exchange(&AddUp { recipes, addresses }, vec![]).await?;
         let sliver = |(stripe, shard, bytes)| Sliver { stripe, shard, axis: AXIS, bytes };
         Ok(sums.unpack(pass.code, &fetched, body)?.into_iter().map(sliver).collect())
@@ -221,7 +221,7 @@ impl Rebuild<'_> {
             }
             outcome = pass
                 .node
-                .network
+                .survivors
                 .peer(availability.address(decoder))
                 .call(&call)
                 .await
