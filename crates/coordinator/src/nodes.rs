@@ -179,6 +179,7 @@ impl Coordinator {
             delete_after: view.fleet.settings.delete_after,
             dead_after: view.fleet.settings.dead_after,
             now: cache.now(),
+            returns: view.fleet.returns,
         })
     }
 
@@ -215,6 +216,7 @@ impl Coordinator {
                 .filter(|assignment| fleet.member(assignment.holder).is_writable())
                 .count(),
             assignments,
+            returns: fleet.returns,
         })
     }
 

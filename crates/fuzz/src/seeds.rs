@@ -131,7 +131,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             version: 1,
             epoch,
             unready: vec![slice],
-            lost: vec![Loss { slice, asked: vec![NodeId(0)] }],
+            lost: vec![Loss { slice, asked: vec![NodeId(0)], returns: 0 }],
         },
         condition: Condition { behind: vec![VOLUME], ..Condition::default() },
         vitals: Vitals::default(),

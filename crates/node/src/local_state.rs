@@ -27,6 +27,8 @@ pub struct LocalState {
     /// The ledger's time in that response.
     pub ledger_time: Duration,
     pub assignments: NodeAssignments,
+    /// [`Fleet::returns`](protocol::fleet::Fleet::returns). No finding of a loss is older.
+    pub returns: u32,
     /// Those that the assignments name.
     pub volumes: BTreeMap<Volume, FollowedVolume>,
     /// The assignments and every live set are one snapshot of a ledger that has passed the rollback
@@ -72,6 +74,9 @@ impl LocalState {
                 let held = response.assignments.held.iter().filter(|slice| slice.volume == volume);
                 followed.begin_epoch(held.copied().collect());
             }
+        }
+        if std::mem::replace(&mut self.returns, response.returns) != response.returns {
+            self.volumes.values_mut().for_each(FollowedVolume::forget_losses);
         }
         for page @ LiveSetPage { volume, .. } in pages {
             let stripes = self.volumes.get_mut(&volume).map_or(0, |it| it.apply(page, lacking));
@@ -165,7 +170,7 @@ impl LocalState {
                     slivers.push(count);
                 }
                 if count > 0 && !dropping {
-                    readiness.lost.extend(gaps.loss(slice));
+                    readiness.lost.extend(gaps.loss(slice, self.returns));
                 }
             }
         }
@@ -231,6 +236,7 @@ mod tests {
             delete_after: Duration::ZERO,
             dead_after: Duration::ZERO,
             now: Duration::ZERO,
+            returns: 0,
         };
         let lacking =
             |slice, of: &StripeSet| Vec::from_iter((!has.contains(&slice)).then(|| of.clone()));

@@ -129,6 +129,8 @@ pub struct HeartbeatResponse {
     pub dead_after: Duration,
     /// The ledger's time, for the next heartbeat to repeat.
     pub now: Duration,
+    /// [`Fleet::returns`].
+    pub returns: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -144,6 +146,8 @@ pub struct Roster {
     pub addresses: BTreeMap<NodeId, String>,
     /// The nodes that ought to answer: those that are not known to be unreadable.
     pub readable: BTreeSet<NodeId>,
+    /// [`Fleet::returns`].
+    pub returns: u32,
 }
 
 /// Those of these stripes that are live, in order.

@@ -371,6 +371,7 @@ impl AvailabilityMap {
         Lost {
             stripes: hopeless.into_values().fold(StripeSet::new(), |all, tier| all | tier),
             asked,
+            returns: self.roster.returns,
         }
     }
 
@@ -451,6 +452,7 @@ mod tests {
             healable: 0,
             addresses: [].into(),
             readable: nodes().collect(),
+            returns: 0,
         };
         let mut availability =
             AvailabilityMap::new(Volume(0), [1, 2].map(StripeNumber).into(), roster);

@@ -55,6 +55,8 @@ pub struct Lost {
     pub stripes: StripeSet,
     /// The previous holders that were among those to say so.
     pub asked: BTreeSet<NodeId>,
+    /// That of the roster by which the nodes were asked.
+    pub returns: u32,
 }
 
 /// Stripes that a full node needn't fetch, since n − f of this epoch's holders have them.
@@ -154,13 +156,18 @@ impl Gaps {
                 found.excused =
                     Excused { shards: shards.clone(), stripes: stripes.within(extents) };
             }
-            Finding::Lost(Lost { stripes, asked }) => {
-                let lost = Lost { stripes: stripes.within(extents), asked: asked.clone() };
+            &Finding::Lost(Lost { ref stripes, ref asked, returns }) => {
+                let lost = Lost { stripes: stripes.within(extents), asked: asked.clone(), returns };
                 let before = std::mem::replace(&mut found.lost, lost);
                 return &found.lost.stripes - &before.stripes;
             }
         }
         StripeSet::new()
+    }
+
+    pub(super) fn forget_losses(&mut self) {
+        self.findings.values_mut().for_each(|found| found.lost = Lost::default());
+        self.tallies.values_mut().flatten().for_each(|tally| tally.all_lost = tally.slivers == 0);
     }
 
     pub(super) fn has_slices(&self) -> bool {
@@ -211,13 +218,13 @@ impl Gaps {
 
     /// What to report of a slice, if it lacks something, and all that it lacks is lost. A previous
     /// holder counts as asked only if it was asked about every part of that.
-    pub fn loss(&self, slice: Slice) -> Option<Loss> {
+    pub fn loss(&self, slice: Slice, returns: u32) -> Option<Loss> {
         let nth = self.slices.binary_search(&slice).ok()?;
         let mut asked = None;
         for (span, tallies) in self.tallies.iter().filter(|(_, it)| it[nth].slivers > 0) {
             let here = &self.findings.get(span).filter(|_| tallies[nth].all_lost)?.lost.asked;
             asked = Some(asked.map_or_else(|| here.clone(), |before| &before & here));
         }
-        Some(Loss { slice, asked: asked?.into_iter().collect() })
+        Some(Loss { slice, asked: asked?.into_iter().collect(), returns })
     }
 }

@@ -84,7 +84,7 @@ impl Rig {
         let stripes = window.stripes.clone();
         self.volume.begin_pass(window);
         let asked = asked.iter().copied().map(NodeId).collect();
-        self.volume.note(&Finding::Lost(Lost { stripes: &stripes & lost, asked }));
+        self.volume.note(&Finding::Lost(Lost { stripes: &stripes & lost, asked, returns: 0 }));
         *self.disk.held.get_mut() |= &stripes - lost;
         self.volume.end_pass(!stripes.is_subset(lost), false, &self.disk.lacking());
         Some((stripes.min()?.extent().0, stripes.len()))
@@ -95,7 +95,7 @@ impl Rig {
     }
 
     fn loss(&self) -> Option<Loss> {
-        self.volume.gaps()?.loss(SLICE)
+        self.volume.gaps()?.loss(SLICE, 0)
     }
 }
 
@@ -171,6 +171,16 @@ async fn lost_windows_hold_up_no_others_and_are_tried_again() {
     assert_eq!(rig.passes(2, &lost), [(96, 4), (0, 32)]);
     assert!(rig.loss().is_some());
     assert_eq!(rig.passes(9, &set([])), [(32, 32), (0, 32)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_seemed_lost_is_looked_for_again_once_a_node_is_back() {
+    let mut rig = Rig::counted(0..10, 0..0);
+    let pauses = |rig: &mut Rig| rig.volume.next_window(&rig.disk.lacking()).unwrap().all_is_lost;
+    rig.pass(&set(0..10), &[]);
+    assert!(rig.loss().is_some() && pauses(&mut rig));
+    rig.volume.forget_losses();
+    assert!(rig.loss().is_none() && !pauses(&mut rig));
 }
 
 /// Any other may have the only copy of some part.

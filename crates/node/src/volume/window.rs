@@ -116,6 +116,12 @@ impl FollowedVolume {
         }
     }
 
+    /// A node has come back, so whatever seemed lost has to be looked for again.
+    pub fn forget_losses(&mut self) {
+        self.gaps.forget_losses();
+        self.windows.passed_over.clear();
+    }
+
     pub fn begin_pass(&mut self, window: Window) {
         self.windows.under_repair = window;
     }

@@ -67,6 +67,8 @@ pub struct Loss {
     /// The previous holders that have said, in this epoch, that they don't have those slivers
     /// either. Any other may have the only copy.
     pub asked: Vec<NodeId>,
+    /// [`Fleet::returns`], when the nodes were asked.
+    pub returns: u32,
 }
 
 /// Each node's newest readiness report, and the incarnation that sent it.
@@ -264,15 +266,15 @@ impl Fleet {
             for (shard, assignment) in (0..).map(Shard).zip(assignments) {
                 let Some(report) = current[assignment.holder.index()] else { continue };
                 let slice = Slice { volume, shard };
-                assignment.contents =
-                    match (report.unready.binary_search(&slice), report.loss(slice)) {
-                        (Err(_), _) => Contents::Complete,
-                        (Ok(_), Some(_)) => Contents::AllButLost,
-                        (Ok(_), None) if assignment.contents == Contents::Arriving => {
-                            Contents::Arriving
-                        }
-                        (Ok(_), None) => Contents::Lacking,
-                    };
+                let loss = report.loss(slice).filter(|loss| loss.returns == self.returns);
+                assignment.contents = match (report.unready.binary_search(&slice), loss) {
+                    (Err(_), _) => Contents::Complete,
+                    (Ok(_), Some(_)) => Contents::AllButLost,
+                    (Ok(_), None) if assignment.contents == Contents::Arriving => {
+                        Contents::Arriving
+                    }
+                    (Ok(_), None) => Contents::Lacking,
+                };
             }
         }
     }
@@ -291,7 +293,7 @@ impl Fleet {
         }
         let confirmed = self.confirmed(now, word);
         for (holder, report) in (0..).map(NodeId).zip(self.current_reports(reports)) {
-            for Loss { slice, asked } in report.iter().flat_map(|report| &report.lost) {
+            for Loss { slice, asked, returns } in report.iter().flat_map(|report| &report.lost) {
                 let assignments = self.committee.get_mut(slice.volume.index());
                 let assignment =
                     assignments.and_then(|assignments| assignments.get_mut(slice.shard.index()));
@@ -299,6 +301,7 @@ impl Fleet {
                     assignment.filter(|assignment| assignment.holder == holder)
                     && !self.members[holder.index()].has_failed()
                     && confirmed[holder.index()]
+                    && *returns == self.returns
                 {
                     assignment.previous_holders.retain(|it| {
                         !asked.contains(it) || self.members[it.index()].lost_a_disk_in.is_some()

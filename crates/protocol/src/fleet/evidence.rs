@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Diagnosis, Fault, Fleet, Word};
+use super::{Diagnosis, Fault, Fleet, Member, Word};
 use crate::{CommitNumber, Epoch, Incarnation, NodeId, Volume};
 
 /// One more than changing the cluster's secret takes.
@@ -274,6 +274,7 @@ impl Fleet {
         let dead_after = self.settings.dead_after;
         evidence.note_joins(self, now);
         let before = self.members.iter().map(|member| member.diagnosis).collect::<Vec<_>>();
+        let was_readable = Vec::from_iter(self.members.iter().map(Member::is_readable));
         self.diagnose_each(evidence, &before, now);
         // Within f, whatever a node lacks can be had from the others. Beyond it, a node whose
         // repairs get nowhere may not be to blame. Before the first committee it has no peers to call.
@@ -283,6 +284,7 @@ impl Fleet {
             evidence.nodes.iter_mut().for_each(|record| record.stalled_for = Duration::ZERO);
             self.diagnose_each(evidence, &before, now);
         }
+        self.note_returns(|node| !was_readable[node.index()]);
 
         let troubled = self.most_shards_with(|node, member| {
             member.has_failed() || evidence.nodes[node.index()].is_out_of_touch(dead_after, now)

@@ -55,6 +55,10 @@ pub struct Fleet {
     pub changes: Vec<Change>,
     /// Earlier committees that are still needed as mark replicas. Each stays for seconds.
     pub outgoing: Vec<Outgoing>,
+    /// How many times a node has come back with what it stores. A verdict that stripes are lost
+    /// holds only until the next time.
+    #[serde(default)]
+    pub returns: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -236,6 +240,7 @@ impl Fleet {
             committee: vec![],
             changes: vec![],
             outgoing: vec![],
+            returns: 0,
         }
     }
 
@@ -298,6 +303,8 @@ impl Fleet {
         // A restart cures nothing but silence.
         let diagnosis = earlier.filter(|member| !member.is_dead()).and_then(|it| it.diagnosis);
         let lost_a_disk_in = earlier.and_then(|member| member.lost_a_disk_in);
+        // The disk that it lost may be the one that it has now.
+        let may_bring_back = earlier.is_some_and(|it| it.is_dead() || lost_a_disk_in.is_some());
         let member = Member {
             profile,
             incarnation,
@@ -315,7 +322,24 @@ impl Fleet {
         // Its disk may be empty now, whatever it reported before.
         let assignments = self.committee.iter_mut().flatten();
         assignments.filter(|assignment| assignment.holder == node).for_each(Assignment::doubt);
+        if may_bring_back {
+            self.note_returns(|other| other == node);
+        }
         (node, incarnation)
+    }
+
+    /// These nodes were away, and those that are readable now may have stripes that seemed lost.
+    fn note_returns(&mut self, was_away: impl Fn(NodeId) -> bool) {
+        let is_back = |node| was_away(node) && self.member(node).is_readable();
+        if self.nodes().any(|(node, _)| is_back(node))
+            && self.committee.iter().flatten().flat_map(Assignment::nodes).any(is_back)
+        {
+            self.returns += 1;
+            let assignments = self.committee.iter_mut().flatten();
+            assignments
+                .filter(|it| it.contents == Contents::AllButLost)
+                .for_each(Assignment::doubt);
+        }
     }
 
     /// A node has joined with an empty or an old disk, so there is no need to wait for its report.

@@ -200,7 +200,8 @@ fn a_change_steps_past_a_lost_stripe_and_releases_only_previous_holders_that_wer
         for (node, NodeAssignments { epoch, held, .. }) in
             (0..).map(NodeId).zip(fleet.node_assignments())
         {
-            let lost = held.iter().map(|&slice| Loss { slice, asked: vec![NodeId(10)] }).collect();
+            let loss = |&slice| Loss { slice, asked: vec![NodeId(10)], returns: fleet.returns };
+            let lost = held.iter().map(loss).collect();
             let readiness = Readiness { version: 0, epoch, unready: held, lost };
             let reports = [(node, (Incarnation(0), readiness))].into();
             fleet.report(&reports);

@@ -288,6 +288,10 @@ impl World {
                 self.fleet_mut().members[node.index()].incarnation = Incarnation(0);
             }
         }
+        // Nothing is reported lost here.
+        if self.fleet.returns > 0 {
+            self.fleet_mut().returns = 0;
+        }
         if self.fleet.changes.len() > 1 {
             self.fleet_mut().changes.remove(0);
         }

@@ -3,7 +3,7 @@
 
 use super::*;
 use crate::fleet::{
-    Trigger,
+    Loss, Readiness, Trigger,
     tests::{NOW, add, formed},
 };
 
@@ -322,4 +322,30 @@ fn nodes_that_wait_for_the_first_committee_are_not_stalled() {
     watch.run(300, 12, Behaviour::Stalled);
     assert_eq!(watch.fault(), None);
     assert_eq!(watch.fleet.plan(&[], watch.now).unwrap().forecast.joining.len(), 12);
+}
+
+#[test]
+fn a_verdict_of_lost_ends_when_a_node_that_was_away_is_back() {
+    for way_back in [Behaviour::Well, Behaviour::Restarts] {
+        let (mut watch, successor) = (Watch::new(), NodeId(10));
+        watch.fleet.set_leaving(&["n0".into()], true).unwrap();
+        watch.fleet.switch(&watch.fleet.plan(&[], NOW).unwrap(), NOW);
+        watch.run(20, 10, Behaviour::Silent);
+        let Fleet { epoch, returns, .. } = watch.fleet;
+        let unready = watch.fleet.node_assignments().swap_remove(successor.index()).held;
+        let lost = unready.iter().map(|&slice| Loss { slice, asked: vec![], returns }).collect();
+        let readiness = Readiness { epoch, unready, lost, ..Readiness::default() };
+        let reports = [(successor, (Incarnation(0), readiness))].into();
+        let is_healed = |fleet: &Fleet| {
+            fleet.committee.iter().flatten().any(|it| it.holder == successor && it.is_healed())
+        };
+        watch.fleet.report(&reports);
+        watch.run(5, 10, Behaviour::Silent);
+        assert!(is_healed(&watch.fleet));
+
+        watch.run(1, 10, way_back);
+        assert!(!is_healed(&watch.fleet));
+        watch.fleet.report(&reports);
+        assert!(!is_healed(&watch.fleet), "its report is from the outage");
+    }
 }
