@@ -51,7 +51,7 @@ pub async fn switch(txn: &mut Txn, plan: &Plan, from: &Fleet) -> ledger::Result<
     let (now, commit_number) = (txn.now(), txn.changes());
     let fleet = txn.fleet_mut();
     fleet.retain_mark_replicas(commit_number, now);
-    fleet.note_behind(|node, volume| evidence.is_behind(node, volume));
+    fleet.note_behind(|node, slice| evidence.is_behind_with(node, slice));
     fleet.switch(plan, now);
     Ok(Some(fleet.epoch))
 }

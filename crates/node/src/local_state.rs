@@ -183,6 +183,12 @@ impl LocalState {
         BTreeSet::from_iter(lagging.chain(damaged)).into_iter().collect()
     }
 
+    /// The slices of those volumes that are not behind themselves.
+    pub fn up_to_date(&self) -> Vec<Slice> {
+        let volumes = self.behind().into_iter().filter_map(|volume| self.volumes.get(&volume));
+        volumes.flat_map(FollowedVolume::up_to_date).collect()
+    }
+
     pub fn some_lost(&self) -> Vec<StripeId> {
         let lost = self.volumes.iter().flat_map(|(&volume, followed)| {
             let numbers = followed.gaps().into_iter().flat_map(|gaps| gaps.lost());

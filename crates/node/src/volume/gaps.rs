@@ -21,8 +21,8 @@ pub struct Gaps {
     tallies: BTreeMap<Extent, Box<[Tally]>>,
     totals: Vec<u64>,
     findings: BTreeMap<Extent, Findings>,
-    /// Where it lacks stripes that no previous holder is keeping for it.
-    exposed: BTreeMap<Extent, Lag>,
+    /// Where a slice lacks stripes that no previous holder is keeping for it.
+    exposed: BTreeMap<Extent, BTreeMap<Slice, Lag>>,
     /// Those of them in which it has missed uploads.
     missed: BTreeSet<Extent>,
 }
@@ -97,10 +97,12 @@ impl Gaps {
     ) -> StripeSet {
         let (mut all, mut none) = (StripeSet::new(), Findings::default());
         let found = self.findings.get_mut(&span).unwrap_or(&mut none);
+        let (mut earlier, mut exposed) =
+            (self.exposed.remove(&span).unwrap_or_default(), BTreeMap::new());
         let tally = |&slice: &Slice| {
-            let mut tally = Tally { slivers: 0, all_lost: true };
+            let (mut tally, mut lacked) = (Tally { slivers: 0, all_lost: true }, StripeSet::new());
             for mut stripes in lacking(slice) {
-                all |= &stripes;
+                lacked |= &stripes;
                 stripes &= required;
                 if found.excused.shards.contains(slice.shard) {
                     stripes -= &found.excused.stripes;
@@ -108,13 +110,20 @@ impl Gaps {
                 tally.slivers += stripes.len() as u32;
                 tally.all_lost &= stripes.is_subset(&found.lost.stripes);
             }
+            let no_copy = (&lacked & &found.no_copy)
+                | (&lacked & &found.excused.stripes)
+                | (&lacked - required);
+            if !no_copy.is_empty() {
+                let lag = earlier.remove(&slice).unwrap_or(Lag::since(whole_at));
+                exposed.entry(slice).or_insert(lag).update(no_copy);
+            }
+            all |= &lacked;
             tally
         };
         let tallies = self.slices.iter().map(tally).collect();
         found.lost.stripes &= &all;
         found.no_copy &= &all;
         let missed = &all - required;
-        let exposed = (&all & &found.excused.stripes) | &found.no_copy | &missed;
 
         self.set_tallies(span, (!all.is_empty()).then_some(tallies));
         if all.is_empty() {
@@ -124,10 +133,7 @@ impl Gaps {
             true => self.missed.remove(&span),
             false => self.missed.insert(span),
         };
-        match exposed.is_empty() {
-            true => drop(self.exposed.remove(&span)),
-            false => self.exposed.entry(span).or_insert(Lag::since(whole_at)).update(exposed),
-        }
+        self.exposed.extend((!exposed.is_empty()).then_some((span, exposed)));
         all
     }
 
@@ -191,8 +197,13 @@ impl Gaps {
         self.exposed.keys().copied()
     }
 
-    pub(super) fn is_behind(&self) -> bool {
-        self.exposed.values().any(Lag::is_behind)
+    pub(super) fn slices(&self) -> &[Slice] {
+        &self.slices
+    }
+
+    pub(super) fn behind(&self) -> BTreeSet<Slice> {
+        let lags = self.exposed.values().flatten();
+        lags.filter(|(_, lag)| lag.is_behind()).map(|(&slice, _)| slice).collect()
     }
 
     pub(super) fn are_all_lost(&self) -> bool {

@@ -45,7 +45,7 @@ pub struct FollowedVolume {
     count_from: Extent,
     /// The recount has been all the way round in this epoch (rule 3).
     is_counted: bool,
-    is_behind: bool,
+    behind: BTreeSet<Slice>,
     windows: Windows,
 }
 
@@ -60,7 +60,7 @@ impl FollowedVolume {
             gaps: Gaps::default(),
             count_from: Extent(0),
             is_counted: false,
-            is_behind: false,
+            behind: BTreeSet::new(),
             windows: Windows::default(),
         }
     }
@@ -115,8 +115,10 @@ impl FollowedVolume {
             }
             self.recount(lacking);
         }
-        let is_loading = self.gaps.has_slices() && self.whole_at.elapsed() > BEHIND_AFTER;
-        self.is_behind = is_loading || self.gaps.is_behind();
+        self.behind = self.gaps.behind();
+        if self.whole_at.elapsed() > BEHIND_AFTER {
+            self.behind.extend(self.gaps.slices());
+        }
     }
 
     fn recount(&mut self, lacking: Lacking) {
@@ -146,7 +148,12 @@ impl FollowedVolume {
     /// Whether it has for some seconds lacked a stripe that no previous holder is keeping for it,
     /// or been unable to tell.
     pub fn is_behind(&self) -> bool {
-        self.is_behind
+        !self.behind.is_empty()
+    }
+
+    /// The slices that it holds, and of which that is not so.
+    pub fn up_to_date(&self) -> impl Iterator<Item = Slice> {
+        self.gaps.slices().iter().copied().filter(|slice| !self.behind.contains(slice))
     }
 
     /// Brings a span's tally up to date, and gives the stripes that any slice lacks there.

@@ -239,3 +239,18 @@ async fn a_stripe_with_no_copy_counts_long_before_its_window_has_its_turn() {
     rig.heartbeat();
     assert!(!rig.volume.is_behind());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_rebuilds_one_slice_is_not_behind_with_its_others() {
+    let (mut rig, whole) = (Rig::loading(0..10, 0..0), Slice { shard: Shard(1), ..SLICE });
+    rig.volume.begin_epoch(vec![SLICE, whole]);
+    rig.heartbeat();
+    let lacking = |slice, of: &StripeSet| Vec::from_iter((slice == SLICE).then(|| of.clone()));
+    rig.volume.note_no_copy(&set(0..10), &lacking);
+    sleep(2 * BEHIND_AFTER).await;
+    rig.volume.check(&lacking);
+    assert_eq!(rig.volume.up_to_date().count(), 0, "it can't tell what it has missed");
+    rig.volume.whole_at = Instant::now();
+    rig.volume.check(&lacking);
+    assert!(rig.volume.is_behind() && rig.volume.up_to_date().eq([whole]));
+}

@@ -210,10 +210,12 @@ impl Fleet {
 
     /// To be called before a switch. A node says that it is behind only while it holds the volume,
     /// and its successor would take seconds to find out, so the slices have to carry that over.
-    pub fn note_behind(&mut self, is_behind: impl Fn(NodeId, Volume) -> bool) {
+    pub fn note_behind(&mut self, is_behind: impl Fn(NodeId, Slice) -> bool) {
         for (volume, assignments) in (0..).map(Volume).zip(&mut self.committee) {
-            for assignment in assignments.iter_mut().filter(|it| is_behind(it.holder, volume)) {
-                assignment.contents = Contents::Lacking;
+            for (shard, assignment) in (0..).map(Shard).zip(assignments) {
+                if is_behind(assignment.holder, Slice { volume, shard }) {
+                    assignment.contents = Contents::Lacking;
+                }
             }
         }
     }

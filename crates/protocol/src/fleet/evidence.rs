@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Diagnosis, Fault, Fleet, Member, Word};
-use crate::{CommitNumber, Epoch, Incarnation, NodeId, Volume};
+use crate::{CommitNumber, Epoch, Incarnation, NodeId, Slice, Volume};
 
 /// One more than changing the cluster's secret takes.
 const CRASH_LOOP_RESTARTS: u32 = 4;
@@ -36,6 +36,9 @@ pub struct Condition {
     /// Volumes in which it has for some seconds lacked slivers that no previous holder has, or has
     /// not had the whole live set. Also those in which a copy that it keeps for a successor has rotted.
     pub behind: Vec<Volume>,
+    /// The slices that it holds of those volumes, and that are not behind themselves. In order.
+    #[serde(default)]
+    pub up_to_date: Vec<Slice>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -195,6 +198,11 @@ impl Evidence {
 
     pub fn is_behind(&self, node: NodeId, volume: Volume) -> bool {
         self.of(node).is_some_and(|record| record.condition.behind.contains(&volume))
+    }
+
+    pub fn is_behind_with(&self, node: NodeId, slice: Slice) -> bool {
+        self.is_behind(node, slice.volume)
+            && self.nodes[node.index()].condition.up_to_date.binary_search(&slice).is_err()
     }
 
     /// With so many nodes in trouble, the cause is likelier the network or the observer.

@@ -30,10 +30,10 @@ impl Fleet {
             return Err(RpcError::invalid("maintenance lasts a day at most; retire them instead"));
         }
         let nodes = self.find_all(names)?;
-        let margin = self.margin_without(|node, volume| {
+        let margin = self.margin_without(|node, slice| {
             nodes.contains(&node)
                 || self.member(node).is_in_maintenance()
-                || evidence.is_behind(node, volume)
+                || evidence.is_behind_with(node, slice)
         });
         if margin < 0 && !time.is_zero() {
             let f = self.code.tolerance() as i64;

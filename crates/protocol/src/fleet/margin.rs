@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Assignment, Fleet, Member};
-use crate::{NodeId, Volume, report::NodeState};
+use crate::{NodeId, Shard, Slice, Volume, report::NodeState};
 
 /// One node's part in the committee.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,10 +56,21 @@ impl Fleet {
             || assignment.relies_on().any(|node| away(node) || self.member(node).has_failed())
     }
 
-    fn margin_of(&self, volume: Volume, away: impl Fn(NodeId) -> bool) -> i64 {
-        let failed =
-            self.assignments(volume).iter().filter(|assignment| self.has_failed(assignment, &away));
-        self.code.tolerance() as i64 - failed.count() as i64
+    /// A volume's shards that have not failed.
+    fn sound(
+        &self,
+        volume: Volume,
+        away: impl Fn(NodeId, Slice) -> bool,
+    ) -> impl Iterator<Item = &Assignment> {
+        (0..).map(Shard).zip(self.assignments(volume)).filter_map(move |(shard, assignment)| {
+            let away = |node| away(node, Slice { volume, shard });
+            (!self.has_failed(assignment, away)).then_some(assignment)
+        })
+    }
+
+    fn margin_of(&self, volume: Volume, away: impl Fn(NodeId, Slice) -> bool) -> i64 {
+        let failed = self.assignments(volume).len() - self.sound(volume, away).count();
+        self.code.tolerance() as i64 - failed as i64
     }
 
     /// Whether some stripe of a volume might be unreadable. Each had n − f shards, so that takes
@@ -86,27 +97,22 @@ impl Fleet {
         self.margin_without(|_, _| false)
     }
 
-    /// The same, if these nodes can't be counted on for these volumes either.
-    pub fn margin_without(&self, away: impl Fn(NodeId, Volume) -> bool) -> i64 {
-        let margin = |volume| self.margin_of(volume, |node| away(node, volume));
+    /// The same, if these nodes can't be counted on for these slices either.
+    pub fn margin_without(&self, away: impl Fn(NodeId, Slice) -> bool) -> i64 {
+        let margin = |volume| self.margin_of(volume, &away);
         self.volumes().map(margin).min().unwrap_or(0)
     }
 
     /// How many more nodes, the worst ones, can then fail within f.
-    pub fn nodes_can_fail(&self, away: impl Fn(NodeId, Volume) -> bool) -> usize {
+    pub fn nodes_can_fail(&self, away: impl Fn(NodeId, Slice) -> bool) -> usize {
         let can_fail = |volume| {
-            let away = |node| away(node, volume);
             let mut shards = BTreeMap::<NodeId, i64>::new();
-            let sound = self
-                .assignments(volume)
-                .iter()
-                .filter(|assignment| !self.has_failed(assignment, away));
-            for node in sound.flat_map(Assignment::relies_on) {
+            for node in self.sound(volume, &away).flat_map(Assignment::relies_on) {
                 *shards.entry(node).or_default() += 1;
             }
             let mut shards: Vec<_> = shards.into_values().collect();
             shards.sort_unstable();
-            let mut margin = self.margin_of(volume, away);
+            let mut margin = self.margin_of(volume, &away);
             let fits = |shards: &&i64| {
                 margin -= **shards;
                 margin >= 0

@@ -349,3 +349,19 @@ fn a_verdict_of_lost_ends_when_a_node_that_was_away_is_back() {
         assert!(!is_healed(&watch.fleet), "its report is from the outage");
     }
 }
+
+#[test]
+fn only_the_slices_that_a_node_is_behind_with_count_against_f() {
+    let Watch { fleet, mut evidence, now } = Watch::new();
+    let mut up_to_date = fleet.node_assignments().swap_remove(0).held;
+    let behind = vec![up_to_date.remove(0).volume];
+    let condition = Condition { behind, up_to_date, ..Condition::default() };
+    let (high_water, word) = (CommitNumber(7), Word { sent_after: now, report_version: 0 });
+    evidence.note(
+        NodeId(0),
+        Incarnation(0),
+        now,
+        Observation::Heartbeat { condition, high_water, word },
+    );
+    assert_eq!(fleet.margin_without(|node, slice| evidence.is_behind_with(node, slice)), 3);
+}
