@@ -45,7 +45,6 @@ pub struct Monitor {
     blind_until: Cell<Moment>,
     /// When the cluster was last beyond f while a disk hung, if that still may hold uploads up.
     hung_at: Cell<Option<Moment>>,
-    maintenance: maintenance::Check,
     /// Whether any process has had a fault in this epoch.
     had_faults: Cell<bool>,
     epochs: Cell<u64>,
@@ -64,7 +63,6 @@ impl Monitor {
             period,
             blind_until,
             hung_at,
-            maintenance: Default::default(),
             had_faults,
             epochs,
         })
@@ -207,7 +205,7 @@ impl Monitor {
         };
         cluster.record(Event::Status(self.sample(asked, &status, &fleet)));
         if let Some(before) = self.fleet.replace(Some(fleet.clone())) {
-            self.maintenance.look(cluster, &before, &fleet, self.blind_until.get());
+            maintenance::check(&before, &fleet);
         }
         self.check_false_deaths(&status);
         cluster.truth.check_disks(cluster);

@@ -121,9 +121,10 @@ impl Fleet {
             let candidates = self.nodes().filter_map(|(id, member)| {
                 let (capacity, domain) =
                     ((capacity(id) as f64 * stretch) as u64, &member.profile.domain);
-                let may_gain = member.is_writable() && !member.is_in_maintenance();
+                let is_pinned = member.is_in_maintenance();
+                let may_gain = member.is_writable() && !is_pinned;
                 let stays = !goes(member) && (may_gain || shares[id.index()].held > 0);
-                stays.then_some(Candidate { id, capacity, domain, may_gain })
+                stays.then_some(Candidate { id, capacity, domain, may_gain, is_pinned })
             });
             planner::plan(self.code, &candidates.collect::<Vec<_>>(), placements)
         };

@@ -32,8 +32,11 @@ pub struct Candidate<'a> {
     pub id: NodeId,
     pub capacity: u64,
     pub domain: &'a str,
-    /// If not, as in maintenance or with a fault, it keeps what it has and is given nothing.
+    /// If not, as in maintenance or with a fault, it is given nothing.
     pub may_gain: bool,
+    /// Nor does it give anything up, whatever its share or its room. It may be away, so what it
+    /// lost would have to be rebuilt.
+    pub is_pinned: bool,
 }
 
 /// A volume as it is now.
@@ -90,8 +93,11 @@ pub fn plan(
     attempt(&|nodes| Shares::by_domain(code, nodes))
         .or_else(|| attempt(&|nodes| Some(Shares::by_node(code, nodes, limit))))
         .ok_or_else(|| {
-            let willing =
-                Vec::from_iter(candidates.iter().map(|it| Candidate { may_gain: true, ..*it }));
+            let willing = Vec::from_iter(candidates.iter().map(|it| Candidate {
+                may_gain: true,
+                is_pinned: false,
+                ..*it
+            }));
             match candidates.iter().all(|node| node.may_gain) {
                 true => shortfall(code, candidates, volumes, limit),
                 false => plan(code, &willing, volumes).err().unwrap_or(Unplannable::TooFewTakers),
@@ -151,10 +157,14 @@ fn balance(
         let handovers = handover::make(&mut table, volumes);
         cycles::cancel(&mut table);
         if !table.is_within_bounds() {
+            // Pinned nodes may hold so much that too little is left for the others' shares.
+            if shares.nodes.iter().any(|node| node.is_pinned) && start.excuse_the_short() {
+                continue;
+            }
             return None;
         }
         let mut fits = true;
-        for (at, node) in shares.nodes.iter().enumerate() {
+        for (at, node) in shares.nodes.iter().enumerate().filter(|(_, node)| !node.is_pinned) {
             let counts = volumes.iter().enumerate().map(|(v, volume)| (table.count(at, v), volume));
             let bytes = counts.map(|(count, volume)| count as f64 * volume.slice_bytes as f64);
             let fill = bytes.sum::<f64>() / (USABLE * node.capacity as f64);

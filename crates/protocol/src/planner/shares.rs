@@ -22,6 +22,7 @@ pub struct Share {
     /// The share that its upper bounds go by. It is larger when it has to stand in for others.
     pub ceiling: f64,
     pub may_gain: bool,
+    pub is_pinned: bool,
     /// The most shards of one volume that it may go on holding. It is given no more than its share
     /// rounded up, but a share that hovers around a whole number shouldn't move slices every week.
     pub may_keep: usize,
@@ -69,8 +70,8 @@ impl Shares {
             // The cluster is as safe as its thickest nodes, so an ordinary one stays ordinary.
             let ceiling = if shards > average * (1.0 + LEEWAY) { f } else { ceil(average) };
             let may_keep = (ceil(shards * (1.0 + LEEWAY)) + 1).min(ceiling).max(ceil(shards));
-            let Candidate { id, capacity, may_gain, .. } = *node;
-            Share { id, capacity, shards, ceiling: shards, may_gain, may_keep }
+            let Candidate { id, capacity, may_gain, is_pinned, .. } = *node;
+            Share { id, capacity, shards, ceiling: shards, may_gain, is_pinned, may_keep }
         };
         Shares { domains: domains.collect(), nodes: sorted.iter().zip(shards).map(share).collect() }
     }

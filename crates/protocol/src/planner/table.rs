@@ -44,7 +44,7 @@ pub struct Table {
 }
 
 impl Table {
-    /// The bounds can always be met: fractional shares meet them, and a flow problem with a
+    /// The bounds can always be met if every node may gain: fractional shares meet them, and a flow problem with a
     /// fractional solution has a whole one.
     pub fn new(shares: &Shares, volumes: &[Placement], fresh: usize) -> Table {
         let mut holders: BTreeSet<NodeId> =
@@ -70,7 +70,33 @@ impl Table {
         let leaver = |id| Node { id, domain, ..Node::default() };
         nodes.extend(holders.into_iter().map(leaver));
         domains.push(Domain { nodes: shares.nodes.len()..nodes.len(), limit: usize::MAX });
-        Table::with_bounds(nodes, domains, volumes, fresh)
+        let mut table = Table::with_bounds(nodes, domains, volumes, fresh);
+        let pinned = shares.nodes.iter().enumerate().filter(|(_, node)| node.is_pinned);
+        table.pin(pinned.map(|(at, _)| at));
+        table
+    }
+
+    /// These nodes may get nothing, so with a fixed total they keep what they have of every volume.
+    fn pin(&mut self, nodes: impl Iterator<Item = usize>) {
+        let mut by_domain = BTreeMap::<(usize, usize), usize>::new();
+        for at in nodes {
+            let (domain, mut held) = (self.nodes[at].domain, 0);
+            for volume in 0..self.first_fresh {
+                held += self.before(at, volume);
+                *by_domain.entry((domain, volume)).or_default() += self.before(at, volume);
+            }
+            let node = &mut self.nodes[at];
+            (node.least, node.most, node.may_keep) = (held, held, usize::MAX);
+        }
+        for ((domain, _), shards) in by_domain {
+            self.domains[domain].limit = self.domains[domain].limit.max(shards);
+        }
+    }
+
+    /// Lets the nodes that may gain stay short of their shares. Says whether that is new.
+    pub fn excuse_the_short(&mut self) -> bool {
+        let takers = self.nodes.iter_mut().filter(|node| node.may_get > 0);
+        takers.map(|node| std::mem::take(&mut node.least)).sum::<usize>() > 0
     }
 
     pub fn with_bounds(

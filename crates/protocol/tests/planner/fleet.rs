@@ -98,6 +98,7 @@ impl Fleet {
                 capacity: *capacity,
                 domain,
                 may_gain: true,
+                is_pinned: false,
             })
             .collect()
     }
