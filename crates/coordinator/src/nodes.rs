@@ -73,6 +73,11 @@ impl Coordinator {
                     ));
                 }
             }
+            let admitted =
+                txn.fleet().find(&call.profile.name).map(|it| (it, txn.fleet().member(it)));
+            if let Some((node, member)) = admitted.filter(|it| it.1.process == Some(call.process)) {
+                return Ok(Ok((node, member.incarnation)));
+            }
             let (now, commit_number) = (txn.now(), txn.changes());
             txn.fleet_mut().make_room(&call.profile, now, commit_number);
             let next = txn.fleet().next_incarnation(&call.profile.name);
@@ -83,6 +88,7 @@ impl Coordinator {
             // ledger.
             name_is_free?;
             let (node, incarnation) = txn.fleet_mut().join(call.profile);
+            txn.fleet_mut().members[node.index()].process = Some(call.process);
             if liveness
                 .evidence
                 .disk_went_back(node, call.high_water_mark.map(|seen| seen.commit_number))

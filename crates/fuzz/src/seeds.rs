@@ -147,7 +147,13 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     vec![
         spell(
             b'c',
-            Join { profile, incarnation, high_water_mark: Some(high_water_mark), stored_bytes: 0 },
+            Join {
+                profile,
+                incarnation,
+                high_water_mark: Some(high_water_mark),
+                stored_bytes: 0,
+                process: 1,
+            },
         ),
         spell(b'n', high_water_mark),
         spell(

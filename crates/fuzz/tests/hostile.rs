@@ -200,8 +200,13 @@ fn a_late_copy_of_its_join_does_not_displace_a_node() {
     };
     let before = member();
     let profile = before.profile.clone();
-    let again =
-        Join { profile, incarnation: Incarnation(0), high_water_mark: None, stored_bytes: 0 };
+    let again = Join {
+        profile,
+        incarnation: Incarnation(0),
+        high_water_mark: None,
+        stored_bytes: 0,
+        process: 1,
+    };
     assert_eq!(rig.call(&rig.coordinator, &again).unwrap().err(), Some(Incarnation(1)));
     assert_eq!(member(), before);
 }

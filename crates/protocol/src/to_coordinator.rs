@@ -50,6 +50,9 @@ pub struct Join {
     /// The ledger that the node's data directory last saw.
     pub high_water_mark: Option<HighWaterMark>,
     pub stored_bytes: u64,
+    /// Drawn at random when the node starts. A join that is repeated, because its answer was lost,
+    /// keeps its incarnation, and so doesn't pass for a restart.
+    pub process: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -100,6 +100,7 @@ impl Bench {
                 incarnation: Incarnation(0),
                 high_water_mark: None,
                 stored_bytes: 0,
+                process: 1,
             };
             while let Err(next) = self.peer.call(&join).await? {
                 join.incarnation = next;

@@ -2,7 +2,8 @@
 
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    CommitNumber, ContentId, Grant, Role, RpcError, TokenHash, catalog::*, to_coordinator::*,
+    CommitNumber, ContentId, Grant, Incarnation, Role, RpcError, TokenHash, catalog::*,
+    to_coordinator::*,
 };
 
 use crate::rig::{Desk, NEVER, NODES, cluster};
@@ -15,6 +16,7 @@ on_both_databases!(
     a_late_copy_of_a_revocation_spares_the_next_token_of_that_name,
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
+    a_join_whose_answer_was_lost_is_not_taken_for_a_restart,
 );
 
 async fn a_late_copy_of_an_upload_restores_no_hold(db: &Scratch) {
@@ -92,4 +94,25 @@ async fn a_revoked_token_gets_its_old_answers_and_changes_nothing_more(db: &Scra
     assert_eq!(command, Ok(Err(CatalogError::Revoked)));
     let edit = b.call(&Idempotent::by(stolen, DropHolds(BLOB, None))).await;
     assert_eq!(edit.unwrap().err(), Some(CatalogError::Revoked));
+}
+
+async fn a_join_whose_answer_was_lost_is_not_taken_for_a_restart(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let profile = a.fleet().await.members[0].profile.clone();
+    let mut join = Join {
+        profile,
+        incarnation: Incarnation(1),
+        high_water_mark: None,
+        stored_bytes: 0,
+        process: 7,
+    };
+    a.ask(&join).await.unwrap();
+    let joined = loop {
+        match b.ask(&join).await {
+            Ok(joined) => break joined,
+            Err(next) => join.incarnation = next,
+        }
+    };
+    assert_eq!(joined.incarnation, Incarnation(1));
+    assert_eq!(b.join(0, None).await.unwrap().incarnation, Incarnation(2));
 }

@@ -146,8 +146,13 @@ impl Desk {
     ) -> Result<Joined, RpcError> {
         let name = format!("node-{node}");
         let profile = Profile { domain: name.clone(), name, address, capacity: 1 << 40 };
-        let mut join =
-            Join { profile, incarnation: Incarnation(0), high_water_mark, stored_bytes: 0 };
+        let mut join = Join {
+            profile,
+            incarnation: Incarnation(0),
+            high_water_mark,
+            stored_bytes: 0,
+            process: rand::random(),
+        };
         loop {
             match self.call(&join).await? {
                 Ok(joined) => return Ok(joined),

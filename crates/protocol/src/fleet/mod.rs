@@ -108,6 +108,9 @@ pub struct Member {
     pub lost_a_disk_in: Option<Epoch>,
     /// Of the newest [`Readiness`] that this incarnation has reported.
     pub report_version: u32,
+    /// The [`Join::process`](crate::to_coordinator::Join::process) that has this incarnation.
+    #[serde(default)]
+    pub process: Option<u64>,
 }
 
 /// Who has one slice.
@@ -314,6 +317,7 @@ impl Fleet {
             diagnosis,
             lost_a_disk_in,
             report_version: 0,
+            process: None,
         };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,

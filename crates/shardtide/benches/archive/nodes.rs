@@ -125,10 +125,16 @@ impl StandIns {
     async fn run(self, nth: usize) {
         let (name, domain, address) = (name_of(nth), domain_of(nth), self.address.clone());
         let profile = Profile { name, address, domain, capacity: CAPACITY };
-        let mut join =
-            Join { profile, incarnation: Incarnation(0), high_water_mark: None, stored_bytes: 0 };
+        let mut join = Join {
+            profile,
+            incarnation: Incarnation(0),
+            high_water_mark: None,
+            stored_bytes: 0,
+            process: 0,
+        };
         loop {
             let (ledger, run) = (self.connect(), self.restarts.load(Relaxed));
+            join.process = run as u64;
             self.loading.fetch_add(1, Relaxed);
             sleep(HEARTBEAT.mul_f64(rand::random())).await;
             let joined = loop {

@@ -116,8 +116,13 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
 
         let [name, address, domain] = ["x"; 3].map(String::from);
         let profile = Profile { name, address, domain, capacity: 1 << 40 };
-        let join =
-            Join { profile, incarnation: Incarnation(0), high_water_mark: None, stored_bytes: 0 };
+        let join = Join {
+            profile,
+            incarnation: Incarnation(0),
+            high_water_mark: None,
+            stored_bytes: 0,
+            process: 1,
+        };
         turned_away(outsider.peer(&coordinator).call(&join).await.err());
 
         let fetch = Fetch { portion: Portion::Primary, wanted: vec![(stripe, shards())] };
