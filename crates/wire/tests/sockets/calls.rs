@@ -202,6 +202,17 @@ async fn a_silent_last_server_is_given_up_on_if_another_has_answered() {
     soon(join_all(tries)).await;
 }
 
+/// As a coordinator does that has waited in vain for the lock which a frozen one holds.
+#[tokio::test]
+async fn a_server_that_refuses_late_is_asked_again_while_the_last_is_silent() {
+    let (server, frozen) = (Server::start().await, Server::start().await.stop().await);
+    let either = wire::AnyOf::new(&member(), &[server.address.clone(), frozen.clone()]);
+    // From now on it tries the one that has answered first.
+    either.call(&Echo(1)).await.unwrap();
+    let _frozen = TcpListener::bind(frozen).await.unwrap();
+    soon(either.call_with_timeout(&RefuseOnce(()), Duration::from_millis(500))).await.unwrap();
+}
+
 #[tokio::test]
 async fn calls_that_wait_for_other_servers_leave_memory_for_the_calls_that_those_make() {
     let server = Server::start().await;

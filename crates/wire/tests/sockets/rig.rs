@@ -45,6 +45,8 @@ calls! {
     Fetch(usize) = 4, Download -> ();
     /// Waits at the gate, as if for another server.
     Forward(()) = 6, Copy -> ();
+    /// The first is refused, after a second.
+    RefuseOnce(()) = 7, Control -> ();
     Unserved(()) = 5, Control -> ();
     /// Has the kind of `Echo`, but not its shape.
     Misshapen(()) = 1, Control -> ();
@@ -62,6 +64,14 @@ impl Service {
         drop(self.gate.acquire().await);
         self.finished.fetch_add(1, SeqCst);
         Ok(((), vec![]))
+    }
+
+    async fn refuse_once(self: Arc<Self>, _: RefuseOnce) -> Result<(), RpcError> {
+        if self.entered.fetch_add(1, SeqCst) > 0 {
+            return Ok(());
+        }
+        sleep(Duration::from_secs(1)).await;
+        Err(RpcError::unavailable("the ledger is slow"))
     }
 
     async fn fail(self: Arc<Self>, call: Fail) -> Result<(), RpcError> {
@@ -96,6 +106,7 @@ impl Server {
             .exchange(Service::hold)
             .exchange(|service, Forward(()), body| service.hold(Hold(()), body))
             .call(Service::fail)
+            .call(Service::refuse_once)
             .build()
             .relayed(&[Forward::KIND]);
         let serving = network.clone();
