@@ -7,8 +7,10 @@
 
 **Fix.** A page of a listing or a report ends once its keys take 128 KiB, so it fits in its connection's allowance and never waits. Any other answer of over 640 KiB,
 on either port, [holds memory](../../crates/s3/src/answers.rs) until it has been sent. At most 32 wait for that, and the rest get 503.
+A list of over 1,000 parts is charged while it is held, and the readers of a blob share its list of stripes.
 
-**Test.** `test_a_page_of_long_keys_fits_in_a_connections_memory_and_the_pages_leave_none_out`, `large_answers_keep_their_memory_until_they_are_sent_and_few_wait_for_it`.
+**Test.** `test_a_page_of_long_keys_fits_in_a_connections_memory_and_the_pages_leave_none_out`, `large_answers_keep_their_memory_until_they_are_sent_and_few_wait_for_it`,
+`only_as_many_long_lists_of_parts_are_held_as_there_is_memory_for`.
 
 **Cost.** Keys of over 131 bytes take more pages. Large answers have a quarter of what slivers for slow nodes had. An answer is made before it is counted, so
 an edit whose answer is that large can take effect and still get 503, as any edit can.

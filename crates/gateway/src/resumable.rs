@@ -106,7 +106,7 @@ pub async fn finish(
     Json(finish): Json<Finish>,
 ) -> Result<Response, Problem> {
     let (client, upload) = (&gateway.client, upload_of(&writer, id));
-    let (_, mut parts) = client.parts(upload).await?;
+    let (_, mut parts, _permit) = client.parts(upload).await?;
     parts.retain(|part| part.number <= finish.parts);
     if parts.len() != finish.parts as usize {
         return Err(client::Error::from(CatalogError::NoSuchPart).into());

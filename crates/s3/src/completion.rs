@@ -89,7 +89,7 @@ impl Archive {
     }
 
     async fn complete(&self, target: &Target, request: &Request) -> Result<Object> {
-        let (upload, saved) = self.client.parts(target.id).await?;
+        let (upload, saved, _permit) = self.client.parts(target.id).await?;
         target.check(&upload)?;
         let listed = listed(request)?;
         let parts = choose(&saved, listed)?;

@@ -60,7 +60,7 @@ async fn carry_out(client: &Arc<Client>, content: &Content, request: Request) ->
         Request::Upload { holder, manner, .. } => upload(client, content, holder, manner).await?,
         Request::Part { number, .. } => done(send_part(client, content, number).await?),
         Request::ListParts { .. } => {
-            let (_, parts) = client.parts(content.multipart()).await?;
+            let (_, parts, _) = client.parts(content.multipart()).await?;
             done(Body::Parts(parts.iter().map(|part| (part.number, part.size)).collect()))
         }
         Request::Abort { .. } => {
@@ -114,7 +114,7 @@ async fn send_part(client: &Arc<Client>, content: &Content, number: u32) -> Resu
 }
 
 async fn complete(client: &Arc<Client>, content: &Content, holder: String) -> Result<Certificate> {
-    let (_, parts) = client.parts(content.multipart()).await?;
+    let (_, parts, _) = client.parts(content.multipart()).await?;
     if parts.len() != content.parts.len() {
         return Err(CatalogError::NoSuchPart.into());
     }
