@@ -100,6 +100,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', decode),
         spell(b'n', Deliver { stripe: stripe(), shards: vec![Shard(0)] }),
         spell(b'n', Audit(inventory_query())),
+        spell(b'n', IsGarbage { stripe: stripe().id }),
         spell(b'n', Probe("node-0".into())),
         spell(b'n', HasJoined("node-0".into())),
         spell(b'n', TakeInventory {}),

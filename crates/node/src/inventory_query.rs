@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use protocol::{
     Axis, Many, RpcError, Slice, StripeSet, Volume,
-    to_node::{Audit, Holding, InventoryQuery},
+    to_node::{Audit, Holding, InventoryQuery, IsGarbage},
 };
 
 use crate::{
@@ -60,6 +60,12 @@ impl Node {
     /// An editor's request may fail without this answer, so a node gives it even when it is busy.
     pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, RpcError> {
         if self.disk.reads_hang() { Err(hung()) } else { self.holdings(call.0) }
+    }
+
+    pub(crate) async fn is_garbage(self: Arc<Self>, call: IsGarbage) -> Result<bool, RpcError> {
+        let (state, stripe) = (self.state.lock(), StripeSet::from([call.stripe.number]));
+        let volume = state.volumes.get(&call.stripe.volume);
+        Ok(volume.is_some_and(|volume| !volume.live_set().garbage(&stripe).is_empty()))
     }
 
     /// The slices of a volume that have anything on this disk, in order.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Ack, Axis, Code, CommitNumber, Epoch, Extent, HighWaterMark, NodeId, RpcError, Runs, Shard,
-    Slice, Stripe, StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
+    Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
 };
 
 calls! {
@@ -28,6 +28,7 @@ calls! {
     12: HasJoined => bool, Control;
     13: Recheck => (), Download;
     14: FetchAhead => Fetched, Download;
+    33: IsGarbage => bool, Control;
     19: Check => Vec<SliceCheck>, Scrub;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
@@ -164,6 +165,12 @@ pub struct InventoryQuery {
 /// An inventory query for a gateway. A node answers it even when it is too busy for repairs.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Audit(pub InventoryQuery);
+
+/// Whether the node has heard that a stripe is not live and never will be (rule 2).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IsGarbage {
+    pub stripe: StripeId,
+}
 
 /// Shards of one node that lack the same stripes. Most lack none.
 #[derive(Clone, Debug, Serialize, Deserialize)]

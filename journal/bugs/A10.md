@@ -1,0 +1,16 @@
+# A10: a gateway without the ledger served deleted blobs for as long as that lasted
+
+**Seen.** A gateway serves what it has looked up while its calls to the ledger fail. That included a blob that had been deleted, however long ago, until the nodes gave up its slivers.
+
+**Cause.** Nothing but a lookup takes a blob out of the cache. A time limit would not do, since reads must outlast any outage of the ledger.
+
+**Fix.** The nodes follow the ledger too. Before it falls back on its cache, a gateway asks a few whether the blob's first stripe is garbage (rule 2), and answers 503 if one says so.
+It is not 410, because only the ledger may deny a blob.
+
+What is left: nodes that are cut off together with the gateway know no better, and nothing on that side of a partition can. And a stripe is garbage only once its extent has
+closed, which an older upload that is still open puts off. That matters only with a grace period that is shorter than an upload.
+
+**Test.** `without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted`.
+
+**Cost.** A new call, `IsGarbage`. Without the ledger a read takes one more round trip, or a second if the nodes asked are silent. A blob that has been deleted and uploaded
+again since the gateway last looked gets 503 there until the ledger is back.
