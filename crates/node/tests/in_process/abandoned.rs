@@ -7,20 +7,19 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use client::Client;
 use futures::future::join_all;
 use protocol::{
-    Call, ContentId, Extent, Purpose, RpcError, Stripe,
-    catalog::{Idempotent, ListBlobs, Walk},
+    Call, ContentId, Extent, MultipartId, Purpose, RpcError, Stripe, SubtreeHasher,
+    catalog::{GetMultipart, Idempotent, ListBlobs, Multipart, Part, Walk},
     fixity::ListFixity,
     to_coordinator::{GetLive, GetStatus, Lookup, PlanEpoch, RevokeToken, Watch},
 };
 use tempfile::TempDir;
 use tokio::{
-    net::TcpListener,
     runtime::Handle,
     time::{Instant, sleep, timeout},
 };
@@ -30,7 +29,7 @@ use tokio_util::{
 };
 use wire::{Network, Router};
 
-use crate::rig::{ADVANCE, SECRET, freeze, save, start_coordinator, start_node};
+use crate::rig::{ADVANCE, SECRET, freeze, save, serve, start_coordinator, start_node};
 
 const MEMORY: usize = 64_000_000;
 const FOREVER: Duration = Duration::from_secs(60);
@@ -42,14 +41,15 @@ async fn hang_up<F: Future>(times: usize, request: impl Fn() -> F) {
     }
 }
 
+/// Counts a call, and never answers it.
+async fn stall<C: Call>(begun: Arc<AtomicUsize>, _: C) -> Result<C::Reply, RpcError> {
+    begun.fetch_add(1, SeqCst);
+    pending().await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation() {
-    async fn stall<C: Call>(begun: Arc<AtomicUsize>, _: C) -> Result<C::Reply, RpcError> {
-        begun.fetch_add(1, SeqCst);
-        pending().await
-    }
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, begun) = (listener.local_addr().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let begun = Arc::new(AtomicUsize::new(0));
     let watched = Arc::new(tokio::sync::Notify::new());
     let note_watch = watched.clone();
     let router = Router::new(begun.clone())
@@ -63,9 +63,7 @@ async fn no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation() {
             note_watch.notify_one();
             pending()
         });
-    let network = Network::new(&SECRET.into());
-    let client = Client::new(network.clone(), &[address.to_string()], MEMORY);
-    tokio::spawn(async move { network.serve(listener, router.build()).await });
+    let client = Client::new(Network::new(&SECRET.into()), &serve(router.build()).await, MEMORY);
 
     let [bucket, prefix, delimiter, after] = Default::default();
     let fixity = ListFixity { walk: Walk { bucket, prefix, delimiter, after, limit: 1000 } };
@@ -151,6 +149,32 @@ async fn an_upload_that_has_expired_fails_at_once_and_one_that_had_saved_nothing
     let why = long.write(vec![7].into()).await.expect_err("the rest would be sent for nothing");
     assert!(why.to_string().contains("expired"), "{why}");
     short.stage(None).await.unwrap().hold("editor".into()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn only_as_many_long_lists_of_parts_are_held_as_there_is_memory_for() {
+    let page = async |_, GetMultipart { id, after, limit }| {
+        let (began, attributes) = (UNIX_EPOCH, Default::default());
+        let upload =
+            Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
+        let parts = (after + 1..=1500).take(limit).map(|number| Part {
+            number,
+            size: 0,
+            modified: began,
+            md5: None,
+            checksum: None,
+            subtrees: SubtreeHasher::new(0, 0).finish(),
+            stripes: vec![],
+        });
+        Ok(Ok((upload, parts.collect())))
+    };
+    // A gateway refreshes its view once it has all the parts.
+    let held = Arc::new(AtomicUsize::new(0));
+    let router = Router::new(held.clone()).call(page).call(stall::<Watch>);
+    let client = Client::new(Network::new(&SECRET.into()), &serve(router.build()).await, MEMORY);
+    let lists = join_all((0..50).map(|_| client.parts(MultipartId([0; 16]))));
+    timeout(Duration::from_secs(3), lists).await.ok();
+    assert!(held.load(SeqCst) < 10, "{held:?} lists are held");
 }
 
 struct Cluster {

@@ -1,6 +1,7 @@
 //! Real nodes and a real coordinator in one process, for faults that no signal can deal.
 
 mod abandoned;
+mod cut_off;
 mod duplicates;
 mod hung_disk;
 mod many_sums;

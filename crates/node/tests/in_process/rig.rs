@@ -24,7 +24,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
-use wire::Network;
+use wire::{Network, Router};
 
 pub const SECRET: Secret = Secret([1; 32]);
 pub const ADVANCE: Advance = Advance { from: None, supersede: true, trust_ledger: false };
@@ -49,17 +49,28 @@ pub async fn start_coordinator_of(
     let config = coordinator::Config {
         ledger: format!("sqlite://{}/ledger", dir.display()),
         code,
-        settings: Settings {
-            repair_rate: Some(1 << 30),
-            dead_after,
-            delete_after: Duration::ZERO,
-            auto_epoch: None,
-            page_size: Default::default(),
-        },
+        settings: settings(dead_after),
     };
     let (address, listener) = listen().await;
     let coordinator = Coordinator::open(config, &SECRET.into(), network.clone()).await.unwrap();
     tokio::spawn(coordinator.run(listener, stop.clone()));
+    vec![address]
+}
+
+pub fn settings(dead_after: Duration) -> Settings {
+    Settings {
+        repair_rate: Some(1 << 30),
+        dead_after,
+        delete_after: Duration::ZERO,
+        auto_epoch: None,
+        page_size: Default::default(),
+    }
+}
+
+/// Stands in for a coordinator. Gives its address, as the list that clients take.
+pub async fn serve(router: Router) -> Vec<String> {
+    let (address, listener) = listen().await;
+    tokio::spawn(async { Network::new(&SECRET.into()).serve(listener, router).await });
     vec![address]
 }
 

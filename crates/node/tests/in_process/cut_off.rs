@@ -1,0 +1,75 @@
+//! A gateway that reaches the nodes, but whose coordinator fails it.
+
+use std::{sync::Arc, time::Duration};
+
+use client::Client;
+use futures::future::join_all;
+use protocol::{
+    Cause, ClusterId, Code, CommitNumber, NodeId, RpcError,
+    catalog::{ChangeRetention, DropHolds},
+    fleet::{Assignment, Contents, Fleet},
+    to_coordinator::{Lookup, View, Watch},
+};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use wire::{Network, Router};
+
+use crate::rig::{ADVANCE, SECRET, freeze, save, serve, settings, start_coordinator, start_node};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let (network, _running) = (Network::new(&SECRET.into()), stop.clone().drop_guard());
+    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, &stop).await;
+    let start = |nth| start_node(format!("node-{nth}"), &dir, &direct, stop.clone());
+    let nodes = join_all((0..4).map(start)).await;
+    let other = Client::new(network.clone(), &direct, 1 << 28);
+    other.call(&ADVANCE).await.unwrap();
+    let view = other.refresh_view().await.unwrap();
+    let running = other.clone();
+    tokio::spawn(async move { running.run().await });
+    let (kept, deleted) = (save(&other, vec![1]).await, save(&other, vec![2]).await);
+
+    let cut = CancellationToken::new();
+    let proxy = Router::new(Arc::new((other.clone(), cut.clone())));
+    let proxy = proxy.call(async |state, lookup: Lookup| match state.1.is_cancelled() {
+        true => Err(RpcError::unavailable("the ledger is unreachable")),
+        false => state.0.call(&lookup).await.map_err(RpcError::unavailable),
+    });
+    let gateway = Client::new(network, &serve(proxy.build()).await, 1 << 28);
+    gateway.assume(view);
+    for id in [kept, deleted] {
+        gateway.find(id).await.unwrap();
+    }
+    cut.cancel();
+    other.edit(ChangeRetention { grace_seconds: Some(0), abandon_seconds: None }).await.unwrap();
+    other.edit(DropHolds(deleted, None)).await.unwrap();
+
+    let refused = async {
+        while gateway.find(deleted).await.is_ok() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), refused).await.expect("it is no longer served");
+    // Only the ledger may deny a blob (rule 5).
+    assert_eq!(gateway.find(deleted).await.unwrap_err().cause(), Cause::Coordinator);
+    gateway.find(kept).await.unwrap();
+    let _silent = freeze(&nodes[..2]).await;
+    gateway.find(kept).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_gateway_takes_no_view_whose_committee_has_an_unknown_node() {
+    let code = Code::red_stuff(4, 1).unwrap();
+    let mut fleet = Fleet::new(ClusterId(rand::random()), code, settings(Duration::MAX));
+    let (since, contents) = (fleet.epoch, Contents::Complete);
+    let unknown = Assignment { holder: NodeId(7), since, contents, previous_holders: vec![] };
+    fleet.committee = vec![vec![unknown; 4]];
+    let view = View { commit_number: CommitNumber(1), fleet: fleet.into(), access: Arc::default() };
+    let router = Router::new(Arc::new(view));
+    let router = router.call(async |view, _: Watch| Ok(Some(View::clone(&view))));
+    let gateway = Client::new(Network::new(&SECRET.into()), &serve(router.build()).await, 1 << 28);
+
+    timeout(Duration::from_secs(2), gateway.run()).await.expect_err("it runs on");
+    assert!(gateway.refresh_view().await.is_err() && gateway.view().is_err());
+}
