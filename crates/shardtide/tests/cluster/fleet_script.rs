@@ -28,8 +28,8 @@ fn the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret()
     let cluster = Cluster::unstarted();
     // PostgreSQL runs as another user.
     fs::set_permissions(cluster.path(""), fs::Permissions::from_mode(0o755)).unwrap();
-    // No local cluster has addresses that begin 127.254.
-    let net = format!("127.254.{}", rand::random::<u8>());
+    // No local cluster has addresses that begin 127.255.
+    let net = format!("127.255.{}", rand::random::<u8>());
     fs::create_dir(cluster.path("fleet")).unwrap();
     let hosts = format!("{net}.1 ledger\n{net}.2 ledger coordinator\n");
     fs::write(cluster.path("fleet/hosts"), hosts).unwrap();
