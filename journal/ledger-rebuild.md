@@ -42,6 +42,10 @@ blob is the certified one. Then they share the stripe, and no deletion drops it.
 Who holds a blob is known only as of the backup, so each gets one more hold. All of this leaks rather than loses.
 `docs/ledger.md` lists what isn't recovered.
 
+An independent check found this too trusting, and these pages say what has changed: [which copy a blob gets](bugs/recovery-1.md), [a short list](bugs/recovery-2.md),
+[roots](bugs/recovery-4.md), [hung disks](bugs/recovery-5.md), [certificates](bugs/recovery-7.md), [spare stripes](bugs/recovery-9.md) and [weak ones](bugs/check-7.md).
+The times below are from before that.
+
 ## In pages
 
 The first version held every stripe in memory, asked each node for all its sets in one message, and wrote one transaction. An archive of 40 PB has

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use ledger::LedgerCache;
 use protocol::{
-    ClusterId, CommitNumber, Incarnation, LiveSetPage, RpcError, Stripe, Volume,
+    ClusterId, CommitNumber, Incarnation, LiveSetPage, Memo, RpcError, Stripe, Volume,
     check_stripe_count,
     fleet::{Assignment, NodeAssignments},
     to_coordinator::{Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster},
@@ -178,6 +178,7 @@ impl Coordinator {
             live_sets,
             ask_again: ask_again || call.sent_after < view.fleet.word_counts_from(cache.now()),
             page_size: view.fleet.settings.page_size,
+            memo: Memo::new(&view.fleet, cache.commit_number(), &assignments),
             assignments,
             rollback_checked: rollback_check.covers(cache.instance()),
             repair_rate: view.fleet.repair_rate(),

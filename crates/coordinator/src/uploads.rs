@@ -92,10 +92,18 @@ impl Coordinator {
         found.await?.map(|(blob, moment)| Ok((self.sign(blob)?, moment))).transpose()
     }
 
-    pub(crate) fn sign(&self, blob: Blob) -> Result<Certificate, RpcError> {
+    pub(crate) fn sign(&self, mut blob: Blob) -> Result<Certificate, RpcError> {
         let fleet = self.ledger.cache().view().fleet.clone();
         if !fleet.keys.contains(&self.notary.public_key()) {
             return Err(RpcError::unavailable("this coordinator's key is not in the ledger yet"));
+        }
+        // Ledger recovery found these on too few shards, and a ready slice has them (rule 3).
+        for certified in blob.stripes.iter_mut().filter(|it| !it.has_quorum(fleet.code.quorum())) {
+            let shards = fleet.sure_shards(certified.stripe.id.volume) as u16;
+            (certified.epoch, certified.shards) = (fleet.epoch, shards);
+            if !certified.has_quorum(fleet.code.quorum()) {
+                return Err(RpcError::unavailable("the blob is on too few shards until it heals"));
+            }
         }
         Ok(self.notary.sign(fleet.cluster, fleet.code.quorum(), blob))
     }

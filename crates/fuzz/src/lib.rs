@@ -19,7 +19,7 @@ macro_rules! each_call {
         };
         $apply! {
             node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, Audit, IsGarbage,
-                HighWaterMark, Probe, HasJoined, TakeInventory, ListHeld, Identify, AddUp, Decode, Deliver;
+                HighWaterMark, Probe, HasJoined, TakeInventory, ListHeld, Identify, SumRoots, DropStrays, Mend, AddUp, Decode, Deliver;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, Announce;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<SetRepairRate>, Idempotent<GrantToken>,

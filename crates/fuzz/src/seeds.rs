@@ -105,6 +105,12 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', HasJoined("node-0".into())),
         spell(b'n', TakeInventory {}),
         spell(b'n', Identify { slice: stripe().id.slice(Shard(0)), stripes: numbers() }),
+        spell(
+            b'n',
+            SumRoots { of: Identify { slice: stripe().id.slice(Shard(0)), stripes: numbers() } },
+        ),
+        spell(b'n', DropStrays { stripes: vec![stripe()] }),
+        spell(b'n', Mend { stripe: stripe(), shards: vec![Shard(0)] }),
     ]
 }
 

@@ -1,15 +1,42 @@
-//! Listing what is on the disk, for ledger recovery.
+//! A node's part in ledger recovery: listing what is on the disk, and mending it.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use protocol::{
-    Axis, Extent, RpcError, Slice, Stripe, StripeSet, check_stripe_count,
-    to_node::{HeldPage, Identify, Inventory, ListHeld, SliceSummary, TakeInventory},
+    Axis, Extent, Memo, Purpose, RpcError, Slice, Stripe, StripeSet, check_stripe_count,
+    to_node::{
+        DropStrays, HeldPage, Identify, Inventory, ListHeld, Mend, SliceSummary, SumRoots,
+        TakeInventory,
+    },
+};
+use tokio::task::JoinHandle;
+
+use crate::{
+    Node,
+    answer::Answer,
+    serve::{unblock, unpack},
 };
 
-use crate::{Node, background};
+/// Few enough that only a disk that hangs takes longer than the watchdog allows.
+const DESCRIBED_AT_ONCE: usize = 64;
 
 impl Node {
+    /// Writes down the memo of the response that has just been adopted, if it has news. That is not
+    /// waited for, since a slow disk must not silence the node.
+    pub(crate) fn note_memo(&self, mut memo: Memo, writing: &mut Option<JoinHandle<()>>) {
+        if writing.as_ref().is_some_and(|it| !it.is_finished()) {
+            return;
+        }
+        for slice in self.store.slices().into_iter().filter(|&it| self.state.lock().releases(it)) {
+            memo.slices.entry(vec![]).or_default().push(slice);
+        }
+        if memo.supersedes(&self.store.memo()) {
+            let store = self.store.clone();
+            *writing = Some(host::spawn_blocking(move || _ = store.record_memo(memo)));
+        }
+    }
+
     pub(crate) async fn inventory(
         self: Arc<Self>,
         _: TakeInventory,
@@ -24,6 +51,7 @@ impl Node {
             profile: self.profile.clone(),
             high_water_mark: self.store.high_water_mark(),
             slices: self.store.slices().into_iter().map(summary).collect(),
+            memo: self.store.memo(),
         })
     }
 
@@ -49,22 +77,53 @@ impl Node {
         let held = Axis::BOTH.map(|axis| self.store.held(slice, axis).within(from..));
         let ends = held.iter().filter_map(|held| held.select(stripes as u64));
         let next = ends.min().map(|number| number.extent().max(from.next()));
-        let [primaries, others] = held.map(|held| match next {
+        let [primaries, secondaries] = held.map(|held| match next {
             Some(next) => held.within(..next),
             None => held,
         });
-        let others: StripeSet = &others - &primaries;
-        HeldPage { shard: slice.shard, primaries, others, next }
+        HeldPage { shard: slice.shard, primaries, secondaries, next }
     }
 
     pub(crate) async fn identify(self: Arc<Self>, call: Identify) -> Result<Vec<Stripe>, RpcError> {
         let Identify { slice, stripes } = call;
         check_stripe_count(stripes.len())?;
-        let describe = move |number| self.store.describe(slice, number);
-        Ok(background::run(move || stripes.iter().filter_map(describe).collect()).await)
+        let mut found = vec![];
+        for numbers in Vec::from_iter(stripes).chunks(DESCRIBED_AT_ONCE).map(<[_]>::to_vec) {
+            let store = self.store.clone();
+            let describe = move |number| store.describe(slice, number);
+            let read = unblock(move || Vec::from_iter(numbers.into_iter().filter_map(describe)));
+            found.extend(self.downloads.watch(read).await??);
+        }
+        Ok(found)
     }
 
-    /// Until it joins, a node neither stores nor deletes.
+    pub(crate) async fn sum_roots(self: Arc<Self>, call: SumRoots) -> Result<u64, RpcError> {
+        Ok(SumRoots::of(&self.identify(call.of).await?))
+    }
+
+    pub(crate) async fn drop_strays(self: Arc<Self>, call: DropStrays) -> Result<(), RpcError> {
+        self.check_unchanging()?;
+        check_stripe_count(call.stripes.len() as u64)?;
+        for right in call.stripes.chunk_by(|a, b| a.id.volume == b.id.volume) {
+            for slice in self.slices_of(right[0].id.volume) {
+                let stripes = right.iter().map(|it| it.id.number).collect();
+                let held = self.clone().identify(Identify { slice, stripes }).await?;
+                let strays = held.iter().filter(|it| !right.contains(it)).map(|it| it.id.number);
+                let (store, strays) = (self.store.clone(), StripeSet::from_iter(strays));
+                let remove = async move { store.remove(slice, strays).await };
+                self.disk.writes.watch(remove).await?.map_err(RpcError::unavailable)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn mend(self: Arc<Self>, call: Mend, body: Bytes) -> Answer<()> {
+        self.check_unchanging()?;
+        self.write(unpack(self.code()?, call.stripe, &call.shards, body)?, Purpose::Upload).await?;
+        Ok(((), vec![]))
+    }
+
+    /// Until it joins, a node stores and deletes only what a rebuild tells it to.
     fn check_unchanging(&self) -> Result<(), RpcError> {
         match self.joined() {
             Ok(_) => {

@@ -243,6 +243,7 @@ mod tests {
             dead_after: Duration::ZERO,
             now: Duration::ZERO,
             returns: 0,
+            memo: Default::default(),
         };
         let lacking =
             |slice, of: &StripeSet| Vec::from_iter((!has.contains(&slice)).then(|| of.clone()));

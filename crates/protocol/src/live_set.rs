@@ -188,8 +188,12 @@ impl LiveSet {
 
     fn is_closed(&self, extent: Extent) -> bool {
         let block = block_of(extent);
-        let is_below = |&closed| extent.0 < extents_of(block).start.0 + u64::from(closed);
-        self.closed.contains(&block) || self.open.get(&block).is_some_and(is_below)
+        match self.open.get(&block) {
+            Some(&closed) => extent.0 < extents_of(block).start.0 + u64::from(closed),
+            // Blocks are leased in order, so those that a recovered ledger has skipped never will be.
+            None if matches!(self.cursor, Cursor::Whole(_)) => Some(&block) <= self.closed.last(),
+            None => self.closed.contains(&block),
+        }
     }
 
     pub fn baseline(&self) -> Baseline {
@@ -245,6 +249,17 @@ mod tests {
         apply(&mut live_set, 1, ALL, &[1025], [1, 0, 3]);
         let held = set(&[1, 2, 1025, 1026, 1027, 5000, u32::MAX.into()]);
         assert_eq!(live_set.garbage(&held), set(&[2, 1026]));
+    }
+
+    #[test]
+    fn a_block_that_a_recovered_ledger_has_skipped_is_closed_once_the_set_is_whole() {
+        let (mut live_set, held) = (LiveSet::default(), set(&[1, 1025, 3000, 5000]));
+        apply(&mut live_set, 1, ALL, &[], [0, 0, 0]);
+        apply(&mut live_set, 3, ALL, &[], [0, 0, CLOSED]);
+        assert_eq!(live_set.garbage(&held), set(&[]));
+        let next = Cursor::Whole(CommitNumber(1));
+        live_set.apply(LiveSetPage { volume: Volume(0), updates: vec![], next });
+        assert_eq!(live_set.garbage(&held), set(&[1, 3000]));
     }
 
     #[test]

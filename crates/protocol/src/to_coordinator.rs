@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use crate::{
     Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, Epoch,
-    Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Moment, NodeId, PageSize,
+    Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Memo, Moment, NodeId, PageSize,
     Purpose, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash, UploadId, Volume,
     call::calls,
     fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness, Word},
@@ -134,6 +134,7 @@ pub struct HeartbeatResponse {
     pub now: Duration,
     /// [`Fleet::returns`].
     pub returns: u32,
+    pub memo: Memo,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, Code, CommitNumber, Epoch, Extent, HighWaterMark, NodeId, RpcError, Runs, Shard,
-    Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
+    Ack, Axis, Code, CommitNumber, Epoch, Extent, HighWaterMark, Memo, NodeId, RpcError, Runs,
+    Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
 };
 
 calls! {
@@ -33,6 +33,9 @@ calls! {
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
     22: ListHeld => Vec<HeldPage>, Control;
+    40: SumRoots => u64, Control;
+    41: DropStrays => (), Control;
+    42: Mend => (), Rebuild;
 }
 
 /// Stores slivers, and acknowledges once they are durable.
@@ -271,6 +274,7 @@ pub struct Inventory {
     pub profile: Profile,
     pub high_water_mark: Option<HighWaterMark>,
     pub slices: Vec<SliceSummary>,
+    pub memo: Memo,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -296,8 +300,7 @@ pub struct ListHeld {
 pub struct HeldPage {
     pub shard: Shard,
     pub primaries: StripeSet,
-    /// The stripes of which it has only some other sliver.
-    pub others: StripeSet,
+    pub secondaries: StripeSet,
     /// Where the next page begins, if there is one.
     pub next: Option<Extent>,
 }
@@ -307,4 +310,32 @@ pub struct HeldPage {
 pub struct Identify {
     pub slice: Slice,
     pub stripes: StripeSet,
+}
+
+/// Asks for a checksum of what [`Identify`] would give, which is too long to get from every node.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SumRoots {
+    pub of: Identify,
+}
+
+impl SumRoots {
+    pub fn of<'a>(stripes: impl IntoIterator<Item = &'a Stripe>) -> u64 {
+        // The same roots under other numbers must give another sum.
+        let term = |it: &Stripe| Gave::tally(0, it).wrapping_mul(it.id.number.0 << 1 | 1);
+        stripes.into_iter().map(term).fold(0, u64::wrapping_add)
+    }
+}
+
+/// Has a node that follows no ledger delete the slivers that it has under these stripes' numbers,
+/// but with other roots.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DropStrays {
+    pub stripes: Vec<Stripe>,
+}
+
+/// Stores slivers on a node that follows no ledger. The body is as that of a [`Put`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Mend {
+    pub stripe: Stripe,
+    pub shards: Vec<Shard>,
 }

@@ -40,8 +40,12 @@ async fn main() {
 }
 
 async fn rebuild(ledger: String, nodes: Vec<String>) {
-    let config =
-        Config { ledger, nodes, settings: settings(PageSize::default()), abandon_fragments: false };
+    let config = Config {
+        ledger,
+        nodes,
+        settings: settings(PageSize::default()),
+        consent: Default::default(),
+    };
     let (began, mut current) = (Instant::now(), None::<(Status, Instant)>);
     let time_stage = |status: Status| match current {
         Some((before, _)) if before.stage == status.stage => {}

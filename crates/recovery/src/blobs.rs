@@ -14,11 +14,12 @@ impl Duplicates {
         &self.0[0].certified
     }
 
-    /// There can be too few, if a blob that was never certified lacks its own. Which blob that is
-    /// can't be known, so they share.
+    /// A blob that was never certified, or was being deleted, may lack its own or have a weaker one.
+    /// Which blob that is can't be known, so none gets less than the best, and they share if need be.
     fn take(&mut self, assembled: &mut Assembled) -> CertifiedStripe {
-        let are_several = self.0.len() > 1;
-        let Some(free) = self.0.iter_mut().find(|candidate| !candidate.is_taken) else {
+        let (are_several, most) = (self.0.len() > 1, self.best().shards);
+        let mut strongest = self.0.iter_mut().take_while(|it| it.certified.shards == most);
+        let Some(free) = strongest.find(|candidate| !candidate.is_taken) else {
             assembled.shared.insert(self.best().stripe.id, *self.best());
             return *self.best();
         };
@@ -100,6 +101,14 @@ mod tests {
         assert_eq!(numbers(&manifests, all.clone()), (vec![vec![0, 1], vec![0, 2]], vec![0]));
         all[0].is_taken = true;
         assert_eq!(numbers(&manifests[1..], all), (vec![vec![0, 2]], vec![0]));
+    }
+
+    #[test]
+    fn no_blob_gets_a_weaker_stripe_than_the_best_with_that_root() {
+        let manifests = [manifest(7, 6, &[1], 2), manifest(8, 6, &[1], 3)];
+        let lasts = [stripe(2, 2, 1, 10), stripe(3, 3, 1, 10)];
+        let all = [[stripe(0, 1, 5, 9), stripe(1, 1, 5, 10)], lasts].concat();
+        assert_eq!(numbers(&manifests, all), (vec![vec![1, 2], vec![1, 3]], vec![1]));
     }
 
     #[test]

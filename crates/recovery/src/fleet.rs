@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
-    CommitNumber, Epoch, History, NodeId, Shard, Slice, Volume,
+    CommitNumber, Epoch, History, NodeId, Notary, Secrets, Shard, Slice, Volume,
     fleet::{Assignment, Contents, Fleet, Plan, Settings},
 };
 
@@ -20,6 +20,7 @@ pub fn recover(
     volumes: usize,
     remains: &Remains,
     settings: Settings,
+    secrets: &Secrets,
 ) -> Result<(Fleet, CommitNumber)> {
     let seen = nodes.high_water_mark;
     let backup = match &remains.fleet {
@@ -39,7 +40,13 @@ pub fn recover(
     for node in &nodes.all {
         fleet.join(node.profile.clone());
     }
-    fleet.keys = backup.map(|old| old.keys.clone()).unwrap_or_default();
+    let remembered = nodes.all.iter().flat_map(|node| &node.memo.keys).copied();
+    let current = secrets.accepted().iter().map(|secret| Notary::new(secret).public_key());
+    for key in backup.iter().flat_map(|old| old.keys.clone()).chain(remembered).chain(current) {
+        if !fleet.keys.contains(&key) {
+            fleet.keys.push(key);
+        }
+    }
     fleet.epoch =
         Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + EPOCHS_SKIPPED);
     let commit_number =

@@ -1,9 +1,10 @@
 //! Recovers a lost or restored ledger from what the nodes hold.
 //!
 //! Nodes can't tell a certified stripe from one that wasn't, so every stripe that can be read is
-//! kept. One that can't may be a certified stripe whose other slivers are on a node that is away,
-//! so it stops the recovery until the operator gives it up. A node that was away can't join the
-//! recovered ledger with its data ([`protocol::History::missed`]), and so deletes nothing for it.
+//! kept, and is [given a quorum](mend). One that can't may be a certified stripe whose other slivers
+//! are on a node that is away. So it stops the recovery until the operator gives it up, and so does
+//! a [list that lacks too many nodes](coverage). A node that was away can't join the recovered ledger
+//! with its data ([`protocol::History::missed`]), and so deletes nothing for it.
 //!
 //! It goes through the [stages](Stage) a page at a time. Each page is a transaction that also saves
 //! the place, so memory holds one page, and a run that is killed loses one page.
@@ -11,25 +12,33 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod blobs;
+mod coverage;
 mod fleet;
+mod mend;
 mod nodes;
 mod progress;
+mod roots;
 mod scan;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail};
 use client::Client;
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
-    CommitNumber, ContentId, Extent, Lease, Notary, Secrets, StripeId, Volume,
+    CommitNumber, ContentId, Extent, Lease, Secrets, StripeId, Volume,
+    catalog::BlobReferences,
     fleet::{Fleet, Settings},
     to_coordinator::View,
 };
 use serde::Serialize;
 use wire::Network;
 
+pub use crate::progress::Abandoned;
 use crate::{
     nodes::Nodes,
     progress::{Progress, Stage},
@@ -43,13 +52,31 @@ const BLOCKS_SKIPPED: u32 = 1024;
 /// A page of one volume waits for the slowest of its disks, so several are scanned side by side.
 const VOLUMES_AT_ONCE: usize = 8;
 
+/// A page of these may be gigabytes to send, and one that is interrupted is sent again.
+const MENDED_A_PAGE: usize = 128;
+
 pub struct Config {
     pub ledger: String,
     /// The address of every node that has data.
     pub nodes: Vec<String>,
     /// For when no backup has them.
     pub settings: Settings,
-    pub abandon_fragments: bool,
+    pub consent: Consent,
+}
+
+/// What the operator lets a rebuild give up.
+pub struct Consent {
+    pub fragments: bool,
+    /// Those in which to go on though more than f shards are missing.
+    pub volumes: Vec<Volume>,
+    /// Gets a line for each thing that the rebuild does without or gives up, before it does.
+    pub tell: Box<dyn Fn(String) + Send + Sync>,
+}
+
+impl Default for Consent {
+    fn default() -> Consent {
+        Consent { fragments: false, volumes: vec![], tell: Box::new(drop) }
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -57,9 +84,12 @@ pub struct Report {
     pub nodes: usize,
     pub blobs: u64,
     pub bytes: u64,
-    /// Kept for good, though no manifest that was found needs them.
+    /// No blob needs them. They expire as an unfinished upload does.
     pub spare_stripes: u64,
     pub abandoned_fragments: u64,
+    pub abandoned: Abandoned,
+    /// Those that were listed, but have never joined a cluster.
+    pub empty_nodes: Vec<String>,
     /// It went on from an earlier run.
     pub resumed: bool,
 }
@@ -104,7 +134,7 @@ struct Rebuild {
     progress: Progress,
     /// About how many stripes a page has.
     page: usize,
-    abandon_fragments: bool,
+    consent: Consent,
     resumed: bool,
 }
 
@@ -119,12 +149,11 @@ impl Rebuild {
             (earlier.is_some(), earlier.unwrap_or_else(|| Progress::new(&nodes)));
         nodes.high_water_mark = progress.high_water_mark;
 
-        let (mut fleet, commit_number) =
-            fleet::recover(&nodes, progress.volumes, &remains, config.settings)?;
-        let key = Notary::new(secrets.current()).public_key();
-        if !fleet.keys.contains(&key) {
-            fleet.keys.push(key);
-        }
+        let (fleet, commit_number) =
+            fleet::recover(&nodes, progress.volumes, &remains, config.settings, secrets)?;
+        let absent = coverage::check(&nodes, &remains, &config.consent.volumes)?;
+        let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
+        empty.chain(absent).for_each(&config.consent.tell);
         if !resumed {
             remains.start_over(&progress).await?;
         }
@@ -141,17 +170,18 @@ impl Rebuild {
             page: 2 * fleet.settings.page_size.extents(),
             founding: Some((fleet, commit_number)),
             progress,
-            abandon_fragments: config.abandon_fragments,
+            consent: config.consent,
             resumed,
         })
     }
 
     fn status(&self) -> Status {
-        let Progress { done, stripes, manifests, fragments, blobs, .. } = self.progress;
+        let Progress { done, stripes, manifests, fragments, blobs, flawed, .. } = self.progress;
         let (stage, doing, total) = match self.progress.stage {
             Stage::Scanning(_) => (1, "listing the nodes' stripes", self.nodes.stripes()),
             Stage::Indexing => (2, "indexing them", 0),
             Stage::Clearing => (3, "clearing the ledger", 0),
+            Stage::Mending(_) => (4, "mending weak stripes", flawed),
             Stage::Assembling(_) => (4, "putting blobs together", manifests),
             Stage::KeepingSpares(_) => (5, "keeping the other stripes", stripes + fragments),
             Stage::Pruning(_) => (6, "forgetting deleted blobs", blobs),
@@ -177,6 +207,7 @@ impl Rebuild {
                 Ok(progress)
             }
             Stage::Clearing => self.clear().await,
+            Stage::Mending(after) => self.mend(after).await,
             Stage::Assembling(after) => self.assemble(after).await,
             Stage::KeepingSpares(after) => self.keep_spares(after).await,
             Stage::Pruning(after) => self.prune(after).await,
@@ -200,8 +231,13 @@ impl Rebuild {
         for page in &pages {
             progress.stripes += page.stripes.len() as u64;
             progress.manifests += page.manifests.len() as u64;
-            progress.fragments += page.fragments.len() as u64;
-            progress.some_fragment = progress.some_fragment.or(page.fragments.first().copied());
+            progress.flawed += page.flawed.len() as u64;
+            // Only one stripe can have a number, so the other needs the operator's word as well.
+            let rivals = page.flawed.iter().filter(|it| it.has_a_rival);
+            for id in rivals.map(|it| it.found.stripe.id).chain(page.fragments.iter().copied()) {
+                progress.fragments += 1;
+                progress.some_fragment.get_or_insert(id);
+            }
             let ids = page.stripes.iter().map(|found| &found.stripe.id).chain(&page.fragments);
             progress.last_block =
                 ids.map(|&id| Lease::of(id).block).fold(progress.last_block, u32::max);
@@ -214,7 +250,7 @@ impl Rebuild {
     fn check_fragments(&self) -> Result<()> {
         let is_undecided = matches!(self.progress.stage, Stage::Indexing | Stage::Clearing);
         match self.progress.some_fragment {
-            Some(example) if is_undecided && !self.abandon_fragments => bail!(
+            Some(example) if is_undecided && !self.consent.fragments => bail!(
                 "{} stripes, such as {example}, have too few slivers on these nodes to be read. Either \
                  a node is missing from the list, or they are left from uploads that failed. If every \
                  node that still has data is listed, --abandon-fragments goes on, and deletes them",
@@ -232,11 +268,42 @@ impl Rebuild {
     }
 
     async fn clear(&mut self) -> Result<Progress> {
-        let mut progress = self.progress.advanced(0, None, Stage::Assembling(None));
+        let mut progress = self.progress.advanced(0, None, Stage::Mending(None));
         progress.cleared = self.remains.commit_number;
         let last_block =
             progress.last_block.max(self.remains.last_block).saturating_add(BLOCKS_SKIPPED);
         self.remains.clear(last_block, &progress).await?;
+        Ok(progress)
+    }
+
+    async fn mend(&mut self, after: Option<StripeId>) -> Result<Progress> {
+        let flawed = self.remains.flawed(after, MENDED_A_PAGE).await?;
+        let same = flawed.last().map(|last| Stage::Mending(Some(last.found.stripe.id)));
+        let mut progress = self.progress.advanced(flawed.len(), same, Stage::Assembling(None));
+
+        let disputed = flawed.iter().filter(|it| it.has_strays).map(|it| it.found.stripe);
+        let disputed = Vec::from_iter(disputed);
+        for id in disputed.iter().map(|it| it.id) {
+            (self.consent.tell)(format!(
+                "Giving up another upload's slivers under the number of stripe {id}"
+            ));
+        }
+        mend::drop_strays(&self.nodes, &disputed).await.context("run it again to go on")?;
+
+        let quorum = self.nodes.high_water_mark.code.quorum();
+        let weak = flawed.iter().map(|it| it.found).filter(|it| !it.has_quorum(quorum));
+        // In a volume that lacks more than f shards that may be every stripe, which only the nodes
+        // can repair in any useful time.
+        let weak = weak.filter(|it| !self.consent.volumes.contains(&it.stripe.id.volume));
+        let mended = mend::strengthen(&self.client, weak.collect()).await;
+        for it in mended.iter().filter(|it| !it.has_quorum(quorum)) {
+            (self.consent.tell)(format!(
+                "Keeping stripe {} on only {} shards",
+                it.stripe.id, it.shards
+            ));
+            progress.abandoned.weak_stripes += 1;
+        }
+        self.remains.note_mended(&mended, &progress).await?;
         Ok(progress)
     }
 
@@ -249,6 +316,13 @@ impl Rebuild {
             let assembled = blobs::assemble(&manifests, candidates);
             progress.blobs += assembled.blobs.len() as u64;
             progress.bytes += assembled.blobs.iter().map(|blob| blob.size).sum::<u64>();
+            let mut incomplete = BTreeSet::from_iter(manifests.iter().map(|it| it.manifest.id));
+            assembled.blobs.iter().for_each(|blob| _ = incomplete.remove(&blob.id));
+            for id in &incomplete {
+                (self.consent.tell)(format!("Giving up blob {id}, which lacks a stripe"));
+            }
+            progress.abandoned.incomplete_blobs += incomplete.len() as u64;
+            progress.abandoned.note(incomplete.into_iter());
             (assembled, progress)
         });
         Ok(added.await?)
@@ -256,7 +330,12 @@ impl Rebuild {
 
     async fn keep_spares(&mut self, after: Option<StripeId>) -> Result<Progress> {
         let (before, limit) = (&self.progress, VOLUMES_AT_ONCE * self.page);
-        let added = self.remains.add_spares(after, limit, |ids, kept| {
+        let extent_of = |id: &StripeId| (id.volume, id.number.extent());
+        let added = self.remains.add_spares(after, limit, |ids, fragments, kept| {
+            for extent in fragments.chunk_by(|a, b| extent_of(a) == extent_of(b)) {
+                let names = Vec::from_iter(extent.iter().map(StripeId::to_string)).join(" ");
+                (self.consent.tell)(format!("Giving up the fragments of stripes {names}"));
+            }
             let same = ids.last().map(|&last| Stage::KeepingSpares(Some(last)));
             let progress = before.advanced(ids.len(), same, Stage::Pruning(None));
             Progress { spare_stripes: before.spare_stripes + kept, ..progress }
@@ -265,9 +344,17 @@ impl Rebuild {
     }
 
     async fn prune(&mut self, after: Option<ContentId>) -> Result<Progress> {
-        let pruned = self.remains.prune(self.progress.cleared, after, self.page, |ids| {
+        let pruned = self.remains.prune(self.progress.cleared, after, self.page, |ids, gone| {
+            for BlobReferences { id, holds, names, .. } in gone {
+                (self.consent.tell)(format!(
+                    "Giving up the backup's blob {id}, with the names {names:?} and holds {holds:?}"
+                ));
+            }
             let same = ids.last().map(|&last| Stage::Pruning(Some(last)));
-            self.progress.advanced(ids.len(), same, Stage::Finishing)
+            let mut progress = self.progress.advanced(ids.len(), same, Stage::Finishing);
+            progress.abandoned.backed_up_blobs += gone.len() as u64;
+            progress.abandoned.note(gone.iter().map(|it| it.id));
+            progress
         });
         Ok(pruned.await?)
     }
@@ -275,8 +362,16 @@ impl Rebuild {
     async fn finish(mut self) -> Result<Report> {
         self.take_over().await?;
         self.remains.finish().await?;
-        let Progress { blobs, bytes, spare_stripes, fragments, .. } = self.progress;
-        let (nodes, resumed) = (self.nodes.all.len(), self.resumed);
-        Ok(Report { nodes, blobs, bytes, spare_stripes, abandoned_fragments: fragments, resumed })
+        let Progress { blobs, bytes, spare_stripes, fragments, abandoned, .. } = self.progress;
+        Ok(Report {
+            nodes: self.nodes.all.len(),
+            blobs,
+            bytes,
+            spare_stripes,
+            abandoned_fragments: fragments,
+            abandoned,
+            empty_nodes: self.nodes.empty,
+            resumed: self.resumed,
+        })
     }
 }

@@ -1,21 +1,33 @@
 //! Asking the nodes who they are, and which slices they have.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use protocol::{
-    HighWaterMark, NodeId, Shard, Slice, Volume,
+    Call, HighWaterMark, Memo, NodeId, Shard, Slice, Volume,
     fleet::Profile,
     to_node::{Inventory, TakeInventory},
 };
+use tokio::time::timeout;
 use wire::{Network, Peer};
+
+/// A node says by itself, and far sooner, that its disk hangs. This is for whatever else may.
+const ANSWER_WITHIN: Duration = Duration::from_secs(300);
+
+/// An inventory comes from memory.
+const INVENTORY_WITHIN: Duration = Duration::from_secs(60);
 
 pub struct Nodes {
     /// The newest that any of them has seen.
     pub high_water_mark: HighWaterMark,
     /// Those that have ever joined, numbered afresh.
     pub all: Vec<Node>,
+    /// The names of the others. Their disks may only be unmounted.
+    pub empty: Vec<String>,
     /// The fullest copy of each slice first.
     pub copies: BTreeMap<Slice, Vec<SliceCopy>>,
 }
@@ -23,7 +35,21 @@ pub struct Nodes {
 pub struct Node {
     pub profile: Profile,
     pub high_water_mark: HighWaterMark,
-    pub peer: Peer,
+    pub memo: Memo,
+    peer: Peer,
+}
+
+impl Node {
+    pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        let Profile { name, address, .. } = &self.profile;
+        call_within(&self.peer, call, ANSWER_WITHIN)
+            .await
+            .with_context(|| format!("{name} at {address} has failed; mend it, or leave it out"))
+    }
+}
+
+async fn call_within<C: Call>(peer: &Peer, call: &C, limit: Duration) -> Result<C::Reply> {
+    Ok(timeout(limit, peer.call(call)).await.context("it gave no answer")??)
 }
 
 /// How much one node has of one slice.
@@ -38,7 +64,7 @@ impl Nodes {
         let addresses: BTreeSet<_> = addresses.iter().collect();
         let answers = addresses.into_iter().map(async |address| {
             let peer = network.peer(address);
-            (address, peer.call(&TakeInventory {}).await, peer)
+            (address, call_within(&peer, &TakeInventory {}, INVENTORY_WITHIN).await, peer)
         });
         let (mut inventories, mut silent) = (BTreeMap::new(), vec![]);
         for (address, answer, peer) in join_all(answers).await {
@@ -61,7 +87,8 @@ impl Nodes {
         let marks = inventories.values().filter_map(|(inventory, _)| inventory.high_water_mark);
         let newest = marks.max_by_key(|high_water_mark| high_water_mark.commit_number);
         let high_water_mark = newest.context("none of these nodes has ever joined a cluster")?;
-        let mut nodes = Nodes { high_water_mark, all: vec![], copies: BTreeMap::new() };
+        let (all, empty, copies) = Default::default();
+        let mut nodes = Nodes { high_water_mark, all, empty, copies };
         for (inventory, peer) in inventories.into_values() {
             nodes.add(inventory, peer)?;
         }
@@ -73,10 +100,11 @@ impl Nodes {
 
     fn add(
         &mut self,
-        Inventory { profile, high_water_mark, slices }: Inventory,
+        Inventory { profile, high_water_mark, slices, memo }: Inventory,
         peer: Peer,
     ) -> Result<()> {
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
+            self.empty.push(profile.name);
             return Ok(());
         };
         let (name, others) = (&profile.name, self.high_water_mark.cluster);
@@ -87,8 +115,12 @@ impl Nodes {
             let copy = SliceCopy { node, primaries: it.primaries, bytes: it.bytes };
             self.copies.entry(it.slice).or_default().push(copy);
         }
-        self.all.push(Node { profile, high_water_mark, peer });
+        self.all.push(Node { profile, high_water_mark, memo, peer });
         Ok(())
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.all.iter().map(|node| &node.profile.name)
     }
 
     /// Those of which any node has anything.
@@ -101,6 +133,12 @@ impl Nodes {
         self.copies.range(slice(0)..=slice(u16::MAX)).flat_map(|(_, copies)| copies)
     }
 
+    /// Those that have anything of a volume.
+    pub fn having(&self, volume: Volume) -> impl Iterator<Item = &Node> {
+        let nodes = BTreeSet::from_iter(self.copies_in(volume).map(|copy| copy.node));
+        nodes.into_iter().map(|node| &self.all[node.index()])
+    }
+
     /// About how many stripes they have between them.
     pub fn stripes(&self) -> u64 {
         let most = |volume| self.copies_in(volume).map(|copy| copy.primaries).max();
@@ -108,7 +146,7 @@ impl Nodes {
     }
 
     /// A number for each node, which changes whenever the node joins a ledger or gets another disk.
-    /// Otherwise it neither stores nor deletes, so what a rebuild has learned of it stays true.
+    /// Otherwise only a rebuild stores or deletes there, so what a rebuild has learned of it stays true.
     pub fn fingerprints(&self) -> BTreeSet<u64> {
         let fingerprint = |Node { profile, high_water_mark: mark, .. }: &Node| {
             let text = format!("{} {} {}", mark.cluster, mark.commit_number, profile.name);

@@ -29,9 +29,34 @@ pub struct Progress {
     pub blobs: u64,
     pub bytes: u64,
     pub spare_stripes: u64,
+    #[serde(default)]
+    pub flawed: u64,
+    #[serde(default)]
+    pub abandoned: Abandoned,
 }
 
-/// In order. Each has the place from which its next page begins.
+/// What a rebuild has had to give up, apart from fragments.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Abandoned {
+    /// Blobs of which the nodes have the manifest, but not every stripe.
+    pub incomplete_blobs: u64,
+    /// The backup's blobs that the nodes don't have. Some may be among the incomplete too.
+    pub backed_up_blobs: u64,
+    /// The first of both.
+    pub some_blobs: BTreeSet<ContentId>,
+    /// Stripes that were kept, but could not be given a quorum.
+    pub weak_stripes: u64,
+}
+
+impl Abandoned {
+    const BLOBS_KEPT: usize = 100;
+
+    pub fn note(&mut self, blobs: impl Iterator<Item = ContentId>) {
+        self.some_blobs.extend(blobs.take(Self::BLOBS_KEPT - self.some_blobs.len()));
+    }
+}
+
+/// In order, but that mending follows clearing. Each has the place from which its next page begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
     Scanning(BTreeMap<Volume, Extent>),
@@ -41,6 +66,7 @@ pub enum Stage {
     KeepingSpares(Option<StripeId>),
     Pruning(Option<ContentId>),
     Finishing,
+    Mending(Option<StripeId>),
 }
 
 impl Progress {
@@ -60,6 +86,8 @@ impl Progress {
             blobs: 0,
             bytes: 0,
             spare_stripes: 0,
+            flawed: 0,
+            abandoned: Abandoned::default(),
         }
     }
 

@@ -1,12 +1,15 @@
 //! `ledger rebuild`.
 
 use std::{
+    io::{self, Write},
     path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use recovery::{Config, Report, Status, recover};
+use indicatif::ProgressBar;
+use protocol::Volume;
+use recovery::{Abandoned, Config, Consent, Report, Status, recover};
 
 use crate::{
     failure::usage,
@@ -41,6 +44,9 @@ pub struct Rebuild {
     /// Delete the stripes of which too little is left to read
     #[arg(long)]
     abandon_fragments: bool,
+    /// Go on though these volumes lack more than f shards. Certified blobs may be lost
+    #[arg(long, value_name = "VOLUME", value_delimiter = ',')]
+    abandon_volumes: Vec<u16>,
     #[command(flatten)]
     output: Output,
     #[command(flatten, next_help_heading = "If there is no backup")]
@@ -53,13 +59,19 @@ pub struct Rebuild {
 impl Command {
     pub async fn run(self) -> Result<()> {
         let Command::Rebuild(flags) = self;
-        let Rebuild { nodes, abandon_fragments, .. } = flags;
+        let (nodes, line) = (flags.nodes, output::line());
+        let show = progress(line.clone());
+        let consent = Consent {
+            fragments: flags.abandon_fragments,
+            volumes: flags.abandon_volumes.into_iter().map(Volume).collect(),
+            tell: Box::new(move |text| line.suspend(|| _ = writeln!(io::stderr(), "{text}."))),
+        };
         let report = match (flags.dir, flags.ledger, flags.secret_file) {
-            (Some(dir), ..) => local::recover_ledger(&dir, abandon_fragments, progress()).await?,
+            (Some(dir), ..) => local::recover_ledger(&dir, consent, show).await?,
             (None, Some(ledger), Some(secret_file)) if !nodes.is_empty() => {
                 let settings = flags.settings.check(flags.auto_epoch)?;
-                let config = Config { ledger, nodes, settings, abandon_fragments };
-                recover(config, &secret::read(&secret_file)?, progress()).await?
+                let config = Config { ledger, nodes, settings, consent };
+                recover(config, &secret::read(&secret_file)?, show).await?
             }
             _ => return Err(usage("give --ledger, --secret-file and --nodes, or --dir")),
         };
@@ -68,9 +80,9 @@ impl Command {
 }
 
 /// On a terminal it rewrites one line. Otherwise it writes one now and then, for a log.
-fn progress() -> impl FnMut(Status) {
+fn progress(line: ProgressBar) -> impl FnMut(Status) {
     const LOG_EVERY: Duration = Duration::from_secs(30);
-    let (line, mut logged) = (output::line(), Instant::now());
+    let mut logged = Instant::now();
     move |Status { stage, doing, done, total }| {
         let mut text = format!("Stage {stage} of {}: {doing}", Status::STAGES);
         if total > 0 {
@@ -87,13 +99,27 @@ fn progress() -> impl FnMut(Status) {
     }
 }
 
-fn describe(
-    Report { nodes, blobs, bytes, spare_stripes, abandoned_fragments, .. }: &Report,
-) -> String {
-    format!(
+fn describe(report: &Report) -> String {
+    let Report { nodes, blobs, bytes, spare_stripes, abandoned_fragments, .. } = report;
+    let Abandoned { incomplete_blobs, backed_up_blobs, some_blobs, weak_stripes } =
+        &report.abandoned;
+    let mut text = format!(
         "Recovered {blobs} blobs, {} in all, from {nodes} nodes.\n\
-         Kept {spare_stripes} stripes that no blob needs, and gave up {abandoned_fragments} fragments.\n\
-         Tokens, names and retirements are as the backup had them, if there was one.",
+         Kept {spare_stripes} stripes that no blob needs, and gave up {abandoned_fragments} fragments.\n",
         size(*bytes)
-    )
+    );
+    if !some_blobs.is_empty() {
+        text += &format!(
+            "Gave up {backed_up_blobs} blobs that the backup has, and {incomplete_blobs} that lack a \
+             stripe, such as:\n"
+        );
+        text.extend(some_blobs.iter().map(|id| format!("  {id}\n")));
+    }
+    if *weak_stripes > 0 {
+        text += &format!("{weak_stripes} stripes are on too few shards until they have healed.\n");
+    }
+    if !report.empty_nodes.is_empty() {
+        text += &format!("Skipped as empty: {}.\n", report.empty_nodes.join(", "));
+    }
+    text + "Tokens, names and retirements are as the backup had them, if there was one."
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::{HighWaterMark, encoding};
+use protocol::{HighWaterMark, Memo, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -20,6 +20,8 @@ struct Saved {
     node: String,
     salt: u64,
     high_water_mark: Option<HighWaterMark>,
+    #[serde(default)]
+    memo: Memo,
 }
 
 pub struct Identity {
@@ -29,6 +31,7 @@ pub struct Identity {
     register: Mutex<Register>,
     /// Apart from the register, so that looking at it never waits for a sync.
     high_water_mark: Mutex<Option<HighWaterMark>>,
+    memo: Mutex<Memo>,
 }
 
 impl Identity {
@@ -37,8 +40,8 @@ impl Identity {
         let saved = match found {
             Some(bytes) => Saved::decode(&bytes)?,
             None if data_dir.list()?.iter().all(|name| matches!(name, Name::Identity(_))) => {
-                let saved =
-                    Saved { node: node.into(), salt: rand::random(), high_water_mark: None };
+                let (salt, memo) = (rand::random(), Memo::default());
+                let saved = Saved { node: node.into(), salt, high_water_mark: None, memo };
                 // Into both files, so that a high-water mark can be recorded on a full disk.
                 register.save(&saved.encode())?;
                 register.save(&saved.encode())?;
@@ -49,12 +52,13 @@ impl Identity {
         if saved.node != node {
             return Err(Error::OtherNode(saved.node));
         }
-        let Saved { node, salt, high_water_mark } = saved;
+        let Saved { node, salt, high_water_mark, memo } = saved;
         Ok(Identity {
             node,
             salt,
             register: Mutex::new(register),
             high_water_mark: Mutex::new(high_water_mark),
+            memo: Mutex::new(memo),
         })
     }
 
@@ -75,10 +79,28 @@ impl Identity {
             }
         }
         let high_water_mark = Some(seen);
-        register
-            .save(&Saved { node: self.node.clone(), salt: self.salt, high_water_mark }.encode())?;
+        register.save(&Saved { high_water_mark, ..self.saved() }.encode())?;
         *self.high_water_mark.lock() = high_water_mark;
         Ok(())
+    }
+
+    pub fn memo(&self) -> Memo {
+        self.memo.lock().clone()
+    }
+
+    pub fn record_memo(&self, memo: Memo) -> Result<(), Error> {
+        let mut register = self.register.lock();
+        let saved = Saved { memo, ..self.saved() };
+        // Into both files, so that a high-water mark still takes no new space in either.
+        register.save(&saved.encode())?;
+        register.save(&saved.encode())?;
+        *self.memo.lock() = saved.memo;
+        Ok(())
+    }
+
+    fn saved(&self) -> Saved {
+        let (high_water_mark, memo) = (self.high_water_mark(), self.memo());
+        Saved { node: self.node.clone(), salt: self.salt, high_water_mark, memo }
     }
 }
 

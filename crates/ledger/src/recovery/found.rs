@@ -1,4 +1,4 @@
-//! What the nodes hold, collected in two tables. The database matches manifests with stripes, which
+//! What the nodes hold, collected in scratch tables. The database matches manifests with stripes, which
 //! would not fit in memory.
 
 use std::collections::BTreeMap;
@@ -13,15 +13,28 @@ use crate::{
     sql::{Sql, sql},
 };
 
+pub const TABLES: &[&str] = &["found_stripes", "found_manifests", "found_flaws"];
+
 const NUMBER_BITS: u32 = 50;
 
 /// One page of what the nodes hold.
 #[derive(Default)]
 pub struct Found {
-    /// Those that can be read, each with the number of shards that have its primary.
+    /// Those that can be read, each with the number of shards that have all its slivers.
     pub stripes: Vec<CertifiedStripe>,
     pub fragments: Vec<StripeId>,
     pub manifests: Vec<(StripeId, FoundManifest)>,
+    pub flawed: Vec<Flawed>,
+}
+
+/// A stripe that can be read, but lacks a quorum or has strays.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Flawed {
+    pub found: CertifiedStripe,
+    /// Slivers of another stripe under its number, from a ledger that had gone back.
+    pub has_strays: bool,
+    /// Those are on so many shards that the other stripe too may have been certified.
+    pub has_a_rival: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,6 +67,10 @@ fn stripe_id(key: i64) -> StripeId {
     StripeId { volume: Volume((key >> NUMBER_BITS) as u16), number }
 }
 
+/// A stripe's rank is minus its number of shards, until a blob takes it.
+const EVERY_RANK: i64 = -65536;
+const TAKEN_RANKS: i64 = 1;
+
 /// Puts a stripe that a blob has taken behind its duplicates.
 pub fn mark_taken(id: StripeId) -> Sql {
     sql!("UPDATE found_stripes SET rank = rank + 65536 WHERE id = $1", key(id))
@@ -68,14 +85,14 @@ impl Remains {
     pub async fn start_over(&mut self, progress: &impl Serialize) -> Result<()> {
         let mut db = self.begin_collecting().await?;
         db.write(sql!("DROP INDEX IF EXISTS found_by_root"));
-        db.truncate(&["found_stripes", "found_manifests"]);
+        db.truncate(TABLES);
         self.commit_collected(db, progress).await
     }
 
     pub async fn collect(&mut self, pages: &[Found], progress: &impl Serialize) -> Result<()> {
         const INSERT: &str = "INSERT INTO found_stripes VALUES ($1, $2, $3, $4)";
         let mut db = self.begin_collecting().await?;
-        for Found { stripes, fragments, manifests } in pages {
+        for Found { stripes, fragments, manifests, flawed } in pages {
             for found @ CertifiedStripe { stripe, shards, .. } in stripes {
                 let (root, rank) = (prefix(stripe.root), -i64::from(*shards));
                 _ = db.write_row(sql!(INSERT, key(stripe.id), root, rank, encode(found)));
@@ -83,6 +100,11 @@ impl Remains {
             }
             for &id in fragments {
                 _ = db.write_row(sql!(INSERT, key(id), None::<i64>, 0, None::<i64>));
+                db.send_if_long().await?;
+            }
+            for it in flawed {
+                let id = key(it.found.stripe.id);
+                _ = db.write_row(sql!("INSERT INTO found_flaws VALUES ($1, $2)", id, encode(it)));
                 db.send_if_long().await?;
             }
             for (id, found) in manifests {
@@ -103,6 +125,28 @@ impl Remains {
         let mut db = self.begin_collecting().await?;
         db.write(sql!("CREATE INDEX found_by_root ON found_stripes (root, rank, id)"));
         db.write(sql!("ANALYZE found_stripes"));
+        self.commit_collected(db, progress).await
+    }
+
+    /// The next in order.
+    pub async fn flawed(&mut self, after: Option<StripeId>, limit: usize) -> Result<Vec<Flawed>> {
+        let select = query_as("SELECT body FROM found_flaws WHERE id > $1 ORDER BY id LIMIT $2");
+        let select = select.bind(after.map_or(-1, key)).bind(limit as i64);
+        let rows: Vec<(Vec<u8>,)> = select.fetch_all(self.db()).await?;
+        rows.iter().map(|(body,)| decode(body)).collect()
+    }
+
+    /// Records on how many shards these stripes are now. No blob may have taken them yet.
+    pub async fn note_mended(
+        &mut self,
+        stripes: &[CertifiedStripe],
+        progress: &impl Serialize,
+    ) -> Result<()> {
+        const UPDATE: &str = "UPDATE found_stripes SET rank = $2, body = $3 WHERE id = $1";
+        let mut db = self.begin_collecting().await?;
+        for found @ CertifiedStripe { stripe, shards, .. } in stripes {
+            db.write(sql!(UPDATE, key(stripe.id), -i64::from(*shards), encode(found)));
+        }
         self.commit_collected(db, progress).await
     }
 
@@ -134,7 +178,7 @@ impl Remains {
         rows.iter().map(|(body,)| decode(body)).collect()
     }
 
-    /// The stripes with these roots: of each, all or more than it is needed, the best first.
+    /// The stripes with these roots: of each, all or more than it is needed, and always the best.
     pub(super) async fn stripes_with(
         &mut self,
         needed: &BTreeMap<Root, usize>,
@@ -143,14 +187,20 @@ impl Remains {
         let mut found: Vec<CertifiedStripe> = vec![];
         for chunk in Vec::from_iter(needed).chunks(AT_ONCE) {
             let limit = 4 * chunk.len();
-            let rows = self.select_by_roots(chunk.iter().map(|(root, _)| **root), limit).await?;
+            let roots = chunk.iter().map(|(root, _)| **root);
+            let rows = self.select_by_roots(roots, EVERY_RANK, limit).await?;
             if rows.len() < limit {
                 found.extend(rows);
                 continue;
             }
             // Some root is common, as that of a stripe of zeros is.
             for (root, needed) in chunk {
-                found.extend(self.select_by_roots([**root].into_iter(), **needed + 8).await?);
+                let root = || [**root].into_iter();
+                let mut rows = self.select_by_roots(root(), EVERY_RANK, **needed + 8).await?;
+                // All that are left may be weaker than one that has been taken.
+                let taken = self.select_by_roots(root(), TAKEN_RANKS, 1).await?.pop();
+                rows.extend(taken.filter(|it| !rows.contains(it)));
+                found.extend(rows);
             }
         }
         // Two roots may begin alike.
@@ -161,11 +211,13 @@ impl Remains {
     async fn select_by_roots(
         &mut self,
         roots: impl Iterator<Item = Root>,
+        from_rank: i64,
         limit: usize,
     ) -> Result<Vec<CertifiedStripe>> {
         let roots = Vec::from_iter(roots.map(|root| prefix(root).to_string())).join(",");
         let select = format!(
-            "SELECT body FROM found_stripes WHERE root IN ({roots}) ORDER BY root, rank, id LIMIT {limit}"
+            "SELECT body FROM found_stripes WHERE root IN ({roots}) AND rank >= {from_rank}
+             ORDER BY root, rank, id LIMIT {limit}"
         );
         let select = query_as(AssertSqlSafe(select)).persistent(false);
         let rows: Vec<(Vec<u8>,)> = select.fetch_all(self.db()).await?;

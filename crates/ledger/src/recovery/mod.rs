@@ -10,12 +10,12 @@ mod replace;
 
 use std::time::Duration;
 
-use protocol::{CommitNumber, RpcError, fleet::Fleet, to_coordinator::View};
+use protocol::{CommitNumber, RpcError, Volume, fleet::Fleet, to_coordinator::View};
 use serde::{Serialize, de::DeserializeOwned};
 use sqlx::{query_as, query_scalar};
 
 pub use self::{
-    found::{Candidate, Found, FoundManifest},
+    found::{Candidate, Flawed, Found, FoundManifest},
     replace::Assembled,
 };
 use crate::{
@@ -47,6 +47,8 @@ pub struct Remains {
     pub fleet: Option<Fleet>,
     /// The highest that it has leased in any volume.
     pub last_block: u32,
+    /// Those in which it has any live stripe.
+    pub volumes_in_use: Vec<Volume>,
 }
 
 impl Remains {
@@ -65,6 +67,10 @@ impl Remains {
         let last_block: i64 = query_scalar("SELECT coalesce(max(id & 4294967295), 0) FROM leases")
             .fetch_one(&mut db)
             .await?;
+        let in_use: Vec<i64> =
+            query_scalar("SELECT DISTINCT id >> 32 FROM leases WHERE live_stripes > 0")
+                .fetch_all(&mut db)
+                .await?;
         Ok(Remains {
             database,
             progress: query_scalar(PROGRESS).fetch_optional(&mut db).await?,
@@ -73,6 +79,7 @@ impl Remains {
             now: Duration::from_millis(clock_ms as u64),
             fleet: txn::document(&mut db, "fleet").await?,
             last_block: last_block as u32,
+            volumes_in_use: in_use.into_iter().map(|volume| Volume(volume as u16)).collect(),
             db: Some(db),
         })
     }

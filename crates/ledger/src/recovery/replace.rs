@@ -7,12 +7,17 @@ use std::{
 };
 
 use protocol::{
-    Blob, CertifiedStripe, CommitNumber, ContentId, Lease, Root, StripeId, fleet::Fleet,
+    Blob, CertifiedStripe, CommitNumber, ContentId, Lease, MultipartId, Root, StripeId,
+    catalog::{Attributes, BlobReferences, Multipart},
+    fleet::Fleet,
     to_coordinator::View,
 };
 use serde::Serialize;
 
-use super::{Candidate, FoundManifest, Remains, found::mark_taken};
+use super::{
+    Candidate, FoundManifest, Remains,
+    found::{TABLES, mark_taken},
+};
 use crate::{
     Owner, Result, Text, Txn, decode, leases::LeaseRow, sql::sql, statement_batch::parse,
     txn::Connection,
@@ -20,6 +25,9 @@ use crate::{
 
 /// Who else had asked for a blob to be kept is not known, so this holds it for them.
 const HOLDER: &str = "(rebuilt)";
+
+/// An upload expires in one transaction, and editors wait for its lock.
+const SPARES_AN_UPLOAD: usize = 1024;
 
 /// All that describes stripes or nodes, or work that was under way. A blob's row stays until it is
 /// replaced or pruned, since only that knows when the blob was certified.
@@ -103,45 +111,46 @@ impl Remains {
         Ok(progress)
     }
 
-    /// Keeps for good those of the next stripes that no blob has taken, and closes the leases of
-    /// fragments, which makes them garbage. `progress` gets the stripes that were looked at, and how
-    /// many were kept.
+    /// Keeps those of the next stripes that no blob has taken, for as long as any unfinished upload's,
+    /// and closes the leases of fragments, which makes them garbage. `progress` gets the stripes that
+    /// were looked at, the fragments among them, and how many were kept.
     pub async fn add_spares<P: Serialize>(
         &mut self,
         after: Option<StripeId>,
         limit: usize,
-        progress: impl FnOnce(&[StripeId], u64) -> P,
+        progress: impl FnOnce(&[StripeId], &[StripeId], u64) -> P,
     ) -> Result<P> {
         let (ids, rows): (Vec<_>, Vec<_>) =
             self.stripes_after(after, limit).await?.into_iter().unzip();
         let mut txn = self.begin().await?;
         txn.add_closed_leases(ids.iter().map(|&id| Lease::of(id)).collect()).await?;
-        let mut kept = 0;
+        let (mut spares, mut fragments) = (vec![], vec![]);
         for (&id, row) in ids.iter().zip(rows) {
-            if let Some(row) = row
-                && !txn.is_live(id).await?
-            {
-                txn.add_stripes(Owner::Nobody, &[decode(&row)?]).await?;
-                txn.db.send_if_long().await?;
-                kept += 1;
+            match row {
+                None => fragments.push(id),
+                Some(row) if !txn.is_live(id).await? => spares.push(decode(&row)?),
+                Some(_) => {}
             }
         }
-        let progress = progress(&ids, kept);
+        for stripes in spares.chunks(SPARES_AN_UPLOAD) {
+            txn.add_unfinished_upload(stripes).await?;
+        }
+        let progress = progress(&ids, &fragments, spares.len() as u64);
         self.commit(txn, &progress).await?;
         Ok(progress)
     }
 
     /// Of the next blobs, deletes those that have not been recorded since the ledger was cleared: the
-    /// nodes no longer have them. `progress` gets the blobs that were looked at.
+    /// nodes no longer have them. `progress` gets the blobs that were looked at, and those that go.
     pub async fn prune<P: Serialize>(
         &mut self,
         cleared: CommitNumber,
         after: Option<ContentId>,
         limit: usize,
-        progress: impl FnOnce(&[ContentId]) -> P,
+        progress: impl FnOnce(&[ContentId], &[BlobReferences]) -> P,
     ) -> Result<P> {
         let mut txn = self.begin().await?;
-        let (after, mut ids) = (after.map_or(vec![], |id| id.0.into()), vec![]);
+        let (after, mut ids, mut gone) = (after.map_or(vec![], |id| id.0.into()), vec![], vec![]);
         let select = "SELECT id, certified FROM blobs WHERE id > $1 ORDER BY id LIMIT $2";
         for (id, certified) in
             txn.db.query::<(Vec<u8>, i64)>(sql!(select, after, limit as i64)).await?
@@ -150,6 +159,7 @@ impl Remains {
             if CommitNumber(certified as u64) > cleared {
                 continue;
             }
+            gone.push(txn.references(decode(&id)?).await?);
             for statement in [
                 "INSERT INTO deletions VALUES ($1, NULL) ON CONFLICT (blob) DO UPDATE SET since_ms = NULL",
                 "DELETE FROM holds WHERE blob = $1",
@@ -160,7 +170,7 @@ impl Remains {
             }
             txn.db.send_if_long().await?;
         }
-        let progress = progress(&ids);
+        let progress = progress(&ids, &gone);
         self.commit(txn, &progress).await?;
         Ok(progress)
     }
@@ -169,7 +179,7 @@ impl Remains {
     pub async fn finish(mut self) -> Result<()> {
         let mut txn = self.begin().await?;
         txn.db.write(sql!("DROP INDEX IF EXISTS found_by_root"));
-        txn.db.truncate(&["found_stripes", "found_manifests"]);
+        txn.db.truncate(TABLES);
         txn.db.write(sql!("DELETE FROM documents WHERE name = 'rebuild'"));
         txn.head.restored = false;
         txn.changes();
@@ -202,6 +212,23 @@ impl Txn {
             self.leases.entry(lease).or_insert((LeaseRow::empty(lease, None, commit_number), true));
         }
         Ok(())
+    }
+
+    /// Gives these stripes to a multipart upload that nobody can name, so that they expire with it.
+    async fn add_unfinished_upload(&mut self, stripes: &[CertifiedStripe]) -> Result<()> {
+        let id = MultipartId(rand::random());
+        self.begin_multipart(&Multipart {
+            id,
+            name: None,
+            began: host::now(),
+            attributes: Attributes::default(),
+            algorithm: None,
+            composite: false,
+        });
+        let count = "UPDATE multiparts SET stripes = $2 WHERE id = $1";
+        self.db.write(sql!(count, id.0, stripes.len() as i64));
+        self.add_stripes(Owner::Multipart(id), stripes).await?;
+        self.db.send_if_long().await
     }
 
     async fn add_assembled(

@@ -76,10 +76,15 @@ impl Fleet {
     /// Whether some stripe of a volume might be unreadable. Each had n − f shards, so that takes
     /// more than f that are not known to have kept theirs.
     pub fn is_in_doubt(&self, volume: Volume) -> bool {
+        self.sure_shards(volume) < self.code.quorum().to_write()
+    }
+
+    /// How many shards of a volume are known to have every stripe of earlier epochs.
+    pub fn sure_shards(&self, volume: Volume) -> usize {
         let is_sure = |assignment: &&Assignment| {
             assignment.is_ready() && self.member(assignment.holder).is_readable()
         };
-        self.assignments(volume).iter().filter(is_sure).count() < self.code.quorum().to_write()
+        self.assignments(volume).iter().filter(is_sure).count()
     }
 
     /// How many shards of a volume may have stripes that only a dead node has.

@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use anyhow::Result;
-use recovery::{Config, Report, Status, recover};
+use recovery::{Config, Consent, Report, Status, recover};
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
@@ -19,7 +19,7 @@ use crate::{coordinators::Coordinators, roles::secret};
 
 pub async fn recover_ledger(
     dir: &Path,
-    abandon_fragments: bool,
+    consent: Consent,
     show: impl FnMut(Status),
 ) -> Result<Report> {
     let mut cluster_dir = ClusterDir::open(dir)?;
@@ -40,7 +40,7 @@ pub async fn recover_ledger(
     let mut settings =
         cluster_dir.shape().parameters.settings.check(cluster_dir.shape().auto_epoch)?;
     settings.delete_after = cluster_dir.shape().delete_after();
-    let config = Config { ledger: cluster_dir.ledger(), nodes, settings, abandon_fragments };
+    let config = Config { ledger: cluster_dir.ledger(), nodes, settings, consent };
     let report = recover(config, &secret::read(&cluster_dir.secret_file())?, show).await?;
     bring_up(&mut cluster_dir, false).await?;
     Coordinators::of(&cluster_dir)?.grant_token(&cluster_dir).await?;

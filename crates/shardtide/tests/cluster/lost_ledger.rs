@@ -7,7 +7,10 @@ use std::{
 };
 
 use ledger::testing::Scratch;
-use protocol::report::{NodeState, Status};
+use protocol::{
+    Certificate,
+    report::{NodeState, Status},
+};
 use reqwest::Method;
 use serde_json::Value;
 
@@ -356,11 +359,12 @@ fn nothing_is_deleted_because_a_node_was_away() {
         eventually("the node listens", || TcpStream::connect(address(name)).is_ok());
     }
     rebuild(&nodes(0..20), "").fails(1, "gave no inventory");
-    rebuild(&nodes(6..20), "").fails(1, "--abandon-fragments");
+    rebuild(&nodes(3..20), "--abandon-fragments").fails(1, "--abandon-volumes 0 ");
+    rebuild(&nodes(6..20), "--abandon-volumes 0").fails(1, "--abandon-fragments");
 
     // Every blob can be read without three nodes. What those have stays as it is.
     let stored = cluster.disk_bytes(&nodes(0..3));
-    rebuild(&nodes(3..20), "").ok();
+    rebuild(&nodes(3..20), "--abandon-volumes 0").ok();
     cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
     let token = cluster.run(&format!(
         "token create new --secret-file cluster/secret --coordinators {}",
@@ -379,10 +383,60 @@ fn nothing_is_deleted_because_a_node_was_away() {
         let read = cluster.anonymous(Method::GET, &blob.path()).bearer_auth(token.trim());
         assert!(read.send().unwrap().bytes().unwrap() == blob.bytes());
     }
+    // It was found on too few shards, so it has a certificate only once it has healed.
+    let mut certificate = None::<Certificate>;
+    eventually("a blob has a certificate", || {
+        let ask = cluster.anonymous(Method::GET, &format!("{}/certificate", blobs[0].path()));
+        let answer = ask.bearer_auth(token.trim()).send().unwrap();
+        certificate = (answer.status() != 503).then(|| answer.json().unwrap());
+        certificate.is_some()
+    });
+    certificate.unwrap().verify(&before.public_keys).unwrap();
 
     cluster.run("ledger rebuild --dir cluster").ok();
     assert_eq!(cluster.status().nodes.len(), 20);
     carries_on(&cluster, &before, blobs);
+}
+
+/// The list is as old as the backup. The nodes that have left still have their copies, so every shard
+/// is on some listed node, but the newest blob is not.
+#[test]
+fn a_list_from_before_a_change_is_refused() {
+    let db = Scratch::sqlite();
+    let cluster = Cluster::up(&format!("--delete-after 1h --ledger {}", db.url()));
+    cluster.put(&Blob::random(5_000_000));
+    let list = Vec::from_iter(cluster.status().nodes.into_iter().map(|node| node.address));
+    db.back_up();
+    cluster.replace(&nodes(0..6));
+    cluster.change();
+    cluster.await_state(&nodes(0..6), NodeState::Retired);
+    let newest = Blob::random(5_000_000);
+    cluster.put(&newest);
+
+    cluster.kill(&cluster.names());
+    db.restore();
+    cluster.start(&nodes(0..20));
+    for address in &list {
+        eventually("the node listens", || TcpStream::connect(address).is_ok());
+    }
+    let (ledger, list) = (db.url(), list.join(","));
+    let flags = format!("--secret-file cluster/secret --nodes {list} --abandon-fragments");
+    cluster.run(&format!("ledger rebuild --ledger {ledger} {flags}")).fails(1, "--abandon-volumes");
+    cluster.run("ledger rebuild --dir cluster").ok();
+    cluster.read_back(&[newest]);
+}
+
+#[test]
+fn a_certificate_from_before_the_secret_was_changed_verifies_after_a_rebuild_without_a_backup() {
+    let (db, cluster) = up(Ledger::Sqlite);
+    let certificate = cluster.put(&Blob::random(1000)).certificate;
+    // Some heartbeats, in which the nodes hear of the key.
+    sleep(DEAD_AFTER);
+    cluster.kill(&cluster.names());
+    db.lose();
+    shell(&cluster, "shardtide secret new; cp new cluster/secret");
+    cluster.run("ledger rebuild --dir cluster").ok();
+    certificate.verify(&cluster.status().public_keys).unwrap();
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use protocol::to_coordinator::GetStatus;
 use rand::{random, random_range};
-use recovery::{Report, Status};
+use recovery::{Consent, Report, Status};
 use testkit::{
     fault::{Kind, Role},
     history::{Conditions, Event},
@@ -75,9 +75,6 @@ impl Faults {
         .await;
         process.kill();
         cluster.truth.note_recovery(cluster);
-        // The recovered ledger has no lease for the garbage on an old disk, which would stay for
-        // good.
-        self.snapshots.take();
         tracing::info!("healed: the ledger is recovered");
         cluster.record(Event::Recovered { backup: backup.taken, at: now() });
         cluster.ledger.note_rebuilt();
@@ -124,7 +121,7 @@ fn rebuild<S: FnMut(Status) + Send>(
         ledger: cluster.ledger.url(),
         nodes: cluster.all(Role::Node).iter().map(|it| address_of(it.name())).collect(),
         settings: cluster.scenario.settings,
-        abandon_fragments: true,
+        consent: Consent { fragments: true, ..Consent::default() },
     };
     async move { recovery::recover(config, &secrets(), show).await }
 }

@@ -1,0 +1,52 @@
+//! Reading and mending stripes that no ledger knows of, for its recovery.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use erasure::WorkerPool;
+use futures::future::join_all;
+use protocol::{
+    CertifiedStripe, Manifest, NodeId, Sealed, Shard, encoding,
+    to_coordinator::View,
+    to_node::{Mend, Put},
+};
+use tokio::time::timeout;
+
+use crate::{Client, Error, Result, compute, deliver::slivers_of};
+
+impl Client {
+    /// Goes by this view, for want of a coordinator to give one.
+    pub fn assume(&self, view: View) {
+        self.adopt(Some(view));
+    }
+
+    /// The manifest that a blob's last stripe carries.
+    pub async fn manifest(self: &Arc<Self>, last: &CertifiedStripe) -> Result<Manifest> {
+        let bytes = last.stripe.data_len as usize..last.stripe.body_len();
+        let bytes = self.clone().read(*last, bytes).await?.concat();
+        encoding::decode(&bytes).map_err(|error| Error::Invalid(error.to_string()))
+    }
+
+    /// Decodes a stripe, and sends every holder its slivers. Gives how many shards have stored them.
+    pub async fn mend(self: &Arc<Self>, found: &CertifiedStripe) -> Result<u16> {
+        let (stripe, fleet) = (found.stripe, self.view()?.fleet);
+        let body = self.clone().read(*found, 0..stripe.body_len()).await?;
+        let (code, mut shards) = (fleet.code, BTreeMap::<NodeId, Vec<Shard>>::new());
+        for (shard, assignment) in (0..).map(Shard).zip(fleet.assignments(stripe.id.volume)) {
+            shards.entry(assignment.holder).or_default().push(shard);
+        }
+        let lists = Vec::from_iter(shards.values().map(|it| slivers_of(code, &stripe, it)));
+        let encode = move || {
+            let sealed = Sealed::from_body(body.concat(), stripe.data_len);
+            let (payload, pool) = (sealed.payload(), WorkerPool::hurrying(stripe.body_len()));
+            stripe.layout(code).encode(&stripe.root.0, payload, &lists, pool)
+        };
+        let send = async |((node, shards), body): ((_, _), Vec<u8>)| {
+            let peer = self.writing.peer(&fleet.member(node).profile.address);
+            let call = Mend { stripe, shards };
+            let stored = timeout(Put::WITHIN, peer.exchange(&call, vec![body.into()])).await;
+            if matches!(stored, Ok(Ok(_))) { call.shards.len() as u16 } else { 0 }
+        };
+        let calls = shards.into_iter().zip(compute(encode).await?).map(send);
+        Ok(join_all(calls).await.into_iter().sum())
+    }
+}

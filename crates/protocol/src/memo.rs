@@ -1,0 +1,55 @@
+//! What a node writes down of the fleet, for the day that the ledger has to be rebuilt.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CommitNumber, Epoch, NodeId, PublicKey, Slice,
+    fleet::{Contents, Fleet, NodeAssignments},
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memo {
+    pub epoch: Epoch,
+    /// Of the snapshot in which the node first saw the rest as it is.
+    pub commit_number: CommitNumber,
+    /// Every key that has signed certificates.
+    pub keys: Vec<PublicKey>,
+    /// The node's slices, by the names of the nodes that have all of each between them. A slice is
+    /// under no name if this node's copy says nothing about that: it has been released, or the real
+    /// disk is away.
+    pub slices: BTreeMap<Vec<String>, Vec<Slice>>,
+}
+
+impl Memo {
+    /// For the node with these assignments, which adds the slices that it has been released from.
+    pub fn new(fleet: &Fleet, commit_number: CommitNumber, its: &NodeAssignments) -> Memo {
+        let mut slices = BTreeMap::<_, Vec<_>>::new();
+        for &slice in its.held.iter().chain(&its.kept) {
+            slices.entry(custodians(fleet, slice)).or_default().push(slice);
+        }
+        let name = |node| fleet.member(node).profile.name.clone();
+        let named = |(nodes, slices): (Vec<_>, _)| (nodes.into_iter().map(name).collect(), slices);
+        let slices = slices.into_iter().map(named).collect();
+        Memo { epoch: fleet.epoch, commit_number, keys: fleet.keys.clone(), slices }
+    }
+
+    /// Whether to write it over that one. An earlier epoch is that of a ledger that has gone back.
+    pub fn supersedes(&self, old: &Memo) -> bool {
+        self.epoch > old.epoch
+            || self.epoch == old.epoch && (&self.keys, &self.slices) != (&old.keys, &old.slices)
+    }
+}
+
+fn custodians(fleet: &Fleet, slice: Slice) -> Vec<NodeId> {
+    let assignment = &fleet.assignments(slice.volume)[slice.shard.index()];
+    let (holder, is_alone) = (assignment.holder, assignment.previous_holders.is_empty());
+    match assignment.contents {
+        Contents::Complete | Contents::Unconfirmed => vec![holder],
+        _ if is_alone && fleet.member(holder).lost_a_disk_in.is_some() => vec![],
+        Contents::Lacking | Contents::Arriving | Contents::AllButLost => {
+            assignment.nodes().collect()
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Whether the listed nodes add up to a committee.
+//!
+//! The slivers can't tell: a certified stripe whose other holders were left out looks just like a
+//! failed upload. Nor can the backup, which is older than the last changes. The nodes' memos can.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use ledger::Remains;
+use protocol::{Memo, Shard, Slice, Volume};
+
+use crate::nodes::Nodes;
+
+/// Of the nodes that a refusal names.
+const NAMED: usize = 200;
+
+/// A node that isn't listed may have slivers of these shards that no listed one has.
+#[derive(Default)]
+struct Absent {
+    shards: usize,
+    /// Those that are known.
+    nodes: BTreeSet<String>,
+}
+
+/// Refuses if a certified stripe may be unreadable for want of nodes: it had n − f shards, so that
+/// takes more than f. Otherwise gives a line for each volume that lacks any.
+pub fn check(nodes: &Nodes, remains: &Remains, abandoned: &[Volume]) -> Result<Vec<String>> {
+    let absent = absent(nodes, &remains.volumes_in_use);
+    let code = nodes.high_water_mark.code;
+    let mut short = Vec::from_iter(absent.iter().filter(|(_, it)| it.shards > code.tolerance()));
+    short.retain(|(volume, _)| !abandoned.contains(volume));
+    let Some((worst, Absent { shards, .. })) = short.iter().max_by_key(|(_, it)| it.shards) else {
+        let line = |(volume, Absent { shards, .. })| {
+            format!("Going on without {shards} of the {} shards of volume {volume}", code.shards())
+        };
+        return Ok(absent.into_iter().map(line).collect());
+    };
+
+    let mut names = BTreeSet::from_iter(short.iter().flat_map(|(_, it)| it.nodes.iter().cloned()));
+    names.extend(nodes.empty.iter().map(|name| format!("{name} (listed, but empty)")));
+    if let Some(backup) = &remains.fleet {
+        let holders = short.iter().flat_map(|(volume, _)| backup.committee.get(volume.index()));
+        let profiles = holders.flatten().map(|it| &backup.member(it.holder).profile);
+        let listed = BTreeSet::from_iter(nodes.names().chain(&nodes.empty));
+        names.extend(profiles.filter(|it| !listed.contains(&it.name)).map(|it| it.name.clone()));
+    }
+    let names = Vec::from_iter(names.into_iter().take(NAMED)).join(", ");
+    let volumes = Vec::from_iter(short.iter().map(|(volume, _)| volume.to_string())).join(",");
+    bail!(
+        "nothing was changed: these nodes lack {shards} of the {} shards of volume {worst}, and at \
+         most {} may be missing. List every node that has data, with its disk mounted.{} If they \
+         are gone for good, --abandon-volumes {volumes} gives up whatever can't be read without them",
+        code.shards(),
+        code.tolerance(),
+        if names.is_empty() { names } else { format!(" Look for {names}, and any newer nodes.") },
+    )
+}
+
+/// For each volume that may have data and lacks anything.
+fn absent(nodes: &Nodes, in_use: &[Volume]) -> BTreeMap<Volume, Absent> {
+    let mut memos = Vec::from_iter(nodes.all.iter().map(|node| &node.memo));
+    memos.sort_by_key(|memo| (memo.epoch, memo.commit_number));
+    // The newest word on each slice stays.
+    let mut custodians = BTreeMap::new();
+    for (names, slices) in memos.iter().flat_map(|memo| &memo.slices) {
+        custodians.extend(slices.iter().filter(|_| !names.is_empty()).map(|&it| (it, names)));
+    }
+    let listed = BTreeSet::from_iter(nodes.names());
+    let unlisted = |names: &[String]| {
+        Vec::from_iter(names.iter().filter(|name| !listed.contains(name)).cloned())
+    };
+    let mut volumes = nodes.volumes();
+    volumes.extend(in_use);
+    volumes.extend(custodians.iter().filter(|it| !unlisted(it.1).is_empty()).map(|it| it.0.volume));
+
+    // A node takes uploads for a slice before it hears that it has it, and older ones wrote no memo.
+    let has_a_copy = |slice| {
+        let mut copies = nodes.copies.get(&slice).into_iter().flatten();
+        copies.any(|copy| !mentions(&nodes.all[copy.node.index()].memo, slice))
+    };
+    let mut absent = BTreeMap::<_, Absent>::new();
+    for volume in volumes {
+        for shard in (0..nodes.high_water_mark.code.shards() as u16).map(Shard) {
+            let slice = Slice { volume, shard };
+            let away = custodians.get(&slice).map(|names| unlisted(names));
+            if away.as_ref().map_or_else(|| !has_a_copy(slice), |away| !away.is_empty()) {
+                let absent = absent.entry(volume).or_default();
+                absent.shards += 1;
+                absent.nodes.extend(away.into_iter().flatten());
+            }
+        }
+    }
+    absent
+}
+
+fn mentions(memo: &Memo, slice: Slice) -> bool {
+    memo.slices.values().any(|slices| slices.contains(&slice))
+}

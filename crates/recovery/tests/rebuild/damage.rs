@@ -1,0 +1,146 @@
+//! Rebuilds that meet weak stripes, strays and a disk that hangs.
+
+use std::{sync::mpsc, thread, time::Duration};
+
+use ledger::testing::Scratch;
+use protocol::{Axis, Manifest, Purpose, Sealed};
+use recovery::Consent;
+use store::{DiskKind, Limits, Sliver, memory::MemoryDisk};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    BLOBS,
+    archive::{Archive, STRIPES_A_BLOB, blob_id, distinct, encoded, made_up, stripe_id},
+    assert_has, content, open, rebuild_with, remove,
+};
+
+/// All are runs of zeros, in pages of their own, and only one blob's copies are on every shard.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_blob_is_left_with_weaker_stripes_than_it_had() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..BLOBS, |_, _| 0).await;
+    let sound = (0..BLOBS).max_by_key(|&blob| blob_id(blob)).unwrap();
+    archive
+        .put((0..STRIPES_A_BLOB - 1).flat_map(|it| made_up(stripe_id(sound, it), 0, 3..4)))
+        .await;
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    let blob = open(&db).await.reader().blob(blob_id(sound)).await.unwrap().unwrap();
+    assert!(blob.stripes.iter().all(|it| it.shards == 4), "{blob:?}");
+}
+
+/// A ledger that had gone back has leased the numbers again, and the f shards that had missed each
+/// certified stripe have taken a refused upload's slivers in its place.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stripe_has_the_root_that_most_of_its_shards_have_and_the_others_lack_it() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..2 * BLOBS, content).await;
+    let stray = |blob| made_up(stripe_id(blob, 0), u64::MAX - 1 - blob, 3..4);
+    let strays = Vec::from_iter((0..2 * BLOBS).flat_map(stray));
+    archive.put(strays.clone()).await;
+    let (report, _) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert_eq!(report.blobs, 2 * BLOBS);
+    assert_has(&db, 2 * BLOBS).await;
+
+    let ledger = open(&db).await;
+    for blob in 0..2 * BLOBS {
+        assert_eq!(
+            ledger.reader().blob(blob_id(blob)).await.unwrap().unwrap().stripes[0].shards,
+            3
+        );
+    }
+    // A node repairs what it doesn't hold.
+    for Sliver { stripe, shard, axis, .. } in strays {
+        assert!(!archive.stores[shard.index()].holds(
+            stripe.id.slice(shard),
+            axis,
+            stripe.id.number
+        ));
+    }
+}
+
+/// One upload failed on n − 2f shards, one is very short, and of one
+/// every primary is there but too few secondaries.
+async fn weak_stripes_are_mended(db: Scratch) {
+    let (archive, mut all) = (Archive::start().await, vec![]);
+    type IsThere = fn(usize, Axis) -> bool;
+    let cases: [(u64, IsThere); 3] = [
+        (100_000, |index, _| index >= 2),
+        (0, |index, _| index < 2),
+        (100_000, |index, axis| index < 2 || axis == Axis::Primary),
+    ];
+    for (blob, (size, is_there)) in (0..).zip(cases) {
+        let manifest = Manifest { id: blob_id(blob), size, earlier: vec![] };
+        let sealed = Sealed::new((0..size).map(|it| (it % 251) as u8).collect(), Some(&manifest));
+        let slivers = encoded(&sealed, stripe_id(blob, 0));
+        let index = |it: &Sliver| it.stripe.sliver_on(crate::code(), it.shard).position();
+        archive.put(slivers.iter().filter(|it| is_there(index(it), it.axis)).cloned()).await;
+        all.extend(slivers);
+    }
+    let consent = Consent { fragments: true, ..Consent::default() };
+    let (report, _) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    assert_eq!((report.blobs, report.abandoned.weak_stripes), (3, 0));
+
+    let ledger = open(&db).await;
+    for blob in 0..3 {
+        assert_eq!(
+            ledger.reader().blob(blob_id(blob)).await.unwrap().unwrap().stripes[0].shards,
+            4
+        );
+    }
+    let fleet = ledger.cache().view().fleet.clone();
+    for Sliver { stripe, shard, axis, bytes } in all {
+        let holder = fleet.assignments(stripe.id.volume)[shard.index()].holder;
+        let read = archive.stores[holder.index()].read(&stripe, axis, &[shard], Purpose::Download);
+        assert!(read == [Some(bytes)], "stripe {} on shard {shard}", stripe.id);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_stripe_that_is_kept_gets_a_quorum_on_sqlite() {
+    weak_stripes_are_mended(Scratch::sqlite()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_stripe_that_is_kept_gets_a_quorum_on_postgres() {
+    weak_stripes_are_mended(Scratch::postgres()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stripe_that_can_not_be_mended_is_kept_and_named() {
+    let (archive, db, weak) = (Archive::start().await, Scratch::sqlite(), stripe_id(0, 5));
+    archive.add(0..1, content).await;
+    remove(&archive, weak).await;
+    archive.put(made_up(weak, content(0, 5), 0..2)).await;
+    let (report, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert_eq!((report.blobs, report.abandoned.weak_stripes), (1, 1));
+    assert!(told.contains(&format!("stripe {weak} on only 2 shards")), "{told}");
+}
+
+/// The node goes on answering from memory, and its link goes on beating.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_hangs_does_not_hang_the_rebuild() {
+    let (disks, db) = ([0, 1, 2, 3].map(MemoryDisk::new), Scratch::sqlite());
+    // So that the slivers' entries are on the disk, as nearly all are in a real node.
+    disks.iter().for_each(|disk| disk.state().limits = Limits::tiny(DiskKind::Flash));
+    Archive::start_on(|shard| disks[shard].clone()).await.add(0..BLOBS, distinct).await;
+    sleep(Duration::from_secs(1)).await;
+    // The nodes are restarted for a rebuild, so they have nothing cached.
+    let disks = disks.map(|disk| disk.copy());
+    let archive = Archive::start_on(|shard| disks[shard].clone()).await;
+    sleep(Duration::from_secs(1)).await;
+
+    let (hung, (_mend, mended), (tell, hangs)) =
+        (disks[0].clone(), mpsc::channel::<()>(), mpsc::channel());
+    thread::spawn(move || {
+        let _all_io_waits = hung.state();
+        tell.send(()).unwrap();
+        mended.recv().ok();
+    });
+    hangs.recv().unwrap();
+
+    let first = rebuild_with(&db, &archive.addresses, Consent::default());
+    let ended = timeout(Duration::from_secs(90), first).await;
+    if let Err(why) = ended.expect("the rebuild hangs, and doesn't say on which node") {
+        assert!(why.contains("node-0") && why.contains("disk"), "{why}");
+    }
+}

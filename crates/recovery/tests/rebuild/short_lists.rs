@@ -1,0 +1,76 @@
+//! Rebuilds that lack nodes, and what they give up.
+
+use ledger::testing::Scratch;
+use protocol::{Memo, PublicKey, Sealed, Volume};
+use recovery::Consent;
+
+use crate::{
+    archive::{Archive, blob_id, distinct, encoded, stripe_id},
+    assert_has, content, open, rebuild_with, remove,
+};
+
+fn fragments() -> Consent {
+    Consent { fragments: true, ..Consent::default() }
+}
+
+/// With a ledger that has its blobs.
+async fn backed_up() -> (Archive, Scratch) {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..2, content).await;
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    (archive, db)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_changes_nothing_without_more_than_f_shards_unless_their_volumes_are_given_up() {
+    let (archive, db) = backed_up().await;
+    let why = rebuild_with(&db, &archive.addresses[2..], fragments()).await.unwrap_err();
+    assert!(why.contains("node-0, node-1") && why.contains("--abandon-volumes 0,1,2,3 "), "{why}");
+    assert_has(&db, 2).await;
+
+    let giving_up = |count| Consent { volumes: (0..count).map(Volume).collect(), ..fragments() };
+    let why = rebuild_with(&db, &archive.addresses[2..], giving_up(3)).await.unwrap_err();
+    assert!(why.contains("--abandon-volumes 3 "), "{why}");
+    let (_, told) = rebuild_with(&db, &archive.addresses[2..], giving_up(4)).await.unwrap();
+    assert!(told.contains("without 2 of the 4 shards of volume 3"), "{told}");
+}
+
+/// Every slice has a copy on some listed node, so only the memos show that the list is short.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_is_released_or_half_handed_over_does_not_stand_for_its_shard() {
+    let (archive, db) = backed_up().await;
+    archive.remember(0, &[]);
+    rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
+    archive.remember(1, &["node-1", "leaver"]);
+    let why = rebuild_with(&db, &archive.addresses, fragments()).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards") && why.contains("leaver"), "{why}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_names_what_it_gives_up() {
+    let (archive, db) = backed_up().await;
+    archive.add(2..3, distinct).await;
+    let (of_old, of_new) = (stripe_id(1, 39), stripe_id(2, 7));
+    remove(&archive, of_old).await;
+    remove(&archive, of_new).await;
+    archive.put(encoded(&Sealed::new(vec![1; 100_000], None), of_old).into_iter().take(1)).await;
+
+    let (report, told) = rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
+    assert_eq!(report.abandoned.some_blobs, [blob_id(1), blob_id(2)].into());
+    for line in [
+        format!("the backup's blob {}, with the names [] and holds [\"(rebuilt)\"]", blob_id(1)),
+        format!("blob {}, which lacks a stripe", blob_id(2)),
+        format!("the fragments of stripes {of_old}"),
+    ] {
+        assert!(told.contains(&line), "{told}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_keys_that_have_signed_certificates_need_no_backup() {
+    let (archive, db, old) = (Archive::start().await, Scratch::sqlite(), PublicKey([7; 32]));
+    let store = &archive.stores[2];
+    store.record_memo(Memo { keys: vec![old], ..store.memo() }).unwrap();
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert!(open(&db).await.cache().view().fleet.keys.contains(&old));
+}

@@ -1,0 +1,23 @@
+# recovery-2: a rebuild that lacked nodes deleted the archive
+
+**Seen.** With 15 of 20 nodes and `--abandon-fragments`: `Recovered 0 blobs`, exit 0, and 410 for every blob.
+
+**Cause.** That flag was the only guard, and a real fleet always needs it. Nothing checked that the nodes added up to a committee, or said what was dropped.
+
+**Fix.** The rebuild refuses if more than f shards of a volume are missing, unless `--abandon-volumes` names it. What is missing can't be read off the slices:
+
+| option | why not |
+| --- | --- |
+| slices of which no listed node has a copy | a list from before a change has the leavers' released copies, and a successor in mid-handoff has a few slivers. And a volume with only a failed upload would be refused with every node there |
+| the backup's committee | it is as old as the list, or there is none |
+| **each node writes down who has its slices** | a sync or two whenever that changes |
+
+That [memo](../../crates/protocol/src/memo.rs) names, for each slice, the holder and the previous holders that it still depends on. The newest word on a slice counts. Without any,
+a copy counts unless its node knows it to be released. So nodes that have not run this release are judged by their copies alone.
+
+The rebuild also names the empty nodes that it skips, and each fragment, incomplete blob and blob of the backup that it gives up, with its names and holds.
+
+**Test.** `it_changes_nothing_without_more_than_f_shards_unless_their_volumes_are_given_up`, `a_copy_that_is_released_or_half_handed_over_does_not_stand_for_its_shard`,
+`a_list_from_before_a_change_is_refused`, `it_names_what_it_gives_up`. `nothing_is_deleted_because_a_node_was_away` used to rebuild without 150 shards unasked, and now has to give the flag.
+
+**Cost.** Format: the identity file gains the memo, at its end. Protocol: each heartbeat response carries it, at about 4 bytes a slice and 32 a key. A rebuild that lacks between f and 2f shards now takes a flag.
