@@ -6,7 +6,7 @@ use client::Client;
 use futures::future::join_all;
 use protocol::{
     Extent, Shard, StripeId,
-    catalog::DropHolds,
+    catalog::{ChangeRetention, DropHolds},
     fixity::GetFixity,
     fleet::Fleet,
     fsck::{Fsck, FsckScope},
@@ -107,6 +107,19 @@ async fn tidy(cluster: &Cluster, blobs: &[Rc<Blob>]) {
     for id in blobs.iter().filter(|it| !it.is_kept() && it.predates_recovery()).map(|it| it.id()) {
         cluster.ask(async move |client| client.edit(DropHolds(id, None)).await).await.ok();
     }
+    // It keeps the stripes that are in no blob for as long as an unfinished upload's.
+    if cluster.ledger.was_restored_after(0.0) {
+        // Of two uploads of one blob it may have chosen the one that wasn't certified.
+        for id in blobs.iter().filter(|it| it.is_kept()).map(|it| it.id()) {
+            let find = async || cluster.ask(async move |client| client.find(id).await).await;
+            cluster.truth.follow(&*eventually(HEALS, WITHIN, find).await);
+        }
+        eventually(HEALS, WITHIN, async || {
+            let change = ChangeRetention { grace_seconds: None, abandon_seconds: Some(1) };
+            cluster.ask(async move |it| it.edit(change).await).await
+        })
+        .await;
+    }
     sleep(seconds(cluster.scenario.grace_seconds as f64 + 2.0)).await;
 }
 
@@ -150,36 +163,18 @@ async fn compare_disks(cluster: &Cluster, kept: &[&Rc<Blob>]) -> Result<Arc<Flee
             next = rest;
         }
     }
-    let is_hopeless =
-        |stripe| cluster.truth.is_fragile(stripe) && !cluster.truth.can_decode(cluster, stripe);
-    // Ledger recovery keeps for good whatever it can read.
-    if !cluster.ledger.was_restored_after(0.0) {
-        let mut wanted = BTreeSet::new();
-        for id in kept.iter().map(|blob| blob.id()) {
-            let blob = cluster.ask(async move |client| client.find(id).await).await?;
-            wanted.extend(blob.stripes.iter().map(|it| it.stripe.id));
-        }
-        if let Some(stripe) = live.symmetric_difference(&wanted).next() {
-            return Err(format!("the ledger and the referenced blobs differ in stripe {stripe}"));
-        }
+    let mut wanted = BTreeSet::new();
+    for id in kept.iter().map(|blob| blob.id()) {
+        let blob = cluster.ask(async move |client| client.find(id).await).await?;
+        wanted.extend(blob.stripes.iter().map(|it| it.stripe.id));
+    }
+    if let Some(stripe) = live.symmetric_difference(&wanted).next() {
+        return Err(format!("the ledger and the referenced blobs differ in stripe {stripe}"));
     }
     for node in cluster.all(Role::Node).iter().filter(|node| !node.is_beyond_repair()) {
         let (name, store) = (node.name(), node.store().ok_or("a node hasn't started")?);
         let (held, due) = (slivers_in(&store), slivers_due(&fleet, &live, name));
-        // A previous holder that has lost a disk may find such a stripe again, so it is kept on,
-        // with all its slice.
-        let lost_a_disk = [Kind::Wipe, Kind::Rollback].iter().any(|&it| node.had_after(it, 0.0));
-        let is_kept_on = |Key { slice, .. }: &Key| {
-            let previous = &fleet.assignments(slice.volume)[slice.shard.index()].previous_holders;
-            lost_a_disk
-                && fleet.find(name).is_some_and(|node| previous.contains(&node))
-                && live.iter().any(|&it| it.volume == slice.volume && is_hopeless(it))
-        };
-        let is_excused = |key: &Key| {
-            due.contains(key) && is_hopeless(key.stripe())
-                || is_kept_on(key) && live.contains(&key.stripe())
-        };
-        if let Some(key) = held.symmetric_difference(&due).find(|key| !is_excused(key)) {
+        if let Some(key) = held.symmetric_difference(&due).next() {
             let how = if held.contains(key) { "still has" } else { "lacks" };
             return Err(format!("{name} {how} {key}"));
         }

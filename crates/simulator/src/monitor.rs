@@ -10,7 +10,7 @@ use std::{
 };
 
 use protocol::{
-    fleet::{Contents, Fleet},
+    fleet::Fleet,
     report::{NodeState, NodeStatus, Status},
     to_coordinator::GetStatus,
     to_node::Put,
@@ -247,10 +247,6 @@ impl Monitor {
         let describe =
             |it: &NodeStatus| describe(it, held.get(&*it.name).cloned().unwrap_or_default());
         let mut nodes: Vec<_> = status.nodes.iter().map(describe).collect();
-        for name in self.holders_of_the_lost(fleet) {
-            let node = nodes.iter_mut().find(|it| it.name == name);
-            node.into_iter().for_each(|it| it.unready_slices = it.unready_slices.saturating_sub(1));
-        }
         // A recovered ledger has forgotten some.
         let listed: BTreeSet<_> = status.nodes.iter().map(|it| &it.name).collect();
         let forgotten = known.values().filter(|it| !listed.contains(&it.name));
@@ -274,15 +270,6 @@ impl Monitor {
             nodes_can_fail: status.nodes_can_fail,
             nodes,
         }
-    }
-
-    /// The holder of each slice that is as ready as it can be: it lacks only lost stripes, and the
-    /// disks agree that its volume may have one.
-    fn holders_of_the_lost<'a>(&self, fleet: &'a Fleet) -> impl Iterator<Item = &'a str> {
-        let volumes = fleet.volumes().filter(|&it| self.cluster.truth.has_fragile_stripe(it));
-        let assignments = volumes.flat_map(|volume| fleet.assignments(volume));
-        let healed = assignments.filter(|it| it.contents == Contents::AllButLost);
-        healed.map(|it| &*fleet.member(it.holder).profile.name)
     }
 }
 

@@ -85,11 +85,6 @@ impl Copies {
         shards.and_then(|it| it.get(key.slice.shard.index())).map_or(&[], Vec::as_slice)
     }
 
-    /// Those of which any disk has a primary sliver.
-    pub fn stripes(&self) -> impl Iterator<Item = StripeId> {
-        self.holders.keys().filter(|(_, axis)| *axis == Axis::Primary).map(|(stripe, _)| *stripe)
-    }
-
     /// How many of a stripe's primary slivers are on a node like this.
     pub fn primaries_on(&self, stripe: StripeId, like: impl Fn(&str) -> bool) -> usize {
         let shards = self.holders.get(&(stripe, Axis::Primary)).into_iter().flatten();

@@ -7,13 +7,10 @@ mod contents;
 mod copies;
 mod margin;
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cell::RefCell, collections::BTreeMap};
 
 use protocol::{
-    Axis, Certificate, CertifiedStripe, Code, ContentId, Shard, StripeId, Volume,
+    Blob, Certificate, CertifiedStripe, Code, ContentId, Shard, StripeId,
     fleet::{Assignment, Fleet},
     report::Status,
 };
@@ -27,17 +24,7 @@ pub struct Truth {
     code: Code,
     copies: RefCell<Copies>,
     margin: RefCell<Margin>,
-    watched: RefCell<BTreeMap<ContentId, Watched>>,
-    /// Stripes that a ledger recovery found on under n − f shards, and that haven't been on so many
-    /// since. It can't tell a failed upload or a half-finished deletion from a blob that needs
-    /// repair, so it keeps them, and faults that are within f may then lose them.
-    fragile: RefCell<BTreeSet<StripeId>>,
-}
-
-struct Watched {
-    stripes: Vec<CertifiedStripe>,
-    /// The slivers that its certificate vouches for, on each shard that it counts.
-    axes: &'static [Axis],
+    watched: RefCell<BTreeMap<ContentId, Vec<CertifiedStripe>>>,
 }
 
 impl Truth {
@@ -48,16 +35,23 @@ impl Truth {
             margin,
             copies: RefCell::default(),
             watched: RefCell::default(),
-            fragile: RefCell::default(),
         }
     }
 
     /// From now on none of this blob's stripes may be deleted.
-    /// A rebuilt ledger counts the shards on which it found a primary sliver.
-    pub fn watch(&self, certificate: &Certificate, is_rebuilt: bool) {
-        let axes = if is_rebuilt { &[Axis::Primary] } else { self.code.axes() };
-        let stripes = certificate.stripes.clone();
-        self.watched.borrow_mut().insert(certificate.id, Watched { stripes, axes });
+    pub fn watch(&self, certificate: &Certificate) {
+        self.watched.borrow_mut().insert(certificate.id, certificate.stripes.clone());
+    }
+
+    /// A blob that is watched has these stripes now.
+    pub fn follow(&self, Blob { id, stripes, .. }: &Blob) {
+        if let Some(watched) = self.watched.borrow_mut().get_mut(id) {
+            let mut changed = stripes.iter().zip(&*watched).filter(|(a, b)| a.stripe != b.stripe);
+            if let Some((weak, _)) = changed.find(|(it, _)| !it.has_quorum(self.code.quorum())) {
+                fail("a rebuild leaves no blob weaker", format!("blob {id} has {weak:?}"));
+            }
+            watched.clone_from(stripes);
+        }
     }
 
     /// An editor is about to do something that may rightly drop its stripes.
@@ -70,7 +64,6 @@ impl Truth {
         if self.copies.borrow_mut().update(cluster) {
             self.require_copies("the last copy of a certified shard is never deleted");
             self.update_margin(cluster);
-            self.fragile.borrow_mut().retain(|&stripe| self.lacks_a_quorum(stripe));
         }
     }
 
@@ -78,20 +71,6 @@ impl Truth {
     pub fn note_recovery(&self, cluster: &Cluster) {
         self.check_disks(cluster);
         self.copies.borrow_mut().forget_the_deleted();
-        let copies = self.copies.borrow();
-        self.fragile.borrow_mut().extend(copies.stripes().filter(|&it| self.lacks_a_quorum(it)));
-    }
-
-    pub fn is_fragile(&self, stripe: StripeId) -> bool {
-        self.fragile.borrow().contains(&stripe)
-    }
-
-    pub fn has_fragile_stripe(&self, volume: Volume) -> bool {
-        self.fragile.borrow().iter().any(|stripe| stripe.volume == volume)
-    }
-
-    fn lacks_a_quorum(&self, stripe: StripeId) -> bool {
-        self.copies.borrow().primaries_on(stripe, |_| true) < self.code.quorum().to_write()
     }
 
     /// To be called before a fault replaces all that is on a node's disk.
@@ -126,9 +105,7 @@ impl Truth {
         let store_of = |assignment: &Assignment| {
             cluster.server(&fleet.member(assignment.holder).profile.name)?.store()
         };
-        for CertifiedStripe { stripe, .. } in
-            self.watched.borrow().values().flat_map(|blob| &blob.stripes)
-        {
+        for CertifiedStripe { stripe, .. } in self.watched.borrow().values().flatten() {
             let holders: Option<Vec<_>> =
                 fleet.assignments(stripe.id.volume).iter().map(store_of).collect();
             if let Err(how) =
@@ -147,7 +124,7 @@ impl Truth {
 
     fn update_margin(&self, cluster: &Cluster) {
         let watched = self.watched.borrow();
-        let stripes = watched.values().flat_map(|blob| &blob.stripes).map(|it| it.stripe.id);
+        let stripes = watched.values().flatten().map(|it| it.stripe.id);
         self.margin.borrow_mut().update(cluster, &self.copies.borrow(), stripes);
     }
 
@@ -155,7 +132,8 @@ impl Truth {
     /// It doesn't say which they are, so no sliver that could have been acknowledged may be lost.
     fn require_copies(&self, check: &str) {
         let (copies, all) = (self.copies.borrow(), (0..self.code.shards() as u16).map(Shard));
-        for (blob, Watched { stripes, axes }) in self.watched.borrow().iter() {
+        let axes = self.code.axes();
+        for (blob, stripes) in self.watched.borrow().iter() {
             for &CertifiedStripe { stripe, epoch, shards } in stripes {
                 let keys = |shard| axes.iter().map(move |&axis| Key::new(stripe.id, shard, axis));
                 let mut lost = all.clone().flat_map(keys).filter(|&key| copies.is_lost(key));

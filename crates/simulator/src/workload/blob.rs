@@ -209,7 +209,7 @@ impl Blob {
             && self.undisturbed.get() == Some(holder)
             && self.is_idle()
         {
-            self.cluster.truth.watch(&certificate, self.predates_recovery());
+            self.cluster.truth.watch(&certificate);
         }
         self.stripes.replace(certificate.stripes);
     }

@@ -131,11 +131,7 @@ fn check_body(run: &Run, call: &Call, mut expect: impl FnMut(Promise, bool)) {
             let named = certificate.blob == *blob && (!is_upload || saved.as_ref() == Some(blob));
             expect(Promise::CertificatesVerify, named && certificate.stripe_bytes == blob.size);
             let quorum = run.setup.shards - run.setup.tolerate;
-            // A recovered ledger lists the shards that it found, until the blob is uploaded again.
-            let found = |(_, at)| run.life(&blob.id).offered <= at && at <= call.attempt.ended;
-            if is_upload || !run.recoveries().any(found) {
-                expect(Promise::SavedOnlyWithAQuorum, certificate.fewest_shards >= quorum);
-            }
+            expect(Promise::SavedOnlyWithAQuorum, certificate.fewest_shards >= quorum);
         }
         (Request::Upload { .. } | Request::Certificate { .. }, _) => {
             expect(Promise::CertificatesVerify, answer.cut);

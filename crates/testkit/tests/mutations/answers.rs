@@ -123,13 +123,13 @@ fn bad_certificates() {
 }
 
 #[test]
-fn only_a_recovery_excuses_a_thin_certificate_and_not_for_an_upload() {
+fn not_even_a_recovery_excuses_a_thin_certificate() {
     let certificate = Certificate { fewest_shards: 31, ..certificate("a") };
     let thin = Answer::new(Done, Body::Certificate { saved: Some(blob("a")), certificate });
     let given = |request, at| {
         broken_by([Event::Recovered { backup: 1.2, at }, once(2.0, 3.0, request, thin.clone())])
     };
-    assert_eq!(given(Request::Certificate { blob: blob("a") }, 1.5), []);
+    assert_eq!(given(Request::Certificate { blob: blob("a") }, 1.5), [SavedOnlyWithAQuorum]);
     assert_eq!(given(Request::Certificate { blob: blob("a") }, 4.0), [SavedOnlyWithAQuorum]);
     assert_eq!(given(upload("a"), 1.5), [SavedOnlyWithAQuorum]);
 }
