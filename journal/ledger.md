@@ -22,10 +22,8 @@ An old mirror can only find too little garbage. It gives way to another coordina
 **The ledger's own clock** gains at most a second from one transaction to the next. So neither an outage nor a wrong wall clock
 makes nodes dead or sessions old.
 
-**A frozen coordinator** holds the lock. PostgreSQL ends its transaction after 2 s. SQLite has nobody to do that, so there it stops
-the cluster's writes until it thaws or is killed. That is a known limit of the embedded ledger. Its lock is the kernel's, on a file,
-and only the holder's death frees it. Deciding outside the lock would shorten the time at risk but not end it, since the commit's sync is
-under the lock. Having the others kill the holder would also kill one that is only slow, or an operator's `sqlite3`.
+**A frozen coordinator** holds the lock. PostgreSQL ends its transaction after 2 s. SQLite's lock is the kernel's, on a file, and only its
+holder's death frees it. So there a [writer process](bugs/recovery-10.md) holds it, and does as PostgreSQL's server does.
 
 ## Failover
 

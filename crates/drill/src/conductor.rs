@@ -50,8 +50,7 @@ pub fn conduct(
     kinds: &[Kind],
     ledger: Option<&str>,
 ) -> Result<()> {
-    let ledger_locks = ledger.is_none_or(|url| !url.starts_with("postgres"));
-    let schedule = Schedule::new(seed, kinds, ledger_locks);
+    let schedule = Schedule::new(seed, kinds);
     let recorder = Arc::new(Recorder::to_file(&dir.join(HISTORY))?);
     let cluster = Arc::new(Cluster::new(program, dir.join("cluster"), recorder));
     start(&cluster, schedule.shape, ledger)?;
@@ -60,7 +59,6 @@ pub fn conduct(
     }
     let setup = Setup {
         coordinators: COORDINATORS,
-        ledger_locks,
         dead_after: DEAD_AFTER.as_secs_f64(),
         notice: Some(NOTICE.as_secs_f64()),
         ..Setup::default()

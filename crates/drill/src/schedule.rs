@@ -94,8 +94,7 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// With `ledger_locks`, no coordinator is frozen for good, since it might hold the lock.
-    pub fn new(seed: u64, kinds: &[Kind], ledger_locks: bool) -> Schedule {
+    pub fn new(seed: u64, kinds: &[Kind]) -> Schedule {
         // The codes alternate from shape to shape, and for each shape from one turn to the next.
         let (turn, place) = (seed / SHAPES.len() as u64, seed % SHAPES.len() as u64);
         let mut shape = SHAPES[place as usize];
@@ -104,7 +103,6 @@ impl Schedule {
         let mut drafter = Drafter {
             shape,
             kinds,
-            ledger_locks,
             unforgiving: dice.random_bool(0.4),
             dice,
             started: shape.nodes,
@@ -142,7 +140,6 @@ impl Schedule {
 struct Drafter<'a> {
     shape: Shape,
     kinds: &'a [Kind],
-    ledger_locks: bool,
     /// Whether some faults are left in place for good.
     unforgiving: bool,
     dice: Dice,
@@ -315,7 +312,7 @@ impl Drafter<'_> {
             (_, Kind::Restart | Kind::Rot | Kind::Wipe | Kind::Rollback) => false,
             ((Role::Node, _), _) => true,
             ((_, 0), _) | ((Role::Gateway, _), Kind::Freeze) => false,
-            (_, kind) => !(self.ledger_locks && kind == Kind::Freeze),
+            _ => true,
         }
     }
 }
@@ -327,7 +324,7 @@ mod tests {
     use super::*;
 
     fn schedule(seed: u64) -> Schedule {
-        Schedule::new(seed, Kind::value_variants(), true)
+        Schedule::new(seed, Kind::value_variants())
     }
 
     #[test]

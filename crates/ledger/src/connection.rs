@@ -1,43 +1,56 @@
 //! A connection to the database.
 //!
-//! On a real machine it is sqlx's. SQLite's driver works on a thread of its own, whose timing a
-//! simulation can't repeat. So there the caller blocks until that thread has answered, and it is
-//! the simulated host that takes time, on the way there and on the way back.
+//! On a real machine it is sqlx's, or that of a [`Writer`]. SQLite's driver works on a thread of its
+//! own, whose timing a simulation can't repeat. So there the caller blocks until that thread has
+//! answered, and it is the simulated host that takes time, on the way there and on the way back.
 
 #![expect(clippy::disallowed_types, reason = "this is the one place for sqlx's connection")]
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt, io, sync::Arc, time::Duration};
 
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryFutureExt,
     executor::block_on,
     future::BoxFuture,
     stream::{self, BoxStream},
 };
 use host::Simulated;
+use parking_lot::Mutex;
 use sqlx::{
     Any, AnyConnection, ConnectOptions, Connection, Either, Error, Execute, Executor, SqlStr,
     any::{AnyArguments, AnyConnectOptions, AnyQueryResult, AnyRow, AnyStatement, AnyTypeInfo},
 };
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::writer::Writer;
 
 /// How long a writer waits for SQLite's lock.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(4);
 const SQLITE_BUSY: &str = "5";
 
-type Reply = Result<Either<AnyQueryResult, AnyRow>, Error>;
+/// How long a transaction may wait for its coordinator's next statement, as on PostgreSQL.
+pub const IDLE_LIMIT: Duration = Duration::from_secs(2);
 
-#[derive(Debug)]
-pub struct SqlConnection(Option<AnyConnection>);
+pub type Reply = Result<Either<AnyQueryResult, AnyRow>, Error>;
+
+pub enum SqlConnection {
+    Direct(AnyConnection),
+    Writer(Box<Writer>),
+    Simulated(SimulatedConnection),
+}
 
 impl SqlConnection {
     pub async fn open(options: AnyConnectOptions) -> Result<SqlConnection, Error> {
-        let (db, busy_timeout) = match host::simulated() {
-            None => (options.connect().await?, BUSY_TIMEOUT),
-            // Whoever has the lock can't run while this thread is blocked: `simulate` waits instead.
-            Some(_) => (block_on(options.connect())?, Duration::ZERO),
+        let (mut db, busy_timeout) = match host::simulated() {
+            None => (SqlConnection::Direct(options.connect().await?), BUSY_TIMEOUT),
+            // Whoever has the lock can't run while this thread is blocked: `run` waits instead.
+            Some(host) => {
+                let db = Arc::new(Mutex::new(Some(block_on(options.connect())?)));
+                let db = SimulatedConnection { host, db, is_writer: false, idle: None };
+                (SqlConnection::Simulated(db), Duration::ZERO)
+            }
         };
-        let mut db = SqlConnection(Some(db));
         if db.backend_name() == "SQLite" {
             let pragma = format!("PRAGMA busy_timeout = {}", busy_timeout.as_millis());
             db.execute(sqlx::AssertSqlSafe(pragma)).await?;
@@ -45,25 +58,46 @@ impl SqlConnection {
         Ok(db)
     }
 
+    /// Has a simulated connection do as a [`Writer`] would.
+    pub fn simulate_a_writer(&mut self) {
+        if let SqlConnection::Simulated(db) = self {
+            db.is_writer = true;
+        }
+    }
+
     pub fn backend_name(&self) -> &str {
-        self.0.as_ref().expect("only dropping takes it").backend_name()
+        match self {
+            SqlConnection::Direct(db) => db.backend_name(),
+            SqlConnection::Writer(_) | SqlConnection::Simulated(_) => "SQLite",
+        }
     }
+}
 
-    fn inner(&mut self) -> &mut AnyConnection {
-        self.0.as_mut().expect("only dropping takes it")
+impl fmt::Debug for SqlConnection {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.backend_name())
     }
+}
 
-    async fn simulate(
-        &mut self,
-        host: Arc<dyn Simulated>,
-        mut query: impl Execute<'_, Any>,
-    ) -> Result<Vec<Reply>, Error> {
+pub struct SimulatedConnection {
+    host: Arc<dyn Simulated>,
+    /// `None` once its transaction has been ended.
+    db: Arc<Mutex<Option<AnyConnection>>>,
+    is_writer: bool,
+    /// Ends that, unless another statement comes first.
+    idle: Option<AbortOnDropHandle<()>>,
+}
+
+impl SimulatedConnection {
+    async fn run(&mut self, mut query: impl Execute<'_, Any>) -> Result<Vec<Reply>, Error> {
         let mut arguments: Option<AnyArguments> = query.take_arguments().map_err(Error::Encode)?;
         let (sql, began) = (query.sql(), Instant::now());
-        host.ledger_delay().await?;
+        self.host.ledger_delay().await?;
         let replies = loop {
-            let replies = self.inner().fetch_many((sql.clone(), arguments.take()));
-            let replies: Vec<_> = block_on(replies.collect());
+            let replies: Vec<_> = match &mut *self.db.lock() {
+                Some(db) => block_on(db.fetch_many((sql.clone(), arguments.take())).collect()),
+                None => return Err(Error::Io(io::ErrorKind::BrokenPipe.into())),
+            };
             // Only `BEGIN IMMEDIATE` waits for the lock, and it has no arguments.
             let must_wait = sql.as_str().starts_with("BEGIN") && is_busy(replies.first());
             if !must_wait || began.elapsed() >= BUSY_TIMEOUT {
@@ -71,8 +105,18 @@ impl SqlConnection {
             }
             sleep(began.elapsed().clamp(Duration::from_millis(1), BUSY_TIMEOUT / 40)).await;
         };
-        host.ledger_delay().await?;
+        self.idle = self.is_writer.then(|| self.roll_back_when_idle());
+        self.host.ledger_delay().await?;
         Ok(replies)
+    }
+
+    #[allow(clippy::disallowed_methods, reason = "a writer doesn't freeze with its coordinator")]
+    fn roll_back_when_idle(&self) -> AbortOnDropHandle<()> {
+        let db = self.db.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            sleep(IDLE_LIMIT).await;
+            close(db.lock().take_if(|db| block_on(db.execute("ROLLBACK")).is_ok()));
+        }))
     }
 }
 
@@ -81,12 +125,14 @@ fn is_busy(reply: Option<&Reply>) -> bool {
 }
 
 /// In a simulation the lock is let go now, and not whenever the driver's thread comes to it.
-impl Drop for SqlConnection {
+impl Drop for SimulatedConnection {
     fn drop(&mut self) {
-        if let Some(db) = self.0.take().filter(|_| host::simulated().is_some()) {
-            block_on(db.close()).ok();
-        }
+        close(self.db.lock().take());
     }
+}
+
+fn close(db: Option<AnyConnection>) {
+    db.and_then(|db| block_on(db.close()).ok());
 }
 
 impl<'c> Executor<'c> for &'c mut SqlConnection {
@@ -96,10 +142,14 @@ impl<'c> Executor<'c> for &'c mut SqlConnection {
     where
         'c: 'e,
     {
-        let Some(host) = host::simulated() else { return self.inner().fetch_many(query) };
-        let replies = self.simulate(host, query);
-        let replies = replies.map(|replies| replies.unwrap_or_else(|lost| vec![Err(lost)]));
-        replies.map(stream::iter).flatten_stream().boxed()
+        match self {
+            SqlConnection::Direct(db) => db.fetch_many(query),
+            SqlConnection::Writer(writer) => writer.fetch_many(query).boxed(),
+            SqlConnection::Simulated(db) => {
+                let replies = db.run(query).map(|it| it.unwrap_or_else(|lost| vec![Err(lost)]));
+                replies.map(stream::iter).flatten_stream().boxed()
+            }
+        }
     }
 
     fn fetch_optional<'e, 'q: 'e, E: 'q + Execute<'q, Any>>(
@@ -109,21 +159,20 @@ impl<'c> Executor<'c> for &'c mut SqlConnection {
     where
         'c: 'e,
     {
-        if host::simulated().is_none() {
-            return self.inner().fetch_optional(query);
+        match self {
+            SqlConnection::Direct(db) => db.fetch_optional(query),
+            _ => self.fetch_all(query).map_ok(|rows| rows.into_iter().next()).boxed(),
         }
-        let mut rows = self.fetch(query);
-        async move { rows.try_next().await }.boxed()
     }
 
     fn prepare_with<'e>(
         self,
-        sql: SqlStr,
-        types: &'e [AnyTypeInfo],
+        _: SqlStr,
+        _: &'e [AnyTypeInfo],
     ) -> BoxFuture<'e, Result<AnyStatement, Error>>
     where
         'c: 'e,
     {
-        self.inner().prepare_with(sql, types)
+        unreachable!("the ledger prepares no statement by hand")
     }
 }

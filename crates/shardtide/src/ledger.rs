@@ -26,6 +26,9 @@ pub enum Command {
     /// Stop every process first, then start only the nodes. Afterwards start the rest.
     /// If it is interrupted, run it again, and it goes on from where it was.
     Rebuild(Rebuild),
+    /// What a coordinator starts, to write to SQLite for it
+    #[command(hide = true)]
+    Writer,
 }
 
 #[derive(clap::Args)]
@@ -58,7 +61,12 @@ pub struct Rebuild {
 
 impl Command {
     pub async fn run(self) -> Result<()> {
-        let Command::Rebuild(flags) = self;
+        let Command::Rebuild(flags) = self else {
+            // It ends with its coordinator, which has a last transaction to make when both are told
+            // to stop.
+            let _ignored = crate::process::interruption()?;
+            return Ok(::ledger::serve_as_writer().await?);
+        };
         let (nodes, line) = (flags.nodes, output::line());
         let show = progress(line.clone());
         let consent = Consent {

@@ -61,7 +61,6 @@ fn setup(scenario: &Scenario) -> Setup {
         shards: scenario.code.shards(),
         tolerate: scenario.code.tolerance(),
         coordinators: scenario.coordinators,
-        ledger_locks: true,
         dead_after: scenario.settings.dead_after.as_secs_f64(),
         grace: scenario.grace_seconds as f64,
         notice: Some(scenario.longest_time_to_notice()),

@@ -163,6 +163,7 @@ impl Coordinator {
         service.runtime().build()?.block_on(async {
             let (secrets, network) = service.network(listen)?;
             crate::privacy::hide_ledger(&ledger);
+            ::ledger::start_writers_with(&["ledger", "writer"]);
             let config = coordinator::Config { ledger, code, settings };
             let coordinator = coordinator::Coordinator::open(config, &secrets, network).await?;
             let (listener, stop) = service.listen(listen, |to| coordinator.register(to)).await?;

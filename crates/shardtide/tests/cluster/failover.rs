@@ -1,6 +1,8 @@
-//! The ledger's own failure, on the three servers that `scripts/ha-ledger` starts.
+//! The ledger's own failure, on the three servers that `scripts/ha-ledger` starts, and a coordinator
+//! that freezes with its lock.
 
 use std::{
+    fs,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
@@ -129,6 +131,66 @@ fn a_coordinator_freezes_while_it_holds_the_lock() {
             uploads_go_on();
         }
         uploads_go_on();
+        cluster.let_finish();
+    });
+}
+
+/// The process that has SQLite's lock for writing, if that is this one or a child of it.
+fn holder_for(coordinator: Pid) -> Option<Pid> {
+    let holder = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+        [_, "POSIX", _, "WRITE", pid, _, "120", _] => pid.parse().ok().map(Pid::from_raw),
+        _ => None,
+    };
+    let is_child = |pid| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        status.contains(&format!("PPid:\t{coordinator}\n"))
+    };
+    let locks = fs::read_to_string("/proc/locks").unwrap();
+    locks.lines().filter_map(holder).find(|&pid| pid == coordinator || is_child(pid))
+}
+
+/// Freezes a coordinator in the middle of a transaction. Also gives the process that has the lock.
+fn catch_in_a_transaction(cluster: &Cluster, name: &str) -> (Fault, Pid) {
+    let (pid, began) = (Pid::from_raw(cluster.process(name).pid), Instant::now());
+    let holder_after = |ms| {
+        thread::sleep(Duration::from_millis(ms));
+        holder_for(pid)
+    };
+    loop {
+        assert!(began.elapsed() < Duration::from_secs(120), "it was never caught with the lock");
+        thread::sleep(Duration::from_micros(rand::random_range(0..2000)));
+        signal(&[pid], Signal::SIGSTOP);
+        let frozen = Fault(Box::new(move || signal(&[pid], Signal::SIGCONT)));
+        if let Some(holder) =
+            holder_after(0).and_then(|_| holder_after(20)).and_then(|_| holder_after(200))
+        {
+            return (frozen, holder);
+        }
+    }
+}
+
+#[test]
+fn a_coordinator_freezes_in_a_transaction_on_sqlite() {
+    let cluster = Cluster::up("--coordinators 2");
+    under_watch(&cluster, |uploads_go_on| {
+        cluster.replace(&nodes(0..2));
+        cluster.begin_held_change();
+        let frozen = catch_in_a_transaction(&cluster, "coordinator-0");
+        uploads_go_on();
+        drop(frozen);
+
+        // Now all of the other is frozen, as when its service is paused.
+        let (frozen, holder) = catch_in_a_transaction(&cluster, "coordinator-1");
+        nix::sys::signal::kill(holder, Signal::SIGSTOP).ok();
+        uploads_go_on();
+        drop(frozen);
+
+        // It has survived, and can do alone.
+        let first = Pid::from_raw(cluster.process("coordinator-0").pid);
+        signal(&[first], Signal::SIGSTOP);
+        let frozen = Fault(Box::new(move || signal(&[first], Signal::SIGCONT)));
+        uploads_go_on();
+        drop(frozen);
         cluster.let_finish();
     });
 }

@@ -158,7 +158,6 @@ fn a_successor_that_returns_before_any_mark_replica_deletes_nothing() {
 }
 
 /// The same, for a coordinator that was left running, and has seen nothing that the backup lacks.
-/// On SQLite it might be frozen with the lock.
 #[test]
 fn a_coordinator_that_slept_through_a_restore_has_nothing_deleted() {
     let db = Scratch::postgres();

@@ -100,8 +100,6 @@ pub struct Setup {
     pub shards: usize,
     pub tolerate: usize,
     pub coordinators: usize,
-    /// Whether one frozen coordinator can stop all, as on SQLite.
-    pub ledger_locks: bool,
     pub dead_after: f64,
     /// The shortest grace period of the run.
     pub grace: f64,

@@ -210,11 +210,8 @@ impl<'a> Run<'a> {
 
     /// No node's fault is among them, unless the driver says that it went beyond f.
     fn outages(&self) -> Spans {
-        let locked = self.while_any(|it| {
-            self.setup.ledger_locks && it.role == Role::Coordinator && it.kind == Kind::Freeze
-        });
         let degraded = self.periods(|conditions| conditions != Conditions::Gentle);
-        self.no_coordinator.all().chain(locked.all()).chain(degraded.all()).collect()
+        self.no_coordinator.all().chain(degraded.all()).collect()
     }
 }
 

@@ -21,7 +21,6 @@ fn setup() -> Setup {
         shards: 40,
         tolerate: 8,
         coordinators: 2,
-        ledger_locks: true,
         dead_after: 2.0,
         grace: 1.0,
         notice: Some(5.0),

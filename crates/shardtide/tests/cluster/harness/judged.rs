@@ -53,7 +53,6 @@ impl Judged {
         let cluster = Cluster::up(&format!("--gateways 3 --coordinators 2 {shape} {flags}"));
         let setup = Setup {
             coordinators: 2,
-            ledger_locks: !flags.contains("postgres"),
             dead_after: DEAD_AFTER.as_secs_f64(),
             notice: Some(NOTICE.as_secs_f64()),
             auto_epoch: flags.contains("--auto-epoch"),

@@ -158,7 +158,6 @@ fn calls_that_arrive_late_undo_nothing() {
     if !isolated() {
         return;
     }
-    // On SQLite a frozen coordinator may hold the lock.
     let db = ledger::testing::Postgres::start();
     let cluster = &Judged::up(&format!("--ledger {}", db.url()));
     cluster.start_load();

@@ -1,0 +1,21 @@
+# recovery-10, check-4: on SQLite a frozen coordinator stopped all writes
+
+**How it showed.** One of two coordinators was frozen in a transaction. Every upload got 503, `database is locked`, until it thawed.
+
+**Cause.** SQLite's lock is the kernel's, and only its holder can let it go.
+
+**Options.** Deciding outside the lock only shortens the time at risk. Taking the lock away, by swapping the files, leaves a process that may yet
+checkpoint into the database. Killing the coordinator works, but turns a pause into a crash, and would also kill one that is only slow.
+
+**Fix.** A coordinator never holds the lock. A [child process](../../crates/ledger/src/writer/mod.rs) runs its transactions' statements, and ends one that has
+waited 2 s for the next, as PostgreSQL does. If that process is frozen too, another writer kills it, once it has seen for 2.8 s that it has the lock,
+is a writer, and has not run. Its coordinator loses one transaction. The simulator's connection has the same timeout, and the judge no longer
+excuses the time for which a coordinator on SQLite is frozen. Drills now leave one frozen for good.
+
+**Tests.** `a_coordinator_freezes_in_a_transaction_on_sqlite`, and `bounded-stalls` in the simulator and the drills. The independent checks looked for the
+lock in the coordinator's own process; [the patch](../patches/recovery-10.patch) has them look in its child as well, and changes nothing else.
+
+**Cost.** On SQLite only: a process for each coordinator, and a round trip over a local socket for each batch of statements.
+
+**What remains.** A writer that is frozen with the lock, in a PID namespace of its own or as another user, can't be ended. A coordinator that
+freezes in the middle of a read stops no write, but keeps the log from being reused until it thaws.
