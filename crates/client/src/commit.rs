@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::{
     Call, Cause, Certificate, ContentId, MultipartId, StripeId,
     catalog::{
-        Answer, CatalogError, CommitBlob, CommittedBlob, Duplicate, Edit, Reference, Source,
+        Answer, CatalogError, CommitBlob, CommittedBlob, Duplicate, Edit, NewKey, Reference, Source,
     },
     to_coordinator::{Certify, GetCertificate},
 };
@@ -24,12 +24,13 @@ impl Client {
 
     /// Sends an edit with an idempotency key, so that retries of it take effect only once.
     pub async fn edit<E: Edit>(&self, edit: E) -> Result<E::Outcome> {
-        self.ask_with_retries(&as_requested(edit)).await
+        let key = self.call_with_retries(&NewKey {}).await?;
+        self.ask_with_retries(&as_requested(key, edit)).await
     }
 
     /// The same for an operator, who is told at once if the ledger is away.
     pub async fn command<E: Edit>(&self, command: E) -> Result<E::Outcome> {
-        self.ask(&as_requested(command)).await
+        self.ask(&as_requested(self.call(&NewKey {}).await?, command)).await
     }
 
     /// Gives a blob a hold or a name, on which the editor can rely from then on.

@@ -7,8 +7,8 @@
 use protocol::{
     Call,
     catalog::{
-        AddPart, CommitBlob, GetMultipart, Idempotent, ListBlobs, ListBuckets, ListMultiparts,
-        ListObjects,
+        AddPart, CommitBlob, DeleteObjects, GetMultipart, Idempotent, ListBlobs, ListBuckets,
+        ListMultiparts, ListObjects, NewKey,
     },
     fixity::{GetFixity, ListFixity},
     processes::Announce,
@@ -25,6 +25,8 @@ pub enum Lane {
     /// The client's own view and session. No request can add to these.
     Upkeep,
     Revocations,
+    /// Every edit begins with one, which is answered from memory.
+    Keys,
     /// What finishes uploads that are already on the nodes.
     Saving,
     Status,
@@ -34,12 +36,14 @@ pub enum Lane {
     Parts,
     /// Each takes a thousand reads of the ledger, or a plan for the whole fleet.
     Reports,
+    /// Batches of them wait for turns at the coordinator, which lookups must not wait behind.
+    Deletions,
     Other,
 }
 
 impl Lane {
     /// In the order of their declaration.
-    const PLACES: [usize; 8] = [8, 8, 512, 8, 16, 16, 2, 256];
+    const PLACES: [usize; 10] = [8, 8, 64, 512, 8, 16, 16, 2, 64, 256];
 
     pub fn of<C: Call>() -> Lane {
         match C::KIND {
@@ -51,6 +55,8 @@ impl Lane {
             | Idempotent::<AddPart>::KIND
             | Idempotent::<CommitBlob>::KIND
             | Attest::KIND => Lane::Saving,
+            NewKey::KIND => Lane::Keys,
+            Idempotent::<DeleteObjects>::KIND => Lane::Deletions,
             GetStatus::KIND => Lane::Status,
             ListBlobs::KIND
             | ListBuckets::KIND

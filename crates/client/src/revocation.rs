@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::{
-    TokenHash,
+    IdempotencyKey, TokenHash,
     catalog::{CatalogError, Edit, Idempotent},
     to_coordinator::View,
 };
@@ -50,8 +50,8 @@ impl Client {
 }
 
 /// An edit in the name of the current request's token, which the ledger checks as it applies it.
-pub fn as_requested<E: Edit>(edit: E) -> Idempotent<E> {
-    Idempotent::by(current_token(), edit)
+pub fn as_requested<E: Edit>(key: IdempotencyKey, edit: E) -> Idempotent<E> {
+    Idempotent(key, edit, current_token())
 }
 
 fn current_token() -> Option<TokenHash> {

@@ -39,6 +39,7 @@ impl Batches {
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     routes
+        .call(Coordinator::new_key)
         .call(Coordinator::commit_blob)
         .call(Coordinator::edit::<DropHolds>)
         .call(Coordinator::edit::<CreateBucket>)

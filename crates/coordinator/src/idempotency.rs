@@ -1,12 +1,30 @@
 //! Idempotent edits: each is applied once, however many copies of it arrive, and however late.
 
+use std::{sync::Arc, time::Duration};
+
 use futures::future::BoxFuture;
 use ledger::{Error, Result, Txn};
 use protocol::{
     IdempotencyKey, RpcError, TokenHash,
-    catalog::{Answer, CatalogError},
+    catalog::{Answer, CatalogError, NewKey},
 };
 use serde::{Serialize, de::DeserializeOwned};
+
+use crate::Coordinator;
+
+/// A coordinator gives out keys through a short outage of the ledger, so that it is the edit that
+/// waits. After a long one, the time that it last saw might make them too old for another's use.
+const ISSUES_FOR: Duration = Duration::from_secs(60);
+
+impl Coordinator {
+    pub(crate) async fn new_key(self: Arc<Self>, _: NewKey) -> Result<IdempotencyKey, RpcError> {
+        let cache = self.ledger.cache();
+        if cache.age() > ISSUES_FOR && !cache.is_restored() {
+            return Err(RpcError::unavailable("the ledger is unreachable"));
+        }
+        Ok(IdempotencyKey::issue(cache.now()))
+    }
+}
 
 /// Separates a catalog error, which is an answer, from a failure to get an answer.
 pub fn answer<T>(outcome: Result<T>) -> Result<Answer<T>> {
@@ -26,6 +44,10 @@ pub async fn apply_once<T: Serialize + DeserializeOwned>(
 ) -> Result<T> {
     if let Some(first) = txn.answer_to::<Result<Answer<T>, RpcError>>(idempotency_key).await? {
         return Ok(first??);
+    }
+    if txn.may_have_forgotten(idempotency_key) {
+        let why = "the call arrived over an hour late, and may have been carried out before";
+        return Err(RpcError::unavailable(why).into());
     }
     if token.is_some_and(|token| !txn.access().has(token)) {
         return Err(CatalogError::Revoked.into());

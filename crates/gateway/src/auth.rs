@@ -8,7 +8,7 @@ use axum::{
 };
 use protocol::{
     Call, Grant, Role, TokenHash,
-    catalog::{Edit, Idempotent},
+    catalog::{Edit, Idempotent, NewKey},
     to_coordinator::{OnBehalf, Operator},
 };
 use telemetry::RequestContext;
@@ -31,8 +31,12 @@ impl Admin {
     }
 
     /// The same, with an idempotency key, for a command that must take effect only once.
-    pub fn command<E: Edit>(self, command: E) -> OnBehalf<Idempotent<E>> {
-        self.sign(client::as_requested(command))
+    pub async fn command<E: Edit>(
+        self,
+        gateway: &Gateway,
+        command: E,
+    ) -> client::Result<OnBehalf<Idempotent<E>>> {
+        Ok(self.sign(client::as_requested(gateway.client.call(&NewKey {}).await?, command)))
     }
 }
 

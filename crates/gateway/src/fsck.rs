@@ -38,7 +38,7 @@ pub async fn start(
     admin: Admin,
     Json(call): Json<StartFsck>,
 ) -> Result<(StatusCode, Json<FsckJob>), Problem> {
-    let id = gateway.client.ask(&admin.command(call)).await?;
+    let id = gateway.client.ask(&admin.command(&gateway, call).await?).await?;
     let job = gateway.client.call_with_retries(&GetFsck { id }).await?;
     Ok((StatusCode::ACCEPTED, Json(job.map_err(client::Error::from)?)))
 }
@@ -79,7 +79,7 @@ pub async fn job(
     responses((status = 200, body = FsckJob)),
 )]
 pub async fn cancel(State(gateway): Via, admin: Admin, Path(id): Path<u32>) -> Answer<FsckJob> {
-    gateway.client.ask(&admin.command(CancelFsck { id })).await?;
+    gateway.client.ask(&admin.command(&gateway, CancelFsck { id }).await?).await?;
     Ok(Json(gateway.client.ask(&GetFsck { id }).await?))
 }
 

@@ -133,11 +133,6 @@ pub async fn change_retention(
     admin: Admin,
     Json(change): Json<ChangeRetention>,
 ) -> Answer<Retention> {
-    Ok(Json(
-        gateway
-            .client
-            .call_with_retries(&admin.command(change))
-            .await?
-            .map_err(client::Error::from)?,
-    ))
+    let command = admin.command(&gateway, change).await?;
+    Ok(Json(gateway.client.call_with_retries(&command).await?.map_err(client::Error::from)?))
 }

@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Prefetch, Result, Txn, encode, sql::sql};
 
-/// A gateway retries an edit for some seconds. This also covers one that was frozen.
+/// A gateway retries an edit for some seconds. A copy that comes later than this is refused.
 const KEPT_FOR: Duration = Duration::from_secs(3600);
 
 /// How many are deleted at a time. At several times a second, that is more than the ledger can
@@ -32,8 +32,15 @@ impl Txn {
         self.value(Prefetch::answer_to(idempotency_key)).await
     }
 
+    /// Whether an answer that was given for this key may have been forgotten.
+    pub fn may_have_forgotten(&self, idempotency_key: IdempotencyKey) -> bool {
+        idempotency_key.issued() + KEPT_FOR < self.now()
+    }
+
     pub fn note_answer(&mut self, idempotency_key: IdempotencyKey, answer: &impl Serialize) {
-        let (now, answer) = (self.ms_ago(Duration::ZERO), encode(answer));
+        // A key from before a restore may be ahead of the clock, and is kept until it is too old.
+        let now = self.now().max(idempotency_key.issued()).as_millis() as i64;
+        let answer = encode(answer);
         self.db
             .write_row(sql!(
                 "INSERT INTO idempotency_keys VALUES ($1, $2, $3)",

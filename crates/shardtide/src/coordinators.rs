@@ -3,7 +3,10 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::Result;
-use protocol::Call;
+use protocol::{
+    Call,
+    catalog::{Edit, Idempotent, NewKey},
+};
 use tokio::time::sleep;
 use wire::{AnyOf, Network};
 
@@ -18,6 +21,11 @@ impl Coordinators {
     pub fn new(secret_file: &Path, addresses: &[String]) -> Result<Coordinators> {
         let network = Network::new(&secret::read(secret_file)?);
         Ok(Coordinators(AnyOf::new(&network, addresses)))
+    }
+
+    pub async fn command<E: Edit>(&self, command: E, timeout: Duration) -> Result<E::Outcome> {
+        let key = self.ask(&NewKey {}, timeout).await?;
+        Ok(self.ask(&Idempotent(key, command, None), timeout).await??)
     }
 
     pub async fn ask<C: Call>(&self, call: &C, timeout: Duration) -> Result<C::Reply> {

@@ -5,8 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use protocol::{
-    AccessKey, Grant, Role, TokenHash, catalog::Idempotent, new_token, report::Created,
-    to_coordinator::GrantToken,
+    AccessKey, Grant, Role, TokenHash, new_token, report::Created, to_coordinator::GrantToken,
 };
 use reqwest::{Method, Url};
 use serde_json::json;
@@ -74,11 +73,11 @@ impl Command {
                     None => cluster.open()?.post("/v1/tokens", &grant).await?,
                     Some(path) => {
                         let token = new_token();
-                        let call = Idempotent::new(GrantToken(TokenHash::of(&token), grant));
+                        let call = GrantToken(TokenHash::of(&token), grant);
                         // A cluster's first token is often asked for while it is starting.
                         Coordinators::new(&path, &coordinators)?
-                            .ask(&call, LEDGER_TIMEOUT)
-                            .await??;
+                            .command(call, LEDGER_TIMEOUT)
+                            .await?;
                         Created { token }
                     }
                 };

@@ -6,7 +6,7 @@ use protocol::{
     to_coordinator::*,
 };
 
-use crate::rig::{Desk, NEVER, NODES, cluster};
+use crate::rig::{Desk, NEVER, NODES, cluster, eventually};
 
 const BLOB: ContentId = ContentId([7; 32]);
 
@@ -17,6 +17,7 @@ on_both_databases!(
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
     a_join_whose_answer_was_lost_is_not_taken_for_a_restart,
+    a_copy_that_comes_after_its_key_is_forgotten_is_refused,
 );
 
 async fn a_late_copy_of_an_upload_restores_no_hold(db: &Scratch) {
@@ -115,4 +116,23 @@ async fn a_join_whose_answer_was_lost_is_not_taken_for_a_restart(db: &Scratch) {
     };
     assert_eq!(joined.incarnation, Incarnation(1));
     assert_eq!(b.join(0, None).await.unwrap().incarnation, Incarnation(2));
+}
+
+async fn a_copy_that_comes_after_its_key_is_forgotten_is_refused(db: &Scratch) {
+    let [a, b] = cluster(db, 10 * NEVER).await;
+    let gateway = a.gateway().await;
+    a.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
+    let deletion = Idempotent(a.ask(&NewKey {}).await, DropHolds(BLOB, None), None);
+    a.ask(&deletion).await.unwrap();
+    a.ask(&gateway.record(1, BLOB, &[1])).await.unwrap();
+
+    db.execute("UPDATE head SET clock_ms = clock_ms + 3700000");
+    // It gets the first answer for as long as that is kept.
+    eventually(async || {
+        let again = b.call(&deletion).await;
+        assert_eq!(a.ask(&GetReferences(BLOB)).await.unwrap().holds, ["editor"]);
+        matches!(again, Err(RpcError::Unavailable(why)) if why.contains("late"))
+    })
+    .await;
+    a.ask(&Idempotent(a.ask(&NewKey {}).await, DropHolds(BLOB, None), None)).await.unwrap();
 }

@@ -1,5 +1,7 @@
 //! The calls with which gateways read and edit the catalog.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
 
@@ -68,12 +70,32 @@ pub struct Idempotent<E>(
 );
 
 impl<E: Edit> Idempotent<E> {
+    /// For tests: only a ledger in its first hour takes it. Others need a [`NewKey`].
     pub fn new(edit: E) -> Idempotent<E> {
         Idempotent::by(None, edit)
     }
 
+    /// For tests too.
     pub fn by(token: Option<TokenHash>, edit: E) -> Idempotent<E> {
-        Idempotent(IdempotencyKey(rand::random()), edit, token)
+        Idempotent(IdempotencyKey::issue(Duration::ZERO), edit, token)
+    }
+}
+
+/// Asks for an idempotency key. The ledger forgets keys, so each says when it was issued, by the
+/// ledger's own clock. That tells a copy that comes too late from a new edit.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NewKey {}
+
+impl IdempotencyKey {
+    pub fn issue(now: Duration) -> IdempotencyKey {
+        let mut key: [u8; 16] = rand::random();
+        key[..4].copy_from_slice(&(now.as_secs() as u32).to_be_bytes());
+        IdempotencyKey(key)
+    }
+
+    pub fn issued(self) -> Duration {
+        let [a, b, c, d, ..] = self.0;
+        Duration::from_secs(u32::from_be_bytes([a, b, c, d]).into())
     }
 }
 
@@ -112,6 +134,7 @@ edits! {
 }
 
 calls! {
+    69: NewKey => IdempotencyKey, Control;
     80: GetReferences => Answer<BlobReferences>, Control;
     81: ListBlobs => Answer<Vec<Listed>>, Control;
     82: GetRetention => Answer<Retention>, Control;

@@ -72,7 +72,10 @@ struct Shared {
 impl<'a> Editors<'a> {
     pub async fn start(rig: &Rig, coordinators: &'a [Program], filled: &Filled) -> Result<Self> {
         let no_grace = ChangeRetention { grace_seconds: Some(0), abandon_seconds: None };
-        rig.coordinators.any.call(&Idempotent::new(no_grace)).await??;
+        rig.coordinators
+            .any
+            .call(&Idempotent(rig.coordinators.any.call(&NewKey {}).await?, no_grace, None))
+            .await??;
         let addresses =
             rig.coordinators.addresses[..coordinators.len()].iter().cycle().take(GATEWAYS);
         let leases = filled.leases.clone().into_iter().enumerate();
@@ -216,7 +219,11 @@ impl Shared {
             let source =
                 Some(Source { stripes, upload: claim, multipart: Some(id), last, duplicate });
             let commit = CommitBlob { id: upload.id, source, reference: reference.clone() };
-            match gateway.peer.call(&Idempotent::new(commit)).await? {
+            match gateway
+                .peer
+                .call(&Idempotent(gateway.peer.call(&NewKey {}).await?, commit, None))
+                .await?
+            {
                 Err(CatalogError::Retry(why)) => gateway.catch_up(why).await?,
                 other => break other?,
             }
@@ -326,7 +333,7 @@ impl Gateway {
     where
         Idempotent<E>: Call<Reply = Answer<E::Outcome>>,
     {
-        Ok(self.peer.call(&Idempotent::new(edit)).await??)
+        Ok(self.peer.call(&Idempotent(self.peer.call(&NewKey {}).await?, edit, None)).await??)
     }
 
     async fn delete(&self, blob: Upload) -> Result<()> {

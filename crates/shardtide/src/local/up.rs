@@ -9,7 +9,6 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use protocol::{
     Cause, Epoch, Grant, TokenHash,
-    catalog::Idempotent,
     report::{NodeState, Status},
     to_coordinator::{Advance, GetStatus, GrantToken},
 };
@@ -90,8 +89,7 @@ impl Coordinators {
 
     pub async fn grant_token(&self, cluster_dir: &ClusterDir) -> Result<()> {
         let admin = Grant { name: "local".into(), role: protocol::Role::Admin };
-        let grant = Idempotent::new(GrantToken(TokenHash::of(&cluster_dir.token), admin));
-        Ok(self.ask(&grant, TIMEOUT).await??)
+        self.command(GrantToken(TokenHash::of(&cluster_dir.token), admin), TIMEOUT).await
     }
 }
 

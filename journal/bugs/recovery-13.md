@@ -1,0 +1,17 @@
+# recovery-13: an edit that arrived over an hour late was applied again
+
+**How it showed.** With the hour faked, an old S3 DELETE that had waited in a frozen coordinator's socket removed its key's new master.
+
+**Cause.** The ledger forgets an idempotency key after an hour, and took an unknown key for a new one.
+
+**Fix.** A caller asks a coordinator for each key, and the key begins with the ledger's time. An answer is kept until its key is an hour old at least,
+and an unknown key that is older is refused with 503. No machine's own clock comes into it.
+
+The caller could have used the time that it last heard, and saved the call. But a gateway that wakes from a pause would then have its first new edits
+refused, and the command line hears no time at all.
+
+**Test.** `a_copy_that_comes_after_its_key_is_forgotten_is_refused`, on both databases.
+
+**Cost.** One more call to a coordinator for each edit, which is answered from memory. A key has 96 random bits, and not 128.
+
+**What remains.** `ledger rebuild` forgets all keys. That is safe because every process is stopped for it, and wouldn't be for one that was only paused.
