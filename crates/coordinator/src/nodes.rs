@@ -5,10 +5,12 @@ use std::sync::Arc;
 use futures::FutureExt;
 use ledger::LedgerCache;
 use protocol::{
-    ClusterId, CommitNumber, Incarnation, LiveSetPage, Memo, RpcError, Stripe, Volume,
+    ClusterId, CommitNumber, Incarnation, LiveSetPage, Memo, NodeId, RpcError, Stripe, Volume,
     check_stripe_count,
-    fleet::{Assignment, NodeAssignments},
-    to_coordinator::{Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster},
+    fleet::{Assignment, NodeAssignments, Profile},
+    to_coordinator::{
+        Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster, Watched,
+    },
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -23,6 +25,7 @@ pub const JOINS_AT_ONCE: usize = 200;
 pub struct AssignmentsCache {
     view: CommitNumber,
     by_node: Vec<NodeAssignments>,
+    watched: Vec<Vec<NodeId>>,
 }
 
 fn same_cluster(nodes: ClusterId, ledgers: ClusterId) -> Result<(), RpcError> {
@@ -162,15 +165,20 @@ impl Coordinator {
     ) -> Option<HeartbeatResponse> {
         let view = cache.view();
         view.fleet.members.get(call.node.index()).filter(|m| m.incarnation == call.incarnation)?;
-        let assignments = {
+        let (assignments, watched) = {
             let mut cached = self.assignments_cache.lock();
             if cached.view != view.commit_number {
                 *cached = AssignmentsCache {
                     view: view.commit_number,
                     by_node: view.fleet.node_assignments(),
+                    watched: view.fleet.watched(),
                 };
             }
-            cached.by_node[call.node.index()].clone()
+            let watched = cached.watched[call.node.index()].iter().map(|&node| {
+                let Profile { name, address, .. } = &view.fleet.member(node).profile;
+                Watched { node, name: name.clone(), address: address.clone() }
+            });
+            (cached.by_node[call.node.index()].clone(), watched.collect())
         };
         let (live_sets, ask_again) = self.live_set_pages(cache, call, assignments.volumes());
         Some(HeartbeatResponse {
@@ -187,6 +195,7 @@ impl Coordinator {
             dead_after: view.fleet.settings.dead_after,
             now: cache.now(),
             returns: view.fleet.returns,
+            watched,
         })
     }
 

@@ -13,6 +13,7 @@ const FAULTS = {
   write_errors: "disk writes fail or hang",
   stalled: "repair makes no progress",
   cut_off_from_gateways: "no gateway can call it",
+  cut_off_from_peers: "other nodes can't call it",
   full: "disk full",
 };
 

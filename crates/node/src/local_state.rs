@@ -244,6 +244,7 @@ mod tests {
             now: Duration::ZERO,
             returns: 0,
             memo: Default::default(),
+            watched: vec![],
         };
         let lacking =
             |slice, of: &StripeSet| Vec::from_iter((!has.contains(&slice)).then(|| of.clone()));

@@ -135,6 +135,15 @@ pub struct HeartbeatResponse {
     /// [`Fleet::returns`].
     pub returns: u32,
     pub memo: Memo,
+    /// The peers that it is to [watch](Fleet::watched).
+    pub watched: Vec<Watched>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Watched {
+    pub node: NodeId,
+    pub name: String,
+    pub address: String,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

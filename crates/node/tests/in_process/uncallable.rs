@@ -127,3 +127,17 @@ async fn a_newcomer_that_no_gateway_can_call_is_given_nothing_until_one_can() {
     await_status(client, |status| status.nodes[4].fault.is_none()).await;
     assert_eq!(client.call(&PlanEpoch).await.unwrap().joining, ["newcomer"]);
 }
+
+/// Only the coordinator's connection gets through, and no gateway is running to complain.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_newcomer_that_no_other_node_can_call_is_given_nothing_until_they_can() {
+    let cluster = Cluster::start().await;
+    let (client, open) = (&cluster.client, cluster.add_sparing(1, "newcomer", false).await);
+    let status = await_status(client, |status| status.nodes[4].fault.is_some()).await;
+    assert_eq!(status.nodes[4].fault, Some(Fault::CutOffFromPeers));
+    assert!(client.call(&PlanEpoch).await.unwrap().joining.is_empty());
+
+    open.send_replace(true);
+    await_status(client, |status| status.nodes[4].fault.is_none()).await;
+    assert_eq!(client.call(&PlanEpoch).await.unwrap().joining, ["newcomer"]);
+}

@@ -39,6 +39,9 @@ pub struct Condition {
     /// The slices that it holds of those volumes, and that are not behind themselves. In order.
     #[serde(default)]
     pub up_to_date: Vec<Slice>,
+    /// The peers that it [watches](Fleet::watched), and whether each passed its last probe.
+    #[serde(default)]
+    pub peers: Vec<(NodeId, bool)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -95,6 +98,8 @@ struct Record {
     /// Of the latest heartbeat of this run.
     #[serde(default)]
     word: Option<Word>,
+    #[serde(default)]
+    peer_complaints: Option<Streak>,
 }
 
 /// Events of one kind, with nothing between them that showed the node to be well.
@@ -166,6 +171,24 @@ impl Evidence {
             match can_call(node) {
                 true => record.gateway_complaints = None,
                 false => Streak::extend(&mut record.gateway_complaints, now),
+            }
+        }
+    }
+
+    /// Counts it against a node that the coordinators can reach if over two thirds of its watchers
+    /// can't, and more than one.
+    fn note_peers(&mut self, dead_after: Duration, now: Duration) {
+        let mut votes = vec![(0, 0); self.nodes.len()];
+        let watchers = self.nodes.iter().filter(|it| !it.is_out_of_touch(dead_after, now));
+        for &(node, has_passed) in watchers.flat_map(|it| &it.condition.peers) {
+            if let Some((passed, failed)) = votes.get_mut(node.index()) {
+                *(if has_passed { passed } else { failed }) += 1;
+            }
+        }
+        for (record, (passed, failed)) in self.nodes.iter_mut().zip(votes) {
+            match failed > 1 && failed > 2 * passed && !record.is_out_of_touch(dead_after, now) {
+                true => Streak::extend(&mut record.peer_complaints, now),
+                false => record.peer_complaints = None,
             }
         }
     }
@@ -263,6 +286,7 @@ impl Record {
             (Fault::WriteErrors, disk.writes_fail.then_some(now)),
             (Fault::Stalled, (self.stalled_for > STALLED_AFTER && !disk.full).then_some(now)),
             (Fault::CutOffFromGateways, lasting(self.gateway_complaints)),
+            (Fault::CutOffFromPeers, lasting(self.peer_complaints)),
             (Fault::Full, disk.full.then_some(now)),
         ];
         let (fault, since) = faults.into_iter().find_map(|(fault, since)| Some((fault, since?)))?;
@@ -281,6 +305,7 @@ impl Fleet {
     pub fn diagnose(&mut self, evidence: &mut Evidence, now: Duration) {
         let dead_after = self.settings.dead_after;
         evidence.note_joins(self, now);
+        evidence.note_peers(dead_after, now);
         let before = self.members.iter().map(|member| member.diagnosis).collect::<Vec<_>>();
         let was_readable = Vec::from_iter(self.members.iter().map(Member::is_readable));
         self.diagnose_each(evidence, &before, now);

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use super::{Fleet, Member};
 
-/// What is wrong with a node. Of several faults, the first in this list is the one given.
+/// What is wrong with a node. Of several faults, only the worst is given.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
 )]
@@ -27,6 +27,8 @@ pub enum Fault {
     /// Coordinators can call it, but no gateway can.
     CutOffFromGateways,
     Full,
+    /// Coordinators can call it, but most other nodes can't. So it serves editors, and no repair.
+    CutOffFromPeers,
 }
 
 impl Fault {
@@ -41,13 +43,14 @@ impl Fault {
             Fault::Stalled => "stalled",
             Fault::CutOffFromGateways => "cut_off_from_gateways",
             Fault::Full => "full",
+            Fault::CutOffFromPeers => "cut_off_from_peers",
         }
     }
 
-    /// Whether another node would do better. A full disk has done nothing wrong, and a gateway's
-    /// bad link is as likely to be the gateway's fault.
+    /// Whether another node would do better. A full disk has done nothing wrong, and a bad link
+    /// is as likely to be the caller's fault.
     fn calls_for_replacement(self) -> bool {
-        !matches!(self, Fault::CutOffFromGateways | Fault::Full)
+        !matches!(self, Fault::CutOffFromGateways | Fault::CutOffFromPeers | Fault::Full)
     }
 
     /// Whether a partition would look the same.
@@ -67,6 +70,7 @@ impl fmt::Display for Fault {
             Fault::Stalled => "repair makes no progress",
             Fault::CutOffFromGateways => "no gateway can call it",
             Fault::Full => "disk full",
+            Fault::CutOffFromPeers => "other nodes can't call it",
         })
     }
 }
@@ -103,7 +107,10 @@ impl Member {
 
     /// What it holds can be counted on. Readers and repairs try any live node all the same.
     pub fn is_readable(&self) -> bool {
-        matches!(self.fault(), None | Some(Fault::WriteErrors | Fault::Stalled | Fault::Full))
+        matches!(
+            self.fault(),
+            None | Some(Fault::WriteErrors | Fault::Stalled | Fault::CutOffFromPeers | Fault::Full)
+        )
     }
 
     /// It can be counted on to store what it is sent, and what it has to fetch.

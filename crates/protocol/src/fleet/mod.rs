@@ -15,6 +15,7 @@ mod pace;
 mod packed;
 mod schedule;
 mod space;
+mod watchers;
 mod word;
 
 use std::{collections::BTreeSet, time::Duration};

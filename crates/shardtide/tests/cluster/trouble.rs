@@ -56,11 +56,15 @@ fn a_change_says_that_it_is_late_and_then_whom_it_gave_up_on() {
     let cluster = Cluster::up("");
     cluster.put(&Blob::random(100_000));
     let browser = console(&cluster);
-    let host = |name: &String| cluster.node(name).host().to_owned();
-    let successor = host(&cluster.replace(&nodes(0..1))[0]);
-    let peers = Vec::from_iter(nodes(0..20).iter().map(host)).join(", ");
-    let packets = format!("ip saddr {successor} ip daddr {{ {peers} }}");
-    let firewall = Firewall::dropping("output", &[packets]).unwrap();
+    // It can't call its peers. They can call it, or it would be found to have failed in time.
+    let successor = cluster.node(&cluster.replace(&nodes(0..1))[0]).host().to_owned();
+    let calls_to = |name: &String| {
+        let address = cluster.node(name).address;
+        let (host, port) = address.rsplit_once(':').unwrap();
+        format!("ip saddr {successor} ip daddr {host} tcp dport {port}")
+    };
+    let packets = Vec::from_iter(nodes(0..20).iter().map(calls_to));
+    let firewall = Firewall::dropping("output", &packets).unwrap();
 
     let advance = std::thread::scope(|scope| {
         let advance = scope.spawn(|| cluster.run("epoch advance --wait").ok());

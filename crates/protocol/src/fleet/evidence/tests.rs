@@ -19,6 +19,9 @@ enum Behaviour {
     /// One coordinator can't call it, and another can.
     HalfCallable,
     CutOffFromGateways,
+    CutOffFromPeers,
+    /// It can call no other node.
+    CannotCallPeers,
     Disk(DiskCondition),
     Stalled,
 }
@@ -62,7 +65,13 @@ impl Watch {
             }
             evidence.note_joins(fleet, *now);
             let mut note = |seen| evidence.note(node, fleet.member(node).incarnation, *now, seen);
-            let mut condition = Condition::default();
+            let can_call = |peer| {
+                behaviour(peer) != Behaviour::CutOffFromPeers
+                    && behaviour(node) != Behaviour::CannotCallPeers
+            };
+            let watched = fleet.watched().swap_remove(node.index());
+            let peers = watched.into_iter().map(|peer| (peer, can_call(peer))).collect();
+            let mut condition = Condition { peers, ..Condition::default() };
             match behaviour(node) {
                 Behaviour::Silent => continue,
                 Behaviour::Disk(disk) => condition.disk = disk,
@@ -106,6 +115,8 @@ fn a_fault_gets_a_node_replaced_only_once_it_has_lasted_dead_after() {
         (READ_ONLY, Some(Fault::WriteErrors), 2, 1),
         (Behaviour::Stalled, Some(Fault::Stalled), 2, 1),
         (Behaviour::CutOffFromGateways, Some(Fault::CutOffFromGateways), 2, 0),
+        (Behaviour::CutOffFromPeers, Some(Fault::CutOffFromPeers), 2, 0),
+        (Behaviour::CannotCallPeers, None, 4, 0),
         (FULL, Some(Fault::Full), 4, 0),
         (Behaviour::HalfCallable, None, 4, 0),
     ];
@@ -364,4 +375,21 @@ fn only_the_slices_that_a_node_is_behind_with_count_against_f() {
         Observation::Heartbeat { condition, high_water, word },
     );
     assert_eq!(fleet.margin_without(|node, slice| evidence.is_behind_with(node, slice)), 3);
+}
+
+#[test]
+fn nodes_that_their_peers_cannot_call_are_named_and_a_repair_that_needs_them_is_not_blamed() {
+    let mut watch = Watch::new();
+    for _ in 0..200 {
+        watch.step(|node| match node.0 {
+            0..5 => Behaviour::CutOffFromPeers,
+            5 => Behaviour::Stalled,
+            _ => Behaviour::Well,
+        });
+    }
+    let faults = Vec::from_iter(watch.fleet.members.iter().map(Member::fault));
+    assert_eq!(faults, [&[Some(Fault::CutOffFromPeers); 5][..], &[None; 7]].concat());
+    assert_eq!((watch.fleet.margin(), watch.replaced()), (-6, 0));
+    watch.run(1, 0, Behaviour::Well);
+    assert_eq!(watch.fleet.margin(), 4);
 }
