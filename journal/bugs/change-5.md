@@ -10,3 +10,6 @@ What they wait for is answered by one node alone, as are all of Red Stuff's call
 **Test.** `a_node_that_waits_for_thousands_of_sums_still_makes_sums_for_others`; `calls_that_wait_for_other_servers_leave_memory_for_the_calls_that_those_make`.
 
 **Cost.** On the grid, a second connection from a holder to each survivor that it uses. A node's bound on the bytes of calls in hand is twice 256 MiB, though real requests for sums come nowhere near that.
+
+**What is left.** On four busy cores the repair of those 4,000 blobs took about 30 s, of a bound of 15 s. The bound counts only bytes, and each small blob takes a call to each survivor.
+Joining such calls, up to 64 sums, was tried. It showed no gain on a machine that was busier still, where some survivors failed their sums, and was left out.
