@@ -18,7 +18,9 @@ use crate::{
 #[tokio::test(flavor = "multi_thread")]
 async fn no_blob_is_left_with_weaker_stripes_than_it_had() {
     let (archive, db) = (Archive::start().await, Scratch::sqlite());
-    archive.add(0..BLOBS, |_, _| 0).await;
+    archive.add(0..BLOBS + 1, |_, _| 0).await;
+    // So that weaker copies are free to the end.
+    remove(&archive, stripe_id(BLOBS, STRIPES_A_BLOB - 1)).await;
     let sound = (0..BLOBS).max_by_key(|&blob| blob_id(blob)).unwrap();
     archive
         .put((0..STRIPES_A_BLOB - 1).flat_map(|it| made_up(stripe_id(sound, it), 0, 3..4)))
