@@ -13,11 +13,11 @@
 | **each node writes down who has its slices** | a sync or two whenever that changes |
 
 That [memo](../../crates/protocol/src/memo.rs) names, for each slice, the holder and the previous holders that it still depends on. The newest word on a slice counts. Without any,
-a copy counts unless its node knows it to be released. So nodes that have not run this release are judged by their copies alone.
+a copy counts unless its node knows it to be released. So does the holder that the backup names, if no switch has followed it. Nodes that have not run this release are judged by those two alone.
 
 The rebuild also names the empty nodes that it skips, and each fragment, incomplete blob and blob of the backup that it gives up, with its names and holds.
 
 **Test.** `it_changes_nothing_without_more_than_f_shards_unless_their_volumes_are_given_up`, `a_copy_that_is_released_or_half_handed_over_does_not_stand_for_its_shard`,
-`a_list_from_before_a_change_is_refused`, `it_names_what_it_gives_up`. `nothing_is_deleted_because_a_node_was_away` used to rebuild without 150 shards unasked, and now has to give the flag.
+`a_list_from_before_a_change_is_refused`, `nodes_that_never_heard_of_their_slices_are_not_missing`, `it_names_what_it_gives_up`. `nothing_is_deleted_because_a_node_was_away` used to rebuild without 150 shards unasked, and now has to give the flag.
 
 **Cost.** Format: the identity file gains the memo, at its end. Protocol: each heartbeat response carries it, at about 4 bytes a slice and 32 a key. A rebuild that lacks between f and 2f shards now takes a flag.

@@ -25,7 +25,7 @@ struct Absent {
 /// Refuses if a certified stripe may be unreadable for want of nodes: it had n − f shards, so that
 /// takes more than f. Otherwise gives a line for each volume that lacks any.
 pub fn check(nodes: &Nodes, remains: &Remains, abandoned: &[Volume]) -> Result<Vec<String>> {
-    let absent = absent(nodes, &remains.volumes_in_use);
+    let absent = absent(nodes, remains);
     let code = nodes.high_water_mark.code;
     let mut short = Vec::from_iter(absent.iter().filter(|(_, it)| it.shards > code.tolerance()));
     short.retain(|(volume, _)| !abandoned.contains(volume));
@@ -57,7 +57,7 @@ pub fn check(nodes: &Nodes, remains: &Remains, abandoned: &[Volume]) -> Result<V
 }
 
 /// For each volume that may have data and lacks anything.
-fn absent(nodes: &Nodes, in_use: &[Volume]) -> BTreeMap<Volume, Absent> {
+fn absent(nodes: &Nodes, remains: &Remains) -> BTreeMap<Volume, Absent> {
     let mut memos = Vec::from_iter(nodes.all.iter().map(|node| &node.memo));
     memos.sort_by_key(|memo| (memo.epoch, memo.commit_number));
     // The newest word on each slice stays.
@@ -70,7 +70,7 @@ fn absent(nodes: &Nodes, in_use: &[Volume]) -> BTreeMap<Volume, Absent> {
         Vec::from_iter(names.iter().filter(|name| !listed.contains(name)).cloned())
     };
     let mut volumes = nodes.volumes();
-    volumes.extend(in_use);
+    volumes.extend(&remains.volumes_in_use);
     volumes.extend(custodians.iter().filter(|it| !unlisted(it.1).is_empty()).map(|it| it.0.volume));
 
     // A node takes uploads for a slice before it hears that it has it, and older ones wrote no memo.
@@ -78,12 +78,22 @@ fn absent(nodes: &Nodes, in_use: &[Volume]) -> BTreeMap<Volume, Absent> {
         let mut copies = nodes.copies.get(&slice).into_iter().flatten();
         copies.any(|copy| !mentions(&nodes.all[copy.node.index()].memo, slice))
     };
+    // Such a node may have nothing of it either. A backup knows, if no switch has followed it.
+    let epoch = memos.iter().map(|memo| memo.epoch).fold(nodes.high_water_mark.epoch, Ord::max);
+    let backup = remains.fleet.as_ref().filter(|backup| backup.epoch == epoch);
+    let by_name = BTreeMap::from_iter(nodes.names().zip(&nodes.all));
+    let has_its_holder = |slice: Slice| {
+        let assignment = backup?.committee.get(slice.volume.index())?.get(slice.shard.index())?;
+        let holder = by_name.get(&backup?.member(assignment.holder).profile.name)?;
+        (assignment.previous_holders.is_empty() && !mentions(&holder.memo, slice)).then_some(())
+    };
+    let is_there = |slice| has_a_copy(slice) || has_its_holder(slice).is_some();
     let mut absent = BTreeMap::<_, Absent>::new();
     for volume in volumes {
         for shard in (0..nodes.high_water_mark.code.shards() as u16).map(Shard) {
             let slice = Slice { volume, shard };
             let away = custodians.get(&slice).map(|names| unlisted(names));
-            if away.as_ref().map_or_else(|| !has_a_copy(slice), |away| !away.is_empty()) {
+            if away.as_ref().map_or_else(|| !is_there(slice), |away| !away.is_empty()) {
                 let absent = absent.entry(volume).or_default();
                 absent.shards += 1;
                 absent.nodes.extend(away.into_iter().flatten());

@@ -1,7 +1,7 @@
 //! Rebuilds that lack nodes, and what they give up.
 
 use ledger::testing::Scratch;
-use protocol::{Memo, PublicKey, Sealed, Volume};
+use protocol::{Axis, Memo, PublicKey, Sealed, Shard, Volume};
 use recovery::Consent;
 
 use crate::{
@@ -44,6 +44,22 @@ async fn a_copy_that_is_released_or_half_handed_over_does_not_stand_for_its_shar
     archive.remember(1, &["node-1", "leaver"]);
     let why = rebuild_with(&db, &archive.addresses, fragments()).await.unwrap_err();
     assert!(why.contains("lack 2 of the 4 shards") && why.contains("leaver"), "{why}");
+}
+
+/// They were stopped just after the switch, and the volume has only an upload that failed.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_never_heard_of_their_slices_are_not_missing() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..1, content).await;
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    let epoch = open(&db).await.cache().view().fleet.epoch;
+    for (shard, store) in (0..).map(Shard).zip(&archive.stores) {
+        store.record_memo(Memo { epoch, ..Memo::default() }).unwrap();
+        for slice in store.slices().into_iter().filter(|_| shard > Shard(0)) {
+            store.remove(slice, store.held(slice, Axis::Primary)).await.unwrap();
+        }
+    }
+    rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
