@@ -12,7 +12,10 @@ waited 2 s for the next, as PostgreSQL does. If that process is frozen too, anot
 is a writer, and has not run. Its coordinator loses one transaction. The simulator's connection has the same timeout, and the judge no longer
 excuses the time for which a coordinator on SQLite is frozen. Drills now leave one frozen for good.
 
-**Tests.** `a_coordinator_freezes_in_a_transaction_on_sqlite`, and `bounded-stalls` in the simulator and the drills. The independent checks looked for the
+At first a writer was killed when its coordinator stopped, which left the newest commits in the log, where a copy of the one file lacked them.
+A coordinator now closes the ledger.
+
+**Tests.** `a_coordinator_freezes_in_a_transaction_on_sqlite`, `a_coordinator_that_is_stopped_leaves_sqlite_in_one_file`, and `bounded-stalls` in the simulator and the drills. The independent checks looked for the
 lock in the coordinator's own process; [the patch](../patches/recovery-10.patch) has them look in its child as well, and changes nothing else.
 
 **Cost.** On SQLite only: a process for each coordinator, and a round trip over a local socket for each batch of statements.

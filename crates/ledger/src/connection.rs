@@ -65,6 +65,14 @@ impl SqlConnection {
         }
     }
 
+    pub async fn close(self) {
+        match self {
+            SqlConnection::Direct(db) => _ = db.close().await,
+            SqlConnection::Writer(writer) => writer.close().await,
+            SqlConnection::Simulated(_) => {}
+        }
+    }
+
     pub fn backend_name(&self) -> &str {
         match self {
             SqlConnection::Direct(db) => db.backend_name(),

@@ -39,7 +39,7 @@ pub fn start_writers_with(arguments: &'static [&'static str]) {
 #[derive(Debug)]
 pub struct Writer {
     /// Dropping it ends the process, and so the transaction.
-    _process: Child,
+    process: Child,
     channel: Channel,
     /// The last statement's answers have not all been read.
     is_busy: bool,
@@ -55,10 +55,17 @@ impl Writer {
         command.arg0("shardtide").args(*arguments).process_group(0);
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
         let process = Command::from(command).kill_on_drop(true).spawn()?;
-        let mut writer = Writer { _process: process, channel: Channel::new(ours)?, is_busy: true };
+        let mut writer = Writer { process, channel: Channel::new(ours)?, is_busy: true };
         writer.channel.send(&url).await?;
         writer.next_reply().await?;
         Ok(Some(writer))
+    }
+
+    /// Has it close the database, and waits until it has ended.
+    pub async fn close(self) {
+        let Writer { mut process, channel, .. } = self;
+        drop(channel);
+        process.wait().await.ok();
     }
 
     pub fn fetch_many<'e, 'q: 'e>(

@@ -17,8 +17,8 @@ use crate::{
     database::Database,
 };
 
-/// Serves the coordinator whose socket is the standard input. When this returns the process must
-/// end without closing the database, as in a crash: its files may have been replaced by then.
+/// Serves the coordinator whose socket is the standard input, until that hangs up. If the coordinator
+/// dies this process is killed, so it never touches files that have been replaced since.
 pub async fn serve_as_writer() -> Result<()> {
     let started = async {
         set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -30,16 +30,16 @@ pub async fn serve_as_writer() -> Result<()> {
     let opened = db.as_ref().map(drop).map_err(ToString::to_string);
     channel.send(&Answer::End(opened)).await.map_err(Error::Io)?;
     // The coordinator has been told why, and logs it.
-    let Ok(db) = db else { return Ok(()) };
-    let db = Box::leak(Box::new(db));
-    let mut watch = LockWatch::new(db).await?;
-    loop {
-        let Some(statement) = next_statement(db, &mut channel).await else { return Ok(()) };
+    let Ok(mut db) = db else { return Ok(()) };
+    let mut watch = LockWatch::new(&mut db).await?;
+    while let Some(statement) = next_statement(&mut db, &mut channel).await {
         tokio::select! {
-            answered = run(db, statement, &mut channel) => answered?,
+            answered = run(&mut db, statement, &mut channel) => answered?,
             never = watch.end_frozen_holders() => match never {},
         }
     }
+    db.close().await;
+    Ok(())
 }
 
 /// `None` if the coordinator has gone, or has fallen silent in a transaction.

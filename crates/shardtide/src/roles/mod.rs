@@ -169,7 +169,9 @@ impl Coordinator {
             let (listener, stop) = service.listen(listen, |to| coordinator.register(to)).await?;
             announce_ready();
             let track = coordinator.track_processes(name_or_default(name, listen)?, stop.clone());
-            tokio::join!(coordinator.clone().run(listener, stop), track).0
+            let (outcome, ()) = tokio::join!(coordinator.clone().run(listener, stop), track);
+            coordinator.close().await;
+            outcome
         })
     }
 }

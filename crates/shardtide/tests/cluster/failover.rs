@@ -194,3 +194,14 @@ fn a_coordinator_freezes_in_a_transaction_on_sqlite() {
         cluster.let_finish();
     });
 }
+
+/// Whoever copies that file alone has all of the ledger.
+#[test]
+fn a_coordinator_that_is_stopped_leaves_sqlite_in_one_file() {
+    let cluster = Cluster::up("");
+    cluster.put(&Blob::random(1000));
+    let coordinator = Pid::from_raw(cluster.process("coordinator-0").pid);
+    signal(&[coordinator], Signal::SIGTERM);
+    let ledger = cluster.process("node-0").data_dir.join("../../ledger");
+    eventually("the log is gone", || fs::read_dir(&ledger).unwrap().count() == 1);
+}
