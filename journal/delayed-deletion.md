@@ -4,6 +4,8 @@ Rule 6 notices a restored ledger by its ticks and by the database's own word. Ro
 none of what they lack, give neither sign once the ledger has ticked past what the nodes remember. Nodes then deleted certified blobs within
 seconds. The plan was: delete only what the current view, and a view from at least three days ago, both condemn.
 
+The nodes now [vouch for the ledger](vouching.md) before anything is deleted, so the delay is a second line of defence.
+
 ## What was wrong with the plan
 
 A node of the full archive has 16 slices of about 27 million stripes each. These figures are for one such slice, with a tenth deleted at

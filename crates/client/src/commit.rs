@@ -5,32 +5,75 @@ use std::sync::Arc;
 use protocol::{
     Call, Cause, Certificate, ContentId, MultipartId, StripeId,
     catalog::{
-        Answer, CatalogError, CommitBlob, CommittedBlob, Duplicate, Edit, NewKey, Reference, Source,
+        Answer, Bucket, CatalogError, CommitBlob, CommittedBlob, CreateBucket, DeleteObjects,
+        Duplicate, Edit, NewKey, Question, Reference, Source,
     },
     to_coordinator::{Certify, GetCertificate},
 };
 
-use crate::{Client, Error, Result, as_requested, deliver::Delivery, session::Claim};
+use crate::{Client, Error, Result, as_requested, deliver::Delivery, session::Claim, with_retries};
+
+fn is_absence<T>(answer: &Answer<T>) -> bool {
+    answer.as_ref().is_err_and(|denial| denial.is_absence())
+}
 
 impl Client {
-    pub async fn ask<T>(&self, question: &impl Call<Reply = Answer<T>>) -> Result<T> {
-        Ok(self.call(question).await??)
+    /// Asks for an editor. An answer that denies anything comes from a ledger that the nodes have
+    /// vouched for since this call (rule 6).
+    pub async fn ask<T, Q: Question<Reply = Answer<T>>>(&self, question: &Q) -> Result<T> {
+        if !Q::IS_LISTING {
+            let answer = self.call(question).await?;
+            if !is_absence(&answer) {
+                return Ok(answer?);
+            }
+        }
+        Ok(self.call_vouched(question).await??)
     }
 
     /// The same for an upload, which waits for the ledger if that is away.
-    pub async fn ask_with_retries<T>(&self, question: &impl Call<Reply = Answer<T>>) -> Result<T> {
-        Ok(self.call_with_retries(question).await??)
+    pub async fn ask_with_retries<T>(
+        &self,
+        question: &impl Question<Reply = Answer<T>>,
+    ) -> Result<T> {
+        with_retries(|| self.ask(question)).await
+    }
+
+    /// Takes the ledger's word alone. For what is no denial to an editor.
+    pub async fn relay<T>(&self, call: &impl Call<Reply = Answer<T>>) -> Result<T> {
+        Ok(self.call(call).await??)
     }
 
     /// Sends an edit with an idempotency key, so that retries of it take effect only once.
-    pub async fn edit<E: Edit>(&self, edit: E) -> Result<E::Outcome> {
-        let key = self.call_with_retries(&NewKey {}).await?;
-        self.ask_with_retries(&as_requested(key, edit)).await
+    pub async fn edit<E: Edit + Clone>(&self, edit: E) -> Result<E::Outcome> {
+        self.edit_or_deny(edit, is_absence).await
     }
 
-    /// The same for an operator, who is told at once if the ledger is away.
+    /// Gives an answer for each key.
+    pub async fn delete_objects(&self, delete: DeleteObjects) -> Result<Vec<Answer<()>>> {
+        let denies =
+            |answer: &Answer<Vec<_>>| is_absence(answer) || answer.iter().flatten().any(is_absence);
+        self.edit_or_deny(delete, denies).await
+    }
+
+    /// A denial is asked for again with the nodes' marks. The ledger that gave it has kept the
+    /// answer, and any other decides anew.
+    async fn edit_or_deny<E: Edit + Clone>(
+        &self,
+        edit: E,
+        denies: impl Fn(&Answer<E::Outcome>) -> bool,
+    ) -> Result<E::Outcome> {
+        let edit = as_requested(self.call_with_retries(&NewKey {}).await?, edit);
+        let answer = self.call_with_retries(&edit).await?;
+        Ok(if denies(&answer) { with_retries(|| self.call_vouched(&edit)).await? } else { answer }?)
+    }
+
+    /// An edit by an operator, who is told at once if the ledger is away.
     pub async fn command<E: Edit>(&self, command: E) -> Result<E::Outcome> {
-        self.ask(&as_requested(self.call(&NewKey {}).await?, command)).await
+        self.relay(&as_requested(self.call(&NewKey {}).await?, command)).await
+    }
+
+    pub async fn create_bucket(&self, bucket: Bucket) -> Result<()> {
+        self.replicate_mark(self.edit(CreateBucket(bucket)).await?).await
     }
 
     /// Gives a blob a hold or a name, on which the editor can rely from then on.

@@ -12,7 +12,7 @@ impl Client {
     pub async fn await_fsck(&self, id: u32, time_limit: Duration) -> Result<FsckJob> {
         let began = Instant::now();
         loop {
-            let job = self.ask(&GetFsck { id }).await?;
+            let job = self.relay(&GetFsck { id }).await?;
             if !job.is_running() || began.elapsed() >= time_limit {
                 return Ok(job);
             }

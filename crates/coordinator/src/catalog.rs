@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
 use ledger::{Prefetch, Txn};
-use protocol::{CommitNumber, RpcError, catalog::*};
+use protocol::{Call, CommitNumber, RpcError, catalog::*, to_coordinator::Vouched};
 use tokio::sync::Semaphore;
 use wire::Routes;
 
@@ -38,8 +38,7 @@ impl Batches {
 }
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
-    routes
-        .call(Coordinator::new_key)
+    let routes = Vouchable(routes.call(Coordinator::new_key))
         .call(Coordinator::commit_blob)
         .call(Coordinator::edit::<DropHolds>)
         .call(Coordinator::edit::<CreateBucket>)
@@ -53,7 +52,6 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
                 txn.references(id).boxed()
             })
         })
-        .call(|me, GetRetention| me.consult(vec![], |txn| txn.retention().boxed()))
         .call(|me, ListBuckets| me.consult(vec![], |txn| txn.buckets().boxed()))
         .call(|me, GetBucket(name)| me.bucket(name))
         .call(|me, GetObject(name)| {
@@ -66,6 +64,23 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
         .call(Coordinator::list_blobs)
         .call(Coordinator::list_objects)
         .call(Coordinator::list_multiparts)
+        .call(Coordinator::fixity)
+        .call(Coordinator::list_fixity);
+    routes.0.call(|me, GetRetention| me.consult(vec![], |txn| txn.retention().boxed()))
+}
+
+/// Routes for calls that are served both as they are and as a [`Vouched`].
+struct Vouchable(Routes<Coordinator>);
+
+impl Vouchable {
+    fn call<C: Call, F>(self, handler: fn(Arc<Coordinator>, C) -> F) -> Vouchable
+    where
+        F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
+    {
+        Vouchable(self.0.call(handler).call(move |me, Vouched { testimony, call }| async move {
+            Ok(if me.accept(testimony).await? { Some(handler(me, call).await?) } else { None })
+        }))
+    }
 }
 
 impl Coordinator {

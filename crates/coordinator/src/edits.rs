@@ -88,9 +88,13 @@ impl Decide for CommitBlob {
                 txn.put_object(&naming.name, &object, &naming.attributes).await?
             }
         }
-        let moment = Moment { commit_number: txn.changes(), epoch: txn.fleet().epoch };
-        Ok(CommittedBlob { moment, created, certificate: None })
+        Ok(CommittedBlob { moment: moment(txn), created, certificate: None })
     }
+}
+
+/// For an edit whose high-water mark is replicated before the editor is answered.
+fn moment(txn: &mut Txn) -> Moment {
+    Moment { commit_number: txn.changes(), epoch: txn.fleet().epoch }
 }
 
 /// What a name stands for, if the expectation depends on it.
@@ -149,8 +153,9 @@ impl Decide for ChangeRetention {
 }
 
 impl Decide for CreateBucket {
-    async fn decide(self, txn: &mut Txn) -> Result<()> {
-        txn.create_bucket(&self.0).await
+    async fn decide(self, txn: &mut Txn) -> Result<Moment> {
+        txn.create_bucket(&self.0).await?;
+        Ok(moment(txn))
     }
 }
 

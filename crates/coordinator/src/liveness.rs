@@ -8,8 +8,8 @@ use std::{
 
 use ledger::{Prefetch, Txn};
 use protocol::{
-    Incarnation, NodeId,
-    fleet::{Evidence, Member, Observation},
+    CommitNumber, Incarnation, NodeId,
+    fleet::{Evidence, Fleet, Member, Observation},
     to_coordinator::{Heartbeat, Vitals},
 };
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,12 @@ pub struct Liveness {
     pub evidence: Evidence,
     /// By [`NodeId`].
     pub vitals: Vec<Vitals>,
+    /// The newest commit that each node has vouched for (rule 6), by [`NodeId`].
+    #[serde(default)]
+    vouched_by: Vec<CommitNumber>,
+    /// The newest that enough of them have.
+    #[serde(default)]
+    pub vouched: CommitNumber,
 }
 
 /// What this coordinator has seen since its last liveness update.
@@ -31,6 +37,7 @@ pub struct Sightings {
     /// Each run's latest heartbeat that the ledger cache was too old to check.
     unchecked: BTreeMap<(NodeId, Incarnation), (Instant, Heartbeat)>,
     vitals: BTreeMap<NodeId, Vitals>,
+    vouched: Vec<(NodeId, CommitNumber)>,
     /// The nodes that every gateway has failed to call, of those that have reported.
     cut_off: Option<BTreeSet<NodeId>>,
 }
@@ -42,6 +49,11 @@ impl Sightings {
 
     pub fn note_unchecked(&mut self, heartbeat: Heartbeat) {
         self.unchecked.insert((heartbeat.node, heartbeat.incarnation), (Instant::now(), heartbeat));
+    }
+
+    /// For a heartbeat that named this commit, and whose marks the ledger has.
+    pub fn note_vouched(&mut self, node: NodeId, commit_number: CommitNumber) {
+        self.vouched.push((node, commit_number));
     }
 
     pub fn note_vitals(&mut self, node: NodeId, vitals: Vitals) {
@@ -69,6 +81,9 @@ pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> 
     let mut liveness = read(txn).await?;
     liveness.add(txn, seen, now);
     txn.fleet_mut().diagnose(&mut liveness.evidence, now);
+    let vouched = txn.fleet().vouched(|node| liveness.vouched_by[node.index()]);
+    liveness.vouched = liveness.vouched.max(vouched.unwrap_or_default());
+    txn.forget_old_commits(liveness.vouched);
     txn.set_document(DOCUMENT, &liveness).await?;
     Ok(liveness)
 }
@@ -76,17 +91,23 @@ pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> 
 impl Liveness {
     fn add(&mut self, txn: &Txn, mut seen: Sightings, now: Duration) {
         self.evidence.note_joins(txn.fleet(), now);
-        // The rollback check takes a node that was heard to have vouched for the ledger (rule 6).
-        let (cluster, history) = (txn.fleet().cluster, &txn.fleet().history);
-        let has = |commit| !history.lacks(commit, txn.commit_number());
+        let Fleet { cluster, history, members, .. } = txn.fleet();
         for ((node, run), (when, heartbeat)) in seen.unchecked {
-            let word = heartbeat.word();
-            let Heartbeat { commit_number, high_water, condition, .. } = heartbeat;
-            let is_ours =
-                heartbeat.cluster == cluster && !history.was_recovered_after(commit_number);
-            if is_ours && has(commit_number) && has(high_water) {
+            let is_ours = heartbeat.cluster == *cluster
+                && !history.was_recovered_after(heartbeat.commit_number)
+                && members.get(node.index()).is_some_and(|it| it.incarnation == run);
+            if is_ours && !heartbeat.all_seen().any(|it| txn.lacks(it)) {
+                let word = heartbeat.word();
+                let Heartbeat { commit_number, high_water, condition, .. } = heartbeat;
                 let observation = Observation::Heartbeat { condition, high_water, word };
                 seen.observations.push((node, run, when, observation));
+                seen.vouched.push((node, commit_number));
+            }
+        }
+        self.vouched_by.resize(members.len(), CommitNumber(0));
+        for (node, commit_number) in seen.vouched {
+            if let Some(newest) = self.vouched_by.get_mut(node.index()) {
+                *newest = commit_number.max(*newest);
             }
         }
         for (node, run, when, observation) in seen.observations {

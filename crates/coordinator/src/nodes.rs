@@ -136,19 +136,21 @@ impl Coordinator {
         // Told that, a node tries the next coordinator, and so is heard by one that can say so.
         let slow = || RpcError::unavailable("the ledger is slow");
         let is_lagging = self.reconciler.lock().is_lagging(fleet.settings.dead_after);
-        for seen in [call.commit_number, call.high_water] {
-            let checked = self.require_commit(seen);
-            let checked = match is_lagging {
-                true => checked.now_or_never(),
-                // A node waits for the last coordinator that it tries, and is silent meanwhile.
-                false => timeout(lag_limit(fleet.settings.dead_after), checked).await.ok(),
-            };
-            let Some(checked) = checked else { return refuse(call, slow()) };
-            checked?;
-        }
-        let rollback_check = self.reconciler.lock().rollback_check;
+        let checked = self.require_commits(call.all_seen().collect());
+        let checked = match is_lagging {
+            true => checked.now_or_never(),
+            // A node waits for the last coordinator that it tries, and is silent meanwhile.
+            false => timeout(lag_limit(fleet.settings.dead_after), checked).await.ok(),
+        };
+        let Some(checked) = checked else { return refuse(call, slow()) };
+        checked?;
+        let (rollback_check, vouched) = {
+            let reconciler = self.reconciler.lock();
+            (reconciler.rollback_check, reconciler.liveness.vouched)
+        };
         let (response, fleet) = self.with_cache(|cache| {
-            (self.heartbeat_response(cache, &call, rollback_check), cache.view().fleet.clone())
+            let response = self.heartbeat_response(cache, &call, rollback_check, vouched);
+            (response, cache.view().fleet.clone())
         })?;
         if response.is_some() {
             self.probe_if_due(&fleet, call.node);
@@ -162,6 +164,7 @@ impl Coordinator {
         cache: &LedgerCache,
         call: &Heartbeat,
         rollback_check: RollbackCheck,
+        vouched: CommitNumber,
     ) -> Option<HeartbeatResponse> {
         let view = cache.view();
         view.fleet.members.get(call.node.index()).filter(|m| m.incarnation == call.incarnation)?;
@@ -180,7 +183,13 @@ impl Coordinator {
             });
             (cached.by_node[call.node.index()].clone(), watched.collect())
         };
-        let (live_sets, ask_again) = self.live_set_pages(cache, call, assignments.volumes());
+        let start_over = cache.commits().has_forgotten(call.commit_number);
+        let (live_sets, has_more) = match start_over {
+            true => (vec![], true),
+            false => self.live_set_pages(cache, call, assignments.volumes()),
+        };
+        // Whoever made the skip holds its calls until the nodes have vouched for it.
+        let ask_again = has_more || call.commit_number < view.fleet.history.last_skip();
         Some(HeartbeatResponse {
             commit_number: cache.commit_number(),
             live_sets,
@@ -196,6 +205,8 @@ impl Coordinator {
             now: cache.now(),
             returns: view.fleet.returns,
             watched,
+            vouched,
+            start_over,
         })
     }
 

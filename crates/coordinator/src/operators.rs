@@ -44,7 +44,13 @@ impl Coordinator {
             let advanced = self.ledger.transact(vec![liveness::prefetch()], move |txn| {
                 Box::pin(async move {
                     match already_advanced(txn.fleet(), call, checked == Some(txn.instance()))? {
-                        None => switch(txn, &plan, &snapshot.fleet).await,
+                        None => {
+                            let epoch = switch(txn, &plan, &snapshot.fleet).await?;
+                            if epoch.is_some() && call.trust_ledger {
+                                txn.fleet_mut().witnesses.clear();
+                            }
+                            Ok(epoch)
+                        }
                         done => Ok(done),
                     }
                 })

@@ -38,6 +38,9 @@ pub struct Reconciler {
     /// Each node's newest readiness report since the last pass that took them.
     readiness: Reports,
     commits_on_disk: BTreeMap<NodeId, CommitNumber>,
+    /// The newest view that has condemned slivers. Nodes keep those until they have vouched for a
+    /// later commit (rule 6), so an idle ledger must make one.
+    condemned_by: CommitNumber,
     reports_due: Instant,
     pub liveness: Arc<Liveness>,
     /// As of that liveness update. It takes a walk of the committee, and every renewal wants it.
@@ -53,6 +56,7 @@ impl Reconciler {
             seen: Sightings::default(),
             readiness: BTreeMap::new(),
             commits_on_disk: BTreeMap::new(),
+            condemned_by: CommitNumber(0),
             liveness: Arc::default(),
             fill: 0.0,
             reports_due: Instant::now(),
@@ -63,6 +67,9 @@ impl Reconciler {
     }
 
     pub fn hear(&mut self, heartbeat: Heartbeat) {
+        self.seen.note_vouched(heartbeat.node, heartbeat.commit_number);
+        self.condemned_by =
+            self.condemned_by.max(heartbeat.condemned_by.min(heartbeat.commit_number));
         let word = heartbeat.word();
         let Heartbeat { node, incarnation, high_water, readiness, condition, vitals, .. } =
             heartbeat;
@@ -113,6 +120,7 @@ struct ReconcilePass {
     key: PublicKey,
     readiness: Reports,
     commits_on_disk: BTreeMap<NodeId, CommitNumber>,
+    condemned_by: CommitNumber,
     updates_liveness: bool,
     liveness: Arc<Liveness>,
     rollback_check: RollbackCheck,
@@ -161,6 +169,7 @@ impl Coordinator {
                 key: self.notary.public_key(),
                 readiness,
                 commits_on_disk,
+                condemned_by: reconciler.condemned_by,
                 updates_liveness: liveness_due,
                 liveness: reconciler.liveness.clone(),
                 rollback_check: reconciler.rollback_check,
@@ -197,6 +206,9 @@ impl ReconcilePass {
         if let Some(seen) = seen {
             outcome.liveness = Arc::new(liveness::update(txn, seen).await?);
             outcome.rollback_check = self.rollback_check.after(&outcome.liveness, txn);
+        }
+        if self.condemned_by == txn.commit_number() {
+            txn.changes();
         }
         let (rollback_checked, evidence) =
             (self.rollback_check.covers(txn.instance()), &outcome.liveness.evidence);

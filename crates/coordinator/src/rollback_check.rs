@@ -1,15 +1,20 @@
 //! Whether the ledger can be believed (rule 6).
 //!
 //! A restored ledger would report blobs as not found, have them deleted, and lease numbers a second
-//! time. So first the nodes' high-water marks are checked against it. The check holds for one
-//! [`Instance`]. A coordinator that finds another instance is like one that has just started: it
-//! can't know what others have committed.
+//! time. So a coordinator that starts, or finds another [`Instance`], first waits for the nodes to
+//! vouch for a commit of that instance.
+//!
+//! A ledger can also go back without any sign. So gateways bring the nodes' marks with whatever
+//! they would deny, and with each upload that they are about to confirm.
 
-use std::{future::ready, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use ledger::{Instance, LedgerCache, Prefetch, Txn};
-use protocol::{Epoch, NodeId, RpcError};
+use protocol::{
+    CommitNumber, Epoch, Marks, RpcError,
+    to_coordinator::{Attest, Attested, Testimony},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{Coordinator, liveness::Liveness};
@@ -19,15 +24,21 @@ use crate::{Coordinator, liveness::Liveness};
 /// records it.
 const CHECK_WITHIN: Duration = Duration::from_secs(4);
 
+/// Commits that an attestation names. Gateways pass them on, so between two heartbeats a node keeps
+/// only about one mark for each run of so many.
+const LATEST_COMMITS: usize = 32;
+
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Default)]
 pub struct RollbackCheck {
     instance: Instance,
-    /// The ledger's time at this coordinator's first liveness update on it. That update may count
-    /// older joins as new.
+    /// The ledger's time at this coordinator's first liveness update on it.
     since: Duration,
-    /// Since then, enough nodes have found it no older than their high-water marks.
+    /// A commit that was made on it. A heartbeat that names it was sent after any restore, which the
+    /// time at which a heartbeat is read can't show.
+    commit_number: CommitNumber,
+    /// Enough nodes have vouched for that commit, or a later one.
     passed: bool,
 }
 
@@ -43,12 +54,14 @@ impl RollbackCheck {
     }
 
     /// The state of the check once the transaction with this liveness update has committed.
-    pub fn after(self, liveness: &Liveness, txn: &Txn) -> RollbackCheck {
+    pub fn after(mut self, liveness: &Liveness, txn: &Txn) -> RollbackCheck {
         if self.instance != txn.instance() {
-            return RollbackCheck { instance: txn.instance(), since: txn.now(), passed: false };
+            // This coordinator made a skip when it found the instance.
+            let commit_number = txn.fleet().history.last_skip();
+            let (instance, since) = (txn.instance(), txn.now());
+            self = RollbackCheck { instance, since, commit_number, passed: false };
         }
-        let heard = |node: NodeId| liveness.evidence.heard_after(node, self.since);
-        RollbackCheck { passed: self.passed || txn.fleet().enough_marks_heard(heard), ..self }
+        RollbackCheck { passed: liveness.vouched >= self.commit_number, ..self }
     }
 }
 
@@ -75,6 +88,44 @@ impl Coordinator {
                 Err(undecided) => decide = undecided,
             }
         }
+    }
+
+    /// An upload's last step. It takes a transaction, since the ledger may have been restored, and
+    /// the nodes heard, before they had the upload's mark.
+    pub(crate) async fn attest(self: Arc<Self>, call: Attest) -> Result<Attested, RpcError> {
+        let Attest { commit_number, marks } = call;
+        let attest = move |txn: &mut Txn| {
+            marks.iter().chain([commit_number]).for_each(|seen| txn.check_rollback(seen));
+            if txn.commits().has_forgotten(commit_number) {
+                return Err(RpcError::unavailable("that commit is too old to be attested").into());
+            }
+            Ok(Attested { latest: txn.commits().latest().take(LATEST_COMMITS).collect() })
+        };
+        Ok(self.prove(vec![], move |txn| ready(attest(txn)).boxed()).await?)
+    }
+
+    /// Checks what the nodes have told a gateway, and says whether those were the right nodes. It
+    /// holds for all this coordinator's later transactions, since each checks that the ledger has
+    /// the one before.
+    pub(crate) async fn accept(&self, testimony: Testimony) -> Result<bool, RpcError> {
+        if self.with_cache(|cache| cache.view().fleet.cluster)? != testimony.cluster {
+            return Err(RpcError::unavailable("this is another cluster's ledger"));
+        }
+        self.require_commits(testimony.marks).await?;
+        self.with_cache(|cache| cache.view().fleet.epoch == testimony.epoch)
+    }
+
+    /// Fails if somebody has seen a commit that the ledger doesn't have. The ledger then refuses
+    /// every later request too.
+    pub(crate) async fn require_commits(&self, seen: Marks) -> Result<(), RpcError> {
+        if self.with_cache(|cache| seen.iter().any(|it| cache.lacks(it)))? {
+            let check_rollback = self.ledger.decide(move |txn| {
+                seen.iter().for_each(|it| txn.check_rollback(it));
+                Ok(())
+            });
+            check_rollback.await?;
+        }
+        Ok(())
     }
 
     /// Waits until the instance that was last reached has passed the rollback check, and returns

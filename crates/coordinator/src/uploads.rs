@@ -82,10 +82,9 @@ impl Coordinator {
         let found = self.prove(prefetches, move |txn| {
             Box::pin(async move {
                 let epoch = txn.fleet().epoch;
-                let moment = txn
-                    .last_referenced(id)
-                    .await?
-                    .map(|commit_number| Moment { commit_number, epoch });
+                let referenced = txn.last_referenced(id).await?;
+                let moment =
+                    referenced.map(|it| Moment { commit_number: txn.commits().lasting(it), epoch });
                 Ok(txn.blob(id).await?.zip(moment))
             })
         });

@@ -14,12 +14,12 @@ pub use rig::Rig;
 macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{
-            Many, HighWaterMark, catalog::*, fixity::*, fsck::*, processes::Announce, to_coordinator::*, to_node::*,
+            Many, catalog::*, fixity::*, fsck::*, processes::Announce, to_coordinator::*, to_node::*,
             to_survivor::*,
         };
         $apply! {
             node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, Audit, IsGarbage,
-                HighWaterMark, Probe, HasJoined, TakeInventory, ListHeld, Identify, SumRoots, DropStrays, Mend, AddUp, Decode, Deliver;
+                StoreMark, GetMarks, Probe, HasJoined, TakeInventory, ListHeld, Identify, SumRoots, DropStrays, Mend, AddUp, Decode, Deliver;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, Announce;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<SetRepairRate>, Idempotent<GrantToken>,
@@ -29,7 +29,7 @@ macro_rules! each_call {
                 Idempotent<AbortMultipart>, GetReferences, ListBlobs, GetRetention, ListBuckets, GetBucket,
                 GetObject, ListObjects, ListMultiparts, GetMultipart, PeekMultipart, NewKey;
             coordinator: Idempotent<StartFsck>, Idempotent<CancelFsck>, GetFsck, ListFscks, ListFindings, SyncScrubs,
-                GetFixity, ListFixity;
+                GetFixity, ListFixity, Vouched<GetObject>;
         }
     }};
 }

@@ -12,12 +12,12 @@ use std::{
 
 use erasure::WorkerPool;
 use protocol::{
-    Call, Code, HighWaterMark, RpcError, Secrets,
+    Call, Code, RpcError, Secrets,
     catalog::{self, Edit},
     encoding,
     fleet::Settings,
-    to_coordinator::{Advance, Attest, GetStatus, Heartbeat, Join, Renew},
-    to_node::Put,
+    to_coordinator::{Advance, Attest, GetStatus, Heartbeat, Join, Renew, Vouched},
+    to_node::{Put, StoreMark},
     to_survivor::AddUp,
 };
 use tempfile::TempDir;
@@ -139,13 +139,16 @@ fn claims_a_later_commit(kind: u8, head: &[u8]) -> bool {
         Join::KIND => {
             encoding::decode(head).ok().and_then(|j: Join| Some(j.high_water_mark?.commit_number))
         }
-        Heartbeat::KIND => encoding::decode(head)
-            .ok()
-            .map(|beat: Heartbeat| beat.commit_number.max(beat.high_water)),
-        HighWaterMark::KIND => {
-            encoding::decode(head).ok().map(|seen: HighWaterMark| seen.commit_number)
+        Heartbeat::KIND => {
+            encoding::decode(head).ok().and_then(|it: Heartbeat| it.all_seen().max())
         }
-        Attest::KIND => encoding::decode(head).ok().map(|Attest(commit_number)| commit_number),
+        StoreMark::KIND => encoding::decode(head).ok().map(|it: StoreMark| it.mark.commit_number),
+        Attest::KIND => encoding::decode(head)
+            .ok()
+            .and_then(|it: Attest| it.marks.iter().chain([it.commit_number]).max()),
+        Vouched::<catalog::GetObject>::KIND => encoding::decode(head)
+            .ok()
+            .and_then(|it: Vouched<catalog::GetObject>| it.testimony.marks.iter().max()),
         _ => None,
     };
     commit_number.is_some_and(|commit_number| commit_number.0 > 0)

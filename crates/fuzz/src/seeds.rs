@@ -123,6 +123,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let (epoch, incarnation, commit_number) = (Epoch(1), Incarnation(0), CommitNumber(0));
     let high_water_mark =
         HighWaterMark { cluster, code: Code::red_stuff(4, 1).unwrap(), epoch, commit_number };
+    let marks = || protocol::Marks::from_iter([commit_number]);
     let name = || "x".to_owned();
     let operator = || Operator { token: name(), request: Some(name()) };
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
@@ -132,6 +133,8 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         node: NodeId(4),
         incarnation,
         high_water: commit_number,
+        marks: marks(),
+        condemned_by: commit_number,
         commit_number,
         cursors: [(VOLUME, protocol::Cursor::Before(CommitNumber(1), 1))].into(),
         readiness: Readiness {
@@ -162,7 +165,11 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 process: 1,
             },
         ),
-        spell(b'n', high_water_mark),
+        spell(
+            b'n',
+            StoreMark { node: "node-0".into(), mark: high_water_mark, one_history: marks() },
+        ),
+        spell(b'n', GetMarks { cluster, node: "node-0".into() }),
         spell(
             b'n',
             ListHeld {
@@ -182,7 +189,14 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', Describe(VOLUME, numbers())),
         spell(b'c', Lookup(BLOB)),
         spell(b'c', GetCertificate(BLOB)),
-        spell(b'c', Attest(commit_number)),
+        spell(b'c', Attest { commit_number, marks: marks() }),
+        spell(
+            b'c',
+            Vouched {
+                testimony: Testimony { cluster, epoch, marks: marks() },
+                call: GetObject(Name { bucket: name(), key: name() }),
+            },
+        ),
         spell(
             b'c',
             protocol::processes::Announce { name: name(), run: 1, stopping: true, unready: None },

@@ -55,7 +55,7 @@ pub async fn advance(
 /// Mark nodes to leave at the next epoch
 #[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retire)))]
 pub async fn retire(State(gateway): Via, admin: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
-    gateway.client.ask(&admin.command(&gateway, call.clone()).await?).await?;
+    gateway.client.relay(&admin.command(&gateway, call.clone()).await?).await?;
     Ok(Json(call))
 }
 
@@ -66,7 +66,7 @@ pub async fn maintain(
     admin: Admin,
     Json(call): Json<Maintain>,
 ) -> Answer<Maintain> {
-    gateway.client.ask(&admin.command(&gateway, call.clone()).await?).await?;
+    gateway.client.relay(&admin.command(&gateway, call.clone()).await?).await?;
     Ok(Json(call))
 }
 
@@ -96,7 +96,7 @@ pub async fn set_repair_rate(
     admin: Admin,
     Json(call): Json<SetRepairRate>,
 ) -> Answer<SetRepairRate> {
-    gateway.client.ask(&admin.command(&gateway, call).await?).await?;
+    gateway.client.relay(&admin.command(&gateway, call).await?).await?;
     Ok(Json(call))
 }
 
@@ -116,7 +116,7 @@ pub async fn create_token(
     let token = new_token();
     gateway
         .client
-        .ask(&admin.command(&gateway, GrantToken(TokenHash::of(&token), grant)).await?)
+        .relay(&admin.command(&gateway, GrantToken(TokenHash::of(&token), grant)).await?)
         .await?;
     Ok(Json(Created { token }))
 }

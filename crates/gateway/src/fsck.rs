@@ -38,7 +38,7 @@ pub async fn start(
     admin: Admin,
     Json(call): Json<StartFsck>,
 ) -> Result<(StatusCode, Json<FsckJob>), Problem> {
-    let id = gateway.client.ask(&admin.command(&gateway, call).await?).await?;
+    let id = gateway.client.relay(&admin.command(&gateway, call).await?).await?;
     let job = gateway.client.call_with_retries(&GetFsck { id }).await?;
     Ok((StatusCode::ACCEPTED, Json(job.map_err(client::Error::from)?)))
 }
@@ -79,8 +79,8 @@ pub async fn job(
     responses((status = 200, body = FsckJob)),
 )]
 pub async fn cancel(State(gateway): Via, admin: Admin, Path(id): Path<u32>) -> Answer<FsckJob> {
-    gateway.client.ask(&admin.command(&gateway, CancelFsck { id }).await?).await?;
-    Ok(Json(gateway.client.ask(&GetFsck { id }).await?))
+    gateway.client.relay(&admin.command(&gateway, CancelFsck { id }).await?).await?;
+    Ok(Json(gateway.client.relay(&GetFsck { id }).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -103,7 +103,7 @@ pub async fn findings(
     Path(id): Path<u32>,
     Query(Skip { from }): Query<Skip>,
 ) -> Answer<Vec<Finding>> {
-    Ok(Json(gateway.client.ask(&ListFindings { id, from }).await?))
+    Ok(Json(gateway.client.relay(&ListFindings { id, from }).await?))
 }
 
 /// See when a blob was certified, and when all of it was last checked
@@ -147,7 +147,8 @@ pub async fn report(
         let client = gateway.client.clone();
         async move {
             let Some(walk) = walk else { return Ok::<_, client::Error>(None) };
-            let page = client.call_with_retries(&ListFixity { walk: walk.clone() }).await??;
+            let list = ListFixity { walk: walk.clone() };
+            let page = client.ask_with_retries(&list).await?;
             Ok(Some((rows(&page), next(walk, &page))))
         }
     });

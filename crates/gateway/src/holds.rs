@@ -123,7 +123,7 @@ pub async fn list(
 /// See how long unreferenced blobs and unfinished uploads are kept
 #[utoipa::path(get, path = "/v1/retention", responses((status = 200, body = Retention)))]
 pub async fn retention(State(gateway): Via, _: Reader) -> Answer<Retention> {
-    Ok(Json(gateway.client.ask(&GetRetention).await?))
+    Ok(Json(gateway.client.relay(&GetRetention).await?))
 }
 
 /// Change how long they are kept, those that are already waiting too

@@ -22,3 +22,6 @@ ALTER TABLE leases SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_th
 -- Its tombstones stay for ever, so a fifth of it is months of deletions. Each of those leaves a dead
 -- entry at the head of `deletions_pending`, which the search for the next has to step over.
 ALTER TABLE deletions SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000);
+
+-- Every transaction looks for the oldest row, behind those that have been deleted.
+ALTER TABLE commits SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0.05);

@@ -7,12 +7,13 @@ use protocol::{
 };
 use tokio::time::Instant;
 
-use crate::{Instance, Result, leases::LeaseRow, live_sets::LiveSets, txn::Head};
+use crate::{Commits, Instance, Result, leases::LeaseRow, live_sets::LiveSets, txn::Head};
 
 /// The ledger as of one committed transaction. It may be old, but it was true.
 pub struct LedgerCache {
     pub(crate) head: Head,
     pub(crate) view: View,
+    commits: Commits,
     live_sets: LiveSets,
     updated: Instant,
 }
@@ -21,6 +22,7 @@ pub struct LedgerCache {
 pub struct Update {
     pub head: Head,
     pub view: View,
+    pub commits: Commits,
     /// What its connection had read beforehand, without the lock.
     pub backlog: LiveSets,
     /// The leases that have changed since.
@@ -32,13 +34,15 @@ impl LedgerCache {
         LedgerCache {
             head: Head::default(),
             view,
+            commits: Commits::default(),
             live_sets: LiveSets::default(),
             updated: Instant::now(),
         }
     }
 
-    pub(crate) fn apply(&mut self, Update { head, view, backlog, mut leases }: Update) {
+    pub(crate) fn apply(&mut self, Update { head, view, commits, backlog, mut leases }: Update) {
         (self.head, self.view, self.updated) = (head, view, Instant::now());
+        self.commits = commits;
         self.live_sets.merge(backlog);
         leases.sort_by_key(|row| row.commit_number);
         for row in leases {
@@ -52,6 +56,15 @@ impl LedgerCache {
 
     pub fn commit_number(&self) -> CommitNumber {
         self.head.commit_number
+    }
+
+    pub fn commits(&self) -> &Commits {
+        &self.commits
+    }
+
+    /// If it does, either the cache is behind, or the ledger has gone back.
+    pub fn lacks(&self, seen: CommitNumber) -> bool {
+        self.commits.lacks(&self.view.fleet.history, seen)
     }
 
     pub fn view(&self) -> &View {

@@ -84,6 +84,27 @@ impl Scratch {
         self.execute("DROP SCHEMA old CASCADE");
     }
 
+    /// Copies every table, for [`Scratch::put_rows_back`].
+    pub fn save_rows(&self) {
+        let Scratch::Postgres(_) = self else { return self.back_up() };
+        self.execute("CREATE SCHEMA saved");
+        self.execute(&for_each_table("CREATE TABLE saved.%1$I AS TABLE %1$I"));
+    }
+
+    /// Goes back in one transaction, and in a way that the database gives no sign of.
+    pub fn put_rows_back(&self) {
+        let Scratch::Sqlite(dir) = self else {
+            return self
+                .execute(&for_each_table("DELETE FROM %1$I; INSERT INTO %1$I TABLE saved.%1$I"));
+        };
+        let script =
+            "SELECT format('DELETE FROM main.%s; INSERT INTO main.%s SELECT * FROM saved.%s;',
+                      name, name, name) FROM sqlite_schema WHERE type = 'table'";
+        let write = [".timeout 60000", "ATTACH 'backup' AS saved", ".once back.sql", script];
+        let run = ["BEGIN IMMEDIATE", ".read back.sql", "COMMIT"];
+        succeed(Command::new("sqlite3").current_dir(dir).arg("ledger.db").args(write).args(run));
+    }
+
     /// Loses all but the backup. Nobody may be connected.
     pub fn lose(&self) {
         match self {
@@ -97,6 +118,18 @@ impl Scratch {
             }
         }
     }
+}
+
+/// Runs statements for each of the ledger's tables, which `%1$I` stands for, in one transaction.
+fn for_each_table(statements: &str) -> String {
+    format!(
+        "DO $$ DECLARE name text; BEGIN
+           LOCK head;
+           FOR name IN SELECT tablename FROM pg_tables WHERE schemaname = 'public' LOOP
+             EXECUTE format('{statements}', name);
+           END LOOP;
+         END $$"
+    )
 }
 
 /// A server of its own, on a socket in a temporary directory. Dropping it stops it.

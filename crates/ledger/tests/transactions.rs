@@ -10,7 +10,7 @@ use ledger::{
 use protocol::{
     Blob, CertifiedStripe, ClusterId, Code, CommitNumber, ContentId, Epoch, History,
     IdempotencyKey, RpcError, Sealed, StripeId, StripeNumber, StripeSet, Volume,
-    catalog::{CatalogError, Retention},
+    catalog::{CatalogError, ListObjects, Retention, Walk},
     fleet::{Fleet, Settings},
 };
 use sqlx::{Connection, PgConnection, query_scalar, raw_sql};
@@ -277,4 +277,26 @@ async fn a_coordinator_that_was_away_reads_the_leases_before_it_takes_the_lock()
         raw_sql("SELECT * FROM head FOR UPDATE NOWAIT; COMMIT").execute(&mut other).await.unwrap();
     };
     tokio::try_join!(count(&ledger, Ok(())), take_the_lock_meanwhile.map(Ok)).unwrap();
+}
+
+/// The listing has found its commit, and is waiting for a table that the restore has locked.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_that_meets_a_restore_fails() {
+    let db = Scratch::postgres();
+    let ledger = open(&db).await;
+    db.save_rows();
+    let since = ledger.decide(|txn| Ok(txn.changes())).await.unwrap();
+    let mut other = PgConnection::connect(&db.url()).await.unwrap();
+    raw_sql("BEGIN; LOCK objects").execute(&mut other).await.unwrap();
+
+    let restore = async {
+        let waits = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        while query_scalar::<_, i64>(waits).fetch_one(&mut other).await.unwrap() == 0 {}
+        let go_back = "DELETE FROM head; INSERT INTO head TABLE saved.head;
+                       DELETE FROM commits; INSERT INTO commits TABLE saved.commits; COMMIT";
+        raw_sql(go_back).execute(&mut other).await.unwrap();
+    };
+    let list = ListObjects(Walk { bucket: "reels".into(), limit: 1, ..Walk::default() });
+    let (listed, ()) = tokio::join!(ledger.reader().objects(since, list), restore);
+    assert!(matches!(listed, Err(Error::Unreachable(_))), "{listed:?}");
 }

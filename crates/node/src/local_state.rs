@@ -34,7 +34,12 @@ pub struct LocalState {
     /// The assignments and every live set are one snapshot of a ledger that has passed the rollback
     /// check. While they aren't, nothing may be deleted.
     is_trusted_snapshot: bool,
-    /// When they were asked for. They are no older than that.
+    /// The newest commit that enough nodes have vouched for. Only what an earlier view condemned may
+    /// be deleted.
+    pub vouched: CommitNumber,
+    /// The view that last condemned more slivers.
+    pub condemned_by: CommitNumber,
+    /// When the assignments and live sets were asked for. They are no older than that.
     pub asked: Option<Instant>,
     pub delete_after: Duration,
     pub page_size: PageSize,
@@ -62,7 +67,7 @@ impl LocalState {
         lacking: Lacking,
     ) {
         let (volumes, epoch) = (response.assignments.volumes(), response.assignments.epoch);
-        self.volumes.retain(|volume, _| volumes.contains(volume));
+        self.volumes.retain(|volume, _| !response.start_over && volumes.contains(volume));
         // A ledger that has gone back unnoticed may give other slices in an epoch of the same number.
         let switched =
             (epoch, &response.assignments.held) != (self.assignments.epoch, &self.assignments.held);
@@ -94,6 +99,7 @@ impl LocalState {
         self.is_trusted_snapshot = response.rollback_checked && self.volumes_loading() == 0;
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
         (self.page_size, self.ledger_time) = (response.page_size, response.now);
+        self.vouched = response.vouched;
     }
 
     /// Takes in the slices in which the store has found rot since the last response.
@@ -230,7 +236,15 @@ mod tests {
             let updates = vec![LeaseUpdate { block: 0, extents, live, counts }];
             Some(LiveSetPage { volume: Volume(volume), updates, next })
         };
-        let response = HeartbeatResponse {
+        let pages = (0..).zip(pages).filter_map(page).collect();
+        let lacking =
+            |slice, of: &StripeSet| Vec::from_iter((!has.contains(&slice)).then(|| of.clone()));
+        state.adopt(response(commit_number, held), pages, Instant::now(), &lacking);
+        state.volumes.values_mut().for_each(|volume| volume.check(&lacking));
+    }
+
+    fn response(commit_number: CommitNumber, held: &[Slice]) -> HeartbeatResponse {
+        HeartbeatResponse {
             commit_number,
             assignments: NodeAssignments { epoch: Epoch(1), held: held.into(), kept: vec![] },
             rollback_checked: true,
@@ -245,16 +259,9 @@ mod tests {
             returns: 0,
             memo: Default::default(),
             watched: vec![],
-        };
-        let lacking =
-            |slice, of: &StripeSet| Vec::from_iter((!has.contains(&slice)).then(|| of.clone()));
-        state.adopt(
-            response,
-            (0..).zip(pages).filter_map(page).collect(),
-            Instant::now(),
-            &lacking,
-        );
-        state.volumes.values_mut().for_each(|volume| volume.check(&lacking));
+            vouched: CommitNumber(0),
+            start_over: false,
+        }
     }
 
     /// The unready slices, if the report is one that counts.
@@ -278,6 +285,16 @@ mod tests {
             assert_eq!(report(&state), reports.then(|| vec![SLICES[1]]), "{pages:?}");
             assert_eq!(state.may_delete(), may_delete, "{pages:?}");
         }
+    }
+
+    #[test]
+    fn a_node_that_is_told_to_start_over_keeps_no_cursor() {
+        let mut state = LocalState::default();
+        respond(&mut state, &SLICES, [WHOLE; 2], &SLICES);
+        let response = HeartbeatResponse { start_over: true, ..response(CommitNumber(9), &SLICES) };
+        state.adopt(response, vec![], Instant::now(), &|_, _| vec![]);
+        assert!(state.cursors().values().all(|&cursor| cursor == Cursor::default()));
+        assert!(!state.may_delete());
     }
 
     #[test]

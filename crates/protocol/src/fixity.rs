@@ -109,14 +109,14 @@ pub struct SyncedScrubs {
     pub loaded: Vec<(Slice, ScrubRecord)>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetFixity {
     pub id: ContentId,
 }
 
 /// A page of a bucket's keys, each with its blob's fixity. A key whose blob has just been deleted
 /// has none.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListFixity {
     pub walk: Walk,
 }

@@ -1,7 +1,7 @@
 //! Detecting a rollback: telling the ledger that the nodes have followed from one that has lost
 //! part of its history.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -10,14 +10,49 @@ use crate::{ClusterId, Code, CommitNumber, Epoch, NodeId};
 /// Nodes forget an old commit number as soon as they see a newer one, so only recent gaps matter.
 const GAPS_REMEMBERED: usize = 1024;
 
+/// Why a ledger that has gone back refuses every call.
+pub const RESTORED: &str = "the ledger is older than what the nodes have seen, so it was restored \
+                            from a backup; run `shardtide ledger rebuild`";
+
 /// What a node's data directory records of the ledger: enough to detect an older one (rule 6), and
-/// to begin a new one. As an RPC, it asks a node to store that, and is answered after the fsync.
+/// to begin a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HighWaterMark {
     pub cluster: ClusterId,
     pub code: Code,
     pub epoch: Epoch,
     pub commit_number: CommitNumber,
+}
+
+/// Commit numbers that somebody has seen. A higher one stands for a lower only if they are of one
+/// history, so each is kept until a ledger is known to have both.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    numbers: BTreeSet<CommitNumber>,
+}
+
+impl Marks {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = CommitNumber> {
+        self.numbers.iter().copied()
+    }
+
+    /// Of those that are among these commits of one ledger, keeps only the newest.
+    pub fn merge(&mut self, one_history: &Marks) {
+        let newest = self.numbers.intersection(&one_history.numbers).last().copied();
+        self.numbers.retain(|it| Some(*it) == newest || !one_history.numbers.contains(it));
+    }
+}
+
+impl FromIterator<CommitNumber> for Marks {
+    fn from_iter<I: IntoIterator<Item = CommitNumber>>(numbers: I) -> Marks {
+        Marks { numbers: numbers.into_iter().collect() }
+    }
+}
+
+impl Extend<CommitNumber> for Marks {
+    fn extend<I: IntoIterator<Item = CommitNumber>>(&mut self, numbers: I) {
+        self.numbers.extend(numbers);
+    }
 }
 
 /// When the ledger recorded something. The epoch says which nodes are the mark replicas for it.
@@ -27,11 +62,11 @@ pub struct Moment {
     pub epoch: Epoch,
 }
 
-/// Which commit numbers are this ledger's own.
+/// Where the ledger's history may have been broken.
 ///
-/// A restored ledger goes on committing, and would soon pass every commit number that could reveal
-/// the rollback. So each coordinator skips a great many numbers when it starts or finds the ledger
-/// replaced, and whoever has seen a skipped number has seen another history.
+/// Each coordinator skips a great many commit numbers when it starts or finds the ledger replaced.
+/// Whoever has seen a skipped number has seen another history, which shows even once the ledger no
+/// longer lists its commits of that time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
     gaps: Vec<Range<CommitNumber>>,
@@ -53,7 +88,12 @@ impl History {
         self.gaps.push(commit_numbers);
     }
 
-    /// Whether somebody has seen a commit number that this ledger, now at `newest`, never had.
+    /// The commit that made the latest skip.
+    pub fn last_skip(&self) -> CommitNumber {
+        self.gaps.last().map_or(self.recovered, |gap| gap.end)
+    }
+
+    /// Whether a commit number was skipped, or is beyond this ledger's `newest`.
     pub fn lacks(&self, seen: CommitNumber, newest: CommitNumber) -> bool {
         let gap = self.gaps.get(self.gaps.partition_point(|gap| gap.end <= seen));
         seen > newest || gap.is_some_and(|gap| gap.contains(&seen))

@@ -35,7 +35,8 @@ macro_rules! numbers {
 numbers! {
     /// The period in which one committee serves. It rises at each switch; 0 is before the first.
     Epoch(u32);
-    /// A point in the ledger's history. It rises with each transaction that changes something.
+    /// A point in the ledger's history. It rises by a random step with each transaction that
+    /// changes something, so two histories that have parted share no later one.
     CommitNumber(u64);
     /// A node, as the ledger numbered it when it first joined.
     NodeId(u32);

@@ -13,8 +13,9 @@ use utoipa::ToSchema;
 
 use crate::{
     Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, Epoch,
-    Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Memo, Moment, NodeId, PageSize,
-    Purpose, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash, UploadId, Volume,
+    Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Marks, Memo, Moment, NodeId,
+    PageSize, Purpose, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash, UploadId,
+    Volume,
     call::calls,
     fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness, Word},
     report::{Forecast, Status},
@@ -32,7 +33,7 @@ calls! {
     22: Certify => Result<(), RetryReason>, Control;
     24: Lookup => Option<Blob>, Control;
     25: GetCertificate => Option<(Certificate, Moment)>, Control;
-    26: Attest => (), Control;
+    26: Attest => Attested, Control;
     // From gateways, for operators.
     40: GetStatus => Status, Control;
     41: PlanEpoch => Forecast, Control;
@@ -82,11 +83,39 @@ pub struct Heartbeat {
     pub vitals: Vitals,
     /// The ledger's time in its last heartbeat response.
     pub sent_after: Duration,
+    /// All the marks on its disk. A ledger that has them and `commit_number` lacks nothing that the
+    /// node had seen when it learned of that commit, and so the node vouches for it.
+    pub marks: Marks,
+    /// The view that last condemned more of its slivers. They wait for a later commit.
+    pub condemned_by: CommitNumber,
 }
 
 impl Heartbeat {
+    /// That of a node which has just joined, and has nothing to report.
+    pub fn first(Joined { cluster, node, incarnation, commit_number, .. }: Joined) -> Heartbeat {
+        Heartbeat {
+            cluster,
+            node,
+            incarnation,
+            high_water: commit_number,
+            commit_number,
+            cursors: BTreeMap::new(),
+            readiness: Readiness::default(),
+            condition: Condition::default(),
+            vitals: Vitals::default(),
+            sent_after: Duration::ZERO,
+            marks: Marks::default(),
+            condemned_by: CommitNumber(0),
+        }
+    }
+
     pub fn word(&self) -> Word {
         Word { sent_after: self.sent_after, report_version: self.readiness.version }
+    }
+
+    /// Every commit that the ledger must have.
+    pub fn all_seen(&self) -> impl Iterator<Item = CommitNumber> {
+        self.marks.iter().chain([self.high_water, self.commit_number])
     }
 }
 
@@ -123,7 +152,7 @@ pub struct HeartbeatResponse {
     /// snapshot only if it has a page here that says so.
     pub live_sets: Vec<LiveSetPage>,
     /// There is more, and it is this node's turn to ask for it at once. Or the ledger needs a
-    /// fresher [`Word`] of it.
+    /// fresher [`Word`] of it, or is waiting for it to vouch.
     pub ask_again: bool,
     pub page_size: PageSize,
     pub repair_rate: u64,
@@ -135,6 +164,11 @@ pub struct HeartbeatResponse {
     /// [`Fleet::returns`].
     pub returns: u32,
     pub memo: Memo,
+    /// The newest commit that enough nodes have vouched for.
+    pub vouched: CommitNumber,
+    /// The node's last response is too old for the ledger to tell that it was of this history. So
+    /// its cursors are void, and it loads its live sets anew.
+    pub start_over: bool,
     /// The peers that it is to [watch](Fleet::watched).
     pub watched: Vec<Watched>,
 }
@@ -175,9 +209,41 @@ pub struct Watch {
     pub at_once: bool,
 }
 
-/// Fails if the ledger no longer has this commit number (rule 6).
+/// Fails unless a transaction finds this commit in the ledger, and all that the nodes which stored
+/// its high-water mark have seen (rule 6).
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Attest(pub CommitNumber);
+pub struct Attest {
+    pub commit_number: CommitNumber,
+    pub marks: Marks,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Attested {
+    /// The ledger's latest few commits.
+    pub latest: Marks,
+}
+
+/// What enough of one epoch's mark replicas have seen of the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    pub cluster: ClusterId,
+    pub epoch: Epoch,
+    pub marks: Marks,
+}
+
+/// A call that only a ledger with all those marks answers (rule 6). The reply is `None` if the
+/// ledger is in another epoch, so that other nodes must be asked.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vouched<C> {
+    pub testimony: Testimony,
+    pub call: C,
+}
+
+impl<C: Call> Call for Vouched<C> {
+    const KIND: u8 = C::KIND + 50;
+    const PURPOSE: Purpose = C::PURPOSE;
+    type Reply = Option<C::Reply>;
+}
 
 /// What a gateway needs to know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -239,8 +305,8 @@ pub enum RetryReason {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Lookup(pub ContentId);
 
-/// The answer also says when the blob last got a reference. Nodes may not have stored that commit
-/// number as their high-water mark yet.
+/// The answer also says when the blob last got a reference, or names a later commit if that is too
+/// old to be attested. Nodes may not have stored it as their high-water mark yet.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetCertificate(pub ContentId);
 

@@ -9,8 +9,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, Code, CommitNumber, Epoch, Extent, HighWaterMark, Memo, NodeId, RpcError, Runs,
-    Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume, call::calls, fleet::Profile,
+    Ack, Axis, ClusterId, Code, CommitNumber, Epoch, Extent, HighWaterMark, Marks, Memo, NodeId,
+    RpcError, Runs, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume, call::calls,
+    fleet::Profile,
 };
 
 calls! {
@@ -22,7 +23,7 @@ calls! {
     6: Symbols => Gave, Rebuild;
     7: Scrub => ScrubProgress, Scrub;
     8: Audit => Vec<Holding>, Scrub;
-    9: HighWaterMark => (), Control;
+    9: StoreMark => Marks, Control;
     10: DegradedRead => Vec<Shard>, Download;
     11: Probe => (), Control;
     12: HasJoined => bool, Control;
@@ -33,9 +34,28 @@ calls! {
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
     22: ListHeld => Vec<HeldPage>, Control;
+    29: GetMarks => Marks, Control;
     40: SumRoots => u64, Control;
     41: DropStrays => (), Control;
     42: Mend => (), Rebuild;
+}
+
+/// Stores a high-water mark, unless the node has a higher one. It answers after the fsync, with all
+/// that it has seen.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoreMark {
+    /// The name of the node that is meant.
+    pub node: String,
+    pub mark: HighWaterMark,
+    /// Recent commits of one ledger, of which the node need keep only one.
+    pub one_history: Marks,
+}
+
+/// Asks what a node has seen of the ledger.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetMarks {
+    pub cluster: ClusterId,
+    pub node: String,
 }
 
 /// Stores slivers, and acknowledges once they are durable.

@@ -1,6 +1,6 @@
 //! Buckets.
 
-use protocol::catalog::{self, CreateBucket, DeleteBucket, GetBucket, ListBuckets};
+use protocol::catalog::{self, DeleteBucket, GetBucket, ListBuckets};
 use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
@@ -23,7 +23,7 @@ impl Archive {
         }
         let location = Some(format!("/{}", input.bucket));
         let bucket = catalog::Bucket { name: input.bucket, created: host::now() };
-        self.client.edit(CreateBucket(bucket)).await?;
+        self.client.create_bucket(bucket).await?;
         Ok(S3Response::new(CreateBucketOutput { location }))
     }
 

@@ -70,21 +70,28 @@ impl Archive {
     async fn complete_once(self, request: Request) -> Result<Object> {
         let input = &request.input;
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
+        // Asked first, since that the upload is gone is a denial, which would wait for the nodes.
+        if let Some(object) = self.completed(&target, &request).await? {
+            return Ok(object);
+        }
         let refusal = match self.complete(&target, &request).await {
             Err(Error(why)) if why.status_code().is_some_and(|code| code.is_client_error()) => why,
             outcome => return outcome,
         };
-        match self.client.ask_with_retries(&GetObject(target.name)).await {
+        self.completed(&target, &request).await?.ok_or(refusal.into())
+    }
+
+    /// The object, if an earlier try of this request has made it.
+    async fn completed(&self, target: &Target, request: &Request) -> Result<Option<Object>> {
+        match self.client.call_with_retries(&GetObject(target.name.clone())).await? {
             Ok((object, _))
-                if object.multipart == Some(target.id) && is_asked(&object, &request) =>
+                if object.multipart == Some(target.id) && is_asked(&object, request) =>
             {
-                // The first try may have ended before the nodes had stored its high-water mark
-                // (rule 6).
+                // That try may have ended before the nodes had stored its high-water mark (rule 6).
                 self.client.certificate(object.blob).await?;
-                Ok(object)
+                Ok(Some(object))
             }
-            Ok(_) | Err(client::Error::Denied(_)) => Err(refusal.into()),
-            Err(unknown) => Err(unknown.into()),
+            _ => Ok(None),
         }
     }
 

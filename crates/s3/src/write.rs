@@ -51,11 +51,14 @@ impl Archive {
         if let Expect::Anything = expect {
             return Ok(self.client.ask_with_retries(&GetBucket(name.bucket.clone())).await?);
         }
-        let found = match self.client.ask_with_retries(&GetObject(name.clone())).await {
-            Err(client::Error::Denied(CatalogError::NoSuchKey)) => None,
-            found => Some(found?.0),
+        let get = GetObject(name.clone());
+        let found = match (self.client.call_with_retries(&get).await?, expect) {
+            // The write goes on, so this is no denial, and the nodes needn't vouch for it.
+            (Err(CatalogError::NoSuchKey), Expect::Nothing) => return Ok(()),
+            (Err(_), _) => self.client.ask_with_retries(&get).await?,
+            (Ok(found), _) => found,
         };
-        Ok(expect.check(found.as_ref())?)
+        Ok(expect.check(Some(&found.0))?)
     }
 
     /// Only gives the source's blob another name.
@@ -118,7 +121,7 @@ impl Archive {
     ) -> Reply<DeleteObjectOutput> {
         let Name { bucket, key } = terms::name(&input.bucket, &input.key)?;
         let keys = vec![(key, terms::expect(&headers)?)];
-        self.client.edit(DeleteObjects { bucket, keys }).await?.remove(0)?;
+        self.client.delete_objects(DeleteObjects { bucket, keys }).await?.remove(0)?;
         Ok(S3Response::new(Default::default()))
     }
 
@@ -141,7 +144,7 @@ impl Archive {
         let mut answers = vec![];
         for keys in keys.chunks(DeleteObjects::MOST_KEYS) {
             let delete = DeleteObjects { bucket: input.bucket.clone(), keys: keys.into() };
-            answers.extend(self.client.edit(delete).await?);
+            answers.extend(self.client.delete_objects(delete).await?);
         }
 
         let (mut deleted, mut errors) = (vec![], vec![]);

@@ -12,6 +12,8 @@ pub enum Error {
     OtherNode(String),
     #[error("the data directory belongs to another cluster, {0}")]
     OtherCluster(ClusterId),
+    #[error("no more high-water marks can be stored until a coordinator has checked them")]
+    TooManyMarks,
     #[error("the data directory is from Shardtide 0.1, whose format this version can't read")]
     FromFirstRelease,
     #[error("the data directory has format version {0}, which this program doesn't know")]

@@ -1,9 +1,9 @@
 //! Whose data directory this is, and the newest ledger that it has seen.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use parking_lot::Mutex;
-use protocol::{HighWaterMark, Memo, encoding};
+use protocol::{HighWaterMark, Marks, Memo, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,6 +15,12 @@ use crate::{
 /// Of the whole data directory. Every version starts its identity with this number.
 const VERSION: u32 = 2;
 
+/// A node that hears from a coordinator has a few.
+const MOST_MARKS: usize = 128;
+
+/// What so many can take. The files keep room for that, so that a full disk still stores them.
+const MARKS_BYTES: usize = 16 + 9 * MOST_MARKS;
+
 #[derive(Serialize, Deserialize)]
 struct Saved {
     node: String,
@@ -22,6 +28,8 @@ struct Saved {
     high_water_mark: Option<HighWaterMark>,
     #[serde(default)]
     memo: Memo,
+    #[serde(default)]
+    marks: Marks,
 }
 
 pub struct Identity {
@@ -29,9 +37,11 @@ pub struct Identity {
     /// Drawn when the data directory is made. See [`crate::record::Position::seed`].
     pub salt: u64,
     register: Mutex<Register>,
-    /// Apart from the register, so that looking at it never waits for a sync.
+    /// Apart from the register, so that looking at these never waits for a sync.
     high_water_mark: Mutex<Option<HighWaterMark>>,
     memo: Mutex<Memo>,
+    /// The high-water mark's commit number, and the earlier ones that may be of another history.
+    marks: Mutex<Marks>,
 }
 
 impl Identity {
@@ -40,11 +50,12 @@ impl Identity {
         let saved = match found {
             Some(bytes) => Saved::decode(&bytes)?,
             None if data_dir.list()?.iter().all(|name| matches!(name, Name::Identity(_))) => {
-                let (salt, memo) = (rand::random(), Memo::default());
-                let saved = Saved { node: node.into(), salt, high_water_mark: None, memo };
+                let (high_water_mark, memo, marks) = Default::default();
+                let saved =
+                    Saved { node: node.into(), salt: rand::random(), high_water_mark, memo, marks };
                 // Into both files, so that a high-water mark can be recorded on a full disk.
-                register.save(&saved.encode())?;
-                register.save(&saved.encode())?;
+                saved.save(&mut register)?;
+                saved.save(&mut register)?;
                 saved
             }
             None => return Err(Error::NoIdentity),
@@ -52,18 +63,28 @@ impl Identity {
         if saved.node != node {
             return Err(Error::OtherNode(saved.node));
         }
-        let Saved { node, salt, high_water_mark, memo } = saved;
+        let Saved { node, salt, high_water_mark, memo, mut marks } = saved;
+        marks.extend(high_water_mark.map(|it| it.commit_number));
         Ok(Identity {
             node,
             salt,
             register: Mutex::new(register),
             high_water_mark: Mutex::new(high_water_mark),
             memo: Mutex::new(memo),
+            marks: Mutex::new(marks),
         })
     }
 
     pub fn high_water_mark(&self) -> Option<HighWaterMark> {
         *self.high_water_mark.lock()
+    }
+
+    pub fn marks(&self) -> Marks {
+        self.marks.lock().clone()
+    }
+
+    pub fn merge_marks(&self, one_history: &Marks) {
+        self.marks.lock().merge(one_history);
     }
 
     pub fn record_high_water_mark(&self, mut seen: HighWaterMark) -> Result<(), Error> {
@@ -78,8 +99,13 @@ impl Identity {
                 return Ok(());
             }
         }
-        let high_water_mark = Some(seen);
-        register.save(&Saved { high_water_mark, ..self.saved() }.encode())?;
+        let (high_water_mark, mut marks) = (Some(seen), self.marks());
+        marks.extend([seen.commit_number]);
+        if marks.iter().len() > MOST_MARKS {
+            return Err(Error::TooManyMarks);
+        }
+        Saved { high_water_mark, marks, ..self.saved() }.save(&mut register)?;
+        self.marks.lock().extend([seen.commit_number]);
         *self.high_water_mark.lock() = high_water_mark;
         Ok(())
     }
@@ -92,21 +118,28 @@ impl Identity {
         let mut register = self.register.lock();
         let saved = Saved { memo, ..self.saved() };
         // Into both files, so that a high-water mark still takes no new space in either.
-        register.save(&saved.encode())?;
-        register.save(&saved.encode())?;
+        saved.save(&mut register)?;
+        saved.save(&mut register)?;
         *self.memo.lock() = saved.memo;
         Ok(())
     }
 
     fn saved(&self) -> Saved {
         let (high_water_mark, memo) = (self.high_water_mark(), self.memo());
-        Saved { node: self.node.clone(), salt: self.salt, high_water_mark, memo }
+        Saved {
+            node: self.node.clone(),
+            salt: self.salt,
+            high_water_mark,
+            memo,
+            marks: self.marks(),
+        }
     }
 }
 
 impl Saved {
-    fn encode(&self) -> Vec<u8> {
-        encoding::encode(&(VERSION, self))
+    fn save(&self, register: &mut Register) -> io::Result<()> {
+        let room = MARKS_BYTES.saturating_sub(encoding::encode(&self.marks).len());
+        register.save_with_room(&encoding::encode(&(VERSION, self)), room)
     }
 
     fn decode(bytes: &[u8]) -> Result<Saved, Error> {

@@ -8,6 +8,7 @@ use std::{io, sync::Arc};
 use protocol::Purpose;
 
 use crate::{
+    BLOCK,
     data_dir::{DataDir, Name},
     disk::Cache,
     frame,
@@ -38,7 +39,14 @@ impl Register {
 
     /// After a failure the next call writes the same file afresh, and the other is still good.
     pub fn save(&mut self, value: &[u8]) -> io::Result<()> {
-        let frame = frame::encode(0, &[&self.generation.to_le_bytes(), value].concat());
+        self.save_with_room(value, 0)
+    }
+
+    /// Also takes the blocks that the value would need, were it longer by `room`.
+    pub fn save_with_room(&mut self, value: &[u8], room: usize) -> io::Result<()> {
+        let mut frame = frame::encode(0, &[&self.generation.to_le_bytes(), value].concat());
+        let last_block = (frame.len() + 2 * room - 1) / BLOCK as usize * BLOCK as usize;
+        frame.resize(frame.len().max(last_block + 1), 0);
         let file = self.data_dir.create((self.name)((self.generation % 2) as u8))?;
         self.data_dir.gate.write(Purpose::Control, frame.len(), || {
             file.write(0, &[&frame])?;

@@ -102,9 +102,14 @@ impl Bench {
                 stored_bytes: 0,
                 process: 1,
             };
-            while let Err(next) = self.peer.call(&join).await? {
-                join.incarnation = next;
-            }
+            let joined = loop {
+                match self.peer.call(&join).await? {
+                    Ok(joined) => break joined,
+                    Err(next) => join.incarnation = next,
+                }
+            };
+            // It counts towards the rollback check even if a busy coordinator refuses it.
+            self.peer.call(&Heartbeat::first(joined)).await.ok();
             anyhow::Ok(())
         });
         joins.buffered(IN_FLIGHT).try_collect().await

@@ -54,7 +54,7 @@ async fn a_coordinator_far_from_the_ledger_deletes_a_backlog() {
     let line = Line::to(server, Duration::from_millis(100)).unwrap();
     let far = Desk::open_at(Postgres::url_of(&[&line.dir]), NEVER).await;
     for node in 0..NODES {
-        near.join(node, None).await.unwrap();
+        near.start_node(node).await;
     }
     eventually(async || far.call(&GetRetention).await.is_ok()).await;
     near.pause().await;

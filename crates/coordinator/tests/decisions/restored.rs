@@ -55,7 +55,7 @@ pub fn says_restored<T>(answer: Result<T, RpcError>) -> bool {
 async fn a_new_coordinator_holds_calls_until_the_nodes_are_heard(db: &Scratch) {
     drop(cluster(db, NEVER).await);
     let desk = Desk::open(db, NEVER).await;
-    let nodes_return = futures::future::join_all((0..NODES).map(|node| desk.join(node, None)));
+    let nodes_return = futures::future::join_all((0..NODES).map(|node| desk.start_node(node)));
     let (answer, _) = tokio::join!(desk.call(&Lookup(BLOB)), nodes_return);
     assert_eq!(answer, Ok(None));
 }
@@ -63,7 +63,7 @@ async fn a_new_coordinator_holds_calls_until_the_nodes_are_heard(db: &Scratch) {
 async fn a_new_coordinator_holds_an_advance_too(db: &Scratch) {
     drop(cluster(db, NEVER).await);
     let desk = Desk::open(db, NEVER).await;
-    let nodes_return = futures::future::join_all((0..NODES).map(|node| desk.join(node, None)));
+    let nodes_return = futures::future::join_all((0..NODES).map(|node| desk.start_node(node)));
     let advance = Advance { supersede: true, ..Advance::default() };
     assert_eq!(tokio::join!(desk.call(&advance), nodes_return).0, Ok(Epoch(2)));
 }
@@ -118,7 +118,7 @@ async fn nothing_is_denied_while_every_mark_replica_may_be_among_the_dead(db: &S
             .count();
         if held <= unaware {
             unaware -= held;
-            desk.join(node, None).await.unwrap();
+            desk.start_node(node).await;
         }
     }
     for _ in 0..20 {
@@ -135,7 +135,7 @@ async fn nothing_is_denied_while_every_mark_replica_may_be_among_the_dead(db: &S
 async fn an_advance_assigns_no_other_mark_replicas_unless_the_ledger_is_trusted(db: &Scratch) {
     let (desk, _) = restore_and_restart(db).await;
     for node in NODES..2 * NODES {
-        desk.join(node, None).await.unwrap();
+        desk.start_node(node).await;
     }
     let names = (0..NODES).map(|node| format!("node-{node}")).collect();
     desk.ask(&Idempotent::new(Retire { names, undo: false })).await.unwrap();

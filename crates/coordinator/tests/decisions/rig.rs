@@ -8,6 +8,7 @@ use std::{
 };
 
 use coordinator::{Config, Coordinator};
+use futures::future::join_all;
 use ledger::testing::Scratch;
 use protocol::{
     AckKey, Call, Code, CommitNumber, ContentId, Cursor, Extent, HighWaterMark, Incarnation, Lease,
@@ -40,12 +41,17 @@ pub struct Desk {
 /// Two coordinators, whose nodes have joined and have their first committee.
 pub async fn cluster(db: &Scratch, dead_after: Duration) -> [Desk; 2] {
     let desks = [Desk::open(db, dead_after).await, Desk::open(db, dead_after).await];
+    let mut nodes = vec![];
     for node in 0..NODES {
-        desks[0].join(node, None).await.unwrap();
+        nodes.push(desks[0].join(node, None).await.unwrap());
     }
     desks[0].ask(&Advance::default()).await;
     for desk in &desks {
-        eventually(async || desk.call(&Lookup(ContentId([0; 32]))).await.is_ok()).await;
+        eventually(async || {
+            join_all(nodes.iter().map(|&node| desk.heartbeat(node))).await;
+            desk.call(&Lookup(ContentId([0; 32]))).await.is_ok()
+        })
+        .await;
     }
     desks
 }
@@ -173,6 +179,13 @@ impl Desk {
         self.call(&Heartbeat { cursors, ..heartbeat(joined) }).await
     }
 
+    /// Has a node join and vouch for the ledger. A busy coordinator hears a heartbeat that it refuses.
+    pub async fn start_node(&self, node: usize) -> Joined {
+        let joined = self.join(node, None).await.unwrap();
+        self.heartbeat(joined).await.ok();
+        joined
+    }
+
     /// Begins a gateway's session, with one lease.
     pub async fn gateway(&self) -> Gateway {
         let session = Session(rand::random());
@@ -192,20 +205,7 @@ impl Desk {
 
 /// One that counts as fresh whenever it arrives.
 pub fn heartbeat(joined: Joined) -> Heartbeat {
-    let Joined { cluster, node, incarnation, commit_number, .. } = joined;
-    let (cursors, readiness, condition, vitals) = Default::default();
-    Heartbeat {
-        cluster,
-        node,
-        incarnation,
-        high_water: commit_number,
-        commit_number,
-        cursors,
-        readiness,
-        condition,
-        vitals,
-        sent_after: Duration::MAX,
-    }
+    Heartbeat { sent_after: Duration::MAX, ..Heartbeat::first(joined) }
 }
 
 pub struct Gateway {

@@ -97,8 +97,7 @@ impl Remains {
         self.db.take().expect("a rebuild ends at its first error")
     }
 
-    /// Begins a transaction that takes no commit number. One that did could carry a restored ledger
-    /// past the number that would have given it away (rule 6).
+    /// Begins a transaction that takes no commit number.
     async fn begin_collecting(&mut self) -> Result<StatementBatch> {
         let mut db = StatementBatch::new(self.take_db());
         let lock = self.database.begin(&mut db).await?;

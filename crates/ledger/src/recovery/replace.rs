@@ -69,6 +69,8 @@ impl Remains {
         self.view = Some(View { commit_number: unknown, fleet: Arc::new(fleet.clone()), access });
         let mut txn = self.begin().await?;
         (txn.next_commit, txn.head.restored) = (commit_number, true);
+        // So that the marks of the history that was lost are too old to tell, and raise no alarm.
+        txn.db.truncate(&["commits"]);
         *txn.fleet_mut() = fleet;
         txn.changes();
         self.commit(txn, progress).await
@@ -189,7 +191,8 @@ impl Remains {
     async fn begin(&mut self) -> Result<Txn> {
         let (db, view) = (Connection::new(self.take_db()), self.view.clone());
         let view = view.expect("the rebuild has taken the ledger over");
-        let mut txn = Txn::begin(&self.database, db, view, self.commit_number, vec![]).await?;
+        let mut txn =
+            Txn::begin(&self.database, db, view, self.commit_number.into(), vec![]).await?;
         self.check_alone(&mut txn.db).await?;
         Ok(txn)
     }

@@ -2,7 +2,9 @@
 //!
 //! Only the ledger condemns a sliver (rules 2, 4 and 6), and it is deleted only if the ledger still
 //! says so after the cluster's delay. That is the time that operators have to notice a ledger that
-//! has been rolled back. Nothing is persisted, so a restart begins the wait again.
+//! has been rolled back. A node that is low on space skips the delay. But it always waits until the
+//! nodes have vouched for a later commit, since a ledger can go back without any sign. Nothing is
+//! persisted, so a restart begins both waits again.
 
 mod queue;
 
@@ -21,7 +23,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use self::queue::{Queue, Slivers};
+use self::queue::{Queue, Scan, Slivers};
 use crate::{background, follow::high_water_mark, local_state::LocalState, serve::unblock};
 
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
@@ -113,16 +115,21 @@ impl GarbageCollector {
         }
         self.condemned_bytes.store(bytes, Relaxed);
 
-        let (now, delay) = (Instant::now(), state.lock().delete_after);
-        log.scanned(released, delay);
+        let scan = {
+            let LocalState { commit_number: view, vouched, delete_after: delay, .. } =
+                *state.lock();
+            Scan { ended: Instant::now(), view, vouched, delay }
+        };
+        log.scanned(released, scan.delay);
         let mut updated = std::mem::take(queue);
         if !condemned.is_empty() {
             *queue = background::run(move || {
-                updated.update(condemned, now, delay);
+                updated.update(condemned, scan);
                 updated
             })
             .await;
         }
+        state.lock().condemned_by = queue.newest_view();
         stripes
     }
 
@@ -162,11 +169,11 @@ impl GarbageCollector {
         queue: &mut Queue,
         deleted: &mut Deleted,
     ) -> Option<(Slivers, HighWaterMark)> {
-        let since = queue.oldest()?;
+        let (since, view) = queue.oldest()?;
         let is_low = self.space().is_some_and(Space::is_low);
         let mut state = state.lock();
         let is_due = queue::is_due(since, state.asked?, state.delete_after);
-        if !state.may_delete() || !(is_due || is_low) {
+        if !state.may_delete() || view >= state.vouched || !(is_due || is_low) {
             return None;
         }
         deleted.early |= !is_due;

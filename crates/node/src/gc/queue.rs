@@ -8,11 +8,14 @@ use std::{
     time::Duration,
 };
 
-use protocol::{Slice, StripeSet};
+use protocol::{CommitNumber, Slice, StripeSet};
 use tokio::time::Instant;
 
 /// The delay spans this many batches, so a sliver waits at most an eighth too long.
 const BATCHES: u32 = 8;
+
+/// Batches that may wait for the nodes to vouch. That takes a few scans, unless the nodes are away.
+const MOST_UNVOUCHED: usize = 16;
 
 /// Stripe numbers, by slice.
 pub type Slivers = BTreeMap<Slice, StripeSet>;
@@ -27,7 +30,18 @@ struct Batch {
     opened: Instant,
     /// When the last of its slivers was added. Every scan since has condemned them all.
     since: Instant,
+    /// That scan's view.
+    view: CommitNumber,
     slivers: Slivers,
+}
+
+/// How things stood at the end of a scan.
+#[derive(Clone, Copy)]
+pub struct Scan {
+    pub ended: Instant,
+    pub view: CommitNumber,
+    pub vouched: CommitNumber,
+    pub delay: Duration,
 }
 
 /// Whether slivers that were condemned at `since` have waited long enough, if a view that was asked
@@ -40,26 +54,48 @@ pub fn is_due(since: Instant, asked: Instant, delay: Duration) -> bool {
 impl Queue {
     /// Takes in all that is condemned now. Whatever is not among it leaves the queue, and would
     /// have to wait again.
-    pub fn update(&mut self, mut condemned: Slivers, now: Instant, delay: Duration) {
+    pub fn update(&mut self, mut condemned: Slivers, scan: Scan) {
         for (&slice, waiting) in self.batches.iter_mut().flat_map(|batch| &mut batch.slivers) {
             let unqueued = condemned.entry(slice).or_default();
             *waiting &= &*unqueued;
             *unqueued -= &*waiting;
         }
         self.prune();
-        for (slice, new) in condemned.into_iter().filter(|(_, new)| !new.is_empty()) {
-            if self.batches.back().is_none_or(|last| now - last.opened > delay / BATCHES) {
-                self.batches.push_back(Batch { opened: now, since: now, slivers: Slivers::new() });
+        condemned.retain(|_, new| !new.is_empty());
+        if !condemned.is_empty() {
+            let Scan { ended, view, .. } = scan;
+            self.batches.push_back(Batch { opened: ended, since: ended, view, slivers: condemned });
+        }
+        // A batch that the nodes have yet to vouch for stays apart. Or under steady deletion the
+        // oldest would never be vouched for, and a full node would never get its space back.
+        let mut unvouched = 0;
+        for batch in std::mem::take(&mut self.batches) {
+            unvouched += usize::from(batch.view >= scan.vouched);
+            let joins = |last: &Batch| match unvouched {
+                0 => batch.since - last.opened <= scan.delay / BATCHES,
+                _ => unvouched > MOST_UNVOUCHED,
+            };
+            match self.batches.back_mut().filter(|last| joins(last)) {
+                None => self.batches.push_back(batch),
+                Some(last) => {
+                    (last.since, last.view) = (batch.since, batch.view);
+                    for (slice, numbers) in batch.slivers {
+                        *last.slivers.entry(slice).or_default() |= numbers;
+                    }
+                }
             }
-            let last = self.batches.back_mut().expect("just made");
-            last.since = now;
-            *last.slivers.entry(slice).or_default() |= new;
         }
     }
 
-    /// Since when the slivers that [`Queue::take`] would give have been condemned.
-    pub fn oldest(&self) -> Option<Instant> {
-        self.batches.front().map(|batch| batch.since)
+    /// Since when, and since which view, the slivers that [`Queue::take`] would give have been
+    /// condemned.
+    pub fn oldest(&self) -> Option<(Instant, CommitNumber)> {
+        self.batches.front().map(|batch| (batch.since, batch.view))
+    }
+
+    /// The view that last added slivers.
+    pub fn newest_view(&self) -> CommitNumber {
+        self.batches.back().map_or(CommitNumber(0), |batch| batch.view)
     }
 
     /// Takes about `most` extents of the oldest batch: the same ones of every slice, since
@@ -96,6 +132,10 @@ mod tests {
     const SLICE: Slice = Slice { volume: Volume(0), shard: Shard(0) };
     const DELAY: Duration = Duration::from_secs(80);
 
+    fn vouched_at_once(ended: Instant) -> Scan {
+        Scan { ended, view: CommitNumber(1), vouched: CommitNumber(2), delay: DELAY }
+    }
+
     /// What is due by a view from `asked`, after scans that each found some stripes condemned.
     fn due(scans: &[(u64, &[u32])], asked: u64) -> Vec<u32> {
         let (mut queue, start) = (Queue::default(), Instant::now());
@@ -103,12 +143,11 @@ mod tests {
         for &(seconds, condemned) in scans {
             queue.update(
                 [(SLICE, condemned.iter().map(|&it| StripeNumber(it.into())).collect())].into(),
-                at(seconds),
-                DELAY,
+                vouched_at_once(at(seconds)),
             );
         }
         let mut due = vec![];
-        while queue.oldest().is_some_and(|since| is_due(since, at(asked), DELAY)) {
+        while queue.oldest().is_some_and(|(since, _)| is_due(since, at(asked), DELAY)) {
             due.extend(queue.take(1)[&SLICE].iter().map(|it| it.0 as u32));
         }
         due
@@ -136,13 +175,34 @@ mod tests {
         for second in 0..1000 {
             let now = start + Duration::from_secs(second);
             condemned.insert(StripeNumber(second));
-            queue.update([(SLICE, condemned.clone())].into(), now, DELAY);
-            while queue.oldest().is_some_and(|since| is_due(since, now, DELAY)) {
+            queue.update([(SLICE, condemned.clone())].into(), vouched_at_once(now));
+            while queue.oldest().is_some_and(|(since, _)| is_due(since, now, DELAY)) {
                 let gone = &queue.take(4)[&SLICE];
                 assert!(gone.iter().all(|since| (80..=90).contains(&(second - since.0))));
                 condemned -= gone;
             }
             assert!(queue.batches.len() <= 9 && condemned.len() <= 91);
+        }
+    }
+
+    /// The node is low on space. The nodes vouch five scans late, and for a while not at all.
+    #[test]
+    fn under_steady_deletion_a_sliver_may_go_soon_after_the_nodes_have_vouched_and_no_sooner() {
+        let (mut queue, start, mut condemned) =
+            (Queue::default(), Instant::now(), StripeSet::new());
+        for second in 5..400 {
+            let vouched = CommitNumber(if (100..200).contains(&second) { 95 } else { second - 5 });
+            let (ended, view) = (start + Duration::from_secs(second), CommitNumber(second));
+            condemned.insert(StripeNumber(second));
+            let scan = Scan { ended, view, vouched, delay: 1000 * DELAY };
+            queue.update([(SLICE, condemned.clone())].into(), scan);
+            while queue.oldest().is_some_and(|(_, view)| view < vouched) {
+                let gone = &queue.take(4)[&SLICE];
+                assert!(gone.iter().all(|since| since.0 < vouched.0));
+                condemned -= gone;
+            }
+            assert!(queue.batches.len() <= MOST_UNVOUCHED);
+            assert!(condemned.len() <= 6 || (100..210).contains(&second), "at {second}");
         }
     }
 }

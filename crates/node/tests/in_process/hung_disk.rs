@@ -440,7 +440,7 @@ async fn an_fsck_outlives_its_coordinator_and_another_can_be_cancelled() {
         })
     };
     let id = cluster.network.peer(&doomed[0]).call(&start()).await.unwrap().unwrap();
-    let cancelled = client.ask(&start()).await.unwrap();
+    let cancelled = client.relay(&start()).await.unwrap();
     client.command(CancelFsck { id: cancelled }).await.unwrap();
     stop.cancel();
     drop(hang);

@@ -9,5 +9,6 @@ mod rig;
 mod stale_view;
 mod stalled;
 mod taken_address;
+mod unannounced;
 mod uncallable;
 mod wrong_sums;

@@ -8,9 +8,9 @@ use futures::{StreamExt, future::pending, stream};
 use node::Node;
 use parking_lot::Mutex;
 use protocol::{
-    Call, Code, HighWaterMark, Many, RpcError,
+    Call, Code, Many, RpcError,
     to_coordinator::Retire,
-    to_node::{FetchForDecode, Fetched, InventoryQuery, Probe, Put},
+    to_node::{FetchForDecode, Fetched, InventoryQuery, Probe, Put, StoreMark},
     to_survivor::AddUp,
 };
 use tokio::{
@@ -56,7 +56,7 @@ async fn serve(proxy: Arc<Proxy>) -> String {
         .exchange(wait)
         .exchange(pass_on::<Put>)
         .exchange(pass_on::<Probe>)
-        .exchange(pass_on::<HighWaterMark>)
+        .exchange(pass_on::<StoreMark>)
         .exchange(pass_on::<FetchForDecode>)
         .exchange(pass_on::<Many<InventoryQuery>>);
     tokio::spawn(async { network().serve(listener, router.build()).await });

@@ -10,9 +10,9 @@ use client::Client;
 use node::Node;
 use prometheus_client::{encoding::text, registry::Registry};
 use protocol::{
-    Axis, Call, Code, HighWaterMark, Many, Purpose, RpcError,
+    Axis, Call, Code, Many, Purpose, RpcError,
     to_coordinator::Retire,
-    to_node::{FetchForDecode, Fetched, InventoryQuery, Probe, Put},
+    to_node::{FetchForDecode, Fetched, GetMarks, InventoryQuery, Probe, Put, StoreMark},
     to_survivor::{AddUp, Deliver},
 };
 use tokio::net::TcpListener;
@@ -57,7 +57,8 @@ async fn serve(proxy: Proxy) -> String {
         .exchange(flip_a_bit)
         .exchange(pass_on::<Put>)
         .exchange(pass_on::<Probe>)
-        .exchange(pass_on::<HighWaterMark>)
+        .exchange(pass_on::<StoreMark>)
+        .exchange(pass_on::<GetMarks>)
         .exchange(pass_on::<FetchForDecode>)
         .exchange(pass_on::<Many<InventoryQuery>>);
     tokio::spawn(async { network().serve(listener, router.build()).await });

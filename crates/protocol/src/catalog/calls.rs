@@ -10,6 +10,7 @@ use crate::{
     Call, Certificate, ContentId, IdempotencyKey, Moment, MultipartId, Purpose, StripeId,
     TokenHash, UploadId,
     call::calls,
+    fixity::{GetFixity, ListFixity},
     fsck::{CancelFsck, StartFsck},
     to_coordinator::{
         Certify, GrantToken, Maintain, Retire, RetryReason, RevokeToken, SetRepairRate,
@@ -51,6 +52,14 @@ pub enum CatalogError {
     Revoked,
 }
 
+impl CatalogError {
+    /// Whether it denies something that a ledger which has gone back may have lost (rule 6).
+    pub fn is_absence(self) -> bool {
+        use CatalogError::*;
+        matches!(self, NoSuchBlob | Deleted | NoSuchBucket | NoSuchKey | NoSuchUpload)
+    }
+}
+
 pub type Answer<T> = Result<T, CatalogError>;
 
 /// A change to the catalog, or an operator's command. It travels only inside an [`Idempotent`].
@@ -61,7 +70,7 @@ pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
 
 /// An idempotent edit: its retries get the first attempt's answer. Carried out again, a put or a
 /// delete might undo a later write, or fail the condition that it had itself made false.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Idempotent<E>(
     pub IdempotencyKey,
     pub E,
@@ -118,7 +127,7 @@ edits! {
     60: CommitBlob => CommittedBlob;
     61: DropHolds => BlobReferences;
     62: ChangeRetention => Retention;
-    63: CreateBucket => ();
+    63: CreateBucket => Moment;
     64: DeleteBucket => ();
     65: DeleteObjects => Vec<Answer<()>>;
     66: BeginMultipart => ();
@@ -146,6 +155,30 @@ calls! {
     88: GetMultipart => Answer<(Multipart, Vec<Part>)>, Control;
     89: PeekMultipart => Answer<(Multipart, Vec<Part>)>, Control;
 }
+
+/// A call that reads the catalog for an editor. It can also be sent as a
+/// [`Vouched`](crate::to_coordinator::Vouched), and so can an edit of the catalog.
+pub trait Question: Call + Clone {
+    /// Every answer then denies something: all that it leaves out.
+    const IS_LISTING: bool = false;
+}
+
+impl Question for GetReferences {}
+impl Question for GetBucket {}
+impl Question for GetObject {}
+impl Question for GetMultipart {}
+impl Question for PeekMultipart {}
+impl Question for GetFixity {}
+
+macro_rules! listings {
+    ($($listing:ty),*) => {$(
+        impl Question for $listing {
+            const IS_LISTING: bool = true;
+        }
+    )*};
+}
+
+listings!(ListBlobs, ListBuckets, ListObjects, ListMultiparts, ListFixity);
 
 /// Puts a hold or a name on a blob, recording the blob too if it is new. Every way in which a blob
 /// gets a reference is this one transaction, so none can race with its deletion.
@@ -225,25 +258,25 @@ pub struct CommittedBlob {
 }
 
 /// Drops one token's hold, or with `None` everybody's.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DropHolds(pub ContentId, pub Option<String>);
 
 /// What is left out stays as it is.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ChangeRetention {
     pub grace_seconds: Option<u64>,
     pub abandon_seconds: Option<u64>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateBucket(pub Bucket);
 
 /// Also abandons the bucket's multipart uploads.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteBucket(pub String);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteObjects {
     pub bucket: String,
     pub keys: Vec<(String, Expect)>,
@@ -255,12 +288,12 @@ impl DeleteObjects {
 }
 
 /// Does nothing if the upload has begun.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginMultipart(pub Multipart);
 
 /// Moves a part's stripes from a gateway's upload to the multipart one, in the place of any part
 /// of the same number. The coordinator fills in `part.stripes`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AddPart {
     pub multipart: MultipartId,
     pub part: Part,
@@ -268,17 +301,17 @@ pub struct AddPart {
     pub stripes: Vec<StripeId>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AbortMultipart(pub MultipartId);
 
 /// The most entries that any list gives in one answer.
 pub const PAGE: usize = 1000;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetReferences(pub ContentId);
 
 /// A page of the blobs that a token holds, or of all, in the order of their IDs.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListBlobs {
     pub holder: Option<String>,
     pub after: Option<ContentId>,
@@ -287,24 +320,24 @@ pub struct ListBlobs {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetRetention;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListBuckets;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetBucket(pub String);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetObject(pub Name);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListObjects(pub Walk);
 
 /// With an ID, the walk also gives those uploads of the key `after` that began later than it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListMultiparts(pub Walk, pub Option<MultipartId>);
 
 /// An upload, and up to `limit` of its parts whose numbers are above `after`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMultipart {
     pub id: MultipartId,
     pub after: u32,
@@ -312,7 +345,7 @@ pub struct GetMultipart {
 }
 
 /// An upload and its first part, as they are or once were. Only a denial is sure to be current.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeekMultipart {
     pub id: MultipartId,
 }

@@ -193,10 +193,6 @@ impl Evidence {
         }
     }
 
-    pub fn heard_after(&self, node: NodeId, time: Duration) -> bool {
-        self.of(node).is_some_and(|record| record.heard_at > time)
-    }
-
     pub fn word_of(&self, node: NodeId) -> Option<Word> {
         self.of(node)?.word
     }

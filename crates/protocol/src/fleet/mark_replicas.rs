@@ -1,13 +1,14 @@
 //! Which nodes store the high-water mark, and so detect a restored ledger (rule 6).
 //!
 //! The holders of more than 2f shards store a blob's commit number as their high-water mark before
-//! the blob has a certificate, and a new coordinator hears from the holders of all but 2f. So it
-//! hears from one of them, however slowly they return.
+//! the blob has a certificate, and it takes the holders of all but 2f to vouch for a ledger. So
+//! one of them is heard, however slowly they return.
 //!
 //! That count holds within one committee, and a backup from before a switch waits for the old one.
 //! So the old one is asked too, until enough of its nodes have stored the switch's commit number.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -28,6 +29,30 @@ pub struct Outgoing {
     switched_at: Duration,
     /// The replicas that have that commit number on their disks, or a later one.
     informed: BTreeSet<NodeId>,
+}
+
+/// A count of the nodes that have shown their high-water marks, until they are enough to vouch for
+/// the ledger.
+pub struct Hearing {
+    /// Replicas that have yet to be heard, and how many more shards of theirs must be.
+    quotas: Vec<(ReplicaSet, usize)>,
+}
+
+impl Hearing {
+    /// Those that have yet to be heard.
+    pub fn replicas(&self) -> BTreeSet<NodeId> {
+        self.quotas.iter().flat_map(|(unheard, _)| unheard.keys().copied()).collect()
+    }
+
+    pub fn hear(&mut self, node: NodeId) {
+        for (unheard, short) in &mut self.quotas {
+            *short = short.saturating_sub(unheard.remove(&node).unwrap_or(0));
+        }
+    }
+
+    pub fn is_enough(&self) -> bool {
+        self.quotas.iter().all(|&(_, short)| short == 0)
+    }
 }
 
 fn shards_of(replica_set: &ReplicaSet, like: impl Fn(NodeId) -> bool) -> usize {
@@ -81,13 +106,17 @@ impl Fleet {
     /// replaces it.
     pub fn retain_mark_replicas(&mut self, switched: CommitNumber, now: Duration) {
         let (replica_set, informed) = (self.replica_set(), BTreeSet::new());
-        self.outgoing.push(Outgoing { replica_set, switched, switched_at: now, informed });
+        let outgoing = Outgoing { replica_set, switched, switched_at: now, informed };
+        self.outgoing.push(outgoing.clone());
         self.dismiss_mark_replicas(now);
+        self.witnesses.push(outgoing);
     }
 
     /// Records the high-water mark that each of these nodes has on its disk.
     pub fn note_marks(&mut self, commit_numbers: &BTreeMap<NodeId, CommitNumber>) {
-        for Outgoing { replica_set, switched, informed, .. } in &mut self.outgoing {
+        for Outgoing { replica_set, switched, informed, .. } in
+            self.outgoing.iter_mut().chain(&mut self.witnesses)
+        {
             let knows = |node: &&NodeId| {
                 commit_numbers.get(node).is_some_and(|commit_number| commit_number >= switched)
             };
@@ -113,15 +142,45 @@ impl Fleet {
                 && now.saturating_sub(*switched_at) <= self.settings.dead_after
         });
         self.outgoing = outgoing;
+        let unheard = self.witness_quotas().filter(|(_, (_, short))| *short > 0);
+        self.witnesses = unheard.map(|(witnesses, _)| witnesses.clone()).collect();
     }
 
-    /// Whether a new coordinator has heard enough. With fewer than n − 2f shards nothing could be
-    /// read or healed in any case. Of the live nodes' shards it waits for all but f, which allows
-    /// for mark replicas that have lost their disks.
-    pub fn enough_marks_heard(&self, heard: impl Fn(NodeId) -> bool) -> bool {
+    /// Once the change has finished, those that have retired may be unplugged.
+    fn witness_quotas(&self) -> impl Iterator<Item = (&Outgoing, (ReplicaSet, usize))> {
+        let witnesses = self.witnesses.iter().filter(|_| self.change().is_some());
+        witnesses.map(|it| (it, self.all_but_f_alive(&it.replica_set, &it.informed)))
+    }
+
+    /// Who must be heard. With fewer than n − 2f shards nothing could be read or healed in any
+    /// case. Of the live nodes' shards it takes all but f, which allows for mark replicas that have
+    /// lost their disks. So it does of an old committee, or a ledger that had gone back could
+    /// escape its witnesses by replacing them.
+    pub fn hearing(&self) -> Hearing {
         let replica_set = self.replica_set();
-        let awaited = shards_of(&replica_set, |node| !heard(node) && !self.member(node).is_dead());
-        shards_of(&replica_set, heard) + self.mark_quorum() > self.code.shards()
-            && awaited <= self.code.tolerance()
+        let alive = self.all_but_f_alive(&replica_set, &BTreeSet::new());
+        let mut quotas = vec![(replica_set, self.code.shards() + 1 - self.mark_quorum()), alive];
+        quotas.extend(self.witness_quotas().map(|(_, quota)| quota));
+        Hearing { quotas }
+    }
+
+    /// The newest commit that enough nodes have vouched for, given the newest for each.
+    pub fn vouched(&self, newest_of: impl Fn(NodeId) -> CommitNumber) -> Option<CommitNumber> {
+        let mut hearing = self.hearing();
+        let mut replicas = Vec::from_iter(hearing.replicas());
+        replicas.sort_by_key(|&node| Reverse(newest_of(node)));
+        let last_needed = replicas.into_iter().find(|&node| {
+            hearing.hear(node);
+            hearing.is_enough()
+        });
+        last_needed.map(newest_of)
+    }
+
+    /// The quota of a [`Hearing`] that leaves only f of the live replicas' shards unheard.
+    fn all_but_f_alive(&self, of: &ReplicaSet, heard: &BTreeSet<NodeId>) -> (ReplicaSet, usize) {
+        let mut awaited = of.clone();
+        awaited.retain(|node, _| !heard.contains(node) && !self.member(*node).is_dead());
+        let short = awaited.values().sum::<usize>().saturating_sub(self.code.tolerance());
+        (awaited, short)
     }
 }

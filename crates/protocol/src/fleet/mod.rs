@@ -24,7 +24,7 @@ pub use change::{Blocker, Change, Loss, Plan, Readiness, Reports};
 pub use evidence::{Condition, DiskCondition, Evidence, Observation};
 pub use health::{Diagnosis, Fault};
 pub use margin::Share;
-pub use mark_replicas::{Outgoing, ReplicaSet};
+pub use mark_replicas::{Hearing, Outgoing, ReplicaSet};
 pub use pace::Pace;
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,9 @@ pub struct Fleet {
     /// holds only until the next time.
     #[serde(default)]
     pub returns: u32,
+    /// Earlier committees that have yet to vouch for the ledger that replaced them.
+    #[serde(default)]
+    pub witnesses: Vec<Outgoing>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -245,6 +248,7 @@ impl Fleet {
             changes: vec![],
             outgoing: vec![],
             returns: 0,
+            witnesses: vec![],
         }
     }
 

@@ -467,15 +467,12 @@ fn a_node_in_maintenance_is_not_replaced_until_its_time_is_up_but_counts_against
 #[test]
 fn a_new_coordinator_waits_until_it_must_have_heard_the_high_water_mark() {
     let mut fleet = formed();
-    assert!(!fleet.enough_marks_heard(|node| node.0 < 7), "the other three may be the only ones");
-    assert!(fleet.enough_marks_heard(|node| node.0 < 8));
+    assert!(!is_enough(&fleet, |node| node.0 < 7), "the other three may be the only ones");
+    assert!(is_enough(&fleet, |node| node.0 < 8));
     kill(&mut fleet, 6..10);
-    assert!(fleet.enough_marks_heard(|node| node.0 < 6), "the dead are not waited for");
+    assert!(is_enough(&fleet, |node| node.0 < 6), "the dead are not waited for");
     kill(&mut fleet, [5]);
-    assert!(
-        !fleet.enough_marks_heard(|node| node.0 < 5),
-        "unless they may be all the mark replicas"
-    );
+    assert!(!is_enough(&fleet, |node| node.0 < 5), "unless they may be all the mark replicas");
 }
 
 /// Replaces nodes as a coordinator would, in a transaction with this commit number.
@@ -523,6 +520,22 @@ fn an_old_committee_stores_marks_and_stays_until_enough_of_it_have_noted_the_swi
     assert_eq!((fleet.mark_replicas().len(), state(&fleet, 9)), (1, NodeState::Retired));
 }
 
+/// Those that have yet to be heard may have seen what this ledger has lost.
+#[test]
+fn a_new_committee_does_not_vouch_alone_until_the_old_has_been_heard() {
+    let mut fleet = formed();
+    replace(&mut fleet, 0..10, 50);
+    let note = |fleet: &mut Fleet, nodes: Range<u32>| {
+        fleet.note_marks(&nodes.map(|node| (NodeId(node), CommitNumber(50))).collect());
+        fleet.dismiss_mark_replicas(NOW);
+    };
+    note(&mut fleet, 0..7);
+    assert!(!is_enough(&fleet, |node| node.0 >= 10));
+    assert!(is_enough(&fleet, |node| node.0 >= 9));
+    note(&mut fleet, 7..8);
+    assert!(is_enough(&fleet, |node| node.0 >= 10) && fleet.witnesses.is_empty());
+}
+
 #[test]
 fn uploads_do_not_wait_for_an_old_committee_that_is_lost() {
     let (mut dead, mut mute) = (formed(), formed());
@@ -531,4 +544,10 @@ fn uploads_do_not_wait_for_an_old_committee_that_is_lost() {
     replace(&mut mute, 0..10, 50);
     mute.settle(LATE, in_touch);
     assert_eq!((dead.mark_replicas().len(), mute.mark_replicas().len()), (1, 1));
+}
+
+fn is_enough(fleet: &Fleet, heard: impl Fn(NodeId) -> bool) -> bool {
+    let mut hearing = fleet.hearing();
+    hearing.replicas().into_iter().filter(|&node| heard(node)).for_each(|node| hearing.hear(node));
+    hearing.is_enough()
 }

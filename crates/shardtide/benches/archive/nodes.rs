@@ -2,7 +2,6 @@
 //! as a node does. But it keeps only its cursors, since 4,000 live sets fit on no one machine.
 
 use std::{
-    collections::BTreeMap,
     ops::Range,
     sync::{
         Arc,
@@ -150,19 +149,11 @@ impl StandIns {
 
     /// Until the next restart.
     async fn follow(&self, ledger: &AnyOf, joined: Joined, run: usize) -> HighWaterMark {
-        let Joined { cluster, node, incarnation, code, commit_number } = joined;
+        let Joined { cluster, code, .. } = joined;
         let space = Space { stored: 0, free: CAPACITY, condemned: 0 };
         let mut call = Heartbeat {
-            cluster,
-            node,
-            incarnation,
-            high_water: commit_number,
-            commit_number,
-            cursors: BTreeMap::new(),
-            readiness: Readiness::default(),
-            condition: Default::default(),
             vitals: Vitals { space: Some(space), ..Vitals::default() },
-            sent_after: Duration::ZERO,
+            ..Heartbeat::first(joined)
         };
         let (mut heard, mut is_loading, mut first_epoch) = (Instant::now(), true, None);
         while self.restarts.load(Relaxed) == run {

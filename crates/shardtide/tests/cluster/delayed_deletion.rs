@@ -1,4 +1,5 @@
-//! Nodes wait before they delete, so a ledger that goes back unannounced costs no blob.
+//! Nodes vouch for the ledger, and wait before they delete. So one that goes back unannounced denies
+//! no blob, and costs none.
 
 use std::thread::sleep;
 
@@ -6,22 +7,12 @@ use ledger::testing::Scratch;
 use protocol::report::NodeState;
 use reqwest::Method;
 use serde_json::json;
+use testkit::known_bug::expect_failure;
 
 use crate::harness::{
-    Blob, Cluster, DEAD_AFTER, SMALL, SmallDisk, cut_upload, eventually, isolated, nodes, psql,
+    Blob, Cluster, DEAD_AFTER, SMALL, SmallDisk, assert_try_later, cut_upload, eventually,
+    isolated, nodes, psql, shell,
 };
-
-/// Runs statements for each of the ledger's tables, which `%1$I` stands for, in one transaction.
-fn for_each_table(db: &Scratch, statements: &str) {
-    db.execute(&format!(
-        "DO $$ DECLARE name text; BEGIN
-           LOCK head;
-           FOR name IN SELECT tablename FROM pg_tables WHERE schemaname = 'public' LOOP
-             EXECUTE format('{statements}', name);
-           END LOOP;
-         END $$"
-    ));
-}
 
 fn commit_number(db: &Scratch) -> u64 {
     psql(&db.url(), "SELECT commit_number FROM head").parse().unwrap()
@@ -31,59 +22,160 @@ fn warns(cluster: &Cluster, words: &str) -> bool {
     cluster.status().warnings.iter().any(|warning| warning.contains(words))
 }
 
-/// The rows are put back by hand, under a coordinator that saw none of what they lack. The ledger
-/// then passes every commit number that could give it away before any node is heard.
-#[test]
-fn a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob() {
-    let db = Scratch::postgres();
-    let cluster = Cluster::up(&format!("--coordinators 2 --delete-after 1h --ledger {}", db.url()));
-    let mut blobs = vec![Blob::random(500_000)];
-    cluster.put(&blobs[0]);
-    // Over 2f shards will move, so the released slices are needed too.
-    let (all, successors) = (nodes(0..26), cluster.replace(&nodes(0..6)));
+/// Puts the rows back by hand, under a coordinator that saw none of what `lose` does. The ledger then
+/// passes every commit number that it has lost, before any node is heard. The nodes are left frozen.
+fn go_back(db: &Scratch, cluster: &Cluster, lose: impl FnOnce() -> Vec<String>) -> Vec<String> {
     let sleeper = ["coordinator-1".into()];
     cluster.freeze(&sleeper);
     sleep(DEAD_AFTER);
-    db.execute("CREATE SCHEMA saved");
-    for_each_table(&db, "CREATE TABLE saved.%1$I AS TABLE %1$I");
-
-    cluster.change();
-    blobs.extend(cluster.fill());
-    cluster.await_healed(&blobs);
-    cluster.await_state(&nodes(0..6), NodeState::Retired);
-    eventually("the release is logged", || cluster.log("node-0").contains("slices are released"));
-    let stored = |who: &str| cluster.gauge(who, "stored_bytes", "");
-    let (before, of_a_successor) = (stored("node"), stored(&successors[0]));
-
+    db.save_rows();
+    let all = lose();
     cluster.freeze(&all);
     cluster.kill(&["coordinator-0".into(), "gateway-0".into()]);
-    let lost = commit_number(&db);
-    for_each_table(&db, "DELETE FROM %1$I; INSERT INTO %1$I TABLE saved.%1$I");
+    let lost = commit_number(db);
+    db.put_rows_back();
     cluster.thaw(&sleeper);
     cluster.start(&["gateway-0".into()]);
-    while commit_number(&db) <= lost {
+    while commit_number(db) <= lost {
         for rate in 50_000_000..50_000_020 {
             let command = cluster.request(Method::PUT, "/v1/repair-rate");
             command.json(&json!({"bytes_per_second": rate})).send().unwrap();
         }
     }
-    cluster.thaw(&all);
-    eventually("a certified blob is denied", || cluster.get(&blobs[5]).status() == 404);
-    eventually("status says so", || warns(&cluster, "The ledger has gone back"));
-    assert!(cluster.gauge("coordinator", "forgotten_stripes", "") > 0);
+    all
+}
 
-    // With that the nodes forget what they knew, and only the delay is left to save the blobs.
+/// No delay protects what the nodes hold, and they restart, so that only their disks remember.
+#[test]
+fn a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob() {
+    let db = Scratch::postgres();
+    let cluster = Cluster::up(&format!("--coordinators 2 --delete-after 0s --ledger {}", db.url()));
+    let mut blobs = vec![Blob::random(500_000)];
+    cluster.put(&blobs[0]);
+    // Over 2f shards will move, so the ledger will have forgotten who holds them.
+    cluster.replace(&nodes(0..6));
+    let stored = |who: &str| cluster.gauge(who, "stored_bytes", "");
+    let mut before = 0;
+    let all = go_back(&db, &cluster, || {
+        cluster.change();
+        blobs.extend(cluster.fill());
+        cluster.await_healed(&blobs);
+        cluster.await_state(&nodes(0..6), NodeState::Retired);
+        eventually("the leavers are empty", || nodes(0..6).iter().all(|it| stored(it) == 0));
+        before = stored("node-25");
+        nodes(0..26)
+    });
+    assert_try_later(cluster.get(&blobs[5]));
+
     cluster.kill(&all);
-    cluster.start(&all);
-    let condemned = |who: &str| cluster.gauge(who, "condemned_bytes", "");
-    eventually("the lost stripes are condemned", || condemned("node-10") > 0);
-    eventually("the moved slices are condemned", || condemned(&successors[0]) == of_a_successor);
-    sleep(DEAD_AFTER);
-    assert!(stored("node") >= before, "{} bytes are left of {before}", stored("node"));
+    // They are refused, and so `local start` fails.
+    cluster.local(&format!("start {}", all.join(" ")));
+    eventually("it is noticed", || cluster.log("coordinator-1").contains("ledger rebuild"));
+    assert_try_later(cluster.get(&blobs[5]));
+    assert_eq!(stored("node-25"), before);
 
     cluster.run("ledger rebuild --dir cluster").ok();
     cluster.read_back(&blobs);
     cluster.await_healed(&blobs);
+}
+
+/// Gives the status of each request, which is curl's arguments. `$S3` and `$API` are the endpoints.
+fn statuses(cluster: &Cluster, requests: &[String]) -> Vec<String> {
+    let s3 = "--aws-sigv4 aws:amz:us-east-1:s3 -u $AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY \
+              -H x-amz-content-sha256:UNSIGNED-PAYLOAD $AWS_ENDPOINT_URL";
+    let api = "--oauth2-bearer $SHARDTIDE_TOKEN $SHARDTIDE_ENDPOINT/v1";
+    let curl = |request: &String| {
+        let expanded = request.replace("$S3", s3).replace("$API", api);
+        let status = shell(cluster, &format!("curl -so /dev/null -w '%{{http_code}}' {expanded}"));
+        format!("{status} {request}")
+    };
+    std::thread::scope(|scope| {
+        let calls = Vec::from_iter(requests.iter().map(|it| scope.spawn(move || curl(it))));
+        calls.into_iter().map(|call| call.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn nothing_that_it_has_lost_is_denied_or_left_out_while_no_node_can_say_so() {
+    let db = Scratch::postgres();
+    let cluster = Cluster::up(&format!("{SMALL} --coordinators 2 --ledger {}", db.url()));
+    let expect = |status: &str, requests: &[&str]| {
+        let answers = statuses(&cluster, &Vec::from_iter(requests.iter().map(|&it| it.into())));
+        assert!(answers.iter().all(|it| it.starts_with(status)), "{answers:#?}");
+    };
+    let [new, revived] = [1000, 2000].map(Blob::random);
+    cluster.run("retention --grace 0s").ok();
+    cluster.put(&revived);
+    cluster.run(&format!("rm {}", revived.id)).ok();
+    eventually("it is deleted", || cluster.get(&revived).status() == 410);
+    expect("200", &["-X PUT $S3/old"]);
+    go_back(&db, &cluster, || {
+        cluster.put(&new);
+        cluster.put(&revived);
+        expect("200", &["-X PUT $S3/new", "-X PUT -d take $S3/old/key"]);
+        nodes(0..4)
+    });
+
+    let of_blob = ["", "/certificate", "/health", "/references", "/fixity", " -I", " -X DELETE"];
+    let of_blob = of_blob.into_iter().chain(["/hold -X PUT"]);
+    let requests =
+        of_blob.flat_map(|rest| [&new, &revived].map(|it| format!("$API/blobs/{}{rest}", it.id)));
+    let requests = Vec::from_iter(requests);
+    let others = [
+        "$API/blobs",
+        "$API/buckets/old/fixity",
+        "$S3/",
+        "$S3/old",
+        "$S3/old?uploads=",
+        "$S3/old/key",
+        "-I $S3/old/key",
+        "-X PUT -H x-amz-copy-source:old/key $S3/old/copy",
+        "-X PUT -d take -H 'If-Match: \"0\"' $S3/old/key",
+        "-X DELETE -H 'If-Match: \"0\"' $S3/old/key",
+        "-I $S3/new",
+        "-X PUT -d take $S3/new/key",
+        "-X DELETE $S3/new",
+    ];
+    expect("503", &Vec::from_iter(requests.iter().map(String::as_str).chain(others)));
+}
+
+/// Only denials wait for the nodes to vouch.
+#[test]
+fn a_name_does_not_show_its_old_value_before_any_node_is_heard() {
+    let db = Scratch::postgres();
+    let cluster = Cluster::up(&format!("{SMALL} --coordinators 2 --ledger {}", db.url()));
+    let status = |request: &str| statuses(&cluster, &[request.into()]).remove(0);
+    for request in ["-X PUT $S3/reels", "-X PUT -d old $S3/reels/key"] {
+        assert!(status(request).starts_with("200"));
+    }
+    go_back(&db, &cluster, || {
+        assert!(status("-X PUT -d new $S3/reels/key").starts_with("200"));
+        nodes(0..4)
+    });
+    let head = status("-I $S3/reels/key");
+    expect_failure("recovery-8b", "200 -I", || assert!(head.starts_with("503"), "{head}"));
+}
+
+/// Of four shards one may fail, and it takes two to vouch for the ledger.
+#[test]
+fn nothing_is_denied_or_deleted_while_too_few_nodes_can_vouch() {
+    let cluster = Cluster::up(&format!("{SMALL} --delete-after 0s"));
+    let [blob, absent] = [500_000, 1000].map(Blob::random);
+    cluster.put(&blob);
+    cluster.await_healed(std::slice::from_ref(&blob));
+    cluster.run("retention --grace 0s").ok();
+    cluster.kill(&nodes(1..2));
+    assert_eq!(cluster.get(&absent).status(), 404);
+    cluster.kill(&nodes(2..4));
+    assert_try_later(cluster.get(&absent));
+
+    cluster.run(&format!("rm {}", blob.id)).ok();
+    let gauge = |name| cluster.gauge("node-0", name, "");
+    eventually("it is condemned", || gauge("condemned_bytes") > 0);
+    sleep(2 * DEAD_AFTER);
+    assert!(gauge("stored_bytes") > 0);
+    cluster.start(&nodes(1..3));
+    eventually("it is deleted", || gauge("stored_bytes") == 0);
 }
 
 #[test]

@@ -1,0 +1,180 @@
+//! A ledger that goes back without any sign, under a coordinator that saw none of what was lost
+//! (rule 6).
+
+use ledger::{on_both_databases, testing::Scratch};
+use protocol::{
+    Call, CommitNumber, Epoch, Marks,
+    catalog::{CatalogError, GetReferences, Idempotent},
+    to_coordinator::*,
+};
+
+use crate::{
+    restored::{BLOB, says_restored},
+    rig::{Desk, NEVER, NODES, cluster, eventually},
+};
+
+on_both_databases!(
+    a_mark_shows_it_though_the_node_has_a_higher_one_by_now,
+    a_node_that_followed_the_lost_commits_does_not_keep_its_cursors,
+    nothing_is_denied_against_the_nodes_testimony,
+    a_higher_mark_of_the_lost_history_does_not_stand_for_an_upload,
+    a_coordinator_that_saw_the_lost_commits_notices_however_far_others_have_gone,
+    testimony_counts_only_from_this_epochs_replicas,
+    an_idle_ledger_commits_for_garbage_and_enough_nodes_must_vouch_for_that,
+    what_is_too_old_to_check_is_neither_an_alarm_nor_believed,
+    a_ledger_from_before_commits_were_listed_is_migrated,
+);
+
+/// Commits, and gives the number.
+async fn commit(desk: &Desk) -> CommitNumber {
+    let bytes_per_second = Some(rand::random_range(1..1 << 40));
+    desk.ask(&Idempotent::new(SetRepairRate { bytes_per_second })).await.unwrap();
+    view(desk).await.commit_number
+}
+
+async fn view(desk: &Desk) -> View {
+    desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap()
+}
+
+async fn go_past(desk: &Desk, lost: CommitNumber) -> CommitNumber {
+    loop {
+        let newest = commit(desk).await;
+        if newest > lost {
+            return newest;
+        }
+    }
+}
+
+/// Gives a coordinator that slept while the ledger lost a blob, a node from before that, the
+/// blob's commit, and a higher one that the ledger has made since.
+async fn lose_a_blob(db: &Scratch) -> (Desk, Joined, CommitNumber, CommitNumber) {
+    let [a, b] = cluster(db, NEVER).await;
+    let (gateway, node) = (b.gateway().await, a.start_node(0).await);
+    let a = a.pause().await;
+    db.save_rows();
+    let lost = b.ask(&gateway.record(0, BLOB, &[0])).await.unwrap().moment.commit_number;
+    b.pause().await;
+    db.put_rows_back();
+    let a = Desk::run(a).await;
+    let higher = go_past(&a, lost).await;
+    assert_eq!(a.ask(&Lookup(BLOB)).await, None, "by itself the ledger can't tell");
+    (a, node, lost, higher)
+}
+
+async fn a_mark_shows_it_though_the_node_has_a_higher_one_by_now(db: &Scratch) {
+    let (desk, node, lost, higher) = lose_a_blob(db).await;
+    let marks = Marks::from_iter([lost, higher]);
+    let heartbeat = Heartbeat { high_water: higher, marks, ..Heartbeat::first(node) };
+    eventually(async || says_restored(desk.call(&heartbeat).await)).await;
+}
+
+/// It would miss the stripes that were certified under lower numbers, and later condemn them.
+async fn a_node_that_followed_the_lost_commits_does_not_keep_its_cursors(db: &Scratch) {
+    let (desk, node, lost, _) = lose_a_blob(db).await;
+    let heartbeat = Heartbeat { commit_number: lost, ..Heartbeat::first(node) };
+    eventually(async || says_restored(desk.call(&heartbeat).await)).await;
+}
+
+fn vouched<C: Call>(node: Joined, epoch: u32, mark: CommitNumber, call: C) -> Vouched<C> {
+    let (cluster, epoch, marks) = (node.cluster, Epoch(epoch), Marks::from_iter([mark]));
+    Vouched { testimony: Testimony { cluster, epoch, marks }, call }
+}
+
+async fn nothing_is_denied_against_the_nodes_testimony(db: &Scratch) {
+    let (desk, node, lost, _) = lose_a_blob(db).await;
+    assert!(says_restored(desk.call(&vouched(node, 1, lost, GetReferences(BLOB))).await));
+}
+
+/// A gateway or a node that has a higher mark stores nothing for the upload.
+async fn a_higher_mark_of_the_lost_history_does_not_stand_for_an_upload(db: &Scratch) {
+    let (desk, node, lost, _) = lose_a_blob(db).await;
+    let attest = Attest { commit_number: node.commit_number, marks: Marks::from_iter([lost]) };
+    assert!(says_restored(desk.call(&attest).await));
+}
+
+async fn a_coordinator_that_saw_the_lost_commits_notices_however_far_others_have_gone(
+    db: &Scratch,
+) {
+    let [a, b] = cluster(db, NEVER).await;
+    let a = a.pause().await;
+    db.save_rows();
+    let lost = commit(&b).await;
+    let b = b.pause().await;
+    db.put_rows_back();
+    go_past(&Desk::run(a).await, lost).await;
+    assert!(says_restored(Desk::run(b).await.call(&Lookup(BLOB)).await));
+}
+
+async fn testimony_counts_only_from_this_epochs_replicas(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let node = desk.start_node(0).await;
+    desk.ask(&Advance { supersede: true, ..Advance::default() }).await;
+    let ask = async |epoch| {
+        let answer = desk.ask(&vouched(node, epoch, node.commit_number, GetReferences(BLOB))).await;
+        answer.map(|answer| answer.unwrap_err())
+    };
+    assert_eq!((ask(1).await, ask(2).await), (None, Some(CatalogError::NoSuchBlob)));
+}
+
+/// Tries until the coordinator isn't too busy to answer.
+async fn beat(desk: &Desk, heartbeat: Heartbeat) -> HeartbeatResponse {
+    let mut response = None;
+    eventually(async || {
+        response = desk.call(&heartbeat).await.ok().flatten();
+        response.is_some()
+    })
+    .await;
+    response.unwrap()
+}
+
+async fn an_idle_ledger_commits_for_garbage_and_enough_nodes_must_vouch_for_that(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let mut nodes = vec![];
+    for node in 0..NODES {
+        nodes.push(desk.start_node(node).await);
+    }
+    let condemned_by = commit(&desk).await;
+    let echo = async |node: Joined, commit_number| {
+        beat(&desk, Heartbeat { commit_number, condemned_by, ..Heartbeat::first(node) }).await
+    };
+    eventually(async || echo(nodes[0], condemned_by).await.commit_number > condemned_by).await;
+    let later = echo(nodes[0], condemned_by).await.commit_number;
+
+    // Of ten shards, two may fail.
+    for &node in &nodes[..7] {
+        echo(node, later).await;
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(2500)).await;
+    assert!(echo(nodes[0], later).await.vouched <= condemned_by);
+    echo(nodes[7], later).await;
+    eventually(async || echo(nodes[0], later).await.vouched == later).await;
+}
+
+async fn what_is_too_old_to_check_is_neither_an_alarm_nor_believed(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let (gateway, node) = (desk.gateway().await, desk.start_node(0).await);
+    let old = desk.ask(&gateway.record(0, BLOB, &[0])).await.unwrap().moment.commit_number;
+    assert!(!beat(&desk, Heartbeat::first(node)).await.start_over);
+    db.execute(&format!("DELETE FROM commits WHERE number < {}", commit(&desk).await));
+
+    let attest = |commit_number| Attest { commit_number, marks: Marks::default() };
+    assert!(desk.call(&attest(old)).await.is_err());
+    let (_, moment) = desk.ask(&GetCertificate(BLOB)).await.unwrap();
+    desk.ask(&attest(moment.commit_number)).await;
+    let response = beat(&desk, Heartbeat::first(node)).await;
+    assert!(response.start_over && response.live_sets.is_empty());
+}
+
+async fn a_ledger_from_before_commits_were_listed_is_migrated(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let node = a.start_node(0).await;
+    a.ask(&a.gateway().await.record(0, BLOB, &[0])).await.unwrap();
+    tokio::join!(a.pause(), b.pause());
+    db.execute(concat!(
+        "DROP TABLE commits;",
+        include_str!("../../../ledger/migrations/9_commits.sql")
+    ));
+    let desk = Desk::open(db, NEVER).await;
+    beat(&desk, Heartbeat::first(node)).await;
+    assert!(desk.ask(&Lookup(BLOB)).await.is_some());
+}

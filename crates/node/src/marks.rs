@@ -1,0 +1,55 @@
+//! What this node has seen of the ledger, as gateways store it and ask for it (rule 6).
+
+use std::{sync::Arc, time::Duration};
+
+use protocol::{
+    ClusterId, HighWaterMark, Marks, RpcError,
+    to_node::{GetMarks, StoreMark},
+};
+use tokio::time::timeout;
+
+use crate::{Node, serve::unblock};
+
+/// A gateway has other nodes to ask, and this RPC takes up capacity that reads need.
+const STORE_MARK_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// For a gateway, whose editor is waiting.
+    pub(crate) async fn store_mark(self: Arc<Self>, call: StoreMark) -> Result<Marks, RpcError> {
+        self.check_addressee(call.mark.cluster, &call.node)?;
+        let turn = timeout(STORE_MARK_TIMEOUT, self.storing_mark.lock()).await;
+        let _turn = turn.map_err(|_| RpcError::unavailable("the disk is slow"))?;
+        self.store.merge_marks(&call.one_history);
+        self.note_mark(call.mark).await?;
+        Ok(self.all_seen())
+    }
+
+    /// Needs no disk.
+    pub(crate) async fn get_marks(self: Arc<Self>, call: GetMarks) -> Result<Marks, RpcError> {
+        self.check_addressee(call.cluster, &call.node)?;
+        Ok(self.all_seen())
+    }
+
+    /// Stores the high-water mark on the disk.
+    pub(crate) async fn note_mark(&self, seen: HighWaterMark) -> Result<(), RpcError> {
+        let store = self.store.clone();
+        unblock(move || store.record_high_water_mark(seen)).await?.map_err(RpcError::unavailable)
+    }
+
+    /// With the commit that this node has vouched for, so that a second copy of the ledger can't
+    /// certify what the first is about to have deleted.
+    fn all_seen(&self) -> Marks {
+        let mut marks = self.store.marks();
+        marks.extend([self.state.lock().commit_number]);
+        marks
+    }
+
+    /// Another node may have been given a mark replica's address.
+    fn check_addressee(&self, cluster: ClusterId, name: &str) -> Result<(), RpcError> {
+        let (ours, our_name) = (self.joined()?.cluster, &self.profile.name);
+        match cluster == ours && name == our_name {
+            true => Ok(()),
+            false => Err(RpcError::Invalid(format!("this is {our_name} of cluster {ours}"))),
+        }
+    }
+}

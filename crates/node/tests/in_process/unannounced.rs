@@ -1,0 +1,149 @@
+//! A gateway brings the nodes' marks to a ledger that has gone back, and that no node calls.
+
+use std::{sync::Arc, time::Duration};
+
+use client::{Client, Error};
+use ledger::testing::Scratch;
+use node::Node;
+use protocol::{
+    Code, ContentId, RESTORED, RpcError,
+    catalog::{CatalogError, GetReferences, ListBlobs},
+    fleet::Settings,
+    to_node::GetMarks,
+};
+use tokio::{net::TcpListener, time::sleep};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use wire::Network;
+
+use crate::rig::{ADVANCE, SECRET, place_node};
+
+fn network() -> Network {
+    Network::new(&SECRET.into())
+}
+
+struct Coordinator(Arc<coordinator::Coordinator>);
+
+impl Coordinator {
+    async fn open(db: &Scratch) -> Coordinator {
+        let settings = Settings {
+            repair_rate: Some(1 << 30),
+            dead_after: Duration::from_secs(3600),
+            delete_after: Duration::ZERO,
+            auto_epoch: None,
+            page_size: Default::default(),
+        };
+        let code = Code::red_stuff(4, 1).unwrap();
+        let config = coordinator::Config { ledger: db.url(), code, settings };
+        Coordinator(
+            coordinator::Coordinator::open(config, &SECRET.into(), network()).await.unwrap(),
+        )
+    }
+
+    /// It serves at a new address until the guard is dropped, and keeps its memory after that.
+    async fn run(&self) -> (Vec<String>, DropGuard) {
+        let (listener, stop) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), CancellationToken::new());
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(self.0.clone().run(listener, stop.clone()));
+        (vec![address], stop.drop_guard())
+    }
+}
+
+async fn pause(running: DropGuard) {
+    drop(running);
+    // Its last pass may be under way.
+    sleep(Duration::from_millis(500)).await;
+}
+
+async fn save(coordinators: &[String], byte: u8) -> client::Result<ContentId> {
+    let client = Client::new(network(), coordinators, 1 << 28);
+    let save = async {
+        client.refresh_view().await?;
+        let mut upload = client.upload().await?;
+        upload.write(vec![byte; 1000].into()).await?;
+        let staged = upload.stage(None).await?;
+        let id = staged.id;
+        staged.hold("editor".into()).await.map(|_| id)
+    };
+    tokio::select! {
+        saved = save => saved,
+        () = client.run() => unreachable!(),
+    }
+}
+
+/// Has `then` use a coordinator that slept while the ledger lost this blob.
+async fn lose_a_blob(then: impl AsyncFnOnce(&[String], ContentId)) {
+    let (db, dir, stop) =
+        (Scratch::sqlite(), tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _nodes = stop.clone().drop_guard();
+    let (sleeper, other) = (Coordinator::open(&db).await, Coordinator::open(&db).await);
+    let ((sleepers, awake), (others, running)) = (sleeper.run().await, other.run().await);
+    for nth in 0..4 {
+        let (config, listener) =
+            place_node(dir.path(), format!("node-{nth}"), others.clone()).await;
+        let node = Node::open(config, &SECRET.into(), network()).unwrap();
+        tokio::spawn(node.clone().run(listener, stop.clone()));
+        node.wait_until_joined().await;
+    }
+    let client = Client::new(network(), &sleepers, 1 << 28);
+    client.call(&ADVANCE).await.unwrap();
+    let absent = client.ask_with_retries(&GetReferences(ContentId([0; 32]))).await;
+    assert!(matches!(absent, Err(Error::Denied(CatalogError::NoSuchBlob))), "{absent:?}");
+
+    pause(awake).await;
+    db.save_rows();
+    let lost = save(&others, 1).await.unwrap();
+    pause(running).await;
+    db.put_rows_back();
+    let (sleepers, _awake) = sleeper.run().await;
+    then(&sleepers, lost).await;
+}
+
+#[track_caller]
+fn assert_noticed<T>(outcome: client::Result<T>) {
+    let why = outcome.err().expect("the ledger has gone back");
+    assert!(matches!(&why, Error::Unavailable(_, why) if why == RESTORED), "{why}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_lost_blob_is_not_denied() {
+    lose_a_blob(async |coordinators, lost| {
+        assert_noticed(Client::new(network(), coordinators, 1 << 28).find(lost).await);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_is_it_left_out_of_a_listing() {
+    lose_a_blob(async |coordinators, _| {
+        let client = Client::new(network(), coordinators, 1 << 28);
+        assert_noticed(client.ask(&ListBlobs { holder: None, after: None }).await);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nothing_is_confirmed_on_the_new_history() {
+    lose_a_blob(async |coordinators, _| {
+        let client = Client::new(network(), coordinators, 1 << 28);
+        client.refresh_view().await.unwrap();
+        let bucket = protocol::catalog::Bucket { name: "reels".into(), created: host::now() };
+        assert_noticed(client.create_bucket(bucket).await);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_node_does_not_vouch_for_another_whose_address_it_has() {
+    lose_a_blob(async |coordinators, _| {
+        let fleet =
+            Client::new(network(), coordinators, 1 << 28).refresh_view().await.unwrap().fleet;
+        let [first, second] = [0, 1].map(|nth| &fleet.members[nth].profile);
+        let peer = network().peer(&first.address);
+        let ask = |node: &String| GetMarks { cluster: fleet.cluster, node: node.clone() };
+        peer.call(&ask(&first.name)).await.unwrap();
+        let answer = peer.call(&ask(&second.name)).await.map_err(RpcError::from);
+        assert!(matches!(answer, Err(RpcError::Invalid(_))), "{answer:?}");
+    })
+    .await;
+}

@@ -1,0 +1,17 @@
+# recovery-8, check-1, check-2: a ledger that went back unannounced denied blobs, and had them deleted
+
+**Seen.** The ledger's rows were put back under a coordinator that had slept through the loss. Certified blobs got 404. Nodes deleted them after the delay, or at
+once if they were low on space, and a rebuild then found nothing.
+
+**Cause.** A mark was only a count, which the ledger soon passed again. And the nodes were heard only when the database announced a new instance.
+
+**Fix.** Commit numbers name a history, nodes keep every mark that may disagree, and no denial, listing or deletion rests on a ledger that the nodes haven't
+vouched for. A new bucket has its mark replicated, like a new name. [vouching.md](../vouching.md) has the design.
+
+**Tests.** `a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob`, `nothing_that_it_has_lost_is_denied_or_left_out_while_no_node_can_say_so`,
+`nothing_is_denied_or_deleted_while_too_few_nodes_can_vouch`, and the `unannounced` tests of the coordinator and the node.
+The first used to expect the 404. It now expects 503, with no delay to protect the blobs.
+
+**Cost.** A 404, a 410 or a page of a listing waits for a round to the nodes, and gets 503 if too few answer. Garbage waits up to five heartbeats more, also on a full node.
+Every transaction reads one more table, and one that changes something adds a row. The ledger has a migration, a node's identity file a new field, and several messages changed.
+[The figures](../vouching.md#measured).
