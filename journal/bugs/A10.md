@@ -14,3 +14,7 @@ closed, which an older upload that is still open puts off. That matters only wit
 
 **Cost.** A new call, `IsGarbage`. Without the ledger a read takes one more round trip, or a second if the nodes asked are silent. A blob that has been deleted and uploaded
 again since the gateway last looked gets 503 there until the ledger is back.
+
+**An independent check** tried to get a live blob denied or refused. No node's word gives 404 or 410, and a node that lags or is loading finds too little garbage.
+But a node that had seen the ledger go back called the forgotten stripes garbage, so a certified blob got 503. It now says so only while it would delete by that ledger
+(`a_stripe_that_the_ledger_has_forgotten_is_not_called_garbage`). What is left above is within the promise as it stood, which excused any time for which the ledger fails.

@@ -63,9 +63,7 @@ impl Node {
     }
 
     pub(crate) async fn is_garbage(self: Arc<Self>, call: IsGarbage) -> Result<bool, RpcError> {
-        let (state, stripe) = (self.state.lock(), StripeSet::from([call.stripe.number]));
-        let volume = state.volumes.get(&call.stripe.volume);
-        Ok(volume.is_some_and(|volume| !volume.live_set().garbage(&stripe).is_empty()))
+        Ok(self.state.lock().is_garbage(call.stripe))
     }
 
     /// The slices of a volume that have anything on this disk, in order.

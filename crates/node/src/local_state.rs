@@ -130,6 +130,13 @@ impl LocalState {
         self.is_trusted_snapshot && self.forgotten_stripes == 0 && self.assignments.epoch > Epoch(0)
     }
 
+    /// Only on the word of a ledger that the node would delete by. One that has gone back lacks
+    /// stripes that are certified.
+    pub fn is_garbage(&self, StripeId { volume, number }: StripeId) -> bool {
+        let has_it = |it: &FollowedVolume| !it.live_set().garbage(&[number].into()).is_empty();
+        self.may_delete() && self.volumes.get(&volume).is_some_and(has_it)
+    }
+
     pub fn releases(&self, slice: Slice) -> bool {
         self.assignments.releases(slice, self.acknowledged)
     }
@@ -268,6 +275,23 @@ mod tests {
     fn report(state: &LocalState) -> Option<Vec<Slice>> {
         let (readiness, _) = state.readiness();
         (readiness.epoch == Epoch(1)).then_some(readiness.unready)
+    }
+
+    #[test]
+    fn a_stripe_that_the_ledger_has_forgotten_is_not_called_garbage() {
+        let [certified, unused] =
+            [0, 1].map(|place| StripeId { volume: Volume(0), number: Extent(0).stripe(place) });
+        let mut state = LocalState::default();
+        respond(&mut state, &SLICES, [WHOLE, WHOLE], &SLICES);
+        assert!(!state.is_garbage(certified) && state.is_garbage(unused));
+
+        let counts = LeaseCounts { live: 0, dropped: 0, closed: Lease::EXTENTS };
+        let (extents, live) = (0..Lease::EXTENTS, StripeSet::new());
+        let updates = vec![LeaseUpdate { block: 0, extents, live, counts }];
+        let page = LiveSetPage { volume: Volume(0), updates, next: Cursor::default() };
+        let volume = state.volumes.get_mut(&Volume(0)).unwrap();
+        state.forgotten_stripes += volume.apply(page, &|_, _| vec![]);
+        assert!(!state.is_garbage(certified));
     }
 
     #[test]
