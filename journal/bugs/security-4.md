@@ -12,3 +12,12 @@ that no reader or writer can enter. A wait of 20 s is answered 503 `overload`, a
 **Test.** `no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation`.
 
 **Cost.** A gateway makes 2 reports or plans at a time, 8 `status` calls and 16 listings. A flood of one kind still slows others of that kind, through that gateway.
+
+**An independent check** tried to starve one kind of call with another, and found three ways that the lanes had opened or left. Each now has a test that failed before.
+
+- When the ledger hung, reads of remembered blobs queued for a place, and got 503 after 20 s. They now stop waiting as soon as a renewal fails
+  (`reads_that_queue_for_a_ledger_that_hangs_are_served_once_it_is_known_to_be_away`).
+- Without the ledger each such read left a lookup behind, with no bound, ahead of the uploads' calls. Now at most 32 do (`reads_without_the_ledger_leave_no_backlog_of_lookups`).
+- S3's ListParts, which a read token may ask for, shared a lane with every completion. It is now a listing (`listings_of_parts_hold_up_no_upload`).
+
+No call waits for a place while it holds another, so the lanes can't deadlock. `the_lanes_together_do_not_fill_a_link` ties their sum to the link's limit.

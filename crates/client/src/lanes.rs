@@ -86,3 +86,13 @@ impl Lanes {
         Ok(self.coordinators.call_holding(call, place).await?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lanes_together_do_not_fill_a_link() {
+        assert!(Lane::PLACES.iter().sum::<usize>() < wire::CALLS);
+    }
+}

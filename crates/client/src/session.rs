@@ -31,6 +31,7 @@ pub struct Session {
     state: Arc<Mutex<State>>,
     renew_now: Notify,
     renewed: Notify,
+    failed: Notify,
 }
 
 #[derive(Default)]
@@ -82,7 +83,8 @@ impl Drop for Claim {
 impl Session {
     pub fn new() -> Session {
         let id = protocol::Session(rand::random());
-        Session { id, state: Arc::default(), renew_now: Notify::new(), renewed: Notify::new() }
+        let (state, renew_now, renewed, failed) = Default::default();
+        Session { id, state, renew_now, renewed, failed }
     }
 
     /// Fails if no new upload could be given an extent.
@@ -100,6 +102,17 @@ impl Session {
     /// Fails if the last renewal did. It takes a transaction like one that certifies.
     pub fn check_renewed(&self) -> Result<()> {
         self.state.lock().rpc_error.clone().map_or(Ok(()), Err)
+    }
+
+    /// Waits until that is so, and says why.
+    pub async fn failure_to_renew(&self) -> Error {
+        loop {
+            let failed = self.failed.notified();
+            match self.check_renewed() {
+                Ok(()) => failed.await,
+                Err(why) => return why,
+            }
+        }
     }
 
     /// Fails if the fleet is too full for new uploads. Those that have begun may finish.
@@ -231,6 +244,7 @@ impl Client {
             let answer = self.call(&renew).await;
             session.state.lock().rpc_error = answer.as_ref().err().cloned();
             let Ok(renewed) = answer else {
+                session.failed.notify_waiters();
                 sleep(PAUSE).await;
                 continue;
             };

@@ -133,11 +133,12 @@ impl Archive {
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
         let (id, limit) = (target.id, listing::limit(input.max_parts)?);
         let after = input.part_number_marker.unwrap_or(0).max(0) as u32;
-        let (upload, parts) = self.client.ask(&GetMultipart { id, after, limit }).await?;
+        let (upload, parts) = self.client.list_parts(&GetMultipart { id, after, limit }).await?;
         target.check(&upload)?;
         let last = parts.last().map_or(after, |part| part.number);
         let beyond = GetMultipart { id, after: last, limit: 1 };
-        let truncated = parts.len() == limit && !self.client.ask(&beyond).await?.1.is_empty();
+        let truncated =
+            parts.len() == limit && !self.client.list_parts(&beyond).await?.1.is_empty();
         let parts = self.client.surviving(parts).await?.into_iter().map(|found| {
             let mut part = Part {
                 part_number: Some(found.number as i32),

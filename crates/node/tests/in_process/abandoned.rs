@@ -13,8 +13,8 @@ use std::{
 use client::Client;
 use futures::future::join_all;
 use protocol::{
-    Call, ContentId, Extent, MultipartId, Purpose, RpcError, Stripe, SubtreeHasher,
-    catalog::{GetMultipart, Idempotent, ListBlobs, Multipart, Part, Walk},
+    Call, ContentId, Extent, IdempotencyKey, MultipartId, Purpose, RpcError, Stripe, SubtreeHasher,
+    catalog::{CatalogError, GetMultipart, Idempotent, ListBlobs, Multipart, NewKey, Part, Walk},
     fixity::ListFixity,
     to_coordinator::{GetLive, GetStatus, Lookup, PlanEpoch, RevokeToken, Watch},
 };
@@ -58,6 +58,7 @@ async fn no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation() {
         .call(stall::<GetStatus>)
         .call(stall::<ListBlobs>)
         .call(stall::<Lookup>)
+        .call(async |_, _: NewKey| Ok(IdempotencyKey::issue(Duration::ZERO)))
         .call(async |_, _: Idempotent<RevokeToken>| Ok(Ok(())))
         .call(move |_, _: Watch| {
             note_watch.notify_one();
@@ -80,6 +81,23 @@ async fn no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation() {
         heard = timeout(FOREVER, watched.notified()) => heard.expect("the gateway can hear of one"),
         () = client.run() => unreachable!(),
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn listings_of_parts_hold_up_no_upload() {
+    let [listed, completed] = [1, 2].map(|byte| MultipartId([byte; 16]));
+    let page = async |listed: Arc<_>, page: GetMultipart| match page.id == *listed {
+        true => pending().await,
+        false => Ok(Err(CatalogError::NoSuchUpload)),
+    };
+    let router = Router::new(Arc::new(listed)).call(page);
+    let client = Client::new(Network::new(&SECRET.into()), &serve(router.build()).await, MEMORY);
+    let listing = GetMultipart { id: listed, after: 0, limit: 1000 };
+    // The link is open before the first listing hangs up.
+    client.parts(completed).await.unwrap_err();
+    hang_up(400, || client.list_parts(&listing)).await;
+    let why = client.parts(completed).await.unwrap_err();
+    assert!(matches!(why, client::Error::Denied(CatalogError::NoSuchUpload)), "{why}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

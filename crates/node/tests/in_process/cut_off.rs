@@ -1,14 +1,17 @@
 //! A gateway that reaches the nodes, but whose coordinator fails it.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use client::Client;
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{join, join_all, try_join_all},
+};
 use protocol::{
-    Cause, ClusterId, Code, CommitNumber, NodeId, RpcError,
-    catalog::{ChangeRetention, DropHolds},
+    Blob, Cause, ClusterId, Code, CommitNumber, ContentId, NodeId, RpcError,
+    catalog::{ChangeRetention, DropHolds, GetBucket},
     fleet::{Assignment, Contents, Fleet},
-    to_coordinator::{Lookup, View, Watch},
+    to_coordinator::{Lookup, Renew, View, Watch},
 };
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -58,15 +61,68 @@ async fn without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is
     gateway.find(kept).await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn reads_that_queue_for_a_ledger_that_hangs_are_served_once_it_is_known_to_be_away() {
+    let (gateway, renewals_fail) = before_a_ledger_that_hangs().await;
+    let fail_soon = sleep(Duration::from_millis(200)).map(|()| renewals_fail.cancel());
+    let reads = join(try_join_all((0..1000).map(|_| gateway.find(KNOWN))), fail_soon);
+    timeout(Duration::from_secs(60), reads).await.expect("they wait no longer").0.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn reads_without_the_ledger_leave_no_backlog_of_lookups() {
+    let (gateway, renewals_fail) = before_a_ledger_that_hangs().await;
+    renewals_fail.cancel();
+    // Until the gateway has noticed, a lookup hangs.
+    while timeout(Duration::from_secs(1), gateway.find(KNOWN)).await.is_err() {}
+    try_join_all((0..1000).map(|_| gateway.find(KNOWN))).await.unwrap();
+    sleep(Duration::from_millis(200)).await;
+    gateway.ask(&GetBucket("reels".into())).await.unwrap();
+}
+
+const KNOWN: ContentId = ContentId([7; 32]);
+
+/// A running gateway that has looked [`KNOWN`] up a while ago, and gets no answer to another
+/// lookup. Nor to a renewal, until the token is cancelled.
+async fn before_a_ledger_that_hangs() -> (Arc<Client>, CancellationToken) {
+    let (lookups_hang, renewals_fail) = (CancellationToken::new(), CancellationToken::new());
+    let router = Router::new(Arc::new((lookups_hang.clone(), renewals_fail.clone())))
+        .call(async |state, Lookup(id)| match state.0.is_cancelled() {
+            true => pending().await,
+            false => Ok(Some(Blob { id, size: 0, stripes: vec![] })),
+        })
+        .call(async |state, _: Renew| {
+            state.1.cancelled().await;
+            Err(RpcError::unavailable("the ledger is unreachable"))
+        })
+        .call(async |_, _: GetBucket| Ok(Ok(())))
+        .call(|_, _: Watch| pending());
+    let gateway = Client::new(Network::new(&SECRET.into()), &serve(router.build()).await, 1 << 28);
+    gateway.assume(view_of(empty_fleet()));
+    let running = gateway.clone();
+    tokio::spawn(async move { running.run().await });
+    gateway.find(KNOWN).await.unwrap();
+    lookups_hang.cancel();
+    sleep(Duration::from_millis(1100)).await;
+    (gateway, renewals_fail)
+}
+
+fn empty_fleet() -> Fleet {
+    let code = Code::red_stuff(4, 1).unwrap();
+    Fleet::new(ClusterId(rand::random()), code, settings(Duration::from_secs(3600)))
+}
+
+fn view_of(fleet: Fleet) -> View {
+    View { commit_number: CommitNumber(1), fleet: fleet.into(), access: Arc::default() }
+}
+
 #[tokio::test]
 async fn a_gateway_takes_no_view_whose_committee_has_an_unknown_node() {
-    let code = Code::red_stuff(4, 1).unwrap();
-    let mut fleet = Fleet::new(ClusterId(rand::random()), code, settings(Duration::MAX));
+    let mut fleet = empty_fleet();
     let (since, contents) = (fleet.epoch, Contents::Complete);
     let unknown = Assignment { holder: NodeId(7), since, contents, previous_holders: vec![] };
     fleet.committee = vec![vec![unknown; 4]];
-    let view = View { commit_number: CommitNumber(1), fleet: fleet.into(), access: Arc::default() };
-    let router = Router::new(Arc::new(view));
+    let router = Router::new(Arc::new(view_of(fleet)));
     let router = router.call(async |view, _: Watch| Ok(Some(View::clone(&view))));
     let gateway = Client::new(Network::new(&SECRET.into()), &serve(router.build()).await, 1 << 28);
 
