@@ -10,3 +10,5 @@ had been fixed already, and `a_small_call_cannot_make_a_node_do_unbounded_work` 
 **Test.** `a_gateway_takes_no_view_whose_committee_has_an_unknown_node`.
 
 **Cost.** A pass over the committee for each new view.
+
+**An independent check** looked for a sound fleet that is refused, and for a panic on a blob whose volume the view lacks, and found neither.

@@ -18,3 +18,6 @@ freed memory goes back at once. Both are in [`memory.rs`](../../crates/shardtide
 
 **Cost.** A gateway needs 2.3 GB to use 32 cores, whatever `--threads` says. One that is at its bound pays for more page faults: the run above served 304 requests where it had
 served 539, on a busy machine.
+
+**An independent check** tried to stall a gateway with `--threads 1 --memory 32MB`. The AWS CLI uploaded, copied and read 200 MB through it with retries off, and it peaked at 61 MB.
+No thread that computes waits for another of its kind.

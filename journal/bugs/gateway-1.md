@@ -9,3 +9,5 @@
 **Test.** `json_that_comes_a_byte_at_a_time_takes_little_memory`, `a_body_is_bounded_in_time_and_length`.
 
 **Cost.** A JSON body could have 2 MiB, and now has 256 KiB.
+
+**An independent check** looked for a body that is still collected as it came, on either port, and found none.

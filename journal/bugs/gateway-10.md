@@ -10,3 +10,5 @@
 the half that had been fixed without a test.
 
 **Cost.** A request that fails for want of nodes takes one more transaction, and up to 2 s longer if the ledger is silent too.
+
+**An independent check** took the fix out, and saw both tests fail with "only 0 slivers". Each further try needs a newer epoch, so a read can't loop.

@@ -14,3 +14,6 @@ A list of over 1,000 parts is charged while it is held, and the readers of a blo
 
 **Cost.** Keys of over 131 bytes take more pages. Large answers have a quarter of what slivers for slow nodes had. An answer is made before it is counted, so
 an edit whose answer is that large can take effect and still get 503, as any edit can.
+
+**An independent check** saw the page's test fail on the old build, and the large answers' test fail with the charge taken out. On a real gateway with `--memory 32MB`, of twelve unread answers
+of 1.2 MB one was sent and the rest waited. It left the 503 after an edit: no 503 promises that nothing was done, and the alternative is memory without a bound.

@@ -9,3 +9,5 @@
 **Test.** `s3_uploads_wait_for_a_coordinator_that_is_away`.
 
 **Cost.** In a longer outage their 503 comes after 15 s.
+
+**An independent check** went through the calls on each upload's way. One is still tried once: a part's copy looks its source blob up, just after a call that does wait for the ledger.

@@ -10,3 +10,5 @@ reading parts back for a completion, of encoding and sending an abandoned upload
 **Test.** `abandoned_reads_ask_the_nodes_for_no_more_than_there_is_memory_for`, `abandoned_uploads_and_health_checks_leave_the_nodes_little_to_do`.
 
 **Cost.** The pieces that were on their way when a reader left are verified for nothing. A completion now waits for 2 MB of the saving pool, as any stripe does.
+
+**An independent check** followed each permit through reads, completions, sealing and delivery, and found none that is freed before its work ends, and no cycle among the pools.

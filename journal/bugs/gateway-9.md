@@ -10,3 +10,6 @@ next byte. One that had no stripe certified goes on.
 **Test.** `an_upload_that_has_expired_fails_at_once_and_one_that_had_saved_nothing_goes_on`.
 
 **Cost.** A new variant of `CatalogError`, which may be stored with an idempotency key, and a new field in `Renewed`. An expired upload of a duplicate used to succeed at its end.
+
+**An independent check** tried to have a sound upload called expired: by a renewal that races a certification or a commit, and by the bounded dropping of abandoned uploads. It held.
+The two assertions on the coordinator that used to take any error now take only `Expired`, which is stricter.
