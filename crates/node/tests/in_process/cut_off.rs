@@ -48,14 +48,18 @@ async fn without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is
     other.edit(ChangeRetention { grace_seconds: Some(0), abandon_seconds: None }).await.unwrap();
     other.edit(DropHolds(deleted, None)).await.unwrap();
 
+    // The nodes hear of it one by one, so a refusal may not be repeated at once.
     let refused = async {
-        while gateway.find(deleted).await.is_ok() {
-            sleep(Duration::from_millis(100)).await;
+        loop {
+            match gateway.find(deleted).await {
+                Ok(_) => sleep(Duration::from_millis(100)).await,
+                Err(why) => break why,
+            }
         }
     };
-    timeout(Duration::from_secs(60), refused).await.expect("it is no longer served");
+    let why = timeout(Duration::from_secs(60), refused).await.expect("it is no longer served");
     // Only the ledger may deny a blob (rule 5).
-    assert_eq!(gateway.find(deleted).await.unwrap_err().cause(), Cause::Coordinator);
+    assert_eq!(why.cause(), Cause::Coordinator);
     gateway.find(kept).await.unwrap();
     let _silent = freeze(&nodes[..2]).await;
     gateway.find(kept).await.unwrap();
