@@ -65,7 +65,8 @@ fn lay_out(
     old: &SliceFile,
     items: &[Item],
 ) -> io::Result<(Arc<dyn File>, Append)> {
-    let needs_table = old.recent_with(items) > shared.limits.recent_pieces;
+    // No items are a way to ask for one.
+    let needs_table = items.is_empty() || old.recent_with(items) > shared.limits.recent_pieces;
     let table =
         needs_table.then(|| Reader::new(shared, Purpose::Control).table(old)).transpose()?;
     let handle = shared.data_dir.create(old.name())?;

@@ -17,6 +17,7 @@ use crate::{
     record::{Change, Position, Record},
     register::Register,
     salvage::Lost,
+    segments::Lengths,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -29,6 +30,9 @@ pub struct Checkpoint {
     /// Records that may still have space to give.
     pub to_reclaim: Vec<Position>,
     pub to_salvage: Lost,
+    /// `None` from a version that kept no such list.
+    #[serde(default)]
+    pub kept_segments: Option<Lengths>,
 }
 
 /// The log since the last checkpoint.
@@ -119,6 +123,10 @@ impl Checkpoints {
     pub fn rewrite_index(&mut self) {
         self.index = self.index.next_generation();
         self.changed = self.shared.index.read().files().map(|file| file.partition).collect();
+        self.make_due();
+    }
+
+    pub fn make_due(&mut self) {
         if self.underway.is_none() {
             self.tail.records += self.shared.limits.tail_records;
         }
@@ -173,12 +181,15 @@ impl Checkpoints {
         let (replay_from, index) = (oldest.unwrap_or(position), self.index.completed());
         let expired = self.removal_records.partition_point(|&record| record < replay_from);
         to_reclaim.extend(self.file_records.iter().chain(&self.removal_records[..expired]));
-        let checkpoint = Checkpoint { replay_from, position, index, to_reclaim, to_salvage };
+        let kept_segments = Some(self.shared.segments.kept());
+        let checkpoint =
+            Checkpoint { replay_from, position, index, to_reclaim, to_salvage, kept_segments };
         let bytes = encoding::encode(&checkpoint);
         self.shared.data_dir.disk.sync_names()?;
         // In both files, since what the last checkpoint needed is about to go.
         self.register.save(&bytes)?;
         self.register.save(&bytes)?;
+        self.shared.segments.note_checkpoint(replay_from.segment, &self.shared.data_dir);
         if self.saved_index != index.name() {
             self.shared.data_dir.discard(self.saved_index);
         }

@@ -1,5 +1,5 @@
 //! What the writer does between commits, in steps short enough for an upload to wait behind:
-//! checkpoints, giving space back, and salvage.
+//! audits, checkpoints, giving space back, and salvage.
 
 use std::{collections::HashMap, io, mem};
 
@@ -18,7 +18,7 @@ impl Writer {
     pub fn chores(&self) -> Chores {
         if !self.reclaimer.is_done() {
             Chores::Pressing
-        } else if self.checkpoints.has_work() || !self.is_resting {
+        } else if self.checkpoints.has_work() || !self.is_resting || !self.shared.flaws.is_empty() {
             Chores::Some
         } else {
             Chores::None
@@ -31,10 +31,13 @@ impl Writer {
         if self.reclaimer.is_done() {
             answer(mem::take(&mut self.removed), &Ok(()));
         }
+        self.is_resting &= !self.audit.plan(&self.shared);
         let outcome = if self.checkpoints.has_work() {
             self.checkpoint().map_err(Error::from)
         } else if self.is_resting {
             Ok(())
+        } else if !self.audit.is_done() {
+            self.audit_step().inspect_err(|_| self.is_resting = true).map_err(Error::from)
         } else if !self.salvage.is_done() {
             self.salvage().inspect_err(|_| self.is_resting = true)
         } else {
@@ -76,7 +79,9 @@ impl Writer {
     }
 
     fn salvage(&mut self) -> Result<(), Error> {
-        let Some(Find { record, slivers, suspects }) = self.salvage.next(&self.shared)? else {
+        let Some(Find { record, slivers, suspects, has_strays }) =
+            self.salvage.next(&self.shared)?
+        else {
             return Ok(());
         };
         if !slivers.is_empty() {
@@ -90,8 +95,8 @@ impl Writer {
             }
             let puts = Vec::from_iter(Some(new).filter(|new| !new.is_empty()));
             self.write(&puts, false, Purpose::Control)?;
-            self.reclaimer.examine([record.position]);
         }
+        self.reclaimer.examine(has_strays.then_some(record.position));
         self.salvage.pass(&record);
         Ok(())
     }

@@ -121,6 +121,9 @@ impl Rewrite {
         let Some(now) = now.filter(|now| now.generation == self.old.generation) else {
             return Ok(Progress::Needless);
         };
+        if shared.data_dir.size(self.new.name())? < self.new.len {
+            return Err(io::Error::other(format!("{} was cut short", self.new.name())));
+        }
         let mut reader = Reader::new(shared, Purpose::Control).skipping_log();
         // Half a step is read, and half written.
         let (left, most) = (&now.held - &self.new.held, shared.limits.step_bytes / 2);

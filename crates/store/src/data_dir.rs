@@ -103,9 +103,6 @@ impl DataDir {
     }
 
     /// Bytes that are missing or damaged are left out, for the caller's checksum to notice.
-    ///
-    /// A bad sector and a disk that is briefly away give the same error, and the first has slivers
-    /// forgotten. So an error means damage only if it comes again after the disk has answered.
     pub fn read(
         &self,
         name: Name,
@@ -130,12 +127,41 @@ impl DataDir {
         if len > most {
             return self.read_in_parts(name, range, most, cache, purpose);
         }
-        let read = || self.read_once(name, range.start, len as usize, cache, purpose);
-        match read() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
-            Err(_) if self.answers() => empty_if_lost(read()),
+        self.unless_lost(|| self.read_once(name, range.start, len as usize, cache, purpose))
+    }
+
+    /// Zero if it is missing. It goes by the name, whatever is open.
+    pub fn size(&self, name: Name) -> io::Result<u64> {
+        let size = || self.disk.open(&name.to_string(), false)?.size();
+        self.unless_lost(|| self.gate.read(Purpose::Control, 0, size))
+    }
+
+    pub fn next_hole(&self, name: Name, offset: u64) -> io::Result<u64> {
+        self.gate.read(Purpose::Control, 0, || self.get_named(name, false)?.next_hole(offset))
+    }
+
+    /// A bad sector and a disk that is briefly away give the same error, and the first has slivers
+    /// forgotten. So an error means damage only if it comes again after the disk has answered.
+    fn unless_lost<T: Default>(&self, ask: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let may_be_lost = |error: &io::Error| match error.kind() {
+            io::ErrorKind::NotFound => !self.is_moved_away(),
+            _ => self.answers(),
+        };
+        match ask() {
+            Err(error) if may_be_lost(&error) => empty_if_lost(ask()),
             outcome => outcome,
         }
+    }
+
+    /// Whether the identity has left the directory, and may still exist. Then the other files have
+    /// probably gone with it, and will be back.
+    fn is_moved_away(&self) -> bool {
+        [0, 1].map(Name::Identity).into_iter().all(|name| {
+            let ours = self.open.lock().get(&name).cloned();
+            let is_deleted = ours.is_some_and(|file| matches!(file.has_name(), Ok(false)));
+            !is_deleted
+                && matches!(unless_missing(self.disk.open(&name.to_string(), false)), Ok(None))
+        })
     }
 
     /// Pulls it into the page cache, and waits for that.
@@ -152,7 +178,7 @@ impl DataDir {
     pub fn answers(&self) -> bool {
         let read =
             |side| self.read_once(Name::Identity(side), 0, 1, Cache::Bypass, Purpose::Control);
-        (0..2).any(|side| read(side).is_ok())
+        (0..2).any(|side| read(side).is_ok()) && !self.is_moved_away()
     }
 
     /// The parts meet at the start of a block, so that the disk never has to go back.

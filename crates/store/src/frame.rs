@@ -62,6 +62,23 @@ pub fn decode(seed: Seed, bytes: &[u8]) -> Option<&[u8]> {
     })
 }
 
+/// The frame that `bytes` starts with, if its two lengths and its two checksums agree. That is
+/// quick enough to ask at every offset. A run of one repeated word doesn't pass.
+pub fn plausible(bytes: &[u8]) -> Option<&[u8]> {
+    let [len, second_len, sum, ..] = bytes.as_chunks::<4>().0 else { return None };
+    let body_len = u32::from_le_bytes(*len) as usize;
+    let frame = bytes.get(..size(body_len)).filter(|_| len == second_len && len != sum)?;
+    (body_len > 0 && frame[12 + body_len..].starts_with(sum)).then_some(frame)
+}
+
+/// Whether these bytes are one frame, with both of its copies alike.
+pub fn is_whole(bytes: &[u8]) -> bool {
+    plausible(bytes).is_some_and(|frame| {
+        let (first, second) = frame[8..].split_at(frame.len() / 2 - 4);
+        frame.len() == bytes.len() && first == second
+    })
+}
+
 /// The value in a frame of unknown length, and the frame's size. `read` gives so many bytes from
 /// its start. A length over `most` is garbage, and isn't read.
 pub fn read<T: DeserializeOwned>(

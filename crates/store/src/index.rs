@@ -140,6 +140,14 @@ impl Index {
         self.partitions.values().filter_map(|contents| contents.file.as_ref())
     }
 
+    pub fn partitions(&self) -> impl Iterator<Item = Partition> {
+        self.partitions.keys().copied()
+    }
+
+    pub fn with_memtables(&self) -> impl Iterator<Item = Partition> {
+        self.unflushed.iter().copied()
+    }
+
     /// A partition's memtable, in order.
     pub fn memtable(&self, partition: Partition) -> impl Iterator<Item = &Item> {
         self.partitions.get(&partition).into_iter().flat_map(|it| it.memtable.values())

@@ -33,13 +33,21 @@ pub struct IndexFile {
     first_len: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Loaded {
+    Sound,
+    FromSecondCopy,
+    /// Some of it, at least.
+    Lost,
+}
+
 impl IndexFile {
     pub fn name(&self) -> Name {
         Name::Index(self.generation)
     }
 
-    /// Puts it all in the index. False if any of it is damaged.
-    pub fn load(&self, shared: &Shared) -> io::Result<bool> {
+    /// Puts it all in the index.
+    pub fn load(&self, shared: &Shared) -> io::Result<Loaded> {
         let mut window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Control);
         let (mut offset, mut loaded) = (0, 0);
         while offset < self.len {
@@ -47,14 +55,14 @@ impl IndexFile {
                 loaded = self.len.min(offset + READ_AT_ONCE);
                 window.load(self.name(), offset..loaded, Cache::Bypass);
             }
-            let read = |len| window.read(self.name(), offset..self.len.min(offset + len));
+            let read = |len| window.read_frame(self.name(), offset..self.len.min(offset + len));
             let found = frame::read::<Frame>(self.seed(shared, offset), MAX_FRAME_BYTES, read)?;
-            let Some((files, size)) = found else { return Ok(false) };
+            let Some((files, size)) = found else { return Ok(Loaded::Lost) };
             let mut index = shared.index.write();
             files.into_iter().for_each(|(partition, file)| index.set_file(partition, file));
             offset += (size as u64).next_multiple_of(BLOCK);
         }
-        Ok(true)
+        Ok(if window.has_met_bad_block.get() { Loaded::FromSecondCopy } else { Loaded::Sound })
     }
 
     pub fn is_worth_rewriting(&self, shared: &Shared) -> bool {

@@ -1,10 +1,12 @@
 //! What slivers are called, and what is known of each.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use protocol::{Axis, Extent, Shard, Slice, Stripe, StripeId, StripeNumber};
 use serde::{Deserialize, Serialize};
 
-use crate::{Sliver, frame, record::Position};
+use crate::{Sliver, data_dir::Name, frame, record::Position};
 
 /// As many as a lease has, so that one gateway fills a partition, in order. That is up to 1 GB.
 const EXTENTS: u64 = 1024;
@@ -66,6 +68,15 @@ impl Entry {
 
     pub fn record(&self) -> Option<Position> {
         self.in_log.map(|(record, _)| record)
+    }
+
+    /// Where its sliver is: in the log, or else from this offset of this slice file.
+    pub fn location(&self, in_file: Option<(Name, u64)>) -> Option<(Name, Range<u64>)> {
+        let in_log = self.in_log.map(|(record, offset)| {
+            (Name::Segment(record.segment), record.offset() + u64::from(offset))
+        });
+        let (name, start) = in_log.or(in_file)?;
+        Some((name, start..start.saturating_add(self.len.into())))
     }
 
     /// Whether these are the bytes that were put.

@@ -109,7 +109,7 @@ impl Log {
     fn trim(&mut self) -> io::Result<()> {
         if let (true, Some(file)) = (self.ragged, &self.file) {
             self.shared.data_dir.gate.write(Purpose::Control, 0, || {
-                file.truncate(self.end.offset())?;
+                file.truncate(self.end.offset().min(file.size()?))?;
                 file.sync()
             })?;
             self.ragged = false;
@@ -119,10 +119,12 @@ impl Log {
 
     fn segment(&mut self) -> io::Result<Arc<dyn File>> {
         if let Some(file) = &self.file {
-            if file.has_name()? {
+            if file.has_name()? && file.size()? >= self.end.offset() {
                 return Ok(file.clone());
             }
-            // Somebody has deleted it, so whatever we added would be lost too.
+            // Somebody has deleted it, so whatever we added would be lost too. Or they have cut it
+            // short, which adding to it would hide.
+            self.shared.flaws.note(Name::Segment(self.end.segment));
             self.close_segment();
         }
         let (data_dir, name) = (&self.shared.data_dir, Name::Segment(self.end.segment));
@@ -169,6 +171,7 @@ impl Log {
             file.write(range.start, &parts)?;
             file.sync()
         })?;
+        self.shared.segments.expect(self.end.segment, range.end);
         self.bound_cache(range);
         self.end = position;
         if self.end.offset() >= self.shared.limits.segment_bytes {

@@ -12,6 +12,7 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
+use rustix::io::Errno;
 
 use crate::{BLOCK, Cache, Disk, DiskKind, File, Limits};
 
@@ -85,12 +86,12 @@ pub struct State {
     pub halt_at: Option<u64>,
     /// How many blocks fit.
     pub room: usize,
-    /// Reading this block of this file is an I/O error.
+    /// This block of this file can't be read, nor written in part, until all of it is written.
     pub bad_block: Option<(String, u64)>,
     /// Every step fails.
     pub fails_writes: bool,
     /// Every read fails with this error.
-    pub fails_reads: Option<rustix::io::Errno>,
+    pub fails_reads: Option<Errno>,
     /// No read can be served without waiting for the disk.
     pub is_cold: bool,
     /// For the next store that opens it.
@@ -139,6 +140,10 @@ impl State {
             };
         }
         self.names = self.durable_names.clone();
+    }
+
+    fn is_bad(&self, name: &str, block: u64) -> bool {
+        self.bad_block.as_ref().is_some_and(|bad| (&*bad.0, bad.1) == (name, block))
     }
 
     fn step(&mut self) -> io::Result<()> {
@@ -278,7 +283,8 @@ fn by_block(range: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
 
 impl File for MemoryFile {
     fn has_name(&self) -> io::Result<bool> {
-        Ok(self.disk.state().names.get(&self.name) == Some(&self.inode))
+        let names = &self.disk.state().names;
+        Ok(names.get(&self.name).into_iter().chain(names.values()).any(|&it| it == self.inode))
     }
 
     fn size(&self) -> io::Result<u64> {
@@ -299,8 +305,9 @@ impl File for MemoryFile {
         for (number, range) in
             by_block(offset..(offset + len as u64).min(inode.cache.size).max(offset))
         {
-            if state.bad_block.as_ref().is_some_and(|bad| (&bad.0, bad.1) == (&self.name, number)) {
-                return Err(rustix::io::Errno::IO.into());
+            if state.is_bad(&self.name, number) {
+                // Linux has its own error for this, which only the page cache turns into `EIO`.
+                return Err(if cache == Cache::Bypass { Errno::NODATA } else { Errno::IO }.into());
             }
             let is_clean =
                 inode.cache.blocks.contains_key(&number) && !inode.dirty.contains(&number);
@@ -314,7 +321,7 @@ impl File for MemoryFile {
     fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
         let mut state = self.disk.state();
         if state.unwritable.is_some_and(|start| self.name.starts_with(start)) {
-            return Err(rustix::io::Errno::IO.into());
+            return Err(Errno::IO.into());
         }
         let outcome = state.step();
         let bytes = parts.concat();
@@ -332,6 +339,12 @@ impl File for MemoryFile {
         for (number, range) in by_block(offset..offset + left.len() as u64) {
             let end = number * BLOCK + range.end as u64;
             let part = left.split_off(..range.len()).unwrap();
+            if state.is_bad(&self.name, number) {
+                if part.len() < BLOCK as usize {
+                    return Err(Errno::IO.into());
+                }
+                state.bad_block = None;
+            }
             state.take_block(self.inode, number)?[range].copy_from_slice(part);
             let size = &mut state.inodes[self.inode].cache.size;
             *size = end.max(*size);

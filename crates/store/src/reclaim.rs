@@ -72,10 +72,9 @@ impl Reclaimer {
             return Ok(());
         }
         if let Some(file) = file {
+            data_dir.gate.write(Purpose::Control, 0, || file.sync())?;
             if position.segment < end.segment && file.next_data(0)?.is_none() {
-                data_dir.delete(name)?;
-            } else {
-                data_dir.gate.write(Purpose::Control, 0, || file.sync())?;
+                shared.segments.delete_empty(position.segment, data_dir)?;
             }
         }
         // An earlier segment can cut in, and leave a later one's holes waiting for their sync.
@@ -93,7 +92,7 @@ fn unused_blocks(
     let (mut reader, mut needed) = (Reader::new(shared, Purpose::Control), Vec::new());
     for (key, _, range) in record.entries() {
         let is_needed = match reader.look_up(key)? {
-            Lookup::Absent => salvage.wants(key),
+            Lookup::Absent => salvage.wants(key, record.position),
             Lookup::Found(found) => found.entry.record() == Some(record.position),
             Lookup::Lost(_) => true,
         };

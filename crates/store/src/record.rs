@@ -137,7 +137,7 @@ impl Record {
     /// The record at `position`, if a sound header is there.
     pub fn read(window: &Window, salt: u64, position: Position) -> io::Result<Option<Record>> {
         let (name, start) = (Name::Segment(position.segment), position.offset());
-        let read = |len| window.read(name, start..start + len);
+        let read = |len| window.read_frame(name, start..start + len);
         let found = frame::read(position.seed(salt), MAX_HEADER_BYTES, read)?;
         Ok(found.and_then(|(header, size)| Record::new(position, header, size)))
     }

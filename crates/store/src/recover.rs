@@ -2,6 +2,7 @@
 //!
 //! In a kept segment, replay reads only headers, except in the last commit. That one may be torn,
 //! so its slivers are checked against the disk itself. Other segments are read whole, and checked.
+//! Last, an [audit](crate::audit) forgets what has gone from the disk since.
 
 use std::{collections::BTreeSet, io, mem, sync::Arc};
 
@@ -9,40 +10,47 @@ use bytes::Bytes;
 use protocol::Purpose;
 
 use crate::{
-    BLOCK, Cache, Shared,
+    BLOCK, Cache,
+    DiskKind::Flash,
+    Shared,
+    audit::{self, Depth},
     checkpoint::{Checkpoint, Checkpoints},
     data_dir::Name,
-    frame,
     index::{Index, Source},
+    index_file::Loaded,
     key::{Item, Key, Partition},
     log::Log,
-    record::{Change, Position, Record},
+    record::{Change, Position, Record, Segment},
     salvage::Lost,
-    slice_file::{SliceFile, TRAILER_OFFSET},
+    scan,
+    slice_file::SliceFile,
     window::Window,
     writer::Writer,
 };
 
-/// A disk passes over this much in a fraction of a seek.
-const SEARCHED_AT_ONCE: u64 = 256 << 10;
-/// Above that of a file with every other stripe missing.
-const LONGEST_TRAILER: u64 = 1 << 20;
+/// Of an audit that only might find something. That is about 10 s of a hard disk, and the rest
+/// is done once the store is running.
+const STEPS_AT_START: usize = 64;
 
 pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     let names = BTreeSet::from_iter(shared.data_dir.list()?);
     let (mut checkpoints, newest) = Checkpoints::open(shared.clone())?;
-    let has_index = match &newest {
+    let loaded = match &newest {
         Some(newest) => newest.index.load(&shared)?,
         None if names.iter().any(|name| matches!(name, Name::Slice(..) | Name::Segment(_))) => {
-            false
+            Loaded::Lost
         }
-        None => checkpoints.save_first().map(|()| true)?,
+        None => checkpoints.save_first().map(|()| Loaded::Sound)?,
     };
-    let Checkpoint { replay_from, position, index, to_reclaim, to_salvage } =
+    let (has_checkpoint, has_index) = (newest.is_some(), loaded != Loaded::Lost);
+    let Checkpoint { replay_from, position, index, to_reclaim, to_salvage, kept_segments } =
         newest.unwrap_or_default();
-    let segments = names.iter().filter_map(|name| name.segment());
-    let tail = Vec::from_iter(segments.filter(|&segment| segment >= replay_from.segment));
-    let last = tail.last().map_or(0, |last| last.number).max(position.segment.number);
+    let segments = Vec::from_iter(names.iter().filter_map(|name| name.segment()));
+    // Without a checkpoint every kept segment would be in the tail, and every entry in memory.
+    // The salvage finds what the slice files lack.
+    let is_in_tail = |it: &Segment| *it >= replay_from.segment && (has_checkpoint || !it.is_kept);
+    let tail = Vec::from_iter(segments.iter().copied().filter(is_in_tail));
+    let last = segments.last().map_or(0, |last| last.number).max(position.segment.number);
     let next = last.checked_add(1).filter(|&next| next < u32::MAX);
     let next = next.ok_or_else(|| io::Error::other("the log has run out of segment numbers"))?;
     let mut writer = Writer {
@@ -50,6 +58,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
         shared: shared.clone(),
         checkpoints,
         reclaimer: Default::default(),
+        audit: Default::default(),
         salvage: Default::default(),
         rewrite: None,
         reserve: Default::default(),
@@ -59,14 +68,27 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     };
     writer.reclaimer.examine(to_reclaim);
     writer.salvage.look_for(to_salvage);
-    if !has_index {
-        rebuild_index(&mut writer, &names)?;
+    kept_segments.iter().flatten().for_each(|(&it, &len)| shared.segments.expect(it, len));
+    match loaded {
+        Loaded::Sound => {}
+        Loaded::FromSecondCopy => writer.checkpoints.rewrite_index(),
+        Loaded::Lost => rebuild_index(&mut writer, &names)?,
     }
-    // A trailer may name a copy that has since been removed, and put again.
-    let indexed_until = if has_index { position } else { Position::default() };
-    for segment in tail {
-        let start = replay_from.max(Position { segment, block: 0 });
-        Replay { writer: &mut writer, shared: &shared, indexed_until }.segment(start)?;
+    let mut replay = Replay {
+        writer: &mut writer,
+        shared: &shared,
+        // A trailer may name a copy that has since been removed, and put again.
+        indexed_until: if has_index { position } else { Position::default() },
+        has_met_bad_block: false,
+    };
+    for &segment in &tail {
+        replay.segment(replay_from.max(Position { segment, block: 0 }))?;
+    }
+    let Replay { has_met_bad_block, .. } = replay;
+    for segment in segments.into_iter().filter(|it| it.is_kept || tail.contains(it)) {
+        if let Err(error) = take_in(&shared, segment, tail.contains(&segment)) {
+            tracing::warn!(%error, "couldn't look at {}", Name::Segment(segment));
+        }
     }
     replace_missing_files(&mut writer, &names)?;
 
@@ -84,10 +106,42 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
             shared.data_dir.discard(name);
         }
     }
+
+    // The record of a removal may be lost, and its holes are not.
+    writer.audit.add(shared.index.read().with_memtables(), Depth::Memtable);
+    audit::check_every_file(&shared)?;
+    writer.audit.plan(&shared);
+    while !writer.audit.is_done() {
+        writer.audit_step()?;
+    }
+    // Without a list there is no telling whether a segment is missing.
+    let lacks_list = has_checkpoint && kept_segments.is_none() && shared.limits.kind == Flash;
+    if lacks_list {
+        writer.checkpoints.make_due();
+    }
+    if !has_index || has_met_bad_block || lacks_list {
+        let depth = if has_index { Depth::File } else { Depth::LastAppend };
+        writer.audit.add(shared.index.read().partitions(), depth);
+        (0..STEPS_AT_START).try_for_each(|_| writer.audit_step())?;
+    }
     Ok(writer)
 }
 
-/// Reads every slice file's trailer. What was removed from one since it was last written comes back.
+/// From now on a segment must stay as long as it is. One that is all holes can go.
+fn take_in(shared: &Shared, segment: Segment, was_replayed: bool) -> io::Result<()> {
+    if !was_replayed && shared.segments.length(segment).is_some() {
+        return Ok(());
+    }
+    let Some(file) = shared.data_dir.open(Name::Segment(segment))? else { return Ok(()) };
+    if file.next_data(0)?.is_none() {
+        return shared.segments.delete_empty(segment, &shared.data_dir);
+    }
+    shared.segments.expect(segment, file.size()?);
+    Ok(())
+}
+
+/// Reads every slice file's trailer. What was removed from one since it was last written comes back,
+/// if its bytes are still there.
 fn rebuild_index(writer: &mut Writer, names: &BTreeSet<Name>) -> io::Result<()> {
     tracing::warn!("the index is damaged, so it is being rebuilt from the slice files");
     *writer.shared.index.write() = Index::default();
@@ -122,30 +176,14 @@ fn adopt(writer: &mut Writer, names: &BTreeSet<Name>, partition: Partition) -> i
     let mut names = names.range(Name::Slice(partition, 0)..=Name::Slice(partition, u32::MAX));
     let file =
         names.find_map(|&name| read_trailer(&writer.shared, name).transpose()).transpose()?;
+    writer.audit.add([partition], Depth::File);
     Ok(file.map(|file| writer.set_file(partition, Some(file))).is_some())
 }
 
-/// The last that is sound, since an append may have been cut short.
 fn read_trailer(shared: &Shared, name: Name) -> io::Result<Option<SliceFile>> {
-    let (Name::Slice(partition, generation), Some(file)) = (name, shared.data_dir.open(name)?)
-    else {
-        return Ok(None);
-    };
+    let Some(file) = shared.data_dir.open(name)? else { return Ok(None) };
     file.sync()?;
-    let mut window = Window::new(&shared.data_dir, Cache::Bypass, Purpose::Control);
-    for end in (1..=file.size()? / BLOCK).rev().map(|blocks| blocks * BLOCK) {
-        let (nearby, at) = ((end - 1) / SEARCHED_AT_ONCE * SEARCHED_AT_ONCE, end - TRAILER_OFFSET);
-        window.load(name, nearby..end, Cache::Bypass);
-        let start = window.read(name, at..end)?[..].try_into().map(u64::from_le_bytes);
-        let is_possible = |start: &u64| (at.saturating_sub(LONGEST_TRAILER)..at).contains(start);
-        let Some(start) = start.ok().filter(is_possible) else { continue };
-        let seed = SliceFile::new(partition, generation).seed(shared.salt, start);
-        let found: Option<SliceFile> = frame::parse(seed, &window.read(name, start..at)?);
-        if let Some(file) = found.filter(|file| file.name() == name) {
-            return Ok(Some(file));
-        }
-    }
-    Ok(None)
+    scan::trailer(shared, name, file.size()?, Purpose::Control)
 }
 
 struct Replay<'a> {
@@ -153,6 +191,8 @@ struct Replay<'a> {
     shared: &'a Shared,
     /// The records before this are replayed only for the memtables' sake.
     indexed_until: Position,
+    /// Then the record of a removal may be lost, though it has left holes.
+    has_met_bad_block: bool,
 }
 
 impl Replay<'_> {
@@ -198,15 +238,15 @@ impl Replay<'_> {
                 None => debris.push(record.range()),
             }
         }
-        if is_kept && !debris.is_empty() {
+        // What follows a header that can't be read is no debris, if a slice file has its entries.
+        let has_bad_block = platter.has_met_bad_block.get() || cached.has_met_bad_block.get();
+        self.has_met_bad_block |= has_bad_block;
+        if is_kept && !debris.is_empty() && !has_bad_block {
             let runs = debris.chunk_by(|a, b| a.end == b.start);
             data_dir
                 .punch(&*file, &Vec::from_iter(runs.map(|it| it[0].start..it[it.len() - 1].end)))?;
             // Once a checkpoint has passed them, nothing would look at these blocks again.
             file.sync()?;
-        }
-        if file.next_data(0)?.is_none() {
-            data_dir.delete(name)?;
         }
         Ok(())
     }
@@ -244,6 +284,12 @@ impl Replay<'_> {
                 let known = index.read().file(logged.partition);
                 if is_indexed || known.as_ref().is_some_and(|it| it.version() > logged.version()) {
                     return self.writer.checkpoints.note(record);
+                }
+                // Its entries may point into a segment that is too new for the checkpoint's list.
+                if record.position.segment.is_kept
+                    && record.position.segment > self.indexed_until.segment
+                {
+                    self.writer.audit.add([logged.partition], Depth::File);
                 }
             }
             _ => {}

@@ -26,13 +26,15 @@ impl Register {
         data_dir: Arc<DataDir>,
         name: fn(u8) -> Name,
     ) -> io::Result<(Register, Option<Vec<u8>>)> {
-        let newest = load(&data_dir, name(0))?.max(load(&data_dir, name(1))?);
+        let (first, second) = (load(&data_dir, name(0))?, load(&data_dir, name(1))?);
+        let is_sound = [&first, &second].iter().all(|it| it.as_ref().is_some_and(|it| it.whole));
+        let newest = first.max(second);
         let generation = newest.as_ref().map_or(0, |found| found.generation.wrapping_add(1));
         let mut register = Register { data_dir, name, generation };
-        if let Some(Found { value, whole: false, .. }) = &newest
-            && let Err(error) = register.save(value)
+        if let (false, Some(Found { value, room, .. })) = (is_sound, &newest)
+            && let Err(error) = register.replace_both(value, *room)
         {
-            tracing::warn!(%error, "couldn't replace a damaged copy in {}", name(0));
+            tracing::warn!(%error, "couldn't replace a damaged copy of {}", name(0));
         }
         Ok((register, newest.map(|found| found.value)))
     }
@@ -49,7 +51,9 @@ impl Register {
         frame.resize(frame.len().max(last_block + 1), 0);
         let file = self.data_dir.create((self.name)((self.generation % 2) as u8))?;
         self.data_dir.gate.write(Purpose::Control, frame.len(), || {
-            file.write(0, &[&frame])?;
+            // Writing a part of a block reads the rest, which would fail for ever on a bad sector.
+            let padding = vec![0; frame.len().next_multiple_of(BLOCK as usize) - frame.len()];
+            file.write(0, &[&frame]).or_else(|_| file.write(0, &[&frame, &padding]))?;
             if file.size()? > frame.len() as u64 {
                 file.truncate(frame.len() as u64)?;
             }
@@ -61,6 +65,13 @@ impl Register {
         self.generation = self.generation.wrapping_add(1);
         Ok(())
     }
+
+    fn replace_both(&mut self, value: &[u8], room: usize) -> io::Result<()> {
+        self.save_with_room(value, room)?;
+        // That file may be new, and is about to be the only good one.
+        self.data_dir.disk.sync_names()?;
+        self.save_with_room(value, room)
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +80,8 @@ struct Found {
     value: Vec<u8>,
     /// Both copies are sound.
     whole: bool,
+    /// As [`Register::save_with_room`] left it.
+    room: usize,
 }
 
 fn load(data_dir: &DataDir, name: Name) -> io::Result<Option<Found>> {
@@ -78,7 +91,14 @@ fn load(data_dir: &DataDir, name: Name) -> io::Result<Option<Found>> {
     let bytes = data_dir.read(name, 0..file.size()?, Cache::Bypass, Purpose::Control)?;
     Ok(frame::decode(0, &bytes).and_then(|body| {
         let (generation, value) = body.split_first_chunk()?;
-        let whole = bytes.starts_with(&frame::encode(0, body));
-        Some(Found { generation: u64::from_le_bytes(*generation), value: value.to_vec(), whole })
+        let frame = frame::encode(0, body);
+        let (whole, room) =
+            (bytes.starts_with(&frame), bytes.len().saturating_sub(frame.len()).div_ceil(2));
+        Some(Found {
+            generation: u64::from_le_bytes(*generation),
+            value: value.to_vec(),
+            whole,
+            room,
+        })
     }))
 }

@@ -51,7 +51,7 @@ pub struct Salvage {
     /// What this walk looks for, and what the next one will.
     now: Lost,
     later: Lost,
-    /// What is left of the walk: it is at this offset in the last of these.
+    /// What is left of the walk: it is at this offset in the last of these, which are in order.
     segments: Vec<Segment>,
     offset: u64,
 }
@@ -63,6 +63,8 @@ pub struct Find {
     pub slivers: Vec<Sliver>,
     /// Those of them that it places somewhere else, where they can't be read.
     pub suspects: Vec<Suspect>,
+    /// Some of its space may have been kept only for the walk's sake.
+    pub has_strays: bool,
 }
 
 impl Salvage {
@@ -70,8 +72,12 @@ impl Salvage {
         self.later.add(lost);
     }
 
-    pub fn wants(&self, key: Key) -> bool {
-        self.now.contains(key) || self.later.contains(key)
+    /// Whether a walk will yet look for this sliver in this record.
+    pub fn wants(&self, key: Key, record: Position) -> bool {
+        let is_ahead = self.segments.last().is_some_and(|&segment| {
+            record.segment < segment || record.segment == segment && record.offset() >= self.offset
+        });
+        is_ahead && self.now.contains(key) || self.later.contains(key)
     }
 
     pub fn unfinished(&self) -> Lost {
@@ -90,6 +96,7 @@ impl Salvage {
             let segments = shared.data_dir.list()?.into_iter().filter_map(Name::segment);
             self.now = mem::take(&mut self.later);
             self.segments = segments.filter(|it| it.is_kept && !self.now.is_empty()).collect();
+            self.segments.sort();
             return Ok(None);
         };
         let file = shared.data_dir.open(Name::Segment(segment))?;
@@ -107,9 +114,10 @@ impl Salvage {
         };
         let (mut reader, mut slivers) =
             (Reader::new(shared, Purpose::Control).around_cache(), Vec::new());
-        let mut entries = Reader::new(shared, Purpose::Control);
-        for (key, entry, range) in record.entries().filter(|(key, ..)| self.wants(*key)) {
+        let (mut entries, mut has_strays) = (Reader::new(shared, Purpose::Control), false);
+        for (key, entry, range) in record.entries().filter(|(key, ..)| self.wants(*key, position)) {
             if !matches!(entries.look_up(key)?, Lookup::Found(found) if found.entry == entry) {
+                has_strays = true;
                 let bytes = window.read(Name::Segment(segment), range)?;
                 if entry.matches(&bytes) {
                     // The copy that is to replace this one must be good.
@@ -119,7 +127,8 @@ impl Salvage {
                 }
             }
         }
-        reader.error.map_or(Ok(Some(Find { record, slivers, suspects: reader.suspects })), Err)
+        let Reader { suspects, error, .. } = reader;
+        error.map_or(Ok(Some(Find { record, slivers, suspects, has_strays })), Err)
     }
 
     pub fn pass(&mut self, record: &Record) {

@@ -59,6 +59,20 @@ pub struct Piece {
 }
 
 impl Piece {
+    /// The one whose header has these entries.
+    pub fn new(entries: &[Entry], offset: u64, header_len: usize) -> Option<Piece> {
+        let (first, last) = (entries.first()?, entries.last()?);
+        Some(Piece {
+            extent: first.stripe.id.number.extent(),
+            first: first.stripe.id.number.place(),
+            last: last.stripe.id.number.place(),
+            offset,
+            header_len: header_len as u32,
+            bytes: entries.iter().map(|entry| entry.len).fold(0, u32::saturating_add),
+            has_slivers: first.in_log.is_none(),
+        })
+    }
+
     pub fn places(&self) -> Places {
         (self.first..=self.last).into()
     }
@@ -150,15 +164,7 @@ impl SliceFile {
             let entries =
                 Vec::from_iter(run.iter().map(|it| Entry { in_log: in_log(it), ..it.entry }));
             let header = frame::of(file.seed(salt, file.len), &entries);
-            let piece = Piece {
-                extent: run[0].number().extent(),
-                first: run[0].number().place(),
-                last: run[run.len() - 1].number().place(),
-                offset: file.len,
-                header_len: header.len() as u32,
-                bytes: entries.iter().map(|entry| entry.len).sum(),
-                has_slivers: run[0].bytes.is_some(),
-            };
+            let piece = Piece::new(&entries, file.len, header.len()).expect("no run is empty");
             parts.push(header.into());
             parts.extend(run.iter().filter_map(|item| item.bytes.clone()));
             headers.push((piece.offset, entries));

@@ -1,12 +1,12 @@
 //! One long read that serves many short ones.
 
-use std::{io, ops::Range};
+use std::{cell::Cell, io, ops::Range};
 
 use bytes::Bytes;
 use protocol::Purpose;
 
 use crate::{
-    Cache,
+    BLOCK, Cache,
     data_dir::{DataDir, Name},
 };
 
@@ -18,11 +18,13 @@ pub struct Window<'a> {
     /// The file, the offset and the bytes. A bad sector leaves none, so that it costs only the
     /// short reads that meet it again.
     loaded: Option<(Name, u64, Bytes)>,
+    /// Whether [`Window::read_frame`] has met a block that can't be read.
+    pub has_met_bad_block: Cell<bool>,
 }
 
 impl<'a> Window<'a> {
     pub fn new(data_dir: &'a DataDir, cache: Cache, purpose: Purpose) -> Window<'a> {
-        Window { data_dir, purpose, cache, loaded: None }
+        Window { data_dir, purpose, cache, loaded: None, has_met_bad_block: Cell::new(false) }
     }
 
     /// An error is left for the short reads to report.
@@ -38,6 +40,25 @@ impl<'a> Window<'a> {
             Some(bytes) => Ok(bytes),
             None => self.data_dir.read(name, range, self.cache, self.purpose),
         }
+    }
+
+    /// The same with zeros for each block that can't be read, since a frame has a second copy.
+    pub fn read_frame(&self, name: Name, range: Range<u64>) -> io::Result<Bytes> {
+        let bytes = self.read(name, range.clone())?;
+        let mut start = range.start + bytes.len() as u64;
+        if start >= range.end || self.cache == Cache::Only {
+            return Ok(bytes);
+        }
+        let (mut bytes, end) = (Vec::from(bytes), range.end.min(self.data_dir.size(name)?));
+        while start < end {
+            let next = end.min((start + 1).next_multiple_of(BLOCK));
+            let block = self.read(name, start..next)?;
+            self.has_met_bad_block.set(self.has_met_bad_block.get() || block.is_empty());
+            bytes.extend_from_slice(&block);
+            bytes.resize((next - range.start) as usize, 0);
+            start = next;
+        }
+        Ok(bytes.into())
     }
 
     pub fn read_ahead(&self, name: Name, range: Range<u64>) {

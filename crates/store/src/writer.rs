@@ -13,6 +13,7 @@ use protocol::{Axis, Purpose, Root};
 use crate::{
     BLOCK, Error, Shared, Sliver,
     append::append,
+    audit::{self, Audit, Depth},
     checkpoint::Checkpoints,
     compact::{self, Rewrite, Space},
     key::{Entry, Item, Key, Partition},
@@ -32,6 +33,7 @@ pub struct Writer {
     pub log: Log,
     pub checkpoints: Checkpoints,
     pub reclaimer: Reclaimer,
+    pub audit: Audit,
     pub salvage: Salvage,
     pub rewrite: Option<Rewrite>,
     pub reserve: Reserve,
@@ -39,7 +41,7 @@ pub struct Writer {
     pub removed: Vec<Reply>,
     /// The highest that any slice file has had.
     pub generation: u32,
-    /// Compaction and salvage have nothing to do, or have failed, and wait for the next call.
+    /// Audits, salvage and compaction have nothing to do, or have failed, and wait for the next call.
     pub is_resting: bool,
 }
 
@@ -54,6 +56,8 @@ impl Writer {
         for Doubt { suspects, settled } in turn.doubts {
             self.settle(suspects);
             drop(settled);
+            // It may be a spot check's, with an audit that has failed waiting for another try.
+            self.is_resting = false;
         }
         self.put(turn.uploads);
         let (bulk, small) = turn.repairs.into_iter().partition(|put| put.is_bulk);
@@ -149,6 +153,24 @@ impl Writer {
         items: BTreeMap<Partition, Vec<Item>>,
         purpose: Purpose,
     ) -> io::Result<()> {
+        for &partition in items.keys() {
+            // An append would give a file that was cut short its length back, and hide the loss.
+            let file = self.shared.index.read().file(partition);
+            if let Some(file) = file
+                && self.shared.data_dir.size(file.name())? < file.len
+            {
+                self.settle(audit::examine(&self.shared, partition, Depth::File)?.suspects);
+            }
+        }
+        self.append(items, purpose)
+    }
+
+    /// The same for files whose losses, if they have any, are known.
+    pub fn append(
+        &mut self,
+        items: BTreeMap<Partition, Vec<Item>>,
+        purpose: Purpose,
+    ) -> io::Result<()> {
         let mut with_file = |(partition, items)| {
             let file = self.shared.index.read().file(partition).map(Arc::unwrap_or_clone);
             (file.unwrap_or_else(|| SliceFile::new(partition, self.next_generation())), items)
@@ -174,7 +196,7 @@ impl Writer {
         let mut staged = HashMap::new();
         let (mut accepted, mut sizes, mut replies) = (Vec::new(), Vec::new(), Vec::new());
         for Put { slivers, purpose, reply, .. } in puts {
-            match self.keep_new(slivers, &mut staged) {
+            match self.check_held(&slivers).and_then(|()| self.keep_new(slivers, &mut staged)) {
                 Ok(slivers) => {
                     sizes.push((purpose, slivers.iter().map(|it| it.bytes.len() as u64).sum()));
                     accepted.extend(Some(slivers).filter(|slivers| !slivers.is_empty()));
@@ -190,6 +212,16 @@ impl Writer {
         // A full disk may have garbage to give up.
         self.is_resting = false;
         answer(replies, &written);
+    }
+
+    /// Forgets our copies of these unless they are sound, since a put will skip those that we hold.
+    fn check_held(&mut self, slivers: &[Sliver]) -> Result<(), Error> {
+        let mut reader = Reader::new(&self.shared, Purpose::Control).around_cache();
+        let is_offered = |entry: &Entry| slivers.iter().any(|it| it.stripe == entry.stripe);
+        reader.read_if(slivers.iter().map(Key::of), is_offered);
+        let Reader { suspects, error, .. } = reader;
+        self.settle(suspects);
+        error.map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// Drops the slivers that are held, or `staged` for this commit, and stages the rest.

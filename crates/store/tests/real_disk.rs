@@ -181,3 +181,28 @@ fn a_data_directory_has_one_user_one_node_and_one_cluster() {
     ));
     assert_eq!(open(&data_dir).high_water_mark(), Some(ours));
 }
+
+/// As after `umount -l`, which leaves an empty mount point.
+#[test]
+fn a_data_directory_that_is_out_of_place_is_used_all_the_same() {
+    for kind in [DiskKind::Flash, DiskKind::Hdd] {
+        let [parent, _] = dirs();
+        let (path, elsewhere) = (parent.path().join("node"), parent.path().join("elsewhere"));
+        let limits = Some(Limits { tail_records: 1, ..Limits::of(kind) });
+        let open = || Store::open(OsDisk::new(&path).with_limits(limits), "node-1").unwrap();
+        let [before, meanwhile] = [0, 1].map(|number| slivers(number, 0..3, 300_000));
+        let store = open();
+        block_on(store.put(before.clone(), Purpose::Copy)).unwrap();
+        drop(store);
+
+        let store = open();
+        fs::rename(&path, &elsewhere).unwrap();
+        fs::create_dir(&path).unwrap();
+        assert_reads(&store, &before);
+        block_on(store.put(meanwhile.clone(), Purpose::Copy)).unwrap();
+        drop(store);
+        fs::remove_dir(&path).expect("nothing is written to the mount point");
+        fs::rename(&elsewhere, &path).unwrap();
+        assert_reads(&open(), &[before, meanwhile].concat());
+    }
+}

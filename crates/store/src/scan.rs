@@ -1,0 +1,93 @@
+//! Reading a slice file by what it says of itself, when its table or the index is lost.
+
+use std::{io, ops::Range};
+
+use protocol::Purpose;
+
+use crate::{
+    BLOCK, Cache, Shared,
+    data_dir::Name,
+    frame,
+    key::Entry,
+    slice_file::{Piece, SliceFile, TRAILER_OFFSET},
+    window::Window,
+};
+
+/// A disk passes over this much in a fraction of a seek.
+const SEARCHED_AT_ONCE: u64 = 256 << 10;
+/// Above that of a file with every other stripe missing.
+const LONGEST_TRAILER: u64 = 1 << 20;
+/// Above that of a piece with every place of its extent.
+const LONGEST_HEADER: u64 = 64 << 10;
+
+/// The last sound one that ends by `end`. It isn't always the last, since an append can be cut short.
+pub fn trailer(
+    shared: &Shared,
+    name: Name,
+    end: u64,
+    purpose: Purpose,
+) -> io::Result<Option<SliceFile>> {
+    let Name::Slice(partition, generation) = name else { return Ok(None) };
+    let mut window = Window::new(&shared.data_dir, Cache::Bypass, purpose);
+    let mut loaded_from = u64::MAX;
+    for end in (1..=end / BLOCK).rev().map(|blocks| blocks * BLOCK) {
+        let at = end - TRAILER_OFFSET;
+        if at < loaded_from {
+            loaded_from = at / SEARCHED_AT_ONCE * SEARCHED_AT_ONCE;
+            window.load(name, loaded_from..end, Cache::Bypass);
+        }
+        let start = window.read(name, at..end)?[..].try_into().map(u64::from_le_bytes);
+        let is_possible = |start: &u64| (at.saturating_sub(LONGEST_TRAILER)..at).contains(start);
+        let Some(start) = start.ok().filter(|start| *start > 0 && is_possible(start)) else {
+            continue;
+        };
+        let seed = SliceFile::new(partition, generation).seed(shared.salt, start);
+        let found: Option<SliceFile> = frame::parse(seed, &window.read_frame(name, start..at)?);
+        if let Some(file) = found.filter(|file| file.name() == name) {
+            return Ok(Some(file));
+        }
+    }
+    Ok(None)
+}
+
+/// What a lost table had: the pieces that an earlier trailer knows of, and those whose headers
+/// follow it. That usually takes reading one append, twice.
+pub fn table(shared: &Shared, file: &SliceFile, purpose: Purpose) -> io::Result<Vec<Piece>> {
+    let (name, window) = (file.name(), Window::new(&shared.data_dir, Cache::Bypass, purpose));
+    let end = file.table.start.min(shared.data_dir.size(name)?);
+    let (mut pieces, mut start, mut before) = (Vec::new(), 0, end);
+    while let Some(earlier) = trailer(shared, name, before, purpose)? {
+        let seed = file.seed(shared.salt, earlier.table.start);
+        let table = match earlier.table.is_empty() {
+            true => Some(Vec::new()),
+            false => frame::parse(seed, &window.read_frame(name, earlier.table.clone())?),
+        };
+        if let Some(table) = table {
+            (pieces, start) = ([table, earlier.recent].concat(), earlier.len);
+            break;
+        }
+        before = earlier.table.start.min(before - BLOCK);
+    }
+    pieces.extend(pieces_in(shared, file, start..end, &window)?);
+    Ok(pieces)
+}
+
+/// It tries every offset, since a torn append or a hole leaves no way from one header to the next.
+fn pieces_in(
+    shared: &Shared,
+    file: &SliceFile,
+    range: Range<u64>,
+    window: &Window,
+) -> io::Result<Vec<Piece>> {
+    let mut pieces = Vec::new();
+    for start in range.clone().step_by(SEARCHED_AT_ONCE as usize) {
+        let end = range.end.min(start + SEARCHED_AT_ONCE + LONGEST_HEADER);
+        let bytes = window.read_frame(file.name(), start..end)?;
+        pieces.extend((0..bytes.len().min(SEARCHED_AT_ONCE as usize)).filter_map(|at| {
+            let (header, offset) = (frame::plausible(&bytes[at..])?, start + at as u64);
+            let entries: Vec<Entry> = frame::parse(file.seed(shared.salt, offset), header)?;
+            Piece::new(&entries, offset, header.len())
+        }));
+    }
+    Ok(pieces)
+}
