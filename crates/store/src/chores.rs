@@ -26,7 +26,13 @@ impl Writer {
     }
 
     pub fn do_chores(&mut self) {
-        self.reclaimer.step(&self.shared, self.log.end(), &self.salvage);
+        // Repairs wait for the reclaimer, so it works through the pause between two turns.
+        loop {
+            self.reclaimer.step(&self.shared, self.log.end(), &self.salvage);
+            if self.reclaimer.is_done() || self.shared.queue.paused_until().is_none() {
+                break;
+            }
+        }
         self.reserve.refill(&self.shared.data_dir, self.shared.stored_bytes());
         if self.reclaimer.is_done() {
             answer(mem::take(&mut self.removed), &Ok(()));
