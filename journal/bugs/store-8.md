@@ -8,4 +8,5 @@
 
 **Test.** `what_is_removed_during_a_salvage_gives_its_space_back`.
 
-**Cost.** The walk reads the header of such a record twice.
+**Cost.** The walk reads the header of such a record twice. A step now takes up to 64 records: at one a step, the walk outlasted the healing by so
+much that `a_lost_index_costs_no_space` failed on a busy machine.

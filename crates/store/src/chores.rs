@@ -85,25 +85,25 @@ impl Writer {
     }
 
     fn salvage(&mut self) -> Result<(), Error> {
-        let Some(Find { record, slivers, suspects, has_strays }) =
-            self.salvage.next(&self.shared)?
+        let Some(Find { slivers, suspects, to_reclaim, end }) = self.salvage.next(&self.shared)?
         else {
             return Ok(());
         };
-        if !slivers.is_empty() {
-            self.settle(suspects);
-            let (mut staged, mut new) = (HashMap::new(), Vec::new());
-            for sliver in slivers {
+        self.settle(suspects);
+        let (mut staged, mut puts) = (HashMap::new(), Vec::new());
+        for of_one_record in slivers {
+            let mut new = Vec::new();
+            for sliver in of_one_record {
                 match self.keep_new(vec![sliver], &mut staged) {
                     Err(Error::OtherRoot(_)) => {}
                     kept => new.extend(kept?),
                 }
             }
-            let puts = Vec::from_iter(Some(new).filter(|new| !new.is_empty()));
-            self.write(&puts, false, Purpose::Control)?;
+            puts.extend(Some(new).filter(|new| !new.is_empty()));
         }
-        self.reclaimer.examine(has_strays.then_some(record.position));
-        self.salvage.pass(&record);
+        self.write(&puts, false, Purpose::Control)?;
+        self.reclaimer.examine(to_reclaim);
+        self.salvage.pass(end);
         Ok(())
     }
 

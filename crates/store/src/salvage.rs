@@ -3,7 +3,10 @@
 //! It walks every kept segment. Each lost sliver that is sound there is put again, and then the old
 //! record gives its space back. One that is removed meanwhile comes back, to be collected again.
 
-use std::{collections::BTreeMap, io, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+};
 
 use protocol::{Purpose, StripeSet};
 use serde::{Deserialize, Serialize};
@@ -16,6 +19,9 @@ use crate::{
     record::{Position, Record, Segment},
     window::Window,
 };
+
+/// They share a commit, and the reading of their slivers' other copies.
+const RECORDS_PER_STEP: usize = 64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lost {
@@ -56,15 +62,17 @@ pub struct Salvage {
     offset: u64,
 }
 
-/// What a record has to offer.
+/// What some records have to offer.
+#[derive(Default)]
 pub struct Find {
-    pub record: Record,
-    /// The sound slivers that the index doesn't place there.
-    pub slivers: Vec<Sliver>,
+    /// For each record, the sound slivers that the index doesn't place there.
+    pub slivers: Vec<Vec<Sliver>>,
     /// Those of them that it places somewhere else, where they can't be read.
     pub suspects: Vec<Suspect>,
-    /// Some of its space may have been kept only for the walk's sake.
-    pub has_strays: bool,
+    /// The records in which space may have been kept only for the walk's sake.
+    pub to_reclaim: Vec<Position>,
+    /// The offset after the last record.
+    pub end: u64,
 }
 
 impl Salvage {
@@ -90,7 +98,7 @@ impl Salvage {
         self.now.is_empty() && self.later.is_empty()
     }
 
-    /// Takes a step, which may come to a record. It stays there until [`Salvage::pass`].
+    /// Takes a step, which may come to some records. It stays there until [`Salvage::pass`].
     pub fn next(&mut self, shared: &Shared) -> io::Result<Option<Find>> {
         let Some(&segment) = self.segments.last() else {
             let segments = shared.data_dir.list()?.into_iter().filter_map(Name::segment);
@@ -100,38 +108,56 @@ impl Salvage {
             return Ok(None);
         };
         let file = shared.data_dir.open(Name::Segment(segment))?;
-        let data = file.map(|file| file.next_data(self.offset)).transpose()?.flatten();
-        let Some(block) = data.and_then(|data| u32::try_from(data / BLOCK).ok()) else {
+        let window = Window::new(&shared.data_dir, Cache::Use, Purpose::Control);
+        let (mut find, mut bytes) = (Find { end: self.offset, ..Find::default() }, 0);
+        for _ in 0..RECORDS_PER_STEP {
+            let data = file.as_ref().map(|file| file.next_data(find.end)).transpose()?.flatten();
+            let block = data.and_then(|data| u32::try_from(data / BLOCK).ok());
+            let Some(block) = block.filter(|_| bytes < shared.limits.step_bytes) else { break };
+            let position = Position { segment, block };
+            find.end = position.offset() + BLOCK;
+            if let Some(record) = Record::read(&window, shared.salt, position)? {
+                self.search(shared, &window, &record, &mut find)?;
+                (find.end, bytes) = (record.range().end, bytes + record.size as usize);
+            }
+        }
+        if find.end == self.offset {
             self.segments.pop();
             self.offset = 0;
             return Ok(None);
-        };
-        let window = Window::new(&shared.data_dir, Cache::Use, Purpose::Control);
-        let position = Position { segment, block };
-        let Some(record) = Record::read(&window, shared.salt, position)? else {
-            self.offset = position.offset() + BLOCK;
-            return Ok(None);
-        };
-        let (mut reader, mut slivers) =
-            (Reader::new(shared, Purpose::Control).around_cache(), Vec::new());
-        let (mut entries, mut has_strays) = (Reader::new(shared, Purpose::Control), false);
+        }
+        // The copies that are to replace these must be good.
+        let mut reader = Reader::new(shared, Purpose::Control).around_cache().walking_headers();
+        reader.read(BTreeSet::from_iter(find.slivers.iter().flatten().map(Key::of)));
+        let Reader { suspects, error, .. } = reader;
+        error.map_or(Ok(Some(Find { suspects, ..find })), Err)
+    }
+
+    pub fn pass(&mut self, end: u64) {
+        self.offset = end;
+    }
+
+    fn search(
+        &self,
+        shared: &Shared,
+        window: &Window,
+        record: &Record,
+        find: &mut Find,
+    ) -> io::Result<()> {
+        let (mut entries, position) = (Reader::new(shared, Purpose::Control), record.position);
+        let (mut slivers, mut has_strays) = (Vec::new(), false);
         for (key, entry, range) in record.entries().filter(|(key, ..)| self.wants(*key, position)) {
             if !matches!(entries.look_up(key)?, Lookup::Found(found) if found.entry == entry) {
                 has_strays = true;
-                let bytes = window.read(Name::Segment(segment), range)?;
+                let bytes = window.read(Name::Segment(position.segment), range)?;
                 if entry.matches(&bytes) {
-                    // The copy that is to replace this one must be good.
-                    reader.read([key]);
                     let (stripe, shard, axis) = (entry.stripe, key.slice.shard, key.axis);
                     slivers.push(Sliver { stripe, shard, axis, bytes });
                 }
             }
         }
-        let Reader { suspects, error, .. } = reader;
-        error.map_or(Ok(Some(Find { record, slivers, suspects, has_strays })), Err)
-    }
-
-    pub fn pass(&mut self, record: &Record) {
-        self.offset = record.range().end;
+        find.slivers.push(slivers);
+        find.to_reclaim.extend(has_strays.then_some(position));
+        Ok(())
     }
 }
