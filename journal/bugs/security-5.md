@@ -1,4 +1,7 @@
-# security-5-chunks: a second `x-amz-content-sha256` lifted the bound on chunks
+# security-5: a write token could run a gateway out of memory
+
+There were three ways. A JSON body that came a byte at a time is [gateway-1](gateway-1.md), and listings that lay unread are [gateway-11](gateway-11.md).
+In the third, a second `x-amz-content-sha256` lifted the bound on chunks.
 
 **How it showed.** One upload took a gateway to 815 MB, and could have taken 4 GiB.
 
