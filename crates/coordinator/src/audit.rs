@@ -3,7 +3,7 @@
 use std::{fmt::Display, sync::Arc};
 
 use protocol::{
-    Call, Epoch, RpcError,
+    Call, Epoch, RpcError, TokenHash,
     catalog::{Answer, ChangeRetention, Idempotent},
     fsck::{CancelFsck, FsckScope, StartFsck},
     to_coordinator::{
@@ -18,7 +18,7 @@ use crate::Coordinator;
 const NAMES_LOGGED: usize = 400;
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
-    let routes = route(routes, Coordinator::advance);
+    let routes = route_with_token(routes, Coordinator::advance);
     let routes = route(routes, Coordinator::retire);
     let routes = route(routes, Coordinator::maintain);
     let routes = route(routes, Coordinator::set_repair_rate);
@@ -29,7 +29,7 @@ pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
     route(routes, Coordinator::edit::<ChangeRetention>)
 }
 
-/// A command comes from a gateway, on behalf of a token, or from a CLI that has the join secret.
+/// For an edit, which carries its token itself.
 fn route<C, F>(
     routes: Routes<Coordinator>,
     apply_command: fn(Arc<Coordinator>, C) -> F,
@@ -39,9 +39,22 @@ where
     C::Reply: Outcome,
     F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
 {
+    route_with_token(routes, move |this, call, _| apply_command(this, call))
+}
+
+/// A command comes from a gateway, on behalf of a token, or from a CLI that has the join secret.
+fn route_with_token<C, F>(
+    routes: Routes<Coordinator>,
+    apply_command: impl Fn(Arc<Coordinator>, C, Option<TokenHash>) -> F + Copy + Send + Sync + 'static,
+) -> Routes<Coordinator>
+where
+    C: OperatorCommand,
+    C::Reply: Outcome,
+    F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
+{
     let audited = move |this, by: Option<Operator>, call: C| async move {
         let command = call.describe();
-        let reply = apply_command(this, call).await;
+        let reply = apply_command(this, call, by.as_ref().and_then(|by| by.hash)).await;
         let (by, request) = by.map(|by| (by.token, by.request)).unzip();
         let (by, request) = (by.as_deref().unwrap_or("the join secret"), request.flatten());
         // Two log statements, so that retries of a failed command can't use up the other's rate

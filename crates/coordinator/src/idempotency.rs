@@ -34,8 +34,16 @@ pub fn answer<T>(outcome: Result<T>) -> Result<Answer<T>> {
     }
 }
 
+/// A gateway may have checked it long ago, or in an old view.
+pub fn check_token(txn: &Txn, token: Option<TokenHash>) -> Answer<()> {
+    match token {
+        Some(token) if !txn.access().has(token) => Err(CatalogError::Revoked),
+        _ => Ok(()),
+    }
+}
+
 /// Runs the decision, unless an answer is already stored for this idempotency key, or the token
-/// that asks has been revoked. A gateway may have checked that long ago, or in an old view.
+/// that asks has been revoked.
 pub async fn apply_once<T: Serialize + DeserializeOwned>(
     txn: &mut Txn,
     idempotency_key: IdempotencyKey,
@@ -49,9 +57,7 @@ pub async fn apply_once<T: Serialize + DeserializeOwned>(
         let why = "the call arrived over an hour late, and may have been carried out before";
         return Err(RpcError::unavailable(why).into());
     }
-    if token.is_some_and(|token| !txn.access().has(token)) {
-        return Err(CatalogError::Revoked.into());
-    }
+    check_token(txn, token)?;
     // A catalog error is stored too, or a delayed copy of the request might yet succeed.
     let first = match answer(decide(txn).await) {
         Err(Error::Refused(invalid @ RpcError::Invalid(_))) => Err(invalid),

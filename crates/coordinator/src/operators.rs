@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::{Prefetch, Txn};
 use protocol::{
-    Epoch, Extent, RpcError, StripeSet,
+    Epoch, Extent, RpcError, StripeSet, TokenHash,
     catalog::{Edit, Idempotent},
     fleet::{Evidence, Fleet},
     report::Forecast,
@@ -17,7 +17,7 @@ use protocol::{
 use crate::{
     Coordinator,
     catalog::Reply,
-    idempotency::{answer, apply_once},
+    idempotency::{answer, apply_once, check_token},
     liveness,
     planning::{Snapshot, switch},
 };
@@ -28,7 +28,11 @@ impl Coordinator {
     }
 
     /// It plans again only if another command or a node has changed the fleet meanwhile.
-    pub(crate) async fn advance(self: Arc<Self>, call: Advance) -> Result<Epoch, RpcError> {
+    pub(crate) async fn advance(
+        self: Arc<Self>,
+        call: Advance,
+        token: Option<TokenHash>,
+    ) -> Result<Epoch, RpcError> {
         loop {
             // This detects a new instance, if there is one, so that the rollback check below is for
             // it.
@@ -43,6 +47,8 @@ impl Coordinator {
             let plan = snapshot.plan().await?.map_err(RpcError::invalid)?;
             let advanced = self.ledger.transact(vec![liveness::prefetch()], move |txn| {
                 Box::pin(async move {
+                    // The wait above, and the plan, may have outlasted the token.
+                    check_token(txn, token).map_err(RpcError::invalid)?;
                     match already_advanced(txn.fleet(), call, checked == Some(txn.instance()))? {
                         None => {
                             let epoch = switch(txn, &plan, &snapshot.fleet).await?;

@@ -125,7 +125,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         HighWaterMark { cluster, code: Code::red_stuff(4, 1).unwrap(), epoch, commit_number };
     let marks = || protocol::Marks::from_iter([commit_number]);
     let name = || "x".to_owned();
-    let operator = || Operator { token: name(), request: Some(name()) };
+    let operator = || Operator { token: name(), request: Some(name()), hash: None };
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
     let slice = stripe().id.slice(Shard(0));
     let heartbeat = Heartbeat {

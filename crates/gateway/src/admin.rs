@@ -48,6 +48,7 @@ pub async fn advance(
         // The call may go to a second coordinator after the first has carried it out.
         call.from = Some(gateway.client.call(&GetStatus).await?.epoch);
     }
+    // The coordinator checks it too, but its refusal would be a 400.
     gateway.client.confirm_token().await?;
     Ok(Json(Advanced { epoch: gateway.client.call(&admin.sign(call)).await? }))
 }

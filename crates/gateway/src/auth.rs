@@ -26,8 +26,10 @@ pub struct Bearer<const ROLE: u8>(pub Grant);
 impl Admin {
     /// Names this token and this request in a call, for the coordinator's log.
     pub fn sign<C: Call>(self, call: C) -> OnBehalf<C> {
-        let request = RequestContext::current().map(|request| request.id().into());
-        OnBehalf(Operator { token: self.0.name, request }, call)
+        let context = RequestContext::current();
+        let request = context.as_ref().map(|request| request.id().into());
+        let hash = context.and_then(|request| request.token());
+        OnBehalf(Operator { token: self.0.name, request, hash }, call)
     }
 
     /// The same, with an idempotency key, for a command that must take effect only once.

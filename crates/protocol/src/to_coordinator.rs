@@ -332,6 +332,9 @@ pub struct Operator {
     pub token: String,
     /// The ID of the HTTP request.
     pub request: Option<String>,
+    /// The token's own, for a command that is not an edit, and so doesn't carry it.
+    #[serde(default)]
+    pub hash: Option<TokenHash>,
 }
 
 /// Starts a change, and answers with its epoch.

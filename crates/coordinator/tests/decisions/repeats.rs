@@ -16,6 +16,7 @@ on_both_databases!(
     a_late_copy_of_a_revocation_spares_the_next_token_of_that_name,
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
+    a_revoked_token_starts_no_change,
     a_join_whose_answer_was_lost_is_not_taken_for_a_restart,
     a_copy_that_comes_after_its_key_is_forgotten_is_refused,
 );
@@ -95,6 +96,20 @@ async fn a_revoked_token_gets_its_old_answers_and_changes_nothing_more(db: &Scra
     assert_eq!(command, Ok(Err(CatalogError::Revoked)));
     let edit = b.call(&Idempotent::by(stolen, DropHolds(BLOB, None))).await;
     assert_eq!(edit.unwrap().err(), Some(CatalogError::Revoked));
+}
+
+async fn a_revoked_token_starts_no_change(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let (name, hash) = (String::from("stolen"), TokenHash::of("stolen"));
+    let grant = GrantToken(hash, Grant { name: name.clone(), role: Role::Admin });
+    a.ask(&Idempotent::new(grant)).await.unwrap();
+    let thief = Operator { token: name.clone(), request: None, hash: Some(hash) };
+    let advance = OnBehalf(thief, Advance { from: None, supersede: true, trust_ledger: true });
+    let epoch = b.ask(&advance).await;
+
+    a.ask(&Idempotent::new(RevokeToken(name))).await.unwrap();
+    assert_eq!(b.call(&advance).await, Err(RpcError::invalid(CatalogError::Revoked)));
+    assert_eq!(a.fleet().await.epoch, epoch);
 }
 
 async fn a_join_whose_answer_was_lost_is_not_taken_for_a_restart(db: &Scratch) {
