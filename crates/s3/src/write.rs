@@ -2,8 +2,8 @@
 
 use futures::{StreamExt, stream};
 use protocol::catalog::{
-    self, CatalogError, CommitBlob, DeleteObjects, Duplicate, Expect, GetBucket, GetObject, Name,
-    Naming, PAGE, Reference,
+    self, Answer, CatalogError, CommitBlob, DeleteObjects, Duplicate, Expect, GetBucket, GetObject,
+    Name, Naming, PAGE, Reference,
 };
 use s3s::{S3Request, S3Response, dto::*};
 
@@ -141,11 +141,9 @@ impl Archive {
         }
         let keys = objects.iter().map(|object| doomed(&input.bucket, object));
         let keys = keys.collect::<Result<Vec<_>>>()?;
-        let mut answers = vec![];
-        for keys in keys.chunks(DeleteObjects::MOST_KEYS) {
-            let delete = DeleteObjects { bucket: input.bucket.clone(), keys: keys.into() };
-            answers.extend(self.client.delete_objects(delete).await?);
-        }
+        let delete =
+            |keys| self.client.delete_objects(DeleteObjects { bucket: input.bucket.clone(), keys });
+        let answers = in_batches(&keys, delete).await?;
 
         let (mut deleted, mut errors) = (vec![], vec![]);
         for (ObjectIdentifier { key, version_id, .. }, answer) in objects.into_iter().zip(answers) {
@@ -169,6 +167,25 @@ impl Archive {
     }
 }
 
+/// A request that is refused has changed nothing. So once some keys have gone, a refusal, as of a
+/// token that was revoked meanwhile, is the answer only for those that it spared.
+async fn in_batches<K: Clone, F: Future<Output = client::Result<Vec<Answer<()>>>>>(
+    keys: &[K],
+    delete: impl Fn(Vec<K>) -> F,
+) -> client::Result<Vec<Answer<()>>> {
+    let mut answers = vec![];
+    for batch in keys.chunks(DeleteObjects::MOST_KEYS) {
+        match delete(batch.into()).await {
+            Err(client::Error::Denied(why)) if !answers.is_empty() => {
+                answers.resize(keys.len(), Err(why));
+                break;
+            }
+            more => answers.extend(more?),
+        }
+    }
+    Ok(answers)
+}
+
 fn doomed(bucket: &str, object: &ObjectIdentifier) -> Result<(String, Expect)> {
     let ObjectIdentifier { key, e_tag, last_modified_time, size, version_id } = object;
     let has_version = version_id.as_ref().is_some_and(|version| version != "null");
@@ -177,4 +194,26 @@ fn doomed(bucket: &str, object: &ObjectIdentifier) -> Result<(String, Expect)> {
     }
     let expect = e_tag.as_ref().map_or(Expect::Anything, |etag| Expect::Etag(etag.value().into()));
     Ok((terms::name(bucket, key)?.key, expect))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_batch_delete_that_is_refused_midway_says_which_keys_have_gone() {
+        const BATCH: usize = DeleteObjects::MOST_KEYS;
+        let keys = Vec::from_iter(0..3 * BATCH);
+        let revoked_at = |first_spared| {
+            in_batches(&keys, move |batch| async move {
+                match batch[0] < first_spared {
+                    true => Ok(vec![Ok(()); batch.len()]),
+                    false => Err(CatalogError::Revoked.into()),
+                }
+            })
+        };
+        assert!(revoked_at(0).await.is_err());
+        let expected = [vec![Ok(()); BATCH], vec![Err(CatalogError::Revoked); 2 * BATCH]].concat();
+        assert_eq!(revoked_at(BATCH).await.unwrap(), expected);
+    }
 }
