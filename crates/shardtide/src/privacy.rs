@@ -4,19 +4,22 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use nix::sys::stat::{Mode, umask};
 
+/// The group too, since users often share one.
+const OTHERS: Mode = Mode::S_IRWXG.union(Mode::S_IRWXO);
+
 /// From now on, what this process makes is for its user alone.
 pub fn hide_new_files() {
-    umask(Mode::S_IRWXG | Mode::S_IRWXO);
+    umask(OTHERS);
 }
 
-/// Closes a directory or a file that an older version, or the operator, left open to all.
+/// Closes a directory or a file that an older version, or the operator, left open to others.
 pub fn hide(path: &Path) {
-    let others = Mode::S_IRWXO.bits();
+    let others = OTHERS.bits();
     let Ok(mode) = fs::metadata(path).map(|found| found.permissions().mode()) else { return };
     if mode & others != 0
         && let Err(why) = fs::set_permissions(path, fs::Permissions::from_mode(mode & !others))
     {
-        tracing::warn!("every user can read {}, and that can't be changed: {why}", path.display());
+        tracing::warn!("other users can read {}, and that can't be changed: {why}", path.display());
     }
 }
 

@@ -165,7 +165,8 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
 fn other_users_can_read_neither_a_nodes_files_nor_the_ledger_even_if_they_once_could() {
     let cluster = Cluster::up(SMALL);
     cluster.put(&Blob::random(100_000));
-    let is_open = |path: &Path| fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 7 != 0);
+    let is_open =
+        |path: &Path| fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 0o77 != 0);
     let all = ["cluster/data", "cluster/ledger"].map(|dir| files(&cluster.path(dir))).concat();
     assert!(all.len() > 4);
     assert_eq!(all.iter().find(|file| is_open(file)), None);
