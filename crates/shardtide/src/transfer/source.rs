@@ -3,7 +3,10 @@
 use std::{
     fs::{self, File, Metadata},
     io::{self, Read},
-    os::unix::fs::{FileExt, MetadataExt},
+    os::{
+        fd::AsFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     path::Path,
 };
 
@@ -27,6 +30,10 @@ impl Stamp {
             changed: (file.ctime(), file.ctime_nsec()),
         }
     }
+
+    fn if_file(found: &Metadata) -> Option<Stamp> {
+        found.is_file().then(|| Stamp::of(found))
+    }
 }
 
 pub struct Source<'a> {
@@ -40,20 +47,22 @@ pub struct Source<'a> {
 impl Source<'_> {
     pub fn open(path: &Path) -> Result<Source<'_>> {
         if path == "-" {
-            return Ok(Source { path, file: spool(io::stdin())?, stamp: None });
+            // As in `put - < master.mov`, it may be a file.
+            let stamp = Stamp::if_file(&metadata(path)?);
+            return Ok(Source { path, file: spool(io::stdin())?, stamp });
         }
         let file = File::open(path)?;
         let found = file.metadata()?;
         ensure!(!found.is_dir(), "it is a folder; `put -r` saves the files in it");
         // A size of 0 may only mean that the file system doesn't know it, as in /proc.
         let file = if found.is_file() && found.len() > 0 { file } else { spool(file)? };
-        Ok(Source { path, file, stamp: found.is_file().then(|| Stamp::of(&found)) })
+        Ok(Source { path, file, stamp: Stamp::if_file(&found) })
     }
 
     /// Fails unless the bytes that were saved are the whole file, as it is now.
     pub fn check_saved(&self, size: u64) -> Result<()> {
         let is_same = match self.stamp {
-            Some(stamp) => stamp == Stamp::of(&fs::metadata(self.path)?),
+            Some(stamp) => stamp == Stamp::of(&metadata(self.path)?),
             None => true,
         };
         ensure!(
@@ -61,6 +70,13 @@ impl Source<'_> {
             "it changed while it was being saved; put it again once it is complete"
         );
         Ok(())
+    }
+}
+
+fn metadata(path: &Path) -> io::Result<Metadata> {
+    match path == "-" {
+        true => File::from(io::stdin().as_fd().try_clone_to_owned()?).metadata(),
+        false => fs::metadata(path),
     }
 }
 

@@ -9,11 +9,15 @@ use std::{
 use crate::harness::{Blob, Cluster, Line, Ran, SMALL, eventually, shell};
 
 /// Runs `put`, and does something after that has looked at its files, and before it is answered.
+/// The file for `-` is `master`.
 fn put_while(cluster: &Cluster, args: &str, meanwhile: impl FnOnce()) -> Ran {
     let (gateway, line) =
         (["gateway-0".into()], Line::to(&cluster.listing().gateways[0], u64::MAX));
     cluster.freeze(&gateway);
     let mut put = cluster.command(&format!("put {args} --endpoint {}", line.url));
+    if args == "-" {
+        put.stdin(File::open(cluster.path("master")).unwrap());
+    }
     let put = thread::spawn(move || Ran::of(&mut put));
     eventually("put has called", || line.passed() > 0);
     meanwhile();
@@ -65,6 +69,7 @@ fn put_fails_if_the_file_changes_while_it_is_being_saved() {
             put.fails(1, "it changed while it was being saved");
         }
     }
+    put_while(&cluster, "-", grow).fails(1, "it changed while it was being saved");
 }
 
 #[test]
