@@ -10,3 +10,6 @@ The time is counted in probes, so that a command which was suspended doesn't tak
 **Test.** `put_and_get_try_again_when_their_own_connection_stalls`.
 
 **Cost.** `put` reads 128 KB at a time and not 1 MB, so that a slow line shows progress. By arithmetic, one of under about 10 KB/s passes for stalled.
+
+**An independent check** looked for a sound request that is silent for 60 s, such as the end of a large `put`, and found none: that reads back at most its last
+part.

@@ -9,3 +9,5 @@
 **Test.** `test_metadata_that_only_looks_encoded` in [test_heads.py](../../crates/shardtide/tests/s3/test_heads.py).
 
 **Cost.** Nothing.
+
+**An independent check** tried other malformed encoded words, alone and among sound ones, and found that each is refused with no panic.

@@ -9,3 +9,5 @@
 **Test.** `the_api_describes_itself`.
 
 **Cost.** Nothing.
+
+**An independent check** ran the first validation again, and found nothing.

@@ -12,3 +12,5 @@ The file that the command's own output goes to is left out of that second look, 
 **Test.** `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out`.
 
 **Cost.** A second `stat` of each file. Links to folders are now followed. A folder with a socket, a pipe or a loop of links in it gives exit 1.
+
+**An independent check** read the two walks for files that move, vanish or are replaced between them, and for a closed standard output, and found nothing.

@@ -11,3 +11,6 @@ That includes the date of the inode's last change, which a copying tool can't se
 
 **Cost.** A `chmod` in mid-upload also fails the `put`; the next one sends nothing again. The part that was certified stays held, since the token may
 have held those bytes before. A write through a mapping that changes no date can't be seen.
+
+**An independent check** tried `put - < master` with a file that grew, and found that it exited with 0. Standard input is now checked in the same way if it is a
+file, and the test covers it.

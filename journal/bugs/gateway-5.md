@@ -9,3 +9,5 @@
 **Test.** `test_the_tail_of_a_file_is_not_taken_for_the_whole` in [test_heads.py](../../crates/shardtide/tests/s3/test_heads.py), on both ports.
 
 **Cost.** `curl -C - -T` is refused too, though its range is the whole file.
+
+**An independent check** tried a repeated `Content-Range`, and one that isn't text, on links of both versions, and found that all are refused.

@@ -10,3 +10,6 @@ such as `/dev/fd/3`, is appended to. A link that leads nowhere is refused.
 **Test.** `get_adds_exactly_the_blob_to_a_stream_and_replaces_no_link`.
 
 **Cost.** `-o -` no longer makes a file called `-`.
+
+**An independent check** read the cases of a closed pipe, a link to the output's own file and a device, and found nothing. The offset of a descriptor other than
+standard output doesn't move, so open it with `>>` if more is to follow the blob.

@@ -10,3 +10,5 @@ checks the signature of the bytes that it parses.
 **Test.** Both in [test_xml.py](../../crates/shardtide/tests/s3/test_xml.py).
 
 **Cost.** CDATA is refused, though S3 takes it. None of the clients in the tests sends it.
+
+**An independent check** read the parser of `s3s` for other text that it drops, and looked for a way to split CDATA across chunks, and found none.

@@ -10,3 +10,6 @@ the checks of a first completion. The parts' numbers and the CRCs that make up a
 **Test.** `test_a_second_completion_is_confirmed_only_if_it_asks_for_what_was_made` in [test_refusals.py](../../crates/shardtide/tests/s3/test_refusals.py).
 
 **Cost.** Nothing.
+
+**An independent check** looked for a second completion that is confirmed though it lists other bytes, and found none: other numbers or CRCs pass only with the
+same ETags.

@@ -14,3 +14,6 @@ a refusal, now says `Connection: close`. Both hold for every request on every po
 `whoever_asks_to_continue_is_told_to_or_is_told_that_the_connection_ends`.
 
 **Cost.** A new connection after each empty object that was sent with `Expect`.
+
+**An independent check** read every way in which an upload with `Expect` can succeed with its body unread, reran both clients over HTTP and HTTPS, and found
+nothing.

@@ -12,3 +12,7 @@ repeated one for absent. The connection also counted as authenticated before the
 **Test.** `test_an_expired_link_makes_no_header` in [test_heads.py](../../crates/shardtide/tests/s3/test_heads.py), with the others there, and `every_header_is_left_with_one_value_that_is_text`.
 
 **Cost.** A request with a repeated parameter is refused, as is one whose S3 headers aren't UTF-8. None of the clients in the tests sends either.
+
+**An independent check** tried expired links of both versions with added, repeated and misspelt parameters, their signatures in eight arrangements of
+`Authorization`, and valid links with another key, method, subresource or copy source, and found no way in. The links of the AWS CLI, boto3 and rclone still
+work.

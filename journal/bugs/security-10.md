@@ -9,3 +9,6 @@
 **Test.** `a_key_cannot_command_the_terminal_of_whoever_looks_at_its_blob`.
 
 **Cost.** Nothing.
+
+**An independent check** looked for other places where a command prints a key, and found only the one above: `fixity` into a pipe gives keys as they are, even
+if the pipe ends at a terminal.

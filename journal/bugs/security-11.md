@@ -9,3 +9,5 @@
 **Test.** `test_a_stored_page_is_served_in_a_sandbox` in [test_heads.py](../../crates/shardtide/tests/s3/test_heads.py).
 
 **Cost.** A stored web site runs no scripts. In Chromium a video's link still opens in a tab, but waits for the play button.
+
+**An independent check** looked for an answer with an object's bytes and no policy, as with a range or `response-content-type`, and found none by reading.

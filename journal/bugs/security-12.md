@@ -10,3 +10,5 @@ at its first start, and is told to change it.
 **Test.** `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret`.
 
 **Cost.** A new fleet needs one more file, and `openssl`.
+
+**An independent check** read the script's ways of finding the password, in a new fleet and an upgraded one, reran the change of secret, and found nothing.

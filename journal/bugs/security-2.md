@@ -10,3 +10,5 @@ hashed is never much larger than the head.
 **Test.** `test_a_header_that_is_listed_twice_is_refused_before_it_is_hashed` in [test_heads.py](../../crates/shardtide/tests/s3/test_heads.py).
 
 **Cost.** Nothing.
+
+**An independent check** compared our reading of `SignedHeaders` with the parser of `s3s`, for a list hidden by commas, case or blanks, and found none.

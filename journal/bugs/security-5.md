@@ -12,3 +12,5 @@ In the third, a second `x-amz-content-sha256` lifted the bound on chunks.
 **Test.** `test_no_second_header_hides_chunks_from_their_bound` in [test_heads.py](../../crates/shardtide/tests/s3/test_heads.py).
 
 **Cost.** Nothing.
+
+**An independent check** tried two valid values of that header, and compared our reading of chunks' sizes with that of `s3s`, and found nothing.

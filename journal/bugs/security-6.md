@@ -12,3 +12,6 @@ against it, for replication too.
 **Test.** `an_impostor_gets_the_password_only_if_the_url_says_so` and `only_a_password_that_would_leave_the_machine_unprotected_is_held_back`.
 
 **Cost.** A coordinator whose ledger is on another machine, with a password and no certificate that it can verify, no longer connects until the URL says `sslmode=disable`.
+
+**An independent check** put a server that declines TLS behind `PGPASSWORD`, a password file, `PGSSLMODE`, `PGHOST`, `host`, `hostaddr`, `sslmode=allow` and a
+list of hosts, and found that it got the password only with `sslmode=disable` in the URL.

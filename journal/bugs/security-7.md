@@ -9,3 +9,5 @@
 **Test.** `no_level_of_the_log_gives_the_right_signature_for_a_forged_request`.
 
 **Cost.** `s3s` can't be made to log.
+
+**An independent check** read the filter and what else logs a request, reran the forged request at the level `trace`, and found nothing.

@@ -10,3 +10,6 @@ older version made.
 **Test.** `other_users_can_read_neither_a_nodes_files_nor_the_ledger_even_if_they_once_could`.
 
 **Cost.** A backup of an SQLite ledger has to run as the coordinator's user, or as root.
+
+**An independent check** tried files that an older version had left, and found that they stayed open to their group, which users often share. They are now
+closed to it too, as new ones are, and the test asks for that.

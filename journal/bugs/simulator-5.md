@@ -11,3 +11,5 @@ gives up if the blob has come back between the two.
 **Test.** `an_upload_is_not_refused_because_its_duplicate_went_and_came_back` deals the race through a proxy. The seed would show nothing after the next change to the code.
 
 **Cost.** Nothing.
+
+**An independent check** read both callers of `examine`, an upload and a copy, for a blob that goes or returns at each step, and found nothing.
