@@ -47,7 +47,16 @@ living shards have been heard after the switch. Making the finish wait for that 
 
 ## Measured
 
-A round to 20 nodes takes a few milliseconds, and is up to 1,000 small calls in the archive.
+One client, 20 nodes and SQLite on four cores of a very busy machine, in one run each, so the tails are mostly noise. The new build is the tests' and not a release's,
+and has this release's other fixes. It started on the old one's ledger and disks, with every blob.
+
+| p50 and p99, in ms | 6b9345b | now |
+| --- | --- | --- |
+| a 404 | 9.9, 24 | 14.1, 65 |
+| 404s back to back | 7.9, 16 | 14.0, 40 |
+| an upload of 1 KB | 19.5, 34 | 36.0, 96 |
+
+In the archive a round is up to 1,000 small calls with no disk, and a denial may wait 100 ms for the next. That, and a flood of denials, were not measured.
 
 ## What is left
 
