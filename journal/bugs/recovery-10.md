@@ -16,9 +16,15 @@ At first a writer was killed when its coordinator stopped, which left the newest
 A coordinator now closes the ledger.
 
 **Tests.** `a_coordinator_freezes_in_a_transaction_on_sqlite`, `a_coordinator_that_is_stopped_leaves_sqlite_in_one_file`, and `bounded-stalls` in the simulator and the drills. The independent checks looked for the
-lock in the coordinator's own process; [the patch](../patches/recovery-10.patch) has them look in its child as well, and changes nothing else.
+lock in the coordinator's own process; [the patch](../patches/recovery-10.patch) has them look in its child as well.
 
 **Cost.** On SQLite only: a process for each coordinator, and a round trip over a local socket for each batch of statements.
 
 **What remains.** A writer that is frozen with the lock, in a PID namespace of its own or as another user, can't be ended. A coordinator that
 freezes in the middle of a read stops no write, but keeps the log from being reused until it thaws.
+
+**An independent check** tried blackouts, power cuts, restores and a slow disk, and read the writer for lost, partial and false commits, and for whom it
+may kill. It found that a writer was killed when its transaction timed out. If it was in a checkpoint of over 5 s, as after a backup has kept the log from
+being reused, the next commit began that again: with two coordinators, for good. A writer that is given up on now finishes its statement and ends by itself
+(`a_slow_checkpoint_on_sqlite_is_let_finish`). It also found that the patched scenario could take a writer that was only finishing a commit for a
+coordinator caught in a transaction. The patch now has it look again after 0.2 s, as the script does.

@@ -38,7 +38,8 @@ pub fn start_writers_with(arguments: &'static [&'static str]) {
 
 #[derive(Debug)]
 pub struct Writer {
-    /// Dropping it ends the process, and so the transaction.
+    /// If this is dropped, the process finishes its statement, rolls back what is open, and ends. It
+    /// isn't killed: a checkpoint that outlasts a transaction would be begun again by every commit.
     process: Child,
     channel: Channel,
     /// The last statement's answers have not all been read.
@@ -54,7 +55,7 @@ impl Writer {
         let mut command = std::process::Command::new("/proc/self/exe");
         command.arg0("shardtide").args(*arguments).process_group(0);
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
-        let process = Command::from(command).kill_on_drop(true).spawn()?;
+        let process = Command::from(command).spawn()?;
         let mut writer = Writer { process, channel: Channel::new(ours)?, is_busy: true };
         writer.channel.send(&url).await?;
         writer.next_reply().await?;

@@ -3,6 +3,7 @@
 
 use std::{
     fs,
+    process::Command,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
@@ -135,18 +136,23 @@ fn a_coordinator_freezes_while_it_holds_the_lock() {
     });
 }
 
-/// The process that has SQLite's lock for writing, if that is this one or a child of it.
+fn status_of(pid: Pid) -> String {
+    fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default()
+}
+
+/// Whether it is that coordinator or its writer.
+fn is_part_of(coordinator: Pid, pid: Pid) -> bool {
+    pid == coordinator || status_of(pid).contains(&format!("PPid:\t{coordinator}\n"))
+}
+
+/// The process that has SQLite's lock for writing, if that is part of this coordinator.
 fn holder_for(coordinator: Pid) -> Option<Pid> {
     let holder = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
         [_, "POSIX", _, "WRITE", pid, _, "120", _] => pid.parse().ok().map(Pid::from_raw),
         _ => None,
     };
-    let is_child = |pid| {
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-        status.contains(&format!("PPid:\t{coordinator}\n"))
-    };
     let locks = fs::read_to_string("/proc/locks").unwrap();
-    locks.lines().filter_map(holder).find(|&pid| pid == coordinator || is_child(pid))
+    locks.lines().filter_map(holder).find(|&pid| is_part_of(coordinator, pid))
 }
 
 /// Freezes a coordinator in the middle of a transaction. Also gives the process that has the lock.
@@ -204,4 +210,42 @@ fn a_coordinator_that_is_stopped_leaves_sqlite_in_one_file() {
     signal(&[coordinator], Signal::SIGTERM);
     let ledger = cluster.process("node-0").data_dir.join("../../ledger");
     eventually("the log is gone", || fs::read_dir(&ledger).unwrap().count() == 1);
+}
+
+/// A checkpoint follows a commit. After a backup has kept the log from being reused, it can take
+/// longer than a transaction may.
+#[test]
+fn a_slow_checkpoint_on_sqlite_is_let_finish() {
+    let cluster = Cluster::up("");
+    let coordinator = Pid::from_raw(cluster.process("coordinator-0").pid);
+    let ledger = cluster.process("node-0").data_dir.join("../../ledger/ledger.db");
+    let pids = fs::read_dir("/proc").unwrap().flatten();
+    let pids = pids.filter_map(|it| it.file_name().to_str()?.parse().ok().map(Pid::from_raw));
+    let traced = Vec::from_iter(pids.filter(|&pid| is_part_of(coordinator, pid)));
+
+    let mut strace = Command::new("strace");
+    strace
+        .args(["--follow-forks", "--quiet=attach", "--trace=fsync", "--output"])
+        .arg(cluster.path("syncs"));
+    strace.args(["--inject=fsync:delay_enter=6s", "--trace-path"]);
+    strace.arg(ledger.canonicalize().unwrap());
+    let mut strace =
+        strace.args(traced.iter().map(|pid| format!("--attach={pid}"))).spawn().unwrap();
+    let slow = Fault(Box::new(move || _ = (strace.kill(), strace.wait())));
+    eventually("strace has attached", || {
+        traced.iter().all(|&pid| !status_of(pid).contains("TracerPid:\t0"))
+    });
+
+    let long_log = "PRAGMA wal_autocheckpoint = 0; CREATE TABLE filler AS SELECT zeroblob(6000000)";
+    let mut sqlite = Command::new("sqlite3");
+    assert!(
+        sqlite.arg(&ledger).args([".timeout 60000", long_log]).output().unwrap().status.success()
+    );
+    eventually("the checkpoint has finished", || {
+        let syncs = fs::read_to_string(cluster.path("syncs")).unwrap();
+        assert!(!syncs.contains("SIGKILL"), "the next commit would begin it again: {syncs}");
+        syncs.contains("= 0 (DELAYED)")
+    });
+    drop(slow);
+    cluster.put(&Blob::random(1000));
 }
