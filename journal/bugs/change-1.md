@@ -12,3 +12,8 @@ fleet none would hold. Changes that start by themselves have a loop and a transa
 **Tests.** `dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full`, on both databases, and `a_plan_outlasts_joins_and_failures_but_no_command`.
 
 **Cost.** `retire` takes one more transaction. A node that fails while a plan is being made may be given slices, as if it had failed just after the switch.
+
+**An independent check** tried plans that go stale, and looked for other callers that wait for a plan. It found that `status` did, for its warning about the
+next change, and with it `epoch advance`. Callers queued, and each planned again if the view had changed, as it does while nodes fail. Now one plan is made at a
+time, and `status` waits 2 s at most, so that warning may be as old as a plan takes (`status_does_not_wait_for_a_slow_plan_and_shows_it_later`).
+A change still can't begin while operators' commands about nodes come faster than a plan is made.

@@ -37,7 +37,7 @@ impl Coordinator {
         };
         let (mut status, view, usage, now, liveness) = self.current(look).await?;
         status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
-        status.warnings.extend(self.rehearsal.lock().await.warning(view, usage, now).await);
+        status.warnings.extend(self.rehearsal.warning(view, usage, now).await);
         self.name_lost_stripes(&liveness, &mut status).await;
         status.processes = self.processes.report();
         status.warnings.extend(processes::warnings(&status.processes));
