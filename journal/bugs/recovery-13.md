@@ -12,6 +12,8 @@ refused, and the command line hears no time at all.
 
 **Test.** `a_copy_that_comes_after_its_key_is_forgotten_is_refused`, on both databases.
 
-**Cost.** One more call to a coordinator for each edit, which is answered from memory. A key has 96 random bits, and not 128.
+**Cost.** One more call to a coordinator for each edit, which is answered from memory. A key has 80 random bits, and not 128.
 
-**What remains.** `ledger rebuild` forgets all keys. That is safe because every process is stopped for it, and wouldn't be for one that was only paused.
+**An independent check** tried keys from before a failover, a restore and a rebuild, and edits while the ledger is away. It found that `ledger rebuild`,
+which forgets all keys and sets the clock back, let a gateway that had been paused repeat an edit. A key now ends with 16 bits that change at each
+rebuild, and an unknown key with others is refused (`a_copy_that_comes_after_a_rebuild_is_refused`).

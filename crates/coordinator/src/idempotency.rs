@@ -22,7 +22,7 @@ impl Coordinator {
         if cache.age() > ISSUES_FOR && !cache.is_restored() {
             return Err(RpcError::unavailable("the ledger is unreachable"));
         }
-        Ok(IdempotencyKey::issue(cache.now()))
+        Ok(IdempotencyKey::issue(cache.now(), &cache.view().fleet.history))
     }
 }
 
@@ -54,7 +54,7 @@ pub async fn apply_once<T: Serialize + DeserializeOwned>(
         return Ok(first??);
     }
     if txn.may_have_forgotten(idempotency_key) {
-        let why = "the call arrived over an hour late, and may have been carried out before";
+        let why = "the call arrived an hour late or after a rebuild, and may have been carried out";
         return Err(RpcError::unavailable(why).into());
     }
     check_token(txn, token)?;

@@ -210,7 +210,11 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
             b'c',
             OnBehalf(
                 operator(),
-                Idempotent(IdempotencyKey([9; 16]), Retire { names: vec![], undo: true }, None),
+                Idempotent(
+                    IdempotencyKey(9u128.to_le_bytes()),
+                    Retire { names: vec![], undo: true },
+                    None,
+                ),
             ),
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),

@@ -18,7 +18,7 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
         let (name, attributes, expect) = (name.clone(), Attributes::default(), Expect::Nothing);
         let reference = Reference::Name(Naming { name, object, attributes, expect }.into());
         let edit = Idempotent(
-            IdempotencyKey([idempotency_key; 16]),
+            IdempotencyKey(u128::to_le_bytes(idempotency_key)),
             CommitBlob { id: blob, source: None, reference },
             None,
         );
@@ -27,7 +27,7 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
     let delete = |idempotency_key| {
         let keys = vec![(name.key.clone(), Expect::Anything)];
         let edit = Idempotent(
-            IdempotencyKey([idempotency_key; 16]),
+            IdempotencyKey(u128::to_le_bytes(idempotency_key)),
             DeleteObjects { bucket: name.bucket.clone(), keys },
             None,
         );

@@ -32,9 +32,11 @@ impl Txn {
         self.value(Prefetch::answer_to(idempotency_key)).await
     }
 
-    /// Whether an answer that was given for this key may have been forgotten.
+    /// Whether an answer that was given for this key may have been forgotten. A rebuild forgets
+    /// all of them, and sets the clock back.
     pub fn may_have_forgotten(&self, idempotency_key: IdempotencyKey) -> bool {
         idempotency_key.issued() + KEPT_FOR < self.now()
+            || !idempotency_key.is_from(&self.fleet().history)
     }
 
     pub fn note_answer(&mut self, idempotency_key: IdempotencyKey, answer: &impl Serialize) {

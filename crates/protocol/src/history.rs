@@ -103,6 +103,11 @@ impl History {
         commit_number < self.recovered
     }
 
+    /// Changes with each rebuild, since commit numbers skip at random.
+    pub(crate) fn rebuild_tag(&self) -> [u8; 2] {
+        (self.recovered.0 as u16).to_be_bytes()
+    }
+
     /// Whether a data directory that last saw this commit number may hold blobs that the ledger was
     /// recovered without.
     pub fn missed(&self, node: Option<NodeId>, seen: CommitNumber) -> bool {

@@ -1,8 +1,8 @@
 //! A copy of a call that arrives late, as from a coordinator that was frozen, undoes nothing.
 
-use ledger::{on_both_databases, testing::Scratch};
+use ledger::{Remains, on_both_databases, testing::Scratch};
 use protocol::{
-    CommitNumber, ContentId, Grant, Incarnation, Role, RpcError, TokenHash, catalog::*,
+    CommitNumber, ContentId, Grant, History, Incarnation, Role, RpcError, TokenHash, catalog::*,
     to_coordinator::*,
 };
 
@@ -19,6 +19,7 @@ on_both_databases!(
     a_revoked_token_starts_no_change,
     a_join_whose_answer_was_lost_is_not_taken_for_a_restart,
     a_copy_that_comes_after_its_key_is_forgotten_is_refused,
+    a_copy_that_comes_after_a_rebuild_is_refused,
 );
 
 async fn a_late_copy_of_an_upload_restores_no_hold(db: &Scratch) {
@@ -150,4 +151,26 @@ async fn a_copy_that_comes_after_its_key_is_forgotten_is_refused(db: &Scratch) {
     })
     .await;
     a.ask(&Idempotent(a.ask(&NewKey {}).await, DropHolds(BLOB, None), None)).await.unwrap();
+}
+
+/// Its gateway was paused between two attempts.
+async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
+    let set_rate = |key| Idempotent(key, SetRepairRate { bytes_per_second: Some(7) }, None);
+    let desk = Desk::open(db, NEVER).await;
+    let command = set_rate(desk.ask(&NewKey {}).await);
+    desk.ask(&command).await.unwrap();
+    desk.pause().await;
+
+    let mut remains = Remains::open(&db.url()).await.unwrap();
+    let mut fleet = remains.fleet.clone().unwrap();
+    let commit_number = CommitNumber((remains.commit_number.0 + 1) | 1);
+    fleet.history = History::recovered(commit_number, 0);
+    remains.take_over(fleet, commit_number, &()).await.unwrap();
+    remains.clear(0, &()).await.unwrap();
+    remains.finish().await.unwrap();
+
+    let desk = Desk::open(db, NEVER).await;
+    let again = desk.call(&command).await;
+    assert!(matches!(&again, Err(RpcError::Unavailable(why)) if why.contains("late")), "{again:?}");
+    desk.ask(&set_rate(desk.ask(&NewKey {}).await)).await.unwrap();
 }

@@ -58,7 +58,7 @@ async fn no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation() {
         .call(stall::<GetStatus>)
         .call(stall::<ListBlobs>)
         .call(stall::<Lookup>)
-        .call(async |_, _: NewKey| Ok(IdempotencyKey::issue(Duration::ZERO)))
+        .call(async |_, _: NewKey| Ok(IdempotencyKey::issue(Duration::ZERO, &Default::default())))
         .call(async |_, _: Idempotent<RevokeToken>| Ok(Ok(())))
         .call(move |_, _: Watch| {
             note_watch.notify_one();

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use super::records::*;
 use crate::{
-    Call, Certificate, ContentId, IdempotencyKey, Moment, MultipartId, Purpose, StripeId,
+    Call, Certificate, ContentId, History, IdempotencyKey, Moment, MultipartId, Purpose, StripeId,
     TokenHash, UploadId,
     call::calls,
     fixity::{GetFixity, ListFixity},
@@ -86,20 +86,25 @@ impl<E: Edit> Idempotent<E> {
 
     /// For tests too.
     pub fn by(token: Option<TokenHash>, edit: E) -> Idempotent<E> {
-        Idempotent(IdempotencyKey::issue(Duration::ZERO), edit, token)
+        Idempotent(IdempotencyKey::issue(Duration::ZERO, &History::default()), edit, token)
     }
 }
 
 /// Asks for an idempotency key. The ledger forgets keys, so each says when it was issued, by the
-/// ledger's own clock. That tells a copy that comes too late from a new edit.
+/// ledger's own clock, and after which rebuild. That tells a copy that comes too late from a new edit.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NewKey {}
 
 impl IdempotencyKey {
-    pub fn issue(now: Duration) -> IdempotencyKey {
+    pub fn issue(now: Duration, history: &History) -> IdempotencyKey {
         let mut key: [u8; 16] = rand::random();
         key[..4].copy_from_slice(&(now.as_secs() as u32).to_be_bytes());
+        key[14..].copy_from_slice(&history.rebuild_tag());
         IdempotencyKey(key)
+    }
+
+    pub fn is_from(self, history: &History) -> bool {
+        self.0.ends_with(&history.rebuild_tag())
     }
 
     pub fn issued(self) -> Duration {
