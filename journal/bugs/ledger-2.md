@@ -12,3 +12,6 @@ And `deletions` is vacuumed after 100,000 dead rows.
 **Tests.** `uploads_go_on_while_the_next_blob_to_delete_cannot_be_found`, `deletions_are_vacuumed_however_many_tombstones_there_are`.
 
 **Cost.** A migration that changes no table, after which older programs refuse the ledger. Each coordinator keeps a reader's connection open.
+
+**An independent check** looked for a blob, an upload or a session that is revived between the search and the transaction, and found that each is looked up
+again under the lock.

@@ -13,3 +13,6 @@ uploads (now bounded by their stripes, and not their number), replacing a part, 
 **Test.** `a_coordinator_far_from_the_ledger_deletes_a_backlog`.
 
 **Cost.** Nothing. **What remains:** one blob is still deleted in one transaction, which for the largest takes over a second.
+
+**An independent check** ran all three coordinators 90 ms from the ledger, which is three times what is allowed. The backlog went in 5 s and no upload was
+refused. But there the coordinators' ordinary transactions nearly fill the lock: an upload takes 1 s with nothing to delete, and one took 2.7 s meanwhile.

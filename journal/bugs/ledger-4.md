@@ -11,3 +11,5 @@ Listings may take three of a coordinator's ten connections, and bulk reads three
 **Tests.** `a_late_page_of_a_large_holder_reads_only_its_own_rows`, `listings_that_are_stuck_hold_no_lookup_up_and_end_with_their_callers`.
 
 **Cost.** Up to two more connections for each coordinator. It makes three listings at a time, where it made eight.
+
+**An independent check** read the listings for other ways to take the lookups' connections, and found none.

@@ -11,3 +11,5 @@ lock, since the first after a bucket was emptied has to visit every dead row.
 **Test.** `no_decision_scans_the_names_whatever_the_statistics_say`.
 
 **Cost.** One more statement in each transaction, and no more round trips.
+
+**An independent check** read the catalog's other decisions for work that grows with the archive, and found only the list of buckets, which is read whole.
