@@ -50,6 +50,7 @@ impl Node {
         }
         check_stripe_count(call.stripes.len())?;
         distinct(&call.from).and(distinct(&call.targets)).and(distinct(&call.checksums_from))?;
+        let _busy = self.scans.begin_call();
         let lost = call.lost.iter().map(|shard| Shard(shard as u16));
         self.scans.note_lost(call.volume, lost.chain(call.targets.iter().copied()));
 

@@ -1,0 +1,12 @@
+# simulator-1: under Red Stuff a busy helper forgot its symbols
+
+**How it showed.** With f shards dead and no other fault, the `unreplaced` storm took 253 s, of a bound of 214. Survivors read 3.6 times what they store.
+
+**Cause.** A helper dropped its symbols, and its list of lost shards, when no call had *begun* for 30 s. Calls that were queued for the repair rate didn't count,
+so the busiest helpers looked idle. A rebuilder sends that list once a pass, so each then cost a scan of its own.
+
+**Fix.** A helper counts the calls under way, and is idle only from the end of the last.
+
+**Tests.** `a_helper_is_idle_only_from_the_end_of_its_last_call`, and `red_stuff_keeps_its_bound_when_the_nodes_that_stay_take_over_f_dead_shards`.
+
+**Cost.** Nothing.
