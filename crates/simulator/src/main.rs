@@ -36,7 +36,12 @@ use protocol::Scheme;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
-use crate::{cases::Case, scenario::Scenario, storm::Storm, world::trace};
+use crate::{
+    cases::Case,
+    scenario::Scenario,
+    storm::{KnownBug, Storm},
+    world::trace,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -66,6 +71,9 @@ struct Options {
     /// In place of a drawn scenario, this many of the archive's weekly changes
     #[arg(long)]
     weeks: Option<u64>,
+    /// In place of a drawn scenario, one change that shows a bug which is still open
+    #[arg(long, conflicts_with_all = ["weeks", "case", "storm"])]
+    known_bug: Option<KnownBug>,
     /// In place of a drawn scenario, one change in which leavers fail. Prints what repair cost
     #[arg(long, conflicts_with_all = ["weeks", "case"])]
     storm: Option<Storm>,
@@ -96,6 +104,10 @@ fn parse_seeds(text: &str) -> Result<Seeds, std::num::ParseIntError> {
 fn main() -> ExitCode {
     let options = Options::parse();
     match options.seeds.clone() {
+        Seeds::Many(_) if options.known_bug.is_some() => {
+            eprintln!("--known-bug takes one seed");
+            ExitCode::from(2)
+        }
         Seeds::One(seed) => simulate(seed, options),
         Seeds::Many(seeds) => {
             let Options { jobs, until_failure, case, weeks, storm, red_stuff, nodes, .. } = options;
@@ -147,6 +159,7 @@ fn simulate(seed: u64, options: Options) -> ! {
         (None, None) => Scenario::draw(),
     };
     let run = async move || match storm {
+        _ if let Some(bug) = options.known_bug => bug.run(scheme).await,
         Some(storm) => storm.run(scheme).await,
         None => run::run(draw()).await,
     };

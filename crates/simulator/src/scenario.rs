@@ -16,6 +16,8 @@ pub struct Scenario {
     pub domains: Option<usize>,
     /// Each node's capacity is up to this many times the smallest.
     pub size_spread: u64,
+    /// The bytes of symbols that a helper keeps, if fewer than a real one does.
+    pub symbol_cache: Option<usize>,
     pub coordinators: usize,
     pub gateways: usize,
     pub settings: Settings,
@@ -138,6 +140,7 @@ impl Scenario {
             nodes,
             domains: random_bool(0.4).then(|| random_range(2..=nodes)),
             size_spread: one_of(&[1, 1, 2, 8]),
+            symbol_cache: None,
             coordinators: random_range(1..=3),
             gateways: random_range(1..=3),
             settings: Settings {
@@ -200,6 +203,7 @@ impl Scenario {
             nodes,
             domains: Some(nodes.div_ceil(10).max(20)),
             size_spread: 1,
+            symbol_cache: None,
             coordinators: 2,
             gateways: 1,
             settings: Settings {

@@ -258,7 +258,7 @@ impl Server {
     ) -> impl Future<Output = Result<()>> + use<> {
         let (program, machine, handles) =
             (self.program.clone(), self.machine.clone(), self.handles.clone());
-        let (code, settings) = (cluster.scenario.code, cluster.scenario.settings);
+        let Scenario { code, settings, symbol_cache, .. } = cluster.scenario;
         let (ledger, coordinators) = (cluster.ledger.url(), cluster.coordinator_addresses());
         async move {
             let (name, address) = (machine.name.clone(), address_of(&machine.name));
@@ -277,6 +277,7 @@ impl Server {
                         coordinators,
                     };
                     let node = Node::open_on(machine.disk.clone(), config, &secrets(), network)?;
+                    symbol_cache.inspect(|&bytes| node.scale_symbol_cache(bytes));
                     handles.lock().store = Some(node.store().clone());
                     node.register(&mut handles.lock().metrics);
                     node.run(listener, never).await

@@ -31,6 +31,11 @@ use crate::{
 const RUN: usize = 32;
 
 impl Node {
+    /// For a scale model, whose symbols would all fit in the real cache.
+    pub fn scale_symbol_cache(&self, bytes: usize) {
+        self.scans.scaled_to.set(bytes).expect("it is scaled once");
+    }
+
     pub(crate) async fn symbols(
         self: Arc<Self>,
         calls: Many<Symbols>,

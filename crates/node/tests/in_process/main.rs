@@ -4,6 +4,7 @@ mod abandoned;
 mod cut_off;
 mod duplicates;
 mod hung_disk;
+mod known_bugs;
 mod many_sums;
 mod rig;
 mod stale_view;

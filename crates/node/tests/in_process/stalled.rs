@@ -19,7 +19,7 @@ fn network() -> Network {
     Network::new(&SECRET.into())
 }
 
-async fn pass_on<C: Call>(coordinator: Arc<Peer>, call: C) -> Result<C::Reply, RpcError> {
+pub async fn pass_on<C: Call>(coordinator: Arc<Peer>, call: C) -> Result<C::Reply, RpcError> {
     Ok(coordinator.call(&call).await?)
 }
 

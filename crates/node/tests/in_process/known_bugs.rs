@@ -1,0 +1,80 @@
+//! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use client::Client;
+use futures::future::join_all;
+use protocol::to_coordinator::{Describe, GetRoster, Heartbeat, Join, PlanEpoch, Retire};
+use tempfile::TempDir;
+use testkit::known_bug::expect_failure;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use wire::{Network, Router};
+
+use crate::{
+    rig::{
+        ADVANCE, SECRET, await_retirement, await_status, save, serve, start_coordinator, start_node,
+    },
+    stalled::pass_on,
+};
+
+/// Four nodes with a blob. Gives their coordinator, and a gateway.
+async fn filled(dir: &TempDir, stop: &CancellationToken) -> (Vec<String>, Arc<Client>) {
+    let network = Network::new(&SECRET.into());
+    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, stop).await;
+    let start = |nth| start_node(format!("node-{nth}"), dir, &direct, stop.clone());
+    start(0).await;
+    join_all((1..4).map(start)).await;
+    let client = Client::new(network, &direct, 1 << 28);
+    client.call(&ADVANCE).await.unwrap();
+    client.refresh_view().await.unwrap();
+    let running = client.clone();
+    tokio::spawn(async move { running.run().await });
+    save(&client, vec![7; 100_000]).await;
+    (direct, client)
+}
+
+/// The bound has no time for lookups, and in the archive a change would make 5 × 10¹¹.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_successor_that_copies_looks_no_stripe_up_in_the_ledger() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (direct, client) = filled(&dir, &stop).await;
+
+    let looked_up = Arc::new(AtomicU64::new(0));
+    let count = looked_up.clone();
+    let proxy = Router::new(Arc::new(Network::new(&SECRET.into()).peer(&direct[0])));
+    let proxy = proxy.call(pass_on::<Join>).call(pass_on::<Heartbeat>).call(pass_on::<GetRoster>);
+    let proxy = proxy.call(move |coordinator, call: Describe| {
+        count.fetch_add(call.1.len(), Relaxed);
+        pass_on(coordinator, call)
+    });
+    start_node("successor".into(), &dir, &serve(proxy.build()).await, stop.clone()).await;
+    client.command(Retire { names: vec!["node-0".into()], undo: false }).await.unwrap();
+    client.call(&ADVANCE).await.unwrap();
+    await_retirement(&client, 1).await;
+
+    let stripes = looked_up.load(Relaxed);
+    expect_failure("ledger-5", "looked up", || assert!(stripes == 0, "it looked up {stripes}"));
+}
+
+/// A disk that hasn't been timed counts as fast, however slow it is.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_disks_have_been_timed_before_a_change_with_data_is_planned() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (_, client) = filled(&dir, &stop).await;
+    await_status(&client, |status| status.nodes.iter().all(|it| it.stored_bytes > 0)).await;
+    sleep(Duration::from_secs(3)).await;
+
+    let plan = client.call(&PlanEpoch).await.unwrap();
+    expect_failure("storm-2", "no disk", || {
+        assert!(plan.disk_rate.is_some(), "the bound goes by no disk's speed");
+    });
+}

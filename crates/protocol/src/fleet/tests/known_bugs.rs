@@ -1,0 +1,35 @@
+//! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
+
+use testkit::known_bug::expect_failure;
+
+use super::*;
+
+#[test]
+fn a_successor_that_was_dead_and_is_back_is_waited_for_only_until_the_bound() {
+    let mut fleet = changing();
+    kill(&mut fleet, [10]);
+    add(&mut fleet, "n10");
+    unready(&mut fleet, 10);
+    ready(&mut fleet, 1..10);
+    let due = fleet.change().unwrap().due;
+    expect_failure("change-8", "Healing([NodeId(10)])", || assert_eq!(fleet.blocker(due), None));
+}
+
+/// They will hold over f shards, so the change can't finish without them.
+#[test]
+fn the_bound_goes_by_the_disks_of_successors_too() {
+    let mut fleet = formed();
+    (10..15).for_each(|nth| _ = add(&mut fleet, &format!("n{nth}")));
+    fleet.set_leaving(&Vec::from_iter((0..5).map(|nth| format!("n{nth}"))), true).unwrap();
+    let usage = Usage {
+        slice_bytes: vec![1000; fleet.committee.len()],
+        disk_rates: [[Some(1000); 5], [Some(1000); 5], [Some(10); 5]].concat(),
+        ..Usage::default()
+    };
+    let bound = fleet.plan_to_fit(&usage, NOW).unwrap().forecast.bound_seconds;
+    // Each has to store 16 slices.
+    let needed = 16.0 * 1000.0 / 10.0;
+    expect_failure("C4", "the successors need", || {
+        assert!(bound >= needed, "the successors need {needed} s, of a bound of {bound}");
+    });
+}

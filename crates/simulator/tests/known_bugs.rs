@@ -1,0 +1,39 @@
+//! Bugs that are still open. The changes, and their limits, are in `src/storm/known_bugs.rs`.
+
+use std::process::Command;
+
+use testkit::known_bug::expect_failure;
+
+const GRID: &[&str] = &[];
+const RED_STUFF: &[&str] = &["--red-stuff"];
+
+/// Nearly every seed shows each bug, and the first that does ends the test.
+fn simulate(bug: &str, code: &[&str]) {
+    for seed in ["1", "2", "3", "4"] {
+        let mut simulator = Command::new(env!("CARGO_BIN_EXE_simulator"));
+        let output = simulator.args([seed, "--known-bug", bug]).args(code).output().unwrap();
+        let printed = String::from_utf8_lossy(&output.stdout);
+        // The other lines have every figure, and so would match any symptom.
+        assert!(output.status.success(), "{:?}", printed.lines().find(|it| it.contains("FAILED")));
+    }
+}
+
+#[test]
+fn a_successor_that_can_call_no_node_makes_no_change_late() {
+    expect_failure("change-8", "seconds until", || simulate("successor-cut-off", RED_STUFF));
+}
+
+#[test]
+fn a_successor_whose_disk_hangs_makes_no_change_late() {
+    expect_failure("change-8", "seconds until", || simulate("successor-hangs", GRID));
+}
+
+#[test]
+fn leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has() {
+    expect_failure("change-7", "scans by the helpers", || simulate("one-by-one", RED_STUFF));
+}
+
+#[test]
+fn new_holders_receive_little_more_than_they_store_whichever_leavers_crash() {
+    expect_failure("simulator-6", "bytes received", || simulate("all-leave", GRID));
+}
