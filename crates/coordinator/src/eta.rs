@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use ledger::LedgerCache;
 use protocol::{
     Code, Epoch, NodeId, RebuildCost, Scheme, Shard, ShardSet, Slice, Volume,
-    fleet::{Assignment, Fleet},
+    fleet::{Assignment, Fleet, Reading},
     to_coordinator::Vitals,
 };
 
@@ -144,6 +144,16 @@ impl Load {
             };
             helpers.iter().for_each(|helper| reads[helper.index()] += scan * share.min(1.0));
         }
+        for (node, _) in fleet.nodes().filter(|(node, _)| alive(node)) {
+            let current = vitals(node).filter(|it| it.epoch == fleet.epoch);
+            reads[node.index()] += current.map_or(0.0, |it| it.unread as f64);
+        }
+        for Assignment { holder, since, reading, .. } in fleet.committee.iter().flatten() {
+            let has_heard = vitals(*holder).is_some_and(|it| it.epoch == fleet.epoch);
+            if *reading != Reading::Done && *since < fleet.epoch && alive(holder) && !has_heard {
+                reads[holder.index()] += whole_slice;
+            }
+        }
         load.busiest = reads.into_iter().chain(receives).fold(0.0, f64::max);
         load
     }
@@ -241,6 +251,7 @@ mod tests {
                 since,
                 contents,
                 previous_holders: vec![NodeId(0); usize::from(moved)],
+                reading: Reading::Done,
             }
         };
         fleet.committee.push((0..40).map(assignment).collect());
@@ -258,7 +269,7 @@ mod tests {
                 ..Vitals::default()
             }
         });
-        let vitals_of = |node: NodeId| vitals.get(node.index() - 10);
+        let vitals_of = |node: NodeId| vitals.get(node.index().checked_sub(10)?);
         let load = |to_copy, to_rebuild, busiest| Load { to_copy, to_rebuild, busiest };
         assert_eq!(
             Load::of(&fleet, 50.0, &mut Default::default(), |_| None),

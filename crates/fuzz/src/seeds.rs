@@ -138,6 +138,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         commit_number,
         cursors: [(VOLUME, protocol::Cursor::Before(CommitNumber(1), 1))].into(),
         readiness: Readiness {
+            unread: vec![stripe().id.slice(Shard(1))],
             version: 1,
             epoch,
             unready: vec![slice],

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     Node,
+    scrub::Unread,
     volume::{FollowedVolume, Lacking},
 };
 
@@ -55,6 +56,7 @@ pub struct LocalState {
     /// Slices that it keeps for a successor, and that have lost a sliver to rot. Nobody repairs
     /// those here, and the successor may take hours to come to the gap.
     damaged: BTreeSet<Slice>,
+    pub unread: Unread,
 }
 
 impl LocalState {
@@ -71,6 +73,9 @@ impl LocalState {
         // A ledger that has gone back unnoticed may give other slices in an epoch of the same number.
         let switched =
             (epoch, &response.assignments.held) != (self.assignments.epoch, &self.assignments.held);
+        if switched {
+            self.unread.begin_anew();
+        }
         for volume in volumes {
             let is_new = switched || !self.volumes.contains_key(&volume);
             let followed = self.volumes.entry(volume);
@@ -187,6 +192,8 @@ impl LocalState {
                 }
             }
         }
+        let unread = self.assignments.unread.iter().filter(|&&it| !self.unread.is_read(it));
+        readiness.unread = unread.copied().collect();
         (readiness, slivers)
     }
 
@@ -253,7 +260,11 @@ mod tests {
     fn response(commit_number: CommitNumber, held: &[Slice]) -> HeartbeatResponse {
         HeartbeatResponse {
             commit_number,
-            assignments: NodeAssignments { epoch: Epoch(1), held: held.into(), kept: vec![] },
+            assignments: NodeAssignments {
+                epoch: Epoch(1),
+                held: held.into(),
+                ..Default::default()
+            },
             rollback_checked: true,
             live_sets: vec![],
             ask_again: false,

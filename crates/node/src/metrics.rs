@@ -80,6 +80,7 @@ impl Node {
             epoch,
             copied_bytes: healed[0] - before.1[0],
             rebuilt_bytes: healed[1] - before.1[1],
+            unread: state.unread.stripes() * self.axes().len() as u64,
         }
     }
 

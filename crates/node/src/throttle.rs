@@ -24,14 +24,31 @@ const FULL_BATCH: usize = 3 << 20;
 
 pub struct Throttle {
     rate: AtomicU64,
-    /// The budget has been spent up to this moment.
-    spent_until: Mutex<Instant>,
+    budget: Mutex<Budget>,
+}
+
+struct Budget {
+    /// It has been spent up to this moment.
+    spent_until: Instant,
+    /// The unused time that the last caller could make up for.
+    saved: Duration,
+    /// Time that has gone unused for longer than that, so that no such caller will miss it.
+    spare: Duration,
+}
+
+impl Budget {
+    fn expire(&mut self) {
+        let expired = (Instant::now() - self.saved).saturating_duration_since(self.spent_until);
+        self.spent_until += expired;
+        self.spare = STEP.min(self.spare + expired);
+    }
 }
 
 impl Throttle {
     /// Lets nothing through until it is given a rate.
     pub fn new() -> Throttle {
-        Throttle { rate: AtomicU64::new(1), spent_until: Mutex::new(Instant::now()) }
+        let budget = Budget { spent_until: Instant::now(), saved: BURST, spare: Duration::ZERO };
+        Throttle { rate: AtomicU64::new(1), budget: Mutex::new(budget) }
     }
 
     pub fn rate(&self) -> u64 {
@@ -60,17 +77,34 @@ impl Throttle {
 
     /// The same, for a caller who may make up for this much unused time.
     pub async fn take_saved(&self, bytes: usize, saved: Duration) {
-        let mut spent_until = self.spent_until.lock().await;
-        *spent_until = (*spent_until).max(Instant::now() - saved.max(BURST));
+        let mut budget = self.budget.lock().await;
+        budget.saved = saved.max(BURST);
+        budget.expire();
         let mut remaining = bytes as f64;
         while remaining >= 1.0 {
             let rate = self.rate() as f64;
             let step = remaining.min(rate * STEP.as_secs_f64());
             remaining -= step;
-            *spent_until += Duration::from_secs_f64(step / rate);
-            if let Some(wait) = spent_until.checked_duration_since(Instant::now()) {
+            budget.spent_until += Duration::from_secs_f64(step / rate);
+            if let Some(wait) = budget.spent_until.checked_duration_since(Instant::now()) {
                 sleep(wait).await;
             }
+        }
+    }
+
+    /// Pays for as much of a debt as it can, from what the other callers have left unused. If some
+    /// is left, it then waits a moment for more. It never keeps those callers waiting.
+    pub async fn pay_from_spare(&self, debt: &mut usize) {
+        let mut budget = self.budget.lock().await;
+        budget.expire();
+        let rate = self.rate() as f64;
+        let paid = ((budget.spare.as_secs_f64() * rate) as usize).min(*debt);
+        budget.spare = budget.spare.saturating_sub(Duration::from_secs_f64(paid as f64 / rate));
+        drop(budget);
+        *debt -= paid;
+        if *debt > 0 {
+            let needed = Duration::from_secs_f64(*debt as f64 / rate);
+            sleep(needed.clamp(STEP / 40, STEP / 2)).await;
         }
     }
 }
@@ -87,6 +121,31 @@ mod tests {
         let began = Instant::now();
         futures::future::join_all((0..100).map(|_| throttle.take(50))).await;
         assert_eq!(began.elapsed().as_millis() / 100, 49);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_spare_is_all_that_others_leave_and_costs_them_nothing() {
+        // Of every so many milliseconds the others want so many, and may save up for so many.
+        for (period, wanted, saved) in [(20, 0, 0), (20, 5, 0), (20, 20, 0), (2000, 1500, 2000)] {
+            let throttle = Throttle::new();
+            throttle.set_rate(1000);
+            let (began, mut debt) = (Instant::now(), 1_000_000);
+            let others = async {
+                for nth in 1..=100_000 / period {
+                    tokio::time::sleep_until(began + Duration::from_millis(nth * period)).await;
+                    throttle.take_saved(wanted, Duration::from_millis(saved)).await;
+                }
+            };
+            let spare = async {
+                loop {
+                    throttle.pay_from_spare(&mut debt).await;
+                }
+            };
+            tokio::select! { () = others => {}, () = spare => {} }
+            assert!(began.elapsed() < Duration::from_millis(100_100), "{:?}", began.elapsed());
+            let all = 1_000_000 - debt + wanted * (100_000 / period as usize);
+            assert!((97_500..=100_100).contains(&all), "{all} with {wanted} in {period}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

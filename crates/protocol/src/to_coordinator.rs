@@ -138,6 +138,9 @@ pub struct Vitals {
     /// Since that epoch began, or since the node started if that was later.
     pub copied_bytes: u64,
     pub rebuilt_bytes: u64,
+    /// The slivers that it has yet to read back.
+    #[serde(default)]
+    pub unread: u64,
 }
 
 /// One snapshot of the ledger, as far as it concerns one node.

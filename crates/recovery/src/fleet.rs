@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
     CommitNumber, Epoch, History, NodeId, Notary, Secrets, Shard, Slice, Volume,
-    fleet::{Assignment, Contents, Fleet, Plan, Settings},
+    fleet::{Assignment, Contents, Fleet, Plan, Reading, Settings},
 };
 
 use crate::nodes::Nodes;
@@ -70,7 +70,7 @@ pub fn recover(
             Some(_) => Contents::Arriving,
         };
         let holder = fullest.or_else(|| anybody.next()).expect("some node had a high-water mark");
-        Assignment { holder, since: Epoch(0), contents, previous_holders }
+        Assignment { holder, since: Epoch(0), contents, previous_holders, reading: Reading::Due }
     };
     for volume in (0..volumes as u16).map(Volume) {
         let shards = (0..seen.code.shards() as u16).map(Shard);

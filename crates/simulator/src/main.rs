@@ -9,6 +9,7 @@
 //! | [`workload`], [`operator`], [`maintenance`], [`faults`] | what is done to the cluster |
 //! | [`monitor`], [`truth`], [`ending`] | what is seen of it, and the checks that only a simulator can make |
 //! | [`storm`] | one change, with what its repair costs |
+//! | [`rot`] | many changes, with rot that nobody reads |
 //! | [`run`], [`batch`], [`report`] | one seed, many, and how each ended |
 
 mod batch;
@@ -21,6 +22,7 @@ mod maintenance;
 mod monitor;
 mod operator;
 mod report;
+mod rot;
 mod run;
 mod scenario;
 mod server;
@@ -77,6 +79,9 @@ struct Options {
     /// In place of a drawn scenario, one change in which leavers fail. Prints what repair cost
     #[arg(long, conflicts_with_all = ["weeks", "case"])]
     storm: Option<Storm>,
+    /// In place of the drawn faults and load, f shards rot or crash in every epoch, and nobody reads
+    #[arg(long, conflicts_with_all = ["weeks", "case", "storm"])]
+    rot: bool,
     /// The archive or the storm uses Red Stuff, and not the grid
     #[arg(long)]
     red_stuff: bool,
@@ -110,7 +115,8 @@ fn main() -> ExitCode {
         }
         Seeds::One(seed) => simulate(seed, options),
         Seeds::Many(seeds) => {
-            let Options { jobs, until_failure, case, weeks, storm, red_stuff, nodes, .. } = options;
+            let Options { jobs, until_failure, case, weeks, storm, rot, red_stuff, nodes, .. } =
+                options;
             let jobs = jobs.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
             let archive =
                 weeks.map(|weeks| [format!("--weeks={weeks}"), format!("--nodes={nodes}")]);
@@ -120,7 +126,8 @@ fn main() -> ExitCode {
             let storm = storm
                 .and_then(|storm| storm.to_possible_value())
                 .map(|it| format!("--storm={}", it.get_name()));
-            let others = [case, storm, red_stuff.then(|| "--red-stuff".into())];
+            let others =
+                [case, storm, rot.then(|| "--rot".into()), red_stuff.then(|| "--red-stuff".into())];
             batch::run(
                 seeds,
                 jobs,
@@ -139,7 +146,7 @@ fn keep_to_one_core() {
 }
 
 fn simulate(seed: u64, options: Options) -> ! {
-    let Options { log, case, weeks, storm, red_stuff, nodes, job, .. } = options;
+    let Options { log, case, weeks, storm, rot, red_stuff, nodes, job, .. } = options;
     if let Some(filter) = log {
         let clock: fn(&mut Writer) -> _ = |to| {
             let host = host::simulated();
@@ -161,6 +168,7 @@ fn simulate(seed: u64, options: Options) -> ! {
     let run = async move || match storm {
         _ if let Some(bug) = options.known_bug => bug.run(scheme).await,
         Some(storm) => storm.run(scheme).await,
+        None if rot => rot::run(draw()).await,
         None => run::run(draw()).await,
     };
     thread::spawn(move || report::end(world::run(seed, run)));

@@ -71,6 +71,8 @@ pub struct FaultMix {
     pub restores: usize,
     /// Whether a node is wiped the moment that the ledger has been recovered.
     pub wipes_after_recovery: bool,
+    /// Whether an operator has each node that rots checked by an `fsck`.
+    pub fscks_rot: bool,
 }
 
 const KINDS: [Kind; 19] = {
@@ -190,6 +192,7 @@ impl Scenario {
                 // A rebuild would give up the blobs that are lost.
                 restores: if loses_data { 0 } else { one_of(&[0, 0, 0, 1, 2]) },
                 wipes_after_recovery: false,
+                fscks_rot: false,
             },
         }
     }

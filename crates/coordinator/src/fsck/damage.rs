@@ -98,6 +98,7 @@ mod tests {
             holder: NodeId(node),
             since: Epoch(1),
             contents: Contents::Arriving,
+            reading: Default::default(),
             previous_holders: if node == 0 { vec![NodeId(4)] } else { vec![] },
         });
         let whole = (0..5).map(|node| (node, node as u16 % 4, &[][..], &[][..]));

@@ -444,6 +444,7 @@ mod tests {
             holder,
             since: Epoch(1),
             contents: Contents::Lacking,
+            reading: Default::default(),
             previous_holders: vec![],
         };
         let roster = Roster {

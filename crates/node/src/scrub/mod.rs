@@ -3,7 +3,9 @@
 //!
 //! One loop goes through the slices, slowly by default, and at full speed while an `fsck` asks for
 //! that. It keeps its place in the ledger, where each slice's record also dates the blobs' fixity.
+//! [Another](read_back) reads every slice once after each switch, for the change to finish on.
 
+mod read_back;
 mod runner;
 mod schedule;
 
@@ -20,7 +22,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub use self::runner::run;
+pub use self::{read_back::Unread, runner::run};
 use crate::{
     Node, background,
     serve::verified,
@@ -44,6 +46,8 @@ pub struct Scrubber {
     /// The latest commit number since which an `fsck` wants everything read, and until when.
     wanted: Mutex<Option<(CommitNumber, Instant)>>,
     hurried: Notify,
+    /// There are slices to read back.
+    listed: Notify,
     /// Every slice has had a pass that began at or after this commit number, and the ledger knows.
     scrubbed: watch::Sender<CommitNumber>,
     schedule: Mutex<schedule::Schedule>,
@@ -57,6 +61,7 @@ impl Scrubber {
         Scrubber {
             wanted: Mutex::default(),
             hurried: Notify::new(),
+            listed: Notify::new(),
             scrubbed: watch::Sender::default(),
             schedule: Mutex::default(),
             refused: Mutex::default(),
@@ -148,10 +153,23 @@ impl Node {
         unread: &mut StripeSet,
         bytes: usize,
     ) -> Result<Step, RpcError> {
+        let read = background::run(self.next_read(slices, unread, bytes)?);
+        let (step, read) = self.scrubber.reads.watch(read).await?;
+        *unread -= &read;
+        Ok(step)
+    }
+
+    /// That read, which blocks. It also gives the stripes that it has covered.
+    fn next_read(
+        &self,
+        slices: &[Slice],
+        unread: &StripeSet,
+        bytes: usize,
+    ) -> Result<impl FnOnce() -> (Step, StripeSet) + use<>, RpcError> {
         let (store, code, slices) = (self.store.clone(), self.joined()?.code, slices.to_vec());
         let axes = code.axes();
         let page = StripeSet::from_iter(unread.iter().take(STRIPES_A_READ));
-        let read = background::run(move || {
+        Ok(move || {
             // Beforehand, since one that is healed during the read may not have been read.
             let missing = incomplete(&store, axes, &slices, &page);
             let Verified { bytes, sound, mut failed, rest } = match slices[..] {
@@ -167,10 +185,7 @@ impl Node {
             let read = StripeSet::from_iter(read);
             let refused = incomplete(&store, axes, &slices, &failed) != failed;
             (Step { bytes, flawed: &(&missing | &failed) & &read, refused }, read)
-        });
-        let (step, read) = self.scrubber.reads.watch(read).await?;
-        *unread -= &read;
-        Ok(step)
+        })
     }
 }
 

@@ -106,6 +106,13 @@ impl FollowedVolume {
         applied.forgotten
     }
 
+    /// Compares these stripes with the disk now, without waiting for the recount to come to them.
+    pub fn look_again(&mut self, stripes: &StripeSet, lacking: Lacking) {
+        for span in self.spans_of(stripes) {
+            self.look_at(span, lacking);
+        }
+    }
+
     /// Takes one bounded step of comparing the live set with the disk.
     pub fn check(&mut self, lacking: Lacking) {
         if self.required.is_some() {

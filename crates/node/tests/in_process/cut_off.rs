@@ -124,7 +124,13 @@ fn view_of(fleet: Fleet) -> View {
 async fn a_gateway_takes_no_view_whose_committee_has_an_unknown_node() {
     let mut fleet = empty_fleet();
     let (since, contents) = (fleet.epoch, Contents::Complete);
-    let unknown = Assignment { holder: NodeId(7), since, contents, previous_holders: vec![] };
+    let unknown = Assignment {
+        reading: Default::default(),
+        holder: NodeId(7),
+        since,
+        contents,
+        previous_holders: vec![],
+    };
     fleet.committee = vec![vec![unknown; 4]];
     let router = Router::new(Arc::new(view_of(fleet)));
     let router = router.call(async |view, _: Watch| Ok(Some(View::clone(&view))));

@@ -374,6 +374,25 @@ async fn a_change_that_has_moved_nothing_by_its_bound_says_that_it_is_late_and_t
     await_status(client, |status| status.margin_shards == 1 && status.warnings.is_empty()).await;
 }
 
+/// Its index is in memory, and would vouch for everything.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_holder_that_cannot_read_back_is_given_up_on_and_counts_against_f_until_it_has() {
+    let cluster = Cluster::start(Duration::from_secs(2)).await;
+    let (client, gate) = (&cluster.client, cluster.add("sick", Io::Data).await);
+    for name in ["b", "c", "d"] {
+        cluster.add(name, Io::Data).await;
+    }
+    cluster.save_blob().await;
+    let hung = gate.write().await;
+    let epoch = client.call(&ADVANCE).await.unwrap();
+    let status = await_status(client, |it| it.epoch == epoch && !it.changing).await;
+    assert_eq!(status.changes[1].gave_up_on, ["sick"]);
+    assert!(status.margin_shards == 0 && status.nodes[0].unready_slices > 0, "{status:?}");
+
+    drop(hung);
+    await_status(client, |status| status.margin_shards == 1 && status.warnings.is_empty()).await;
+}
+
 /// Its index says that it has them all, and a successor that believed that would pay for each.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_node_whose_reads_fail_offers_no_slivers_for_repair() {

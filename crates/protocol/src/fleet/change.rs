@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Contents, Fleet, Member, Pace, Word};
+use super::{Assignment, Contents, Fleet, Member, Pace, Reading, Word};
 use crate::{
     Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -59,6 +59,9 @@ pub struct Readiness {
     pub unready: Vec<Slice>,
     /// Those of them that lack only stripes which too few nodes have for any repair. In order.
     pub lost: Vec<Loss>,
+    /// Held slices that it has yet to read back since the switch. In order.
+    #[serde(default)]
+    pub unread: Vec<Slice>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,7 +93,7 @@ impl Readiness {
 /// Why a change hasn't finished.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Blocker {
-    /// These nodes are still fetching.
+    /// These nodes are still fetching, or reading back.
     Healing(Vec<NodeId>),
     /// More than f shards of a volume are with these nodes, which are unreadable or can't heal.
     Failed { volume: Volume, shards: usize, nodes: Vec<NodeId> },
@@ -229,6 +232,9 @@ impl Fleet {
         for (assignments, holders) in self.committee.iter_mut().zip(&plan.holders) {
             for (assignment, &holder) in assignments.iter_mut().zip(holders) {
                 assignment.doubt(); // Rule 3: moved or not, every slice reports anew.
+                if assignment.reading == Reading::Done {
+                    assignment.reading = Reading::Due;
+                }
                 if assignment.holder != holder {
                     assignment.hand_to(holder, since, &self.members[assignment.holder.index()]);
                 }
@@ -240,6 +246,7 @@ impl Fleet {
                 since,
                 contents: Contents::Complete,
                 previous_holders: vec![],
+                reading: Reading::Done,
             };
             self.committee.push(holders.iter().map(empty).collect());
         }
@@ -269,6 +276,9 @@ impl Fleet {
             for (shard, assignment) in (0..).map(Shard).zip(assignments) {
                 let Some(report) = current[assignment.holder.index()] else { continue };
                 let slice = Slice { volume, shard };
+                if report.unread.binary_search(&slice).is_err() {
+                    assignment.reading = Reading::Done;
+                }
                 let loss = report.loss(slice).filter(|loss| loss.returns == self.returns);
                 assignment.contents = match (report.unready.binary_search(&slice), loss) {
                     (Err(_), _) => Contents::Complete,
@@ -305,6 +315,7 @@ impl Fleet {
                     && !self.members[holder.index()].has_failed()
                     && confirmed[holder.index()]
                     && *returns == self.returns
+                    && assignment.reading == Reading::Done
                 {
                     assignment.previous_holders.retain(|it| {
                         !asked.contains(it) || self.members[it.index()].lost_a_disk_in.is_some()
@@ -332,8 +343,8 @@ impl Fleet {
         Some(self.next_scheduled_change().map_or(twice, |next| next.clamp(change.due, twice)))
     }
 
-    /// What keeps the running change from finishing. It finishes when every slice is ready or
-    /// its holder has failed, with at most f failed in any volume.
+    /// What keeps the running change from finishing. It finishes when every slice is ready and
+    /// read back or its holder has failed, with at most f failed in any volume.
     pub fn blocker(&self, now: Duration) -> Option<Blocker> {
         let before_deadline = now < self.gives_up_at()?;
         // A holder that has lost its disk during the change has had to begin again. It has failed,
@@ -343,13 +354,21 @@ impl Fleet {
             |node: &NodeId| !is_due || self.member(*node).lost_a_disk_in != Some(self.epoch);
         let mut healing = vec![];
         for volume in self.volumes() {
-            let (mut failed, mut slow) = (vec![], vec![]);
+            // The troubled have yet to read back, or stay and have found damage. If that outlasts
+            // the bound, it is by their own fault.
+            let (mut failed, mut slow, mut troubled) = (vec![], vec![], vec![]);
             for assignment in self.assignments(volume) {
                 let holder = self.member(assignment.holder);
                 if !holder.is_readable() || !assignment.is_healed() && !holder.is_writable() {
                     failed.push(assignment.holder);
+                } else if assignment.contents == Contents::Lacking
+                    && assignment.previous_holders.is_empty()
+                {
+                    troubled.push(assignment.holder);
                 } else if !assignment.is_healed() {
                     slow.push(assignment.holder);
+                } else if assignment.reading != Reading::Done {
+                    troubled.push(assignment.holder);
                 }
             }
             if failed.len() > self.code.tolerance() {
@@ -357,9 +376,10 @@ impl Fleet {
                 return Some(Blocker::Failed { volume, shards, nodes: distinct(failed) });
             }
             if before_deadline && slow.iter().any(is_awaited)
-                || failed.len() + slow.len() > self.code.tolerance()
+                || !is_due && !troubled.is_empty()
+                || failed.len() + slow.len() + troubled.len() > self.code.tolerance()
             {
-                healing.append(&mut slow);
+                healing.extend(slow.into_iter().chain(troubled));
             }
         }
         (!healing.is_empty()).then(|| Blocker::Healing(distinct(healing)))
@@ -396,9 +416,12 @@ impl Fleet {
     /// Holders that are not ready keep their assignments, and count against f until they are.
     fn finish(&mut self, now: Duration) {
         let mut unready = vec![];
-        for assignment in
-            self.committee.iter_mut().flatten().filter(|assignment| !assignment.is_healed())
-        {
+        for assignment in self.committee.iter_mut().flatten() {
+            if assignment.reading != Reading::Done {
+                assignment.reading = Reading::Overdue;
+            } else if assignment.is_healed() {
+                continue;
+            }
             unready.push(assignment.holder);
             if assignment.contents == Contents::Arriving {
                 assignment.contents = Contents::Lacking;

@@ -127,6 +127,19 @@ pub struct Assignment {
     pub contents: Contents,
     /// Earlier holders that must keep their copies, the most recent last.
     pub previous_holders: Vec<NodeId>,
+    pub reading: Reading,
+}
+
+/// Whether the holder has read back, since the last switch, all that it had of the slice then
+/// (rule 3). Its index alone would not show rot, which could then add up over the epochs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reading {
+    #[default]
+    Done,
+    /// The running change waits for it.
+    Due,
+    /// A change has finished without it, or it was of another disk. That counts against f.
+    Overdue,
 }
 
 /// Whether an assignment's holder has every stripe of earlier epochs.
@@ -146,11 +159,12 @@ pub enum Contents {
 
 impl Assignment {
     pub fn is_ready(&self) -> bool {
-        self.contents == Contents::Complete
+        self.contents == Contents::Complete && self.reading != Reading::Overdue
     }
 
     fn is_lacking(&self) -> bool {
         matches!(self.contents, Contents::Lacking | Contents::AllButLost)
+            || self.reading == Reading::Overdue
     }
 
     /// The holder has fetched all that can be had.
@@ -174,7 +188,7 @@ impl Assignment {
         self.contents = if failed { Contents::Lacking } else { Contents::Arriving };
         self.previous_holders.retain(|&previous_holder| previous_holder != holder);
         self.previous_holders.push(self.holder);
-        (self.holder, self.since) = (holder, since);
+        (self.holder, self.since, self.reading) = (holder, since, Reading::Due);
     }
 
     /// The nodes whose failure is the shard's. Until a new holder has everything, each previous
@@ -205,6 +219,9 @@ pub struct NodeAssignments {
     pub held: Vec<Slice>,
     /// To be kept as they are, until their successors are ready. In order.
     pub kept: Vec<Slice>,
+    /// Those held that it has yet to read back. In order.
+    #[serde(default)]
+    pub unread: Vec<Slice>,
 }
 
 impl NodeAssignments {
@@ -287,6 +304,9 @@ impl Fleet {
         for volume in self.volumes() {
             for (shard, assignment) in (0..).map(Shard).zip(self.assignments(volume)) {
                 all[assignment.holder.index()].held.push(Slice { volume, shard });
+                if assignment.reading != Reading::Done {
+                    all[assignment.holder.index()].unread.push(Slice { volume, shard });
+                }
                 for previous_holder in &assignment.previous_holders {
                     all[previous_holder.index()].kept.push(Slice { volume, shard });
                 }
@@ -360,6 +380,9 @@ impl Fleet {
             if assignment.relies_on().any(|other| other == node) {
                 assignment.contents = Contents::Lacking;
             }
+            if assignment.holder == node {
+                assignment.reading = Reading::Overdue;
+            }
             if assignment.nodes().any(|other| other == node) {
                 self.members[node.index()].lost_a_disk_in = Some(self.epoch);
             }
@@ -403,5 +426,7 @@ impl Fleet {
     }
 }
 
+#[cfg(test)]
+mod reading_tests;
 #[cfg(test)]
 mod tests;

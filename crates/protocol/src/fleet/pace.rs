@@ -74,14 +74,16 @@ impl Fleet {
 
     /// How many times over the bound allows for the fullest node to be read.
     fn scans(&self) -> f64 {
-        match self.code.scheme() {
+        let to_heal = match self.code.scheme() {
             // Once to copy or to help rebuild, and once more if a second wave of crashes needs
             // another scan. The rest is a safety margin.
             Scheme::RedStuff => 2.8,
             // A leaver is read once to be copied, and about a quarter more for sums. With more
             // losses it is spared, and the others are read less than once.
             Scheme::Grid { .. } => 1.5,
-        }
+        };
+        // And once to read back what it holds, which goes behind all that.
+        to_heal + 1.0
     }
 
     /// The part of a change's bound that doesn't depend on bytes: for a crash to be noticed, and

@@ -6,8 +6,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use super::{Assignment, Contents};
-use crate::{Epoch, NodeId, varint};
+use super::{Assignment, Contents, Reading};
+use crate::{Epoch, NodeId, Shard, ShardSet, varint};
 
 /// In the order of their numbers.
 const CONTENTS: [Contents; 5] = {
@@ -21,6 +21,11 @@ struct PackedVolume {
     /// For each shard: its holder, since when, its contents, how many previous holders, and those.
     #[serde(with = "serde_bytes")]
     assignments: Vec<u8>,
+    /// The shards whose [`Reading`] is not done.
+    #[serde(default)]
+    due: ShardSet,
+    #[serde(default)]
+    overdue: ShardSet,
 }
 
 pub fn serialize<S: Serializer>(committee: &[Vec<Assignment>], to: S) -> Result<S::Ok, S::Error> {
@@ -33,14 +38,21 @@ pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Vec<Assignm
 }
 
 fn pack(volume: &[Assignment]) -> PackedVolume {
-    let mut assignments = vec![];
-    for Assignment { holder, since, contents, previous_holders } in volume {
+    let (mut assignments, mut due, mut overdue) =
+        (vec![], ShardSet::default(), ShardSet::default());
+    for (shard, assignment) in (0..).map(Shard).zip(volume) {
+        let Assignment { holder, since, contents, previous_holders, reading } = assignment;
+        match reading {
+            Reading::Done => {}
+            Reading::Due => due.insert(shard),
+            Reading::Overdue => overdue.insert(shard),
+        }
         let fixed = [holder.0, since.0, *contents as u32, previous_holders.len() as u32];
         for number in fixed.into_iter().chain(previous_holders.iter().map(|node| node.0)) {
             varint::push(&mut assignments, number.into());
         }
     }
-    PackedVolume { assignments }
+    PackedVolume { assignments, due, overdue }
 }
 
 fn unpack(packed: &PackedVolume) -> Option<Vec<Assignment>> {
@@ -50,7 +62,12 @@ fn unpack(packed: &PackedVolume) -> Option<Vec<Assignment>> {
         let (holder, since) = (NodeId(pop()?), Epoch(pop()?));
         let contents = *CONTENTS.get(pop()? as usize)?;
         let previous_holders = (0..pop()?).map(|_| pop().map(NodeId)).collect::<Option<_>>()?;
-        volume.push(Assignment { holder, since, contents, previous_holders });
+        let reading = match Shard(volume.len() as u16) {
+            shard if packed.overdue.contains(shard) => Reading::Overdue,
+            shard if packed.due.contains(shard) => Reading::Due,
+            _ => Reading::Done,
+        };
+        volume.push(Assignment { holder, since, contents, previous_holders, reading });
     }
     Some(volume)
 }
@@ -66,6 +83,7 @@ mod tests {
             since: Epoch(100 * nth),
             contents,
             previous_holders: (0..nth).map(|it| NodeId(4000 + it)).collect(),
+            reading: [Reading::Done, Reading::Due, Reading::Overdue][nth as usize % 3],
         }));
         let mut packed = pack(&volume);
         assert_eq!(unpack(&packed), Some(volume));

@@ -15,7 +15,7 @@ pub fn add(fleet: &mut Fleet, name: &str) -> NodeId {
     fleet.join(Profile { address: name.clone(), domain: name.clone(), name, capacity: 1 << 40 }).0
 }
 
-fn advance(fleet: &mut Fleet) {
+pub fn advance(fleet: &mut Fleet) {
     let plan = fleet.plan(&[], NOW).unwrap();
     fleet.switch(&plan, NOW);
 }
@@ -38,7 +38,7 @@ pub fn formed() -> Fleet {
 }
 
 /// A fleet just after the switch that replaces node 0 by node 10.
-fn changing() -> Fleet {
+pub fn changing() -> Fleet {
     let mut fleet = formed();
     add(&mut fleet, "n10");
     fleet.set_leaving(&["n0".into()], true).unwrap();
@@ -46,22 +46,22 @@ fn changing() -> Fleet {
     fleet
 }
 
-fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
+pub fn ready(fleet: &mut Fleet, nodes: impl IntoIterator<Item = u32>) {
     for node in nodes.into_iter().map(NodeId) {
-        let readiness = Readiness { version: 0, epoch: fleet.epoch, unready: vec![], lost: vec![] };
+        let readiness = Readiness { epoch: fleet.epoch, ..Readiness::default() };
         fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
     }
     fleet.settle(NOW, in_touch);
 }
 
-fn unready(fleet: &mut Fleet, node: u32) {
+pub fn unready(fleet: &mut Fleet, node: u32) {
     let node = NodeId(node);
     let unready = fleet.node_assignments().swap_remove(node.index()).held;
-    let readiness = Readiness { version: 0, epoch: fleet.epoch, unready, lost: vec![] };
+    let readiness = Readiness { epoch: fleet.epoch, unready, ..Readiness::default() };
     fleet.report(&[(node, (fleet.member(node).incarnation, readiness))].into());
 }
 
-fn kill(fleet: &mut Fleet, nodes: impl IntoIterator<Item = usize>) {
+pub fn kill(fleet: &mut Fleet, nodes: impl IntoIterator<Item = usize>) {
     sicken(fleet, nodes, Fault::Silent);
 }
 
@@ -204,7 +204,7 @@ fn a_change_steps_past_a_lost_stripe_and_releases_only_previous_holders_that_wer
         {
             let loss = |&slice| Loss { slice, asked: vec![NodeId(10)], returns: fleet.returns };
             let lost = held.iter().map(loss).collect();
-            let readiness = Readiness { version: 0, epoch, unready: held, lost };
+            let readiness = Readiness { epoch, unready: held, lost, ..Readiness::default() };
             let reports = [(node, (Incarnation(0), readiness))].into();
             fleet.report(&reports);
             fleet.release_despite_losses(&reports, NOW, in_touch);
@@ -286,8 +286,7 @@ fn reports_from_an_earlier_epoch_or_run_count_for_nothing() {
     let mut fleet = changing();
     let before = fleet.clone();
     let report = |epoch| {
-        let readiness =
-            Readiness { version: 0, epoch: Epoch(epoch), unready: vec![], lost: vec![] };
+        let readiness = Readiness { epoch: Epoch(epoch), ..Readiness::default() };
         [(NodeId(10), (Incarnation(0), readiness))].into()
     };
     fleet.report(&report(1));
@@ -372,15 +371,12 @@ fn either_end_of_a_handoff_counts_as_failed_if_it_returns_empty() {
         let mut fleet = changing();
         unready(&mut fleet, 10);
         assert_eq!(fleet.margin(), 4, "a handoff alone is no failure");
+        let before = fleet.node_assignments();
         let wiped = add(&mut fleet, name);
         fleet.note_lost_disk(wiped);
         unready(&mut fleet, 10);
         assert_eq!(fleet.margin(), 2, "{name}");
-        assert_eq!(
-            fleet.node_assignments(),
-            changing().node_assignments(),
-            "the real disk may yet come back"
-        );
+        assert_eq!(fleet.node_assignments(), before, "the real disk may yet come back");
         ready(&mut fleet, [10]);
         assert_eq!(fleet.margin(), 4);
     }

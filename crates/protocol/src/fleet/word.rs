@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Fleet, change::TIME_TO_FINISH};
+use super::{Assignment, Fleet, Reading, change::TIME_TO_FINISH};
 use crate::NodeId;
 
 /// What one heartbeat proves.
@@ -64,8 +64,9 @@ impl Fleet {
     /// Whether a change that has nothing else to wait for may finish. Holders that don't confirm in
     /// time count against f, so one that has just died holds nothing up for dead-after.
     pub(super) fn may_finish(&self, now: Duration, confirmed: &[bool]) -> bool {
-        let is_counted_on =
-            |it: &Assignment| it.is_healed() && self.member(it.holder).is_readable();
+        let is_counted_on = |it: &Assignment| {
+            it.is_healed() && it.reading == Reading::Done && self.member(it.holder).is_readable()
+        };
         let is_sure = |it: &&Assignment| is_counted_on(it) && confirmed[it.holder.index()];
         let all = || self.committee.iter().flatten();
         if all().all(|it| it.previous_holders.is_empty()) {
@@ -104,7 +105,9 @@ pub mod tests {
         (10..13).for_each(|nth| _ = add(&mut fleet, &format!("n{nth}")));
         fleet.set_leaving(&["n0", "n1", "n2"].map(String::from), true).unwrap();
         fleet.switch(&fleet.plan(&[], NOW).unwrap(), NOW);
-        fleet.committee.iter_mut().flatten().for_each(|it| it.contents = Contents::Complete);
+        for it in fleet.committee.iter_mut().flatten() {
+            (it.contents, it.reading) = (Contents::Complete, Reading::Done);
+        }
         fleet
     }
 

@@ -164,6 +164,7 @@ impl Scenario {
                     {
                         if assignment.holder == before.holder {
                             assignment.contents = before.contents;
+                            assignment.reading = before.reading;
                         }
                     }
                 }

@@ -257,10 +257,14 @@ impl World {
 
     pub fn fail(&mut self, node: NodeId) {
         self.down[node.index()] = true;
+        self.charge(node);
+        self.forget(node);
+    }
+
+    pub fn charge(&mut self, node: NodeId) {
         for (_, failed) in self.charged.iter_mut().filter(|(c, _)| c.contains(&node.0)) {
             *failed = Some(node);
         }
-        self.forget(node);
     }
 
     pub fn start(&mut self, node: NodeId) {

@@ -6,8 +6,7 @@ use protocol::report::{Forecast, NodeState, Saved};
 use reqwest::{Method, blocking::Body};
 
 use crate::harness::{
-    Blob, Cluster, DEAD_AFTER, FOREVER, Ledger, SmallDisk, eventually, is_on_the_grid, isolated,
-    nodes,
+    Blob, Cluster, DEAD_AFTER, Ledger, SmallDisk, eventually, is_on_the_grid, isolated, nodes,
 };
 
 also_on_the_grid!(
@@ -116,6 +115,16 @@ fn a_slow_upload_spans_several_changes() {
     cluster.await_healed(&blobs);
 }
 
+/// The nodes that stay would take minutes to read back at the rate of a held change. At ten times
+/// that, the change must still end long before it would give up on a successor for being slow.
+#[track_caller]
+fn await_finish_well_within_the_bound(cluster: &Cluster) {
+    cluster.operate("repair-rate 200KB").ok();
+    cluster.await_finish();
+    let change = cluster.status().changes.pop().unwrap();
+    assert!(change.took_seconds < Some(change.bound_seconds - 15.0), "{change:?}");
+}
+
 fn a_lost_successor_holds_nothing_up(
     fail: fn(&Cluster, &[String]),
     revive: fn(&Cluster, &[String]),
@@ -127,7 +136,7 @@ fn a_lost_successor_holds_nothing_up(
     cluster.begin_held_change();
     cluster.under_load(&mut blobs, |traffic| {
         fail(&cluster, &incoming);
-        cluster.await_finish();
+        await_finish_well_within_the_bound(&cluster);
         traffic.go_on();
     });
 
@@ -173,10 +182,8 @@ fn an_incoming_node_whose_disk_fills_holds_nothing_up() {
     cluster.begin_held_change();
     // The node had as much room as the others, and now has a third of what it will need.
     disk.resize(1_200_000).unwrap();
-    let bound = cluster.status().change.unwrap().bound_seconds;
-    assert!(bound > 2.0 * FOREVER.as_secs_f64(), "only the full disk may end the waiting");
     cluster.under_load(&mut blobs, |traffic| {
-        cluster.await_finish();
+        await_finish_well_within_the_bound(&cluster);
         traffic.go_on();
     });
     let (kept, full) = (cluster.node("node-0"), cluster.node(&incoming[0]));

@@ -47,8 +47,8 @@ fn f_shards_miss_a_write_and_f_others_crash() {
 fn an_empty_disk_is_filled_again() {
     let cluster = Cluster::up("");
     let blobs = cluster.fill();
-    cluster.operate("repair-rate 20KB").ok();
     cluster.change();
+    cluster.operate("repair-rate 20KB").ok();
     cluster.wipe(&nodes(0..1));
     cluster.start(&nodes(0..1));
     assert_eq!(cluster.status().margin_shards, 50, "it counts against f");

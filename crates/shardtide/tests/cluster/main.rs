@@ -38,6 +38,7 @@ mod openapi;
 mod operating;
 mod overload;
 mod processes;
+mod reading_back;
 mod refusals;
 mod repair_traffic;
 mod resuming;

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use protocol::{
     Epoch, NodeId,
-    fleet::{Assignment, Contents, Fault, Fleet, Member, ReplicaSet},
+    fleet::{Assignment, Contents, Fault, Member, Reading, ReplicaSet},
 };
 
 use crate::{cluster::Cluster, server::Server, world::now};
@@ -32,7 +32,9 @@ pub fn failed_shards(cluster: &Cluster, also: impl Fn(&Server) -> bool) -> Faile
         let is_cut_off = member.fault() == Some(Fault::CutOffFromGateways);
         node.was_impaired_after(now() - counts_for) || is_cut_off || also(node)
     };
-    count(cluster, has_failed, |assignment| assignment.contents == Contents::Lacking)
+    count(cluster, has_failed, |it| {
+        it.contents == Contents::Lacking || it.reading == Reading::Overdue
+    })
 }
 
 pub fn shards_with(cluster: &Cluster, like: impl Fn(&Server) -> bool) -> usize {
@@ -93,11 +95,13 @@ impl Losses {
     }
 
     pub fn forget_old(&self, cluster: &Cluster) {
-        let finished = |fleet: &Fleet| {
-            fleet.changes.iter().rev().find(|it| it.finished.is_some()).map(|it| it.epoch)
-        };
-        if let Some(finished) = cluster.fleet().and_then(|fleet| finished(&fleet)) {
+        if let Some(finished) = last_finished(cluster) {
             self.0.borrow_mut().retain(|_, epoch| *epoch >= finished);
         }
     }
+}
+
+/// The epoch of the last change that has finished.
+pub fn last_finished(cluster: &Cluster) -> Option<Epoch> {
+    cluster.fleet()?.changes.iter().rev().find(|it| it.finished.is_some()).map(|it| it.epoch)
 }

@@ -12,7 +12,7 @@ use testkit::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::{Faults, Term};
+use super::{Faults, Term, budget::last_finished};
 use crate::{
     scenario::one_of,
     server::Server,
@@ -211,7 +211,7 @@ impl Faults {
         self.keep_down(node, swap).await;
     }
 
-    /// It ends with a scrub, since rot that nobody has found would go on counting against f.
+    /// As a rule nobody looks for it, so it counts against f until a later change has finished.
     async fn rot(&self, node: &Server, term: Term) {
         self.cluster.truth.check_disks(&self.cluster);
         node.note_damaged();
@@ -223,12 +223,24 @@ impl Faults {
             node.machine.disk.state().rot(file, offset, bit);
         }
         term.over().await;
-        let scrubs = async {
-            while self.cluster.server(node.name()).is_some() && self.scrub(node).await.is_err() {
-                sleep(Duration::from_millis(500)).await;
-            }
+        match self.cluster.scenario.faults.fscks_rot {
+            true => term.healed.run_until_cancelled(self.scrub_until_read(node)).await,
+            false => term.healed.run_until_cancelled(self.await_later_finish()).await,
         };
-        term.healed.run_until_cancelled(scrubs).await;
+    }
+
+    async fn await_later_finish(&self) {
+        let mut epoch = None;
+        while epoch.is_none() || last_finished(&self.cluster) <= epoch {
+            sleep(Duration::from_millis(50)).await;
+            epoch = epoch.or_else(|| Some(self.cluster.fleet()?.epoch));
+        }
+    }
+
+    async fn scrub_until_read(&self, node: &Server) {
+        while self.cluster.server(node.name()).is_some() && self.scrub(node).await.is_err() {
+            sleep(Duration::from_millis(500)).await;
+        }
     }
 
     async fn scrub(&self, node: &Server) -> Result<(), String> {

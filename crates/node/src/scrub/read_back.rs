@@ -1,0 +1,220 @@
+//! Reading back every held slice after a switch (rule 3).
+//!
+//! A finish renews the budget of f failures, so it must not rest on slivers that have rotted unseen.
+//! What arrives after the switch is verified as it comes. All that was here before is read, with
+//! whatever repair leaves of the repair rate. The ledger keeps which slices are done, so a restart
+//! repeats only those that were under way.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use protocol::{Axis, Cursor, Slice, StripeSet};
+use store::DiskKind;
+use tokio::time::sleep;
+
+use super::STRIPES_A_READ;
+use crate::{Node, serve::unblock};
+
+/// On flash a stripe's slivers lie side by side, so several slices take fewer reads together. But
+/// each step also reads the entries of each slice, and covers the fewer stripes the more there are.
+const SLICES_A_READ: usize = 16;
+
+/// Before a read that the disk has refused, or has not answered, is made again.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// What is left to read since the last switch. There is no I/O here.
+#[derive(Default)]
+pub struct Unread {
+    /// A read that began before a switch says nothing of the time after it.
+    switches: u64,
+    slices: BTreeMap<Slice, Left>,
+}
+
+struct Left {
+    untried: StripeSet,
+    /// These are tried again once all else has been, so that they hold up no other slice.
+    refused: StripeSet,
+}
+
+/// The stripes for one read, and the slices of one volume that it is made in.
+struct Page {
+    switches: u64,
+    slices: Vec<Slice>,
+    stripes: StripeSet,
+    /// All that is left has been refused before.
+    begins_again: bool,
+}
+
+impl Unread {
+    pub fn begin_anew(&mut self) {
+        *self = Unread { switches: self.switches + 1, slices: BTreeMap::new() };
+    }
+
+    pub fn is_read(&self, slice: Slice) -> bool {
+        self.slices.get(&slice).is_some_and(|it| it.untried.is_empty() && it.refused.is_empty())
+    }
+
+    /// Added up over the slices.
+    pub fn stripes(&self) -> u64 {
+        self.slices.values().map(|it| it.untried.len() + it.refused.len()).sum()
+    }
+
+    /// Fixes what has to be read of a slice, so that no amount of uploading or healing adds to it.
+    fn list(&mut self, slice: Slice, held: impl FnOnce() -> StripeSet) {
+        self.slices
+            .entry(slice)
+            .or_insert_with(|| Left { untried: held(), refused: StripeSet::new() });
+    }
+
+    fn next(&mut self, most_slices: usize) -> Option<Page> {
+        let begins_again = self.slices.values().all(|it| it.untried.is_empty());
+        if begins_again {
+            self.slices.values_mut().for_each(|it| it.untried = std::mem::take(&mut it.refused));
+        }
+        let left = || self.slices.iter().filter(|(_, it)| !it.untried.is_empty());
+        let (first, Left { untried, .. }) = left().next()?;
+        let stripes = StripeSet::from_iter(untried.iter().take(STRIPES_A_READ));
+        let alike = left().take_while(|(it, _)| it.volume == first.volume);
+        let alike = alike.filter(|(_, it)| !it.untried.is_disjoint(&stripes));
+        let slices = alike.map(|(&slice, _)| slice).take(most_slices).collect();
+        Some(Page { switches: self.switches, slices, stripes, begins_again })
+    }
+
+    fn note(&mut self, page: &Page, tried: &StripeSet, refused: &StripeSet) {
+        for slice in page.slices.iter().filter(|_| page.switches == self.switches) {
+            let left = self.slices.get_mut(slice).expect("only a switch takes one off the list");
+            left.refused |= refused & &left.untried;
+            left.untried -= tried;
+        }
+    }
+}
+
+impl Node {
+    /// To be called with each heartbeat response.
+    pub(crate) fn list_unread(&self) {
+        let state = &mut *self.state.lock();
+        for &slice in &state.assignments.unread {
+            state.unread.list(slice, || self.store.held(slice, Axis::Primary));
+            self.scrubber.listed.notify_one();
+        }
+    }
+
+    pub(crate) async fn read_back(&self) {
+        // A hard disk has each slice in files of its own.
+        let most_slices = if self.store.kind() == DiskKind::Hdd { 1 } else { SLICES_A_READ };
+        // Paid after each read, since only the disk knows the slivers' sizes.
+        let mut debt = 0;
+        loop {
+            let Some(page) = self.state.lock().unread.next(most_slices) else {
+                self.scrubber.listed.notified().await;
+                continue;
+            };
+            if page.begins_again {
+                sleep(RETRY_PAUSE).await;
+            }
+            while debt > 0 && self.state.lock().unread.switches == page.switches {
+                self.reading.pay_from_spare(&mut debt).await;
+            }
+            // What is left of the debt was an earlier change's, whose bound allowed for it.
+            debt = 0;
+            if self.state.lock().unread.switches == page.switches {
+                debt = self.read_page(&page).await;
+            }
+        }
+    }
+
+    /// Reads the first of its stripes, and gives the bytes.
+    async fn read_page(&self, page: &Page) -> usize {
+        let volume = page.slices[0].volume;
+        // Garbage may be kept for days, and the bound doesn't allow for it.
+        let garbage = match self.state.lock().volumes.get(&volume).map(|it| it.live_set()) {
+            Some(it) if matches!(it.cursor(), Cursor::Whole(_)) => it.garbage(&page.stripes),
+            _ => StripeSet::new(),
+        };
+        let read = async {
+            let (wanted, bytes) = (&page.stripes - &garbage, self.reading.step_bytes());
+            // For days on end it would hold one of the few threads that repair has. It computes
+            // next to nothing, and the disk's scheduler puts it behind editors all the same.
+            let read = unblock(self.next_read(&page.slices, &wanted, bytes)?);
+            self.scrubber.reads.watch(read).await?
+        };
+        let Ok((step, read)) = read.await else {
+            sleep(RETRY_PAUSE).await;
+            return 0;
+        };
+        let tried = read | garbage;
+        let refused = if step.refused { step.flawed.clone() } else { StripeSet::new() };
+        // Under one lock, so that no report has the slice read and its damage uncounted.
+        let mut state = self.state.lock();
+        state.unread.note(page, &tried, &refused);
+        if let Some(followed) = state.volumes.get_mut(&volume) {
+            followed.look_again(&tried, &self.lacking());
+        }
+        if state.unread.slices.keys().all(|&slice| state.unread.is_read(slice)) {
+            self.news.notify_one();
+        }
+        step.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Shard, StripeNumber, Volume};
+
+    use super::*;
+
+    fn slice(volume: u16, shard: u16) -> Slice {
+        Slice { volume: Volume(volume), shard: Shard(shard) }
+    }
+
+    fn stripes(numbers: std::ops::Range<u64>) -> StripeSet {
+        numbers.map(StripeNumber).collect()
+    }
+
+    #[test]
+    fn only_what_was_held_at_the_switch_is_read_and_a_volume_s_slices_share_reads() {
+        let mut unread = Unread::default();
+        assert!(!unread.is_read(slice(0, 0)), "it isn't listed yet");
+        for (slice, held) in
+            [(slice(0, 0), 0), (slice(0, 1), 4), (slice(0, 2), 4), (slice(1, 0), 4)]
+        {
+            unread.list(slice, || stripes(0..held));
+            unread.list(slice, || stripes(0..100));
+        }
+        assert!(unread.is_read(slice(0, 0)));
+        assert_eq!(unread.stripes(), 12);
+        for expected in [&[slice(0, 1), slice(0, 2)][..], &[slice(1, 0)]] {
+            let page = unread.next(16).unwrap();
+            assert_eq!((&page.slices[..], &page.stripes), (expected, &stripes(0..4)));
+            assert!(!unread.is_read(expected[0]));
+            unread.note(&page, &page.stripes, &StripeSet::new());
+            assert!(unread.is_read(expected[0]));
+        }
+        assert!(unread.next(16).is_none());
+    }
+
+    #[test]
+    fn a_refused_read_leaves_its_slice_unread_and_holds_up_no_other() {
+        let (mut unread, refused) = (Unread::default(), stripes(1..2));
+        (0..2).for_each(|shard| unread.list(slice(0, shard), || stripes(0..4)));
+        for refused in [&refused, &StripeSet::new(), &refused] {
+            let page = unread.next(1).unwrap();
+            unread.note(&page, &page.stripes, refused);
+        }
+        assert_eq!([0, 1].map(|shard| unread.is_read(slice(0, shard))), [false, true]);
+        let page = unread.next(1).unwrap();
+        assert_eq!(page.stripes, refused);
+        unread.note(&page, &refused, &StripeSet::new());
+        assert!(unread.is_read(slice(0, 0)));
+    }
+
+    #[test]
+    fn a_read_that_began_before_a_switch_does_not_count_after_it() {
+        let mut unread = Unread::default();
+        unread.list(slice(0, 0), || stripes(0..4));
+        let page = unread.next(1).unwrap();
+        unread.begin_anew();
+        unread.list(slice(0, 0), || stripes(0..4));
+        unread.note(&page, &page.stripes, &StripeSet::new());
+        assert_eq!(unread.stripes(), 4);
+    }
+}

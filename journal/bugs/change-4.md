@@ -1,0 +1,14 @@
+# change-4: rot added up over epochs that were each within f
+
+**How it showed.** f shards were damaged in each of three epochs. Every change finished, `status` showed the full margin, and then the blob was lost.
+
+**Cause.** Readiness came from the index alone, so a finish renewed the budget of f though nothing had been read. The simulator ended every rot with an `fsck`, which hid it.
+
+**Fix.** After each switch every holder reads back what it held then, and the change waits for that. [The design](../reading-back.md) has the options.
+
+**Tests.** `rot_that_nobody_reads_is_healed_by_the_next_change_*` (real processes, both codes), `rot_that_nobody_reads_does_not_add_up_over_the_epochs` (simulator),
+`rot_within_f_in_each_epoch_loses_nothing` (model), and those in `fleet/reading_tests.rs` and `scrub/read_back.rs`. The simulator's ordinary seeds no longer run `fsck` after rot.
+
+**Cost.** Every change reads all that is stored once: 65 PB a week on the grid, and 94 under Red Stuff. The bound gains one T, and a change that moves nothing takes about T.
+A hard disk may hold 12 TB for a weekly epoch on the grid, and 7.9 under Red Stuff. A node that misses a change, or returns with an old disk, counts against f until it has read all that it holds.
+`NodeAssignments`, `Readiness`, `Vitals` and the ledger's packed committee each gain fields at their ends. An older ledger reads as one with nothing left to read.
