@@ -9,7 +9,7 @@ use protocol::{
     Epoch, Extent, NodeId, StripeSet, Volume,
     to_coordinator::{GetRoster, Roster},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{availability::AvailabilityMap, missing::MissingSet};
 use crate::{Node, helper_schedule::HelperSchedule};
@@ -23,17 +23,20 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 impl Node {
     /// Asks the previous holders about everything that this node lacks in a volume.
     pub(super) async fn survey(self: Arc<Self>, me: NodeId, epoch: Epoch, volume: Volume) {
-        let (mut end, mut found) = (None, 0);
+        let (mut end, mut found, began) = (None, 0, Instant::now());
         // A roster has no address for a dead node, so each try needs a new one.
         loop {
             if let Ok(roster) = self.coordinators.call(&GetRoster(volume)).await {
                 loop {
                     let next = self.missing_before(epoch, volume, end);
                     let Some((first, missing)) = next.filter(|_| found < ENOUGH) else { return };
+                    let asked = missing.stripes();
                     let Some(no_copy) = self.not_offered(me, volume, &roster, missing).await else {
+                        // Until it is known, any may be among them.
+                        self.note_no_copy(epoch, volume, &asked, &asked, Instant::now());
                         break;
                     };
-                    self.note_no_copy(epoch, volume, &no_copy);
+                    self.note_no_copy(epoch, volume, &asked, &no_copy, began);
                     (end, found) = (Some(first), found + usize::from(!no_copy.is_empty()));
                 }
             }
@@ -70,9 +73,16 @@ impl Node {
         Some((first, MissingSet::of(&self.store, self.axes(), assignments, volume, &stripes)))
     }
 
-    fn note_no_copy(&self, epoch: Epoch, volume: Volume, stripes: &StripeSet) {
+    fn note_no_copy(
+        &self,
+        epoch: Epoch,
+        volume: Volume,
+        asked: &StripeSet,
+        no_copy: &StripeSet,
+        since: Instant,
+    ) {
         if let Some(followed) = self.state.lock().volume_in(epoch, volume) {
-            followed.note_no_copy(stripes, &self.lacking());
+            followed.note_no_copy(asked, no_copy, since, &self.lacking());
         }
     }
 }

@@ -193,6 +193,11 @@ impl Gaps {
         self.missed.range(from..).next().copied()
     }
 
+    pub(super) fn backdate(&mut self, span: Extent, since: Instant) {
+        let lags = self.exposed.get_mut(&span).into_iter().flat_map(BTreeMap::values_mut);
+        lags.for_each(|lag| lag.backdate(since));
+    }
+
     pub(super) fn exposed(&self) -> impl Iterator<Item = Extent> {
         self.exposed.keys().copied()
     }

@@ -27,6 +27,11 @@ impl Lag {
         }
     }
 
+    /// It turns out to have lacked that since this time at least.
+    pub fn backdate(&mut self, since: Instant) {
+        self.caught_up_to = self.caught_up_to.min(since);
+    }
+
     pub fn is_behind(&self) -> bool {
         self.caught_up_to.elapsed() > BEHIND_AFTER
     }

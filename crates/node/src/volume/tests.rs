@@ -231,13 +231,21 @@ async fn a_stripe_with_no_copy_counts_long_before_its_window_has_its_turn() {
     let mut before = |end| rig.volume.gaps_before(Some(Extent(end)), &rig.disk.lacking());
     assert_eq!((before(64), before(0)), (Some((Extent(32), set(32..64))), None));
 
-    rig.volume.note_no_copy(&set([99]), &rig.disk.lacking());
+    rig.volume.note_no_copy(&set([99]), &set([99]), Instant::now(), &rig.disk.lacking());
     sleep(2 * BEHIND_AFTER).await;
     rig.heartbeat();
     assert!(rig.volume.is_behind());
     rig.disk.held.replace(set([99]));
     rig.heartbeat();
     assert!(!rig.volume.is_behind());
+
+    // What a survey finds late counts at once, and what it finds to have a copy no longer does.
+    let began = Instant::now() - 2 * BEHIND_AFTER;
+    for (no_copy, is_behind) in [(set([70]), true), (set([]), false)] {
+        rig.volume.note_no_copy(&set(64..99), &no_copy, began, &rig.disk.lacking());
+        rig.heartbeat();
+        assert_eq!(rig.volume.is_behind(), is_behind);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -246,7 +254,7 @@ async fn a_node_that_rebuilds_one_slice_is_not_behind_with_its_others() {
     rig.volume.begin_epoch(vec![SLICE, whole]);
     rig.heartbeat();
     let lacking = |slice, of: &StripeSet| Vec::from_iter((slice == SLICE).then(|| of.clone()));
-    rig.volume.note_no_copy(&set(0..10), &lacking);
+    rig.volume.note_no_copy(&set(0..10), &set(0..10), Instant::now(), &lacking);
     sleep(2 * BEHIND_AFTER).await;
     rig.volume.check(&lacking);
     assert_eq!(rig.volume.up_to_date().count(), 0, "it can't tell what it has missed");

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 
 use protocol::{Extent, StripeSet};
+use tokio::time::Instant;
 
 use super::{Finding, FollowedVolume, Lacking, STRAGGLER_GRACE, gaps::Gaps};
 
@@ -107,12 +108,22 @@ impl FollowedVolume {
         Some((end.filter(|_| spans > 0)?, stripes))
     }
 
-    /// Records that no previous holder has these stripes, which may lie outside the window.
-    pub fn note_no_copy(&mut self, stripes: &StripeSet, lacking: Lacking) {
-        let finding = Finding::NoCopy(stripes.clone());
-        for span in self.spans_of(stripes) {
+    /// Records which of the stripes that were `asked` about no previous holder offered. They may lie
+    /// outside the window, and have been lacking `since` that time at least.
+    pub fn note_no_copy(
+        &mut self,
+        asked: &StripeSet,
+        no_copy: &StripeSet,
+        since: Instant,
+        lacking: Lacking,
+    ) {
+        let finding = Finding::NoCopy(no_copy.clone());
+        for span in self.spans_of(asked) {
             self.gaps.note(self.size.span_of(span), &finding);
             self.look_at(span, lacking);
+            if !no_copy.within(self.size.span_of(span)).is_empty() {
+                self.gaps.backdate(span, since);
+            }
         }
     }
 
