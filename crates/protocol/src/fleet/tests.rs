@@ -242,6 +242,26 @@ fn nodes_in_maintenance_or_with_a_fault_are_given_nothing_when_the_fleet_shrinks
 }
 
 #[test]
+fn a_node_in_maintenance_that_fills_its_domain_gets_no_neighbour_replaced() {
+    let mut fleet =
+        Fleet::new(ClusterId([0; 16]), Code::red_stuff(5, 1).unwrap(), formed().settings);
+    let join = |fleet: &mut Fleet, domain: &str, terabytes: u64| {
+        let name = format!("n{}", fleet.members.len());
+        let (address, domain) = (name.clone(), domain.into());
+        fleet.join(Profile { name, address, domain, capacity: terabytes << 40 });
+    };
+    // With three domains for five shards, the first has more than one of some volumes.
+    join(&mut fleet, "a", 100);
+    ["a", "b", "b", "c", "c"].iter().for_each(|domain| join(&mut fleet, domain, 1));
+    advance(&mut fleet);
+    fleet.settle(NOW, in_touch);
+    ["d", "e"].iter().for_each(|domain| join(&mut fleet, domain, 1));
+    fleet.set_leaving(&["n3".into(), "n5".into()], true).unwrap();
+    set_maintenance(&mut fleet, &["n0"], NOW).unwrap();
+    assert_eq!(fleet.plan(&[], NOW).unwrap().forecast.leaving, ["n3", "n5"]);
+}
+
+#[test]
 fn a_failed_node_is_replaced_in_a_fleet_that_is_too_full_to_let_a_sound_one_go() {
     let mut fleet = formed();
     // Each of the ten nodes is 84% full, with 16 slices. Nine can't do with under 18.

@@ -88,7 +88,12 @@ impl Table {
             let node = &mut self.nodes[at];
             (node.least, node.most, node.may_keep) = (held, held, usize::MAX);
         }
-        for ((domain, _), shards) in by_domain {
+        let has_room = by_domain.iter().filter(|&(at, &shards)| shards < self.domains[at.0].limit);
+        let has_room = BTreeSet::from_iter(has_room.map(|(at, _)| at.0));
+        for ((domain, volume), pinned) in by_domain {
+            // If they fill their domain, thinning it would take every slice from its other nodes.
+            let all = self.domains[domain].nodes.clone().map(|at| self.before(at, volume)).sum();
+            let shards = if has_room.contains(&domain) { pinned } else { all };
             self.domains[domain].limit = self.domains[domain].limit.max(shards);
         }
     }
