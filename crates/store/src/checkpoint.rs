@@ -186,8 +186,6 @@ impl Checkpoints {
             Checkpoint { replay_from, position, index, to_reclaim, to_salvage, kept_segments };
         let bytes = encoding::encode(&checkpoint);
         self.shared.data_dir.disk.sync_names()?;
-        // In both files, since what the last checkpoint needed is about to go.
-        self.register.save(&bytes)?;
         self.register.save(&bytes)?;
         self.shared.segments.note_checkpoint(replay_from.segment, &self.shared.data_dir);
         if self.saved_index != index.name() {

@@ -53,8 +53,6 @@ impl Identity {
                 let (high_water_mark, memo, marks) = Default::default();
                 let saved =
                     Saved { node: node.into(), salt: rand::random(), high_water_mark, memo, marks };
-                // Into both files, so that a high-water mark can be recorded on a full disk.
-                saved.save(&mut register)?;
                 saved.save(&mut register)?;
                 saved
             }
@@ -117,8 +115,6 @@ impl Identity {
     pub fn record_memo(&self, memo: Memo) -> Result<(), Error> {
         let mut register = self.register.lock();
         let saved = Saved { memo, ..self.saved() };
-        // Into both files, so that a high-water mark still takes no new space in either.
-        saved.save(&mut register)?;
         saved.save(&mut register)?;
         *self.memo.lock() = saved.memo;
         Ok(())

@@ -1,7 +1,7 @@
 //! A small value that is replaced whole, and survives both a torn write and rot.
 //!
-//! Two files take turns, so a torn write leaves the last value in the other. Each holds a frame,
-//! so rot leaves a copy. Writing in place needs no new space unless the value grows.
+//! It is written to two files, one after the other, so a torn write leaves a value in the other,
+//! and losing either loses nothing. Writing in place needs no new space unless the value grows.
 
 use std::{io, sync::Arc};
 
@@ -19,6 +19,7 @@ pub struct Register {
     name: fn(u8) -> Name,
     /// Of the next value. Its lowest bit picks the file.
     generation: u64,
+    has_unsynced_name: bool,
 }
 
 impl Register {
@@ -27,12 +28,13 @@ impl Register {
         name: fn(u8) -> Name,
     ) -> io::Result<(Register, Option<Vec<u8>>)> {
         let (first, second) = (load(&data_dir, name(0))?, load(&data_dir, name(1))?);
-        let is_sound = [&first, &second].iter().all(|it| it.as_ref().is_some_and(|it| it.whole));
+        let is_sound = matches!((&first, &second),
+            (Some(a), Some(b)) if a.whole && b.whole && a.value == b.value);
         let newest = first.max(second);
         let generation = newest.as_ref().map_or(0, |found| found.generation.wrapping_add(1));
-        let mut register = Register { data_dir, name, generation };
+        let mut register = Register { data_dir, name, generation, has_unsynced_name: false };
         if let (false, Some(Found { value, room, .. })) = (is_sound, &newest)
-            && let Err(error) = register.replace_both(value, *room)
+            && let Err(error) = register.save_with_room(value, *room)
         {
             tracing::warn!(%error, "couldn't replace a damaged copy of {}", name(0));
         }
@@ -46,10 +48,15 @@ impl Register {
 
     /// Also takes the blocks that the value would need, were it longer by `room`.
     pub fn save_with_room(&mut self, value: &[u8], room: usize) -> io::Result<()> {
+        (0..2).try_for_each(|_| self.write_next_file(value, room))
+    }
+
+    fn write_next_file(&mut self, value: &[u8], room: usize) -> io::Result<()> {
         let mut frame = frame::encode(0, &[&self.generation.to_le_bytes(), value].concat());
         let last_block = (frame.len() + 2 * room - 1) / BLOCK as usize * BLOCK as usize;
         frame.resize(frame.len().max(last_block + 1), 0);
         let file = self.data_dir.create((self.name)((self.generation % 2) as u8))?;
+        self.has_unsynced_name |= file.size()? == 0;
         self.data_dir.gate.write(Purpose::Control, frame.len(), || {
             // Writing a part of a block reads the rest, which would fail for ever on a bad sector.
             let padding = vec![0; frame.len().next_multiple_of(BLOCK as usize) - frame.len()];
@@ -59,18 +66,12 @@ impl Register {
             }
             file.sync()
         })?;
-        if self.generation < 2 {
+        if self.has_unsynced_name {
             self.data_dir.disk.sync_names()?;
+            self.has_unsynced_name = false;
         }
         self.generation = self.generation.wrapping_add(1);
         Ok(())
-    }
-
-    fn replace_both(&mut self, value: &[u8], room: usize) -> io::Result<()> {
-        self.save_with_room(value, room)?;
-        // That file may be new, and is about to be the only good one.
-        self.data_dir.disk.sync_names()?;
-        self.save_with_room(value, room)
     }
 }
 

@@ -39,3 +39,24 @@ fn a_full_disk_stores_marks_and_when_they_are_too_many_it_refuses_and_drops_none
     record(refused).unwrap();
     assert_eq!(store.marks(), marks([refused - 1, refused]));
 }
+
+/// A node that vouched with the mark before would let a ledger that has gone back deny a blob.
+#[test]
+fn either_identity_file_has_the_last_mark() {
+    for (side, steps) in (0..2).flat_map(|side| (0..8).map(move |steps| (side, steps))) {
+        let disk = disk_of(Flash, 0);
+        let record = |mark| Stepped::open(&disk).record_high_water_mark(high_water_mark(mark));
+        record(10).unwrap();
+        // A first try is killed somewhere, and may leave the mark in one file.
+        let store = Stepped::open(&disk);
+        let at = disk.state().steps + steps;
+        disk.state().halt_at = Some(at);
+        _ = store.record_high_water_mark(high_water_mark(20));
+        drop(store);
+        disk.state().halt_at = None;
+        record(20).unwrap();
+
+        disk.state().bad_block = Some((format!("identity-{side}"), 0));
+        assert_eq!(Stepped::open(&disk).marks(), marks([10, 20]));
+    }
+}
