@@ -16,4 +16,9 @@ sliver that is held reads our copy first, and replaces it if it is unsound. The 
 **Cost.** A put of slivers that are already held reads them from the disk, and the writer waits for that.
 
 **What remains.** A bad sector in a header costs the slivers that it describes, up to 2 MB, and one in the record of an append that no checkpoint has
-yet seen costs that append. They are healed. One in the newer identity file takes the node back to the high-water mark before its last.
+yet seen costs that append. They are healed. That is [store-10](store-10.md).
+
+**An independent check** read each path that takes an error for damage, and found none new that one failure, or a lack of descriptors or memory, can reach.
+It found that a mark was written to only one identity file, so that a bad sector there had the node vouch with the mark before the one it had acknowledged.
+Now every value of a register goes to both files, and a start makes them equal (`either_identity_file_has_the_last_mark`). **That costs a second sync for each
+mark,** which an upload waits for.

@@ -29,4 +29,13 @@ takes up to 43 s more. No sliver is read. On 20 TB of flash a missing segment ha
 above, which is mostly that of opening tiny files, at most an hour. A running node goes on claiming a deleted file's slivers until its spot checks come to
 it, which is within 200 s for 40,000 files, and its audit has passed them.
 
-**What remains.** A file that keeps its length and loses its bytes is rot, and is left to reads and the scrub.
+**An independent check** tried files that are moved aside, replaced by an older copy, zeroed, or made all holes, and found two more ways to vouch for nothing.
+
+- A file that was moved or replaced while it was open was still read and written by its descriptor. Puts were acknowledged that a restart didn't find, and the audit
+  saw nothing missing. Now the name must still lead to the open file (`nothing_is_written_to_a_file_that_an_older_copy_has_replaced`). That is one more `stat` for each
+  commit and each direct read.
+- A zeroed file kept its length, and passed. Now a start and each spot check also [probe](../../crates/store/src/blank.rs) some files with one read each: 256 and 16 on a hard disk,
+  which by arithmetic is up to 3 s of a start and 2% of the disk's time, and 8,192 and 512 on flash. So 20,000 files of a hard disk are gone round in 3.5 hours, and 40,000 of flash in 13 minutes.
+  A slice file whose trailer is zeroed is read whole, while writes wait.
+
+**What remains** is [store-11](store-11.md).

@@ -11,3 +11,5 @@ is bounded, finds the rest, newest segment first.
 **Tests.** `lost_checkpoint.rs`.
 
 **Cost.** After such a start the slivers that were only in the log's tail count as lacking until the salvage has come to them.
+
+**An independent check** read the start without a checkpoint, ran the soak and the power cuts over it, and found nothing.

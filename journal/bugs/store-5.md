@@ -12,3 +12,5 @@ On a hard disk the last 16 MB of each file are then read, for slivers that were 
 
 **Cost.** By arithmetic, for 20 TB: a start without an index takes a third seek for each file of a hard disk, 8 minutes where it took 5, and about an hour
 of background reading follows. On flash it reads all the entries. Deleted slivers that are found to be holes count in `shardtide_rotten_slivers_total`.
+
+**An independent check** read the adoption of torn and punched files, ran the soak and the power cuts over it, and found nothing.

@@ -12,3 +12,5 @@ a new table, or rewrites the index. Putting the copies further apart would have 
 **Tests.** `a_bad_sector_in_a_table_costs_only_what_lies_in_that_sector`, `a_table_on_a_bad_sector_is_rebuilt_and_written_again`.
 
 **Cost.** Nothing on a sound disk. The read that meets a lost table reads the file's last append twice, which is about 16 MB.
+
+**An independent check** read the piecing together of tables, and spoiled each block again, and found nothing but [store-10](store-10.md).

@@ -9,3 +9,5 @@
 **Test.** `a_release_does_not_stop_repairs_after_a_change_from_flash_to_hdd`.
 
 **Cost.** While a real hard disk has holes to punch in its log, it punches them back to back, beside editors' reads. That takes a change of kind, or under 3% free.
+
+**An independent check** read the reclaimer's loop for a way to starve uploads or never to end, and found nothing.

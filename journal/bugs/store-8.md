@@ -10,3 +10,5 @@
 
 **Cost.** The walk reads the header of such a record twice. A step now takes up to 64 records: at one a step, the walk outlasted the healing by so
 much that `a_lost_index_costs_no_space` failed on a busy machine.
+
+**An independent check** read what the salvage wants against what the reclaimer keeps, and ran `a_lost_index_costs_no_space` on three busy cores, and found nothing.

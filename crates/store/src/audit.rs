@@ -3,6 +3,7 @@
 //! Every file's length is compared with what it should be: all of them at the start, and a few at
 //! each spot check. Only if one is short are entries read, and the file system is asked whether
 //! there is anything where each points. A sliver itself is read only if there isn't.
+//! Fewer files are also probed, to see whether they are [blank](crate::blank).
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -14,10 +15,12 @@ use parking_lot::Mutex;
 use protocol::{Purpose, StripeNumber, StripeSet};
 
 use crate::{
-    Limits, Shared,
+    DiskKind, Limits, Shared,
+    blank::{self, is_blank},
     data_dir::{DataDir, Name},
     key::{Entry, Partition},
     read::{Reader, Suspect},
+    reclaim::Reclaimer,
     record::Segment,
     slice_file::SliceFile,
     writer::Writer,
@@ -25,13 +28,19 @@ use crate::{
 
 /// A disk of 20 TB is gone round in 10 to 20 spot checks.
 const FILES_PER_SPOT_CHECK: usize = 2048;
+/// A probe takes a seek, so these are 0.2 s and 3 s of a hard disk.
+const PROBES_PER_SPOT_CHECK: usize = 16;
+const PROBES_AT_START: usize = 256;
+/// Flash has so many times more.
+const FLASH_SPEEDUP: usize = 32;
 
 /// The files that the writer should look into.
 #[derive(Default)]
 pub struct Flaws {
     names: Mutex<BTreeSet<Name>>,
-    /// Where the last spot check stopped.
+    /// Where the last spot check stopped, and its probes.
     checked: Mutex<Option<Name>>,
+    probed: Mutex<Option<Name>>,
 }
 
 impl Flaws {
@@ -44,26 +53,52 @@ impl Flaws {
     }
 }
 
-/// Notes which of the next few files are short. What took one may have taken more, so then it goes
-/// on to all of them.
+/// Notes which of the next few files are short or blank.
 pub fn spot_check(shared: &Shared) -> io::Result<()> {
-    let (all, last) = (lengths(shared), *shared.flaws.checked.lock());
-    let (before, after) = all.split_at(all.partition_point(|&(name, _)| Some(name) <= last));
-    let mut is_any_short = false;
-    for (count, &(name, len)) in after.iter().chain(before).enumerate() {
-        if count == FILES_PER_SPOT_CHECK && !is_any_short {
-            break;
-        }
-        *shared.flaws.checked.lock() = Some(name);
-        is_any_short |= note_if_short(shared, name, len)?;
+    if go_round(shared, &shared.flaws.checked, FILES_PER_SPOT_CHECK, is_short)? {
+        // What took one may have taken more.
+        check_every_length(shared)?;
     }
-    Ok(())
+    probe(shared, PROBES_PER_SPOT_CHECK)
 }
 
-pub fn check_every_file(shared: &Shared) -> io::Result<()> {
-    lengths(shared)
-        .into_iter()
-        .try_for_each(|(name, len)| note_if_short(shared, name, len).map(drop))
+pub fn check_every_length(shared: &Shared) -> io::Result<()> {
+    go_round(shared, &shared.flaws.checked, usize::MAX, is_short).map(drop)
+}
+
+pub fn probe_first_files(shared: &Shared) -> io::Result<()> {
+    probe(shared, PROBES_AT_START)
+}
+
+fn probe(shared: &Shared, count: usize) -> io::Result<()> {
+    let speedup = if shared.limits.kind == DiskKind::Flash { FLASH_SPEEDUP } else { 1 };
+    let is_flawed = |data_dir: &DataDir, name, len| Ok(is_blank(data_dir, name, len));
+    go_round(shared, &shared.flaws.probed, count * speedup, is_flawed).map(drop)
+}
+
+/// Notes the flawed files after the `last`, until it has met so many sound ones. False if there
+/// were none.
+fn go_round(
+    shared: &Shared,
+    last: &Mutex<Option<Name>>,
+    mut sound: usize,
+    is_flawed: fn(&DataDir, Name, u64) -> io::Result<bool>,
+) -> io::Result<bool> {
+    let (all, start, mut is_any) = (lengths(shared), *last.lock(), false);
+    let (before, after) = all.split_at(all.partition_point(|&(name, _)| Some(name) <= start));
+    for &(name, len) in after.iter().chain(before) {
+        if sound == 0 {
+            break;
+        }
+        *last.lock() = Some(name);
+        if is_flawed(&shared.data_dir, name, len)? {
+            shared.flaws.note(name);
+            is_any = true;
+        } else {
+            sound -= 1;
+        }
+    }
+    Ok(is_any)
 }
 
 /// The least length of each file that slivers depend on, in order.
@@ -74,12 +109,8 @@ fn lengths(shared: &Shared) -> Vec<(Name, u64)> {
     all
 }
 
-fn note_if_short(shared: &Shared, name: Name, len: u64) -> io::Result<bool> {
-    let is_short = shared.data_dir.size(name)? < len;
-    if is_short {
-        shared.flaws.note(name);
-    }
-    Ok(is_short)
+fn is_short(data_dir: &DataDir, name: Name, len: u64) -> io::Result<bool> {
+    Ok(data_dir.size(name)? < len)
 }
 
 /// How much of a partition is looked at. Each includes those before it.
@@ -89,6 +120,8 @@ pub enum Depth {
     File,
     /// The slivers at the file's end are read, since their write may have been torn.
     LastAppend,
+    /// All its slivers are read, since its trailer has been zeroed.
+    Slivers,
 }
 
 #[derive(Default)]
@@ -97,6 +130,7 @@ pub struct Audit {
     /// The short segments, with their sizes. Until all is done a checkpoint has the lengths that
     /// they should have, so that a restart begins again.
     short: BTreeMap<Segment, u64>,
+    blank: BTreeSet<Segment>,
 }
 
 impl Audit {
@@ -108,18 +142,19 @@ impl Audit {
     }
 
     pub fn is_done(&self) -> bool {
-        self.left.is_empty() && self.short.is_empty()
+        self.left.is_empty() && self.short.is_empty() && self.blank.is_empty()
     }
 
     /// Takes in the flaws that are real. A file that was rightly deleted can seem to have one.
     /// False if there were none.
-    pub fn plan(&mut self, shared: &Shared) -> bool {
+    pub fn plan(&mut self, shared: &Shared, reclaimer: &Reclaimer) -> bool {
         let (mut depth, mut is_any) = (None, false);
         let names = mem::take(&mut *shared.flaws.names.lock());
         for name in names {
+            let is_blank = |len| is_blank(&shared.data_dir, name, len);
             match name {
-                Name::Slice(partition, _) if is_current(shared, partition, name) => {
-                    self.add([partition], Depth::File);
+                Name::Slice(partition, _) if let Some(len) = length(shared, partition, name) => {
+                    self.add([partition], if is_blank(len) { Depth::Slivers } else { Depth::File });
                     is_any = true;
                 }
                 Name::Segment(segment) if let Some(len) = shared.segments.length(segment) => {
@@ -129,6 +164,10 @@ impl Audit {
                         tracing::warn!(size, expected = len, "{name} is missing or cut short");
                         let needed = if segment.is_kept { Depth::File } else { Depth::Memtable };
                         depth = depth.max(Some(needed));
+                    }
+                    if size >= len && is_blank(len) && !is_emptied(shared, reclaimer, segment) {
+                        self.blank.insert(segment);
+                        is_any = true;
                     }
                 }
                 _ => {}
@@ -145,13 +184,34 @@ impl Audit {
     }
 }
 
-fn is_current(shared: &Shared, partition: Partition, name: Name) -> bool {
-    shared.index.read().file(partition).is_some_and(|file| file.name() == name)
+/// Whether it is all holes, and the reclaimer may have made them.
+fn is_emptied(shared: &Shared, reclaimer: &Reclaimer, segment: Segment) -> bool {
+    let file = shared.data_dir.open(Name::Segment(segment)).ok().flatten();
+    reclaimer.unfinished().any(|it| it.segment == segment)
+        && file.is_some_and(|file| matches!(file.next_data(0), Ok(None)))
+}
+
+/// `None` unless this is the partition's file.
+fn length(shared: &Shared, partition: Partition, name: Name) -> Option<u64> {
+    shared.index.read().file(partition).filter(|file| file.name() == name).map(|file| file.len)
 }
 
 impl Writer {
     /// Audits as much as one step of a removal would take, and forgets what is gone in one commit.
     pub fn audit_step(&mut self) -> io::Result<()> {
+        if let Some(segment) = self.audit.blank.pop_first() {
+            let name = Name::Segment(segment);
+            let error = blank::drop_zeros(&self.shared.data_dir, name).err();
+            tracing::warn!(?error, "{name} begins with zeros");
+            self.audit.add(self.shared.index.read().partitions(), Depth::File);
+            if error.is_none() {
+                // It may be short now.
+                self.shared.flaws.note(name);
+                self.audit.plan(&self.shared, &self.reclaimer);
+                self.audit.blank.remove(&segment);
+            }
+            return Ok(());
+        }
         let Limits { step_partitions, step_stripes, .. } = self.shared.limits;
         let (mut suspects, mut done, mut slivers) = (Vec::new(), Vec::new(), 0);
         for (&partition, &depth) in self.audit.left.iter().take(step_partitions) {
@@ -215,7 +275,8 @@ pub fn examine(shared: &Shared, partition: Partition, depth: Depth) -> io::Resul
         reader.read([partition.key(number)]);
     }
     let Reader { suspects, is_table_flawed, error, .. } = reader;
-    error.map_or(Ok(Findings { suspects, needs_table: is_short || is_table_flawed, slivers }), Err)
+    let needs_table = is_short || is_table_flawed || depth == Depth::Slivers;
+    error.map_or(Ok(Findings { suspects, needs_table, slivers }), Err)
 }
 
 /// The held slivers that have no entry, or nothing where it points.
@@ -228,7 +289,8 @@ fn doubted_in(
 ) -> io::Result<StripeSet> {
     let last_append = match depth {
         Depth::LastAppend => file.len.saturating_sub(2 * shared.limits.step_bytes as u64),
-        _ => u64::MAX,
+        Depth::Slivers => 0,
+        Depth::Memtable | Depth::File => u64::MAX,
     };
     let mut doubted = file.held.clone();
     for (piece, places) in file.cover(&reader.table(file)?, &file.held).into_iter().rev() {

@@ -37,7 +37,7 @@ impl Writer {
         if self.reclaimer.is_done() {
             answer(mem::take(&mut self.removed), &Ok(()));
         }
-        self.is_resting &= !self.audit.plan(&self.shared);
+        self.is_resting &= !self.audit.plan(&self.shared, &self.reclaimer);
         let outcome = if self.checkpoints.has_work() {
             self.checkpoint().map_err(Error::from)
         } else if self.is_resting {

@@ -249,10 +249,15 @@ impl DataDir {
         deleted.map(drop)
     }
 
-    /// Never a file that somebody else has deleted while we had it open.
+    /// Whether a restart would find this file, if only once the whole store has been moved back.
+    pub fn is_ours(&self, file: &dyn File) -> io::Result<bool> {
+        Ok(file.is_in_place()? || file.has_name()? && self.is_moved_away())
+    }
+
+    /// Never a file that somebody else has deleted, moved or replaced while we had it open.
     fn get_named(&self, name: Name, create: bool) -> io::Result<Arc<dyn File>> {
         let file = self.get(name, create)?;
-        if file.has_name()? {
+        if self.is_ours(&*file)? {
             return Ok(file);
         }
         self.open.lock().remove(&name);
@@ -273,9 +278,10 @@ impl DataDir {
         if open.len() == OPEN_FILES {
             // Opening takes microseconds, so the choice is not worth any bookkeeping.
             let mut keep = false;
-            open.retain(|_, _| {
+            open.retain(|name, _| {
                 keep = !keep;
-                keep
+                // Only its descriptor tells whether the identity was moved or deleted.
+                keep || matches!(name, Name::Identity(_))
             });
         }
         let file = self.disk.open(&name.to_string(), create)?;

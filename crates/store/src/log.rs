@@ -119,10 +119,10 @@ impl Log {
 
     fn segment(&mut self) -> io::Result<Arc<dyn File>> {
         if let Some(file) = &self.file {
-            if file.has_name()? && file.size()? >= self.end.offset() {
+            if self.shared.data_dir.is_ours(&**file)? && file.size()? >= self.end.offset() {
                 return Ok(file.clone());
             }
-            // Somebody has deleted it, so whatever we added would be lost too. Or they have cut it
+            // Somebody has taken it, so whatever we added would be lost too. Or they have cut it
             // short, which adding to it would hide.
             self.shared.flaws.note(Name::Segment(self.end.segment));
             self.close_segment();

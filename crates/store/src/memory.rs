@@ -287,6 +287,10 @@ impl File for MemoryFile {
         Ok(names.get(&self.name).into_iter().chain(names.values()).any(|&it| it == self.inode))
     }
 
+    fn is_in_place(&self) -> io::Result<bool> {
+        Ok(self.disk.state().names.get(&self.name) == Some(&self.inode))
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.disk.state().inodes[self.inode].cache.size)
     }

@@ -73,8 +73,13 @@ impl Reclaimer {
         }
         if let Some(file) = file {
             data_dir.gate.write(Purpose::Control, 0, || file.sync())?;
-            if position.segment < end.segment && file.next_data(0)?.is_none() {
-                shared.segments.delete_empty(position.segment, data_dir)?;
+            if file.next_data(0)?.is_none() {
+                if position.segment < end.segment {
+                    shared.segments.delete_empty(position.segment, data_dir)?;
+                } else if data_dir.size(name)? >= end.offset() {
+                    // Or it would be taken for one that has been zeroed.
+                    shared.segments.accept_loss(position.segment, 0);
+                }
             }
         }
         // An earlier segment can cut in, and leave a later one's holes waiting for their sync.

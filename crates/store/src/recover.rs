@@ -66,7 +66,6 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
         generation: 0,
         is_resting: false,
     };
-    writer.reclaimer.examine(to_reclaim);
     writer.salvage.look_for(to_salvage);
     kept_segments.iter().flatten().for_each(|(&it, &len)| shared.segments.expect(it, len));
     match loaded {
@@ -109,8 +108,8 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
 
     // The record of a removal may be lost, and its holes are not.
     writer.audit.add(shared.index.read().with_memtables(), Depth::Memtable);
-    audit::check_every_file(&shared)?;
-    writer.audit.plan(&shared);
+    audit::check_every_length(&shared)?;
+    writer.audit.plan(&shared, &writer.reclaimer);
     while !writer.audit.is_done() {
         writer.audit_step()?;
     }
@@ -122,18 +121,24 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     if !has_index || has_met_bad_block || lacks_list {
         let depth = if has_index { Depth::File } else { Depth::LastAppend };
         writer.audit.add(shared.index.read().partitions(), depth);
-        (0..STEPS_AT_START).try_for_each(|_| writer.audit_step())?;
     }
+    audit::probe_first_files(&shared)?;
+    writer.audit.plan(&shared, &writer.reclaimer);
+    // Only now, or a segment that is all holes would pass for one that these have emptied.
+    writer.reclaimer.examine(to_reclaim);
+    (0..STEPS_AT_START).try_for_each(|_| writer.audit_step())?;
     Ok(writer)
 }
 
-/// From now on a segment must stay as long as it is. One that is all holes can go.
+/// From now on a segment must stay as long as it is. One that is all holes can go, unless it
+/// is listed: then the reclaimer has yet to finish with it, or it has been harmed.
 fn take_in(shared: &Shared, segment: Segment, was_replayed: bool) -> io::Result<()> {
-    if !was_replayed && shared.segments.length(segment).is_some() {
+    let is_listed = shared.segments.length(segment).is_some();
+    if !was_replayed && is_listed {
         return Ok(());
     }
     let Some(file) = shared.data_dir.open(Name::Segment(segment))? else { return Ok(()) };
-    if file.next_data(0)?.is_none() {
+    if !is_listed && file.next_data(0)?.is_none() {
         return shared.segments.delete_empty(segment, &shared.data_dir);
     }
     shared.segments.expect(segment, file.size()?);

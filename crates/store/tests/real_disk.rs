@@ -206,3 +206,19 @@ fn a_data_directory_that_is_out_of_place_is_used_all_the_same() {
         assert_reads(&open(), &[before, meanwhile].concat());
     }
 }
+
+/// The descriptor that is open would go on working, and a restart would find the older copy.
+#[test]
+fn nothing_is_written_to_a_log_that_has_been_moved_aside_for_a_copy() {
+    let [dir, _] = dirs();
+    let (log, limits) = (dir.path().join("log-00000001"), Some(Limits::FLASH));
+    let open = || Store::open(OsDisk::new(dir.path()).with_limits(limits), "node-1").unwrap();
+    let [before, after] = [0, 1].map(|number| slivers(number, 0..3, 30_000));
+    let store = open();
+    block_on(store.put(before.clone(), Purpose::Upload)).unwrap();
+    fs::rename(&log, dir.path().join("aside")).unwrap();
+    fs::copy(dir.path().join("aside"), &log).unwrap();
+    block_on(store.put(after.clone(), Purpose::Upload)).unwrap();
+    drop(store);
+    assert_reads(&open(), &[before, after].concat());
+}

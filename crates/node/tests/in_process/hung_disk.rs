@@ -128,6 +128,10 @@ impl File for Gated<Arc<dyn File>> {
         self.inner.has_name()
     }
 
+    fn is_in_place(&self) -> io::Result<bool> {
+        self.inner.is_in_place()
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.inner.size()
     }

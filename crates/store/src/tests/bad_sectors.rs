@@ -1,5 +1,7 @@
 //! One block that can't be read, wherever it falls.
 
+use testkit::known_bug::expect_failure;
+
 use super::*;
 use crate::BLOCK;
 
@@ -80,6 +82,21 @@ fn a_bad_sector_anywhere_stops_nothing_and_is_healed() {
             assert_eq!(assert_truthful(&Stepped::open(&disk), &all), all.len());
         }
     }
+}
+
+/// Both copies of a short header lie in one sector.
+#[test]
+fn a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector() {
+    expect_failure("store-10", "slivers were lost", || {
+        let of = |key| Sliver { bytes: vec![7; 20_000].into(), ..sliver(key) };
+        let extent = Vec::from_iter((0..4).map(|number| of(keys(&[number])[0])));
+        let disk = saved(Hdd, [&extent[..]].into_iter());
+        disk.state().bad_block = Some((names(&disk, "slice").remove(0), 0));
+        let store = Stepped::open(&disk);
+        store.scrub(1 << 20);
+        let lost = extent.len() - assert_truthful(&store, &extent);
+        assert!(lost <= 1, "{lost} slivers were lost");
+    });
 }
 
 #[test]

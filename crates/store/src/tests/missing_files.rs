@@ -1,10 +1,12 @@
-//! Files that are deleted, cut short or moved away, behind the store's back.
+//! Files that are deleted, cut short, zeroed or moved away, behind the store's back.
 
 use protocol::encoding;
+use testkit::known_bug::expect_failure;
 
+use self::Harm::*;
 use super::*;
 use crate::{
-    BLOCK,
+    BLOCK, Cache,
     checkpoint::Checkpoint,
     data_dir::{DataDir, Name},
     index_file::IndexFile,
@@ -25,22 +27,42 @@ fn used(kind: DiskKind) -> MemoryDisk {
     disk
 }
 
-/// Each file of slivers or entries, with the length that is left of it, if it is left at all.
-fn harms(disk: &MemoryDisk) -> Vec<(String, Option<u64>)> {
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Delete,
+    MoveAway,
+    CutAt(u64),
+    /// It keeps its length, as it does with the next.
+    Zero,
+    Hollow,
+}
+
+/// Each file of slivers or entries, with each thing that can happen to it.
+fn harms(disk: &MemoryDisk) -> Vec<(String, Harm)> {
     let of = |name: String| {
         let size = disk.open(&name, false).unwrap().size().unwrap();
-        let lengths = [None, Some(0), Some(size / 2), Some(size.saturating_sub(2 * BLOCK))];
-        lengths.map(|len| (name.clone(), len))
+        let cuts = [0, size / 2, size.saturating_sub(2 * BLOCK)].map(CutAt);
+        // A running store has the slivers of a `wal-N` in memory, and a start checks them all.
+        let blanks = [Zero, Hollow].into_iter().filter(|_| !name.starts_with("wal"));
+        let all = [Delete, MoveAway].into_iter().chain(cuts).chain(blanks);
+        Vec::from_iter(all.map(|how| (name.clone(), how)))
     };
     ["log", "wal", "slice"].iter().flat_map(|files| names(disk, files)).flat_map(of).collect()
 }
 
-fn harm(disk: &MemoryDisk, (name, len): &(String, Option<u64>)) {
-    println!("{name} is left with {len:?}");
-    match len {
-        Some(len) => disk.open(name, false).unwrap().truncate(*len).unwrap(),
-        None => disk.delete(name).unwrap(),
+fn harm(disk: &MemoryDisk, (name, how): &(String, Harm)) {
+    println!("{name}: {how:?}");
+    let file = disk.open(name, false).unwrap();
+    let size = file.size().unwrap();
+    match how {
+        Delete => disk.delete(name),
+        MoveAway => disk.rename(name, "away"),
+        CutAt(len) => file.truncate(*len),
+        Zero => file.write(0, &[&vec![0; size as usize]]),
+        Hollow => file.punch(0..size),
     }
+    .and_then(|()| file.sync())
+    .unwrap();
 }
 
 /// It claims only what it has, now and after a restart, and can be healed.
@@ -70,6 +92,8 @@ fn a_spot_check_notices_a_file_that_is_missing_or_cut_short() {
         for how in harms(&sound) {
             let disk = sound.copy();
             let store = Stepped::open(&disk);
+            // So that its files are open.
+            store.scrub(1 << 20);
             harm(&disk, &how);
             store.check_reads();
             store.finish_chores();
@@ -87,7 +111,7 @@ fn a_file_that_is_cut_short_is_noticed_though_more_is_written() {
         let store = Stepped::open(&disk);
         store.put_now(&all[..8], Purpose::Copy);
         for name in names(&disk, if kind == Hdd { "slice" } else { "log" }) {
-            harm(&disk, &(name, Some(0)));
+            harm(&disk, &(name, CutAt(0)));
         }
         store.put_now(&all[8..], Purpose::Copy);
         store.finish_chores();
@@ -96,12 +120,80 @@ fn a_file_that_is_cut_short_is_noticed_though_more_is_written() {
     }
 }
 
+/// The descriptor that is open would go on working, and a restart would find the older copy.
+#[test]
+fn nothing_is_written_to_a_file_that_an_older_copy_has_replaced() {
+    for kind in KINDS {
+        let (all, disk) = (all(), disk_of(kind, 0));
+        disk.state().limits.segment_bytes = 1 << 30;
+        let store = Stepped::open(&disk);
+        store.put_now(&all[..8], Purpose::Copy);
+        for name in [names(&disk, "log"), names(&disk, "wal"), names(&disk, "slice")].concat() {
+            let bytes = disk.open(&name, false).unwrap().read(0, 1 << 30, Cache::Use).unwrap();
+            disk.rename(&name, &format!("away-{name}")).unwrap();
+            disk.open(&name, true).unwrap().write(0, &[&bytes]).unwrap();
+        }
+        store.put_now(&all[8..], Purpose::Copy);
+        drop(store);
+        assert_eq!(assert_truthful(&Stepped::open(&disk), &all), all.len());
+    }
+}
+
+/// A segment with 24 records of 100 KB, of which the first `removed` are holes.
+fn one_long_segment(removed: u64) -> (Vec<Sliver>, MemoryDisk) {
+    let of = |extent| Sliver { bytes: vec![7; 100_000].into(), ..long_sliver(0, extent) };
+    let (all, disk) = (Vec::from_iter((0..24).map(of)), disk_of(Flash, 0));
+    disk.state().limits = Limits { segment_bytes: 1 << 30, tail_records: 1, ..Limits::tiny(Flash) };
+    let store = Stepped::open(&disk);
+    all.chunks(1).for_each(|it| store.put_now(it, Purpose::Upload));
+    let numbers = (0..removed).map(|extent| Extent(extent).stripe(0)).collect();
+    store.wait(store.remove(slice(0), numbers)).unwrap();
+    store.finish_chores();
+    (all, disk)
+}
+
+/// A copy that isn't sparse has zeros where the holes were.
+#[test]
+fn zeros_where_nothing_is_held_cost_no_sliver_and_one_audit() {
+    let (all, disk) = one_long_segment(12);
+    let file = disk.open("log-00000001", false).unwrap();
+    file.write(0, &[&file.read(0, 1 << 30, Cache::Use).unwrap()]).unwrap();
+    let entries_read = || Stepped::open(&disk).stats().read_bytes(Purpose::Control);
+    assert!(entries_read() > 0);
+    assert_eq!(entries_read(), 0);
+    assert_eq!(assert_truthful(&Stepped::open(&disk), &all), 12);
+}
+
+#[test]
+fn a_segment_whose_beginning_is_zeroed_keeps_the_rest() {
+    let (all, disk) = one_long_segment(0);
+    disk.open("log-00000001", false).unwrap().write(0, &[&vec![0; 1_500_000]]).unwrap();
+    assert!((9..=11).contains(&assert_truthful(&Stepped::open(&disk), &all)));
+}
+
+#[test]
+fn a_start_notices_that_the_only_segment_is_all_holes() {
+    let (all, disk) = one_long_segment(0);
+    harm(&disk, &("log-00000001".into(), Hollow));
+    assert_eq!(assert_truthful(&Stepped::open(&disk), &all), 0);
+}
+
+/// Until a read or the scrub comes to them, as with any rot.
+#[test]
+fn slivers_at_the_zeroed_end_of_a_segment_are_not_claimed() {
+    expect_failure("store-11", "is claimed falsely", || {
+        let (all, disk) = one_long_segment(0);
+        disk.open("log-00000001", false).unwrap().write(500_000, &[&vec![0; 1_900_000]]).unwrap();
+        assert_truthful(&Stepped::open(&disk), &all);
+    });
+}
+
 #[test]
 fn what_lies_before_the_cut_is_kept() {
     let (all, disk) = (all(), saved(Hdd, all().chunks(4)));
     for name in names(&disk, "slice") {
         let size = disk.open(&name, false).unwrap().size().unwrap();
-        harm(&disk, &(name, Some(size * 3 / 5)));
+        harm(&disk, &(name, CutAt(size * 3 / 5)));
     }
     assert!((24..32).contains(&assert_truthful(&Stepped::open(&disk), &all)));
 }
@@ -130,6 +222,19 @@ fn nothing_is_forgotten_while_all_the_files_are_elsewhere() {
     }
 }
 
+/// A new identity file would make the others seem lost.
+#[test]
+fn nor_if_a_mark_is_recorded_meanwhile_in_a_store_with_more_files_than_it_keeps_open() {
+    let all = Vec::from_iter((0..1500).map(|shard| long_sliver(shard, 0)));
+    let disk = saved(Hdd, all.chunks(100));
+    let (store, names) = (Stepped::open(&disk), disk.list().unwrap());
+    store.scrub(1 << 20);
+    names.iter().for_each(|name| disk.rename(name, &format!("away-{name}")).unwrap());
+    store.record_high_water_mark(high_water_mark(1)).unwrap();
+    store.scrub(1 << 20);
+    assert_eq!(store.slices().len(), all.len());
+}
+
 #[test]
 fn a_checkpoint_from_before_segments_were_listed_will_do() {
     for (kind, loses_log) in [(Flash, false), (Flash, true), (Hdd, false)] {
@@ -141,7 +246,7 @@ fn a_checkpoint_from_before_segments_were_listed_will_do() {
         let older = OlderCheckpoint { replay_from, position, index, to_reclaim, to_salvage };
         register.save(&encoding::encode(&older)).unwrap();
         if loses_log {
-            harm(&disk, &(names(&disk, "log").remove(0), None));
+            harm(&disk, &(names(&disk, "log").remove(0), Delete));
         }
         let held = assert_truthful(&Stepped::open(&disk), &all());
         assert_eq!(held, all().len() - if loses_log { 4 } else { 0 });
