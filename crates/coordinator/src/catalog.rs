@@ -78,7 +78,7 @@ impl Vouchable {
         F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
     {
         Vouchable(self.0.call(handler).call(move |me, Vouched { testimony, call }| async move {
-            Ok(if me.accept(testimony).await? { Some(handler(me, call).await?) } else { None })
+            me.vouched(testimony, handler(me.clone(), call)).await
         }))
     }
 }

@@ -104,21 +104,27 @@ impl Coordinator {
         Ok(self.prove(vec![], move |txn| ready(attest(txn)).boxed()).await?)
     }
 
-    /// Checks what the nodes have told a gateway, and says whether those were the right nodes. It
-    /// holds for all this coordinator's later transactions, since each checks that the ledger has
-    /// the one before.
-    pub(crate) async fn accept(&self, testimony: Testimony) -> Result<bool, RpcError> {
-        if self.with_cache(|cache| cache.view().fleet.cluster)? != testimony.cluster {
+    /// Checks what the nodes have told a gateway, and then gives the answer, unless those were not
+    /// the right nodes. The check holds for all this coordinator's later transactions, since each
+    /// checks that the ledger has the one before. So the cache needn't be recent.
+    pub(crate) async fn vouched<T>(
+        &self,
+        Testimony { cluster, epoch, marks }: Testimony,
+        answer: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<Option<T>, RpcError> {
+        if self.ledger.cache().view().fleet.cluster != cluster {
             return Err(RpcError::unavailable("this is another cluster's ledger"));
         }
-        self.require_commits(testimony.marks).await?;
-        self.with_cache(|cache| cache.view().fleet.epoch == testimony.epoch)
+        self.require_commits(marks).await?;
+        let answer = answer.await?;
+        // Only now, since the answer's transaction may be the first to find a switch.
+        Ok((self.ledger.cache().view().fleet.epoch == epoch).then_some(answer))
     }
 
     /// Fails if somebody has seen a commit that the ledger doesn't have. The ledger then refuses
     /// every later request too.
     pub(crate) async fn require_commits(&self, seen: Marks) -> Result<(), RpcError> {
-        if self.with_cache(|cache| seen.iter().any(|it| cache.lacks(it)))? {
+        if seen.iter().any(|it| self.ledger.cache().lacks(it)) {
             let check_rollback = self.ledger.decide(move |txn| {
                 seen.iter().for_each(|it| txn.check_rollback(it));
                 Ok(())

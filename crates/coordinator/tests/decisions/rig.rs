@@ -64,6 +64,23 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
     }
 }
 
+/// Starts a process that holds SQLite's lock for so long.
+pub async fn hold_lock(db: &Scratch, seconds: u32) -> std::process::Child {
+    let Scratch::Sqlite(dir) = db else { unreachable!() };
+    let wait = format!(".shell touch locked; sleep {seconds}");
+    let mut sqlite = std::process::Command::new("sqlite3");
+    sqlite.current_dir(dir).args([
+        "ledger.db",
+        ".timeout 60000",
+        "BEGIN IMMEDIATE",
+        &wait,
+        "COMMIT",
+    ]);
+    let locker = sqlite.spawn().unwrap();
+    eventually(async || dir.path().join("locked").exists()).await;
+    locker
+}
+
 /// Where every node answers probes. It outlasts the coordinators, as a node's address does.
 pub static NODES_ADDRESS: LazyLock<String> = LazyLock::new(|| {
     let (tell, address) = mpsc::channel();

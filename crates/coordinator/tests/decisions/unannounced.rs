@@ -4,13 +4,13 @@
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
     Call, CommitNumber, Epoch, Marks,
-    catalog::{CatalogError, GetReferences, Idempotent},
+    catalog::{CatalogError, GetReferences, Idempotent, ListBuckets},
     to_coordinator::*,
 };
 
 use crate::{
     restored::{BLOB, says_restored},
-    rig::{Desk, NEVER, NODES, cluster, eventually},
+    rig::{Desk, NEVER, NODES, cluster, eventually, hold_lock},
 };
 
 on_both_databases!(
@@ -114,6 +114,35 @@ async fn testimony_counts_only_from_this_epochs_replicas(db: &Scratch) {
         answer.map(|answer| answer.unwrap_err())
     };
     assert_eq!((ask(1).await, ask(2).await), (None, Some(CatalogError::NoSuchBlob)));
+}
+
+/// The coordinator finds the switch only in the transaction that answers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_testimony_count_because_a_coordinator_has_missed_the_switch() {
+    let db = Scratch::sqlite();
+    let [a, b] = cluster(&db, NEVER).await;
+    let (node, a) = (a.start_node(0).await, a.pause().await);
+    b.ask(&Advance { supersede: true, ..Advance::default() }).await;
+    let mut locker = hold_lock(&db, 1).await;
+    let answer =
+        Desk::run(a).await.call(&vouched(node, 1, node.commit_number, GetReferences(BLOB))).await;
+    locker.wait().unwrap();
+    assert!(matches!(answer, Ok(None) | Err(_)), "{answer:?}");
+}
+
+/// As when another coordinator has frozen with the lock.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_waits_for_a_ledger_that_is_slow() {
+    let db = Scratch::sqlite();
+    let [desk, _] = cluster(&db, NEVER).await;
+    let node = desk.start_node(0).await;
+    let coordinator = desk.pause().await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let mut locker = hold_lock(&db, 1).await;
+    let answer =
+        Desk::run(coordinator).await.call(&vouched(node, 1, node.commit_number, ListBuckets)).await;
+    locker.wait().unwrap();
+    assert!(matches!(answer, Ok(Some(Ok(_)))), "{answer:?}");
 }
 
 /// Tries until the coordinator isn't too busy to answer.
