@@ -79,7 +79,8 @@ impl Fleet {
     /// Whether each volume has all its shards, and every holder and mark replica is a member.
     pub fn is_well_formed(&self) -> bool {
         let holders = self.committee.iter().flatten().flat_map(|assignment| assignment.nodes());
-        let outgoing = self.outgoing.iter().flat_map(|it| it.replica_set.keys().copied());
+        let outgoing = self.outgoing.iter().chain(&self.witnesses);
+        let outgoing = outgoing.flat_map(|it| it.replica_set.keys().copied());
         self.committee.iter().all(|volume| volume.len() == self.code.shards())
             && holders.chain(outgoing).all(|node| node.index() < self.members.len())
     }

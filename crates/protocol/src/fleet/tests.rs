@@ -554,6 +554,16 @@ fn a_new_committee_does_not_vouch_alone_until_the_old_has_been_heard() {
     assert!(is_enough(&fleet, |node| node.0 >= 10) && fleet.witnesses.is_empty());
 }
 
+/// A gateway looks each of them up before it denies anything.
+#[test]
+fn a_fleet_whose_old_committee_has_an_unknown_node_is_malformed() {
+    let mut fleet = formed();
+    replace(&mut fleet, 0..10, 50);
+    replace(&mut fleet, 10..20, 60);
+    assert!(fleet.is_well_formed());
+    assert!(!Fleet { witnesses: fleet.witnesses, ..formed() }.is_well_formed());
+}
+
 #[test]
 fn uploads_do_not_wait_for_an_old_committee_that_is_lost() {
     let (mut dead, mut mute) = (formed(), formed());
