@@ -32,6 +32,8 @@ A denial is asked for again, as a `Vouched` call, after a round to the mark repl
 Requests share rounds, and wait in the gateway. A round ends when all but f of the living have answered, so f dead or frozen nodes cost nothing.
 Rounds begin 250 µs apart for each node, and 100 ms at most.
 
+A write's failed condition is a denial too, of the version that it names. So is the deletion of a bucket, which says that it had no key, and a list of parts or of a blob's references.
+
 An edit that is denied is sent again under the same idempotency key. The ledger that denied it gives its stored answer, and any other decides anew.
 
 Holding denials in the coordinator until the next heartbeats would need no new call. But it takes two or three seconds, and fills the links that uploads use.
@@ -61,6 +63,6 @@ In the archive a round is up to 1,000 small calls with no disk, and a denial may
 ## What is left
 
 - **A 200 takes no round.** Until a node is heard, a ledger that has gone back can give a name's old value, or accept a revoked token. A round for each
-  S3 read would close the first, and would add its wait to every one.
+  S3 read would close the first, and would add its wait to every one. That is a choice, and no proof: n − 2f shards are enough both to read and to meet every mark. Only a token, whose revocation leaves no mark, is beyond it.
 - **Two copies can both confirm uploads** for a moment, since two sets of 2f + 1 shards need not meet. Neither denies the other's, and a rebuild recovers both.
 - **Deletions, tokens and parts leave no mark** before they are answered. Nodes note a commit within about a second.

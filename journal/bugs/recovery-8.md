@@ -15,3 +15,13 @@ The first used to expect the 404. It now expects 503, with no delay to protect t
 **Cost.** A 404, a 410 or a page of a listing waits for a round to the nodes, and gets 503 if too few answer. Garbage waits up to five heartbeats more, also on a full node.
 Every transaction reads one more table, and one that changes something adds a row. The ledger has a migration, a node's identity file a new field, and several messages changed.
 [The figures](../vouching.md#measured).
+
+**An independent check** followed every call that a gateway makes for an editor, and every deletion on a node. It found three faults, each now with a test that failed before.
+
+- Six answers skipped the round: S3's ListParts (404), the native list of parts, a blob's references, the deletion of a bucket whose keys had been lost (204), and a put or a delete
+  whose `If-Match` named the lost version (412). They are now in `nothing_that_it_has_lost_is_denied_or_left_out_while_no_node_can_say_so`.
+- A `Vouched` call has a kind of its own, so every listing had left its lane, and 256 fixity reports could run at once (`listings_that_the_nodes_have_vouched_for_are_bounded_too`).
+- A listing got 503 once the ledger had been slow for 2 s, where it used to wait (`a_listing_waits_for_a_ledger_that_is_slow`). The epoch is now compared after the answer's transaction, so the cache's age no longer matters.
+
+By reading, it found no way for a healthy ledger to be called restored, after a failover, a lost answer to a commit, an upgrade, a rebuild or a node's long absence, and none for deletion to starve.
+A bad sector can cost a node its newest mark, which counts against f like a lost disk.

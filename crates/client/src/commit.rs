@@ -5,8 +5,8 @@ use std::sync::Arc;
 use protocol::{
     Call, Cause, Certificate, ContentId, MultipartId, StripeId,
     catalog::{
-        Answer, Bucket, CatalogError, CommitBlob, CommittedBlob, CreateBucket, DeleteObjects,
-        Duplicate, Edit, NewKey, Question, Reference, Source,
+        Answer, Bucket, CatalogError, CommitBlob, CommittedBlob, CreateBucket, DeleteBucket,
+        DeleteObjects, Duplicate, Edit, NewKey, Question, Reference, Source,
     },
     to_coordinator::{Certify, GetCertificate},
 };
@@ -27,10 +27,15 @@ impl Client {
                 return Ok(answer?);
             }
         }
+        self.ask_vouched(question).await
+    }
+
+    /// For an answer that is shown as a list, and so denies all that it leaves out.
+    pub async fn ask_vouched<T>(&self, question: &impl Question<Reply = Answer<T>>) -> Result<T> {
         Ok(self.call_vouched(question).await??)
     }
 
-    /// The same for an upload, which waits for the ledger if that is away.
+    /// Like [`Client::ask`] for an upload, which waits for the ledger if that is away.
     pub async fn ask_with_retries<T>(
         &self,
         question: &impl Question<Reply = Answer<T>>,
@@ -64,7 +69,7 @@ impl Client {
     ) -> Result<E::Outcome> {
         let edit = as_requested(self.call_with_retries(&NewKey {}).await?, edit);
         let answer = self.call_with_retries(&edit).await?;
-        Ok(if denies(&answer) { with_retries(|| self.call_vouched(&edit)).await? } else { answer }?)
+        Ok(if denies(&answer) { self.call_vouched_with_retries(&edit).await? } else { answer }?)
     }
 
     /// An edit by an operator, who is told at once if the ledger is away.
@@ -74,6 +79,12 @@ impl Client {
 
     pub async fn create_bucket(&self, bucket: Bucket) -> Result<()> {
         self.replicate_mark(self.edit(CreateBucket(bucket)).await?).await
+    }
+
+    /// That it succeeds denies that the bucket has any key.
+    pub async fn delete_bucket(&self, name: String) -> Result<()> {
+        let edit = as_requested(self.call_with_retries(&NewKey {}).await?, DeleteBucket(name));
+        Ok(self.call_vouched_with_retries(&edit).await??)
     }
 
     /// Gives a blob a hold or a name, on which the editor can rely from then on.

@@ -90,7 +90,7 @@ pub async fn references(
     _: Reader,
     Path(id): Path<ContentId>,
 ) -> Answer<BlobReferences> {
-    Ok(Json(gateway.client.ask(&GetReferences(id)).await?))
+    Ok(Json(gateway.client.ask_vouched(&GetReferences(id)).await?))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -76,9 +76,9 @@ pub async fn parts(
     writer: Writer,
     Path(id): Path<ContentId>,
 ) -> Result<impl IntoResponse, Problem> {
-    let parts = match gateway.client.parts(upload_of(&writer, id)).await {
+    let parts = match gateway.client.list_all_parts(upload_of(&writer, id)).await {
         Err(client::Error::Denied(CatalogError::NoSuchUpload)) => vec![],
-        found => found?.1,
+        found => found?,
     };
     let parts = parts.iter().map(|part| SavedPart { number: part.number, size: part.size });
     let part_size = Stripe::capacity(gateway.client.view()?.fleet.code) / 1024 * 1024;

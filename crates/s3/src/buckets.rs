@@ -1,6 +1,6 @@
 //! Buckets.
 
-use protocol::catalog::{self, DeleteBucket, GetBucket, ListBuckets};
+use protocol::catalog::{self, GetBucket, ListBuckets};
 use s3s::{S3Request, S3Response, dto::*};
 
 use crate::{
@@ -31,7 +31,7 @@ impl Archive {
         &self,
         request: S3Request<DeleteBucketInput>,
     ) -> Reply<DeleteBucketOutput> {
-        self.client.edit(DeleteBucket(request.input.bucket)).await?;
+        self.client.delete_bucket(request.input.bucket).await?;
         Ok(S3Response::new(DeleteBucketOutput {}))
     }
 

@@ -52,13 +52,15 @@ impl Archive {
             return Ok(self.client.ask_with_retries(&GetBucket(name.bucket.clone())).await?);
         }
         let get = GetObject(name.clone());
-        let found = match (self.client.call_with_retries(&get).await?, expect) {
-            // The write goes on, so this is no denial, and the nodes needn't vouch for it.
-            (Err(CatalogError::NoSuchKey), Expect::Nothing) => return Ok(()),
-            (Err(_), _) => self.client.ask_with_retries(&get).await?,
-            (Ok(found), _) => found,
+        let check = |found: Answer<(catalog::Object, _)>| match found {
+            Err(CatalogError::NoSuchKey) => expect.check(None),
+            found => expect.check(Some(&found?.0)),
         };
-        Ok(expect.check(Some(&found.0))?)
+        // The nodes needn't vouch for an answer on which the write goes on.
+        if check(self.client.call_with_retries(&get).await?).is_err() {
+            check(self.client.call_vouched_with_retries(&get).await?)?;
+        }
+        Ok(())
     }
 
     /// Only gives the source's blob another name.

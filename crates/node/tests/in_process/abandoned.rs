@@ -2,7 +2,7 @@
 //! have started must stay within the gateway's bounds until it ends.
 
 use std::{
-    future::pending,
+    future::{pending, ready},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -11,12 +11,12 @@ use std::{
 };
 
 use client::Client;
-use futures::future::join_all;
+use futures::{TryFutureExt, future::join_all};
 use protocol::{
     Call, ContentId, Extent, IdempotencyKey, MultipartId, Purpose, RpcError, Stripe, SubtreeHasher,
     catalog::{CatalogError, GetMultipart, Idempotent, ListBlobs, Multipart, NewKey, Part, Walk},
     fixity::ListFixity,
-    to_coordinator::{GetLive, GetStatus, Lookup, PlanEpoch, RevokeToken, Watch},
+    to_coordinator::{GetLive, GetStatus, Lookup, PlanEpoch, RevokeToken, Vouched, Watch},
 };
 use tempfile::TempDir;
 use tokio::{
@@ -27,7 +27,7 @@ use tokio_util::{
     sync::{CancellationToken, DropGuard},
     task::AbortOnDropHandle,
 };
-use wire::{Network, Router};
+use wire::{Network, Router, Routes};
 
 use crate::rig::{ADVANCE, SECRET, freeze, save, serve, start_coordinator, start_node};
 
@@ -84,18 +84,30 @@ async fn no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn listings_that_the_nodes_have_vouched_for_are_bounded_too() {
+    let (cluster, begun) = (Cluster::start(FOREVER, MEMORY).await, Arc::new(AtomicUsize::new(0)));
+    let routes = Router::new(begun.clone()).call(stall::<Vouched<ListFixity>>);
+    let client = cluster.client_of(routes).await;
+    let fixity = ListFixity { walk: Walk::default() };
+    timeout(Duration::from_secs(2), join_all((0..100).map(|_| client.ask(&fixity)))).await.ok();
+    assert!(begun.load(SeqCst) <= 8, "{begun:?} reports are being made");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn listings_of_parts_hold_up_no_upload() {
+    let cluster = Cluster::start(FOREVER, MEMORY).await;
     let [listed, completed] = [1, 2].map(|byte| MultipartId([byte; 16]));
     let page = async |listed: Arc<_>, page: GetMultipart| match page.id == *listed {
         true => pending().await,
         false => Ok(Err(CatalogError::NoSuchUpload)),
     };
-    let router = Router::new(Arc::new(listed)).call(page);
-    let client = Client::new(Network::new(&SECRET.into()), &serve(router.build()).await, MEMORY);
+    let vouched = move |listed, it: Vouched<_>| page(listed, it.call).map_ok(Some);
+    let client = cluster.client_of(Router::new(Arc::new(listed)).call(page).call(vouched)).await;
     let listing = GetMultipart { id: listed, after: 0, limit: 1000 };
-    // The link is open before the first listing hangs up.
+    // The links are open before the first listing hangs up.
     client.parts(completed).await.unwrap_err();
-    hang_up(400, || client.list_parts(&listing)).await;
+    let listings = join_all((0..400).map(|_| client.list_parts(&listing)));
+    timeout(Duration::from_secs(1), listings).await.unwrap_err();
     let why = client.parts(completed).await.unwrap_err();
     assert!(matches!(why, client::Error::Denied(CatalogError::NoSuchUpload)), "{why}");
 }
@@ -215,6 +227,13 @@ impl Cluster {
         client.call(&ADVANCE).await.unwrap();
         client.refresh_view().await.unwrap();
         Cluster { client, network, nodes, _running: stop.drop_guard(), _dir: dir }
+    }
+
+    /// A client of these nodes, and of a coordinator that has only their view and these routes.
+    async fn client_of<S: Send + Sync + 'static>(&self, routes: Routes<S>) -> Arc<Client> {
+        let view = self.client.view().unwrap();
+        let router = routes.call(move |_, _: Watch| ready(Ok(Some(view.clone())))).build();
+        Client::new(Network::new(&SECRET.into()), &serve(router).await, MEMORY)
     }
 
     fn run_client(&self) -> AbortOnDropHandle<()> {

@@ -53,10 +53,11 @@ pub enum CatalogError {
 }
 
 impl CatalogError {
-    /// Whether it denies something that a ledger which has gone back may have lost (rule 6).
+    /// Whether it denies something that a ledger which has gone back may have lost (rule 6). A
+    /// condition that fails denies the version that it names.
     pub fn is_absence(self) -> bool {
         use CatalogError::*;
-        matches!(self, NoSuchBlob | Deleted | NoSuchBucket | NoSuchKey | NoSuchUpload)
+        matches!(self, NoSuchBlob | Deleted | NoSuchBucket | NoSuchKey | NoSuchUpload | Unexpected)
     }
 }
 

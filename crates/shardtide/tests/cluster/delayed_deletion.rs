@@ -103,16 +103,22 @@ fn nothing_that_it_has_lost_is_denied_or_left_out_while_no_node_can_say_so() {
         let answers = statuses(&cluster, &Vec::from_iter(requests.iter().map(|&it| it.into())));
         assert!(answers.iter().all(|it| it.starts_with(status)), "{answers:#?}");
     };
-    let [new, revived] = [1000, 2000].map(Blob::random);
+    let [new, revived, held] = [1000, 2000, 3000].map(Blob::random);
     cluster.run("retention --grace 0s").ok();
     cluster.put(&revived);
     cluster.run(&format!("rm {}", revived.id)).ok();
     eventually("it is deleted", || cluster.get(&revived).status() == 410);
-    expect("200", &["-X PUT $S3/old"]);
+    expect("200", &["-X PUT $S3/old", "-X PUT $S3/other"]);
+    expect("200", &["-X PUT -d first $S3/other/key"]);
+    cluster.put(&held);
+    let part = |number| format!("-X PUT -d take $API/uploads/{}/parts/{number}", new.id);
+    expect("204", &[&part(1)]);
     go_back(&db, &cluster, || {
         cluster.put(&new);
         cluster.put(&revived);
         expect("200", &["-X PUT $S3/new", "-X PUT -d take $S3/old/key"]);
+        expect("200", &["-X PUT -d take $S3/other/key"]);
+        expect("204", &[&part(2)]);
         nodes(0..4)
     });
 
@@ -121,6 +127,7 @@ fn nothing_that_it_has_lost_is_denied_or_left_out_while_no_node_can_say_so() {
     let requests =
         of_blob.flat_map(|rest| [&new, &revived].map(|it| format!("$API/blobs/{}{rest}", it.id)));
     let requests = Vec::from_iter(requests);
+    let if_take = "-H 'If-Match: \"600d6af0f320a021dc494cfa2daca569\"'";
     let others = [
         "$API/blobs",
         "$API/buckets/old/fixity",
@@ -135,6 +142,12 @@ fn nothing_that_it_has_lost_is_denied_or_left_out_while_no_node_can_say_so() {
         "-I $S3/new",
         "-X PUT -d take $S3/new/key",
         "-X DELETE $S3/new",
+        "-X DELETE $S3/old",
+        &format!("$S3/old/key?uploadId={}", "0".repeat(32)),
+        &format!("$API/uploads/{}", new.id),
+        &format!("$API/blobs/{}/references", held.id),
+        &format!("-X PUT -d next {if_take} $S3/other/key"),
+        &format!("-X DELETE {if_take} $S3/other/key"),
     ];
     expect("503", &Vec::from_iter(requests.iter().map(String::as_str).chain(others)));
 }
