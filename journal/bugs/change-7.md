@@ -3,7 +3,8 @@
 **Open.**
 
 **How it shows.** Only in scale models so far. With seven crashes among nodes of several sizes, and a cache of 7% of a scan's symbols, helpers read 2.2 to 4.0 times what they store, in eight seeds,
-and every change was late. With a cache that held everything they read 0.9 and 1.2 times, in two of those seeds. These figures are from before a change read anything back.
+and every change was late. That was before a change read anything back. With a cache that holds everything they now read 0.85, 1.7, 1.7 and just over 2 times, in the test's
+four seeds, so a larger cache is not the whole cure.
 
 **Cause.** Each successor rebuilds from wherever its copy had got to, and rebuilders share a helper's read only through its cache of 256 MB. In the archive that is about 0.1% of a scan,
 and in every other test it is all of it. Successors of unequal sizes drift apart even if the leavers crash at once. The grid has no such cache.

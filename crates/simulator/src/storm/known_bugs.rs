@@ -67,7 +67,7 @@ async fn with_a_failed_successor<T>(
     judge(&[("seconds until the change finished", now() - began, bound)])
 }
 
-/// The bound allows for two scans. With a cache that holds everything it takes about one.
+/// The bound allows for two scans.
 async fn one_by_one(scheme: Scheme) -> Option<Failure> {
     const MOST_SCANS: f64 = 2.0;
     let shape = Shape { nodes: 30, leavers: 7, blobs: 30, ..Storm::AtOnce.shape() };
