@@ -1,14 +1,14 @@
 //! Whether the disk works. Real reads and writes show that best, and spot checks stand in for them
 //! on a node that is idle, or that gets no more work because it has failed.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use protocol::{fleet::DiskCondition, to_node::Put};
 use store::Store;
 use tokio::time::{Instant, sleep};
 
-use crate::{background, watchdog::Watchdog};
+use crate::{background::Threads, watchdog::Watchdog};
 
 /// A disk that keeps one read waiting for as long as an upload may has failed. The store times
 /// them: a call for many reads, or behind many, can be overdue on a disk that is only busy.
@@ -133,7 +133,7 @@ impl DiskHealth {
         }
     }
 
-    pub async fn run_spot_checks(&self) {
+    pub async fn run_spot_checks(&self, threads: &Arc<Threads>) {
         loop {
             let (every, reads, writes) = {
                 let state = self.state.lock();
@@ -148,7 +148,7 @@ impl DiskHealth {
             // Real reads don't stand in for this one, since the page cache may have served them.
             if reads {
                 let store = self.store.clone();
-                let worked = background::run(move || store.check_reads()).await;
+                let worked = threads.clone().run(move || store.check_reads()).await;
                 self.state.lock().note_read(worked);
             }
             sleep((every / 8).mul_f64(rand::random_range(0.5..1.0))).await;

@@ -10,7 +10,10 @@ mod queue;
 
 use std::{
     collections::BTreeSet,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -24,7 +27,9 @@ use tokio::{
 };
 
 use self::queue::{Queue, Scan, Slivers};
-use crate::{background, follow::high_water_mark, local_state::LocalState, serve::unblock};
+use crate::{
+    background::Threads, follow::high_water_mark, local_state::LocalState, serve::unblock,
+};
 
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
@@ -39,6 +44,7 @@ const UNUSABLE_BYTES: u64 = 256 << 10;
 
 pub struct GarbageCollector {
     store: Store,
+    threads: Arc<Threads>,
     capacity: u64,
     /// An estimate, as of the last scan.
     condemned_bytes: AtomicU64,
@@ -60,8 +66,8 @@ struct Deleted {
 }
 
 impl GarbageCollector {
-    pub fn new(store: Store, capacity: u64) -> GarbageCollector {
-        GarbageCollector { store, capacity, condemned_bytes: AtomicU64::new(0) }
+    pub fn new(store: Store, threads: Arc<Threads>, capacity: u64) -> GarbageCollector {
+        GarbageCollector { store, threads, capacity, condemned_bytes: AtomicU64::new(0) }
     }
 
     /// `None` if the file system doesn't say.
@@ -123,11 +129,11 @@ impl GarbageCollector {
         log.scanned(released, scan.delay);
         let mut updated = std::mem::take(queue);
         if !condemned.is_empty() {
-            *queue = background::run(move || {
+            let update = move || {
                 updated.update(condemned, scan);
                 updated
-            })
-            .await;
+            };
+            *queue = self.threads.clone().run(update).await;
         }
         state.lock().condemned_by = queue.newest_view();
         stripes

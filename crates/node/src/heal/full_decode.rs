@@ -18,7 +18,7 @@ use super::{
     availability::{AvailabilityMap, Role, Source},
     pass::Pass,
 };
-use crate::{Node, background};
+use crate::Node;
 
 type Primaries = BTreeMap<Shard, Bytes>;
 
@@ -75,7 +75,7 @@ impl Node {
         targets: &[Shard],
     ) -> Result<Vec<Sliver>, RpcError> {
         let (targets, _turn) = (targets.to_vec(), self.healing.decoding.lock().await);
-        background::run(move || {
+        let make = move || {
             let (layout, index) = (stripe.layout(code), |shard| stripe.sliver_on(code, shard));
             let payload = decode(code, stripe, primaries)
                 .ok_or_else(|| RpcError::unavailable("the primaries don't give the root"))?;
@@ -84,8 +84,8 @@ impl Node {
             let sliver =
                 |(shard, bytes): (_, Vec<u8>)| Sliver { stripe, shard, axis, bytes: bytes.into() };
             Ok(targets.into_iter().zip(made).map(sliver).collect())
-        })
-        .await
+        };
+        self.threads.clone().run(make).await
     }
 
     /// Asks for just enough, and then others for what some didn't give.

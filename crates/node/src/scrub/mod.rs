@@ -24,7 +24,7 @@ use tokio::{
 
 pub use self::{read_back::Unread, runner::run};
 use crate::{
-    Node, background,
+    Node,
     serve::verified,
     watchdog::{Watchdog, hung},
 };
@@ -153,7 +153,7 @@ impl Node {
         unread: &mut StripeSet,
         bytes: usize,
     ) -> Result<Step, RpcError> {
-        let read = background::run(self.next_read(slices, unread, bytes)?);
+        let read = self.threads.clone().run(self.next_read(slices, unread, bytes)?);
         let (step, read) = self.scrubber.reads.watch(read).await?;
         *unread -= &read;
         Ok(step)

@@ -11,7 +11,7 @@ use protocol::{
     to_survivor::{AddUp, Recipe},
 };
 
-use crate::{Node, answer::Answer, background};
+use crate::{Node, answer::Answer};
 
 type Inputs = BTreeMap<(StripeId, Shard), Bytes>;
 
@@ -36,7 +36,7 @@ impl Node {
         let slivers = join_all(fetches).await.into_iter().flatten().flatten();
         let inputs: Inputs = slivers.map(|(stripe, shard, it)| ((stripe.id, shard), it)).collect();
         let sums = move || Vec::from_iter(recipes.iter().map(|recipe| sum(code, recipe, &inputs)));
-        let sums = background::run(sums).await;
+        let sums = self.threads.clone().run(sums).await;
         let lens = sums.iter().map(|sum| sum.as_ref().map(|bytes| bytes.len() as u32));
         Ok((Fetched(lens.collect()), sums.into_iter().flatten().collect()))
     }

@@ -19,7 +19,7 @@ use super::{
     pass::{Pass, batches},
     scheduler::Turn,
 };
-use crate::{background, helper_schedule::HelperSchedule};
+use crate::helper_schedule::HelperSchedule;
 
 /// Batches in flight for each axis of each volume, so that helpers always have one waiting.
 const PIPELINE: usize = 3;
@@ -115,7 +115,7 @@ impl Pass<'_> {
 
         let jobs = batch.jobs;
         let Rebuilt { verified, wrong, short } =
-            background::run(move || decode(code, axis, jobs)).await?;
+            self.node.threads.clone().run(move || decode(code, axis, jobs)).await?;
         self.write(verified, Purpose::Rebuild).await?;
         if let Some((first, _)) = wrong.first() {
             tracing::warn!(stripes = wrong.len(), first = %first.id, "rebuilt slivers failed their checksums");
