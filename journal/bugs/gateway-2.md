@@ -12,3 +12,7 @@ reading parts back for a completion, of encoding and sending an abandoned upload
 **Cost.** The pieces that were on their way when a reader left are verified for nothing. A completion now waits for 2 MB of the saving pool, as any stripe does.
 
 **An independent check** followed each permit through reads, completions, sealing and delivery, and found none that is freed before its work ends, and no cycle among the pools.
+
+**Later,** the first test failed on a busy machine, and was right. A piece was charged for its bytes, but whole rows are fetched for it, so small pieces and short ranges
+escaped the bound. A piece is now charged for its rows until it has arrived (`abandoned_reads_of_one_byte_are_charged_for_the_rows_that_they_fetch`).
+So a gateway with little memory runs fewer small reads at once.

@@ -3,6 +3,7 @@
 
 use std::{
     future::{pending, ready},
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -114,12 +115,21 @@ async fn listings_of_parts_hold_up_no_upload() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn abandoned_reads_ask_the_nodes_for_no_more_than_there_is_memory_for() {
+    abandon_reads(1000, 0..2_000_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn abandoned_reads_of_one_byte_are_charged_for_the_rows_that_they_fetch() {
+    abandon_reads(200, 0..1).await;
+}
+
+async fn abandon_reads(times: usize, range: Range<u64>) {
     let cluster = Cluster::start(Duration::from_secs(3600), MEMORY).await;
     let (client, _running) = (&cluster.client, cluster.run_client());
     let blob = client.find(save(client, vec![7; 2_000_000]).await).await.unwrap();
 
     let frozen = freeze(&cluster.nodes).await;
-    hang_up(1000, || client.open(blob.clone(), 0..blob.size)).await;
+    hang_up(times, || client.open(blob.clone(), range.clone())).await;
     drop(frozen);
     sleep(Duration::from_secs(3)).await;
     let fetched = cluster.network.received(Purpose::Download) as usize;
