@@ -11,3 +11,5 @@ it decodes each stripe that lacks a quorum, and sends every holder its slivers. 
 no longer excuses any stripe.
 
 **Cost.** The rebuild takes longer by reading each weak stripe and sending all its slivers, eight at a time, from one machine. Format: a scratch table in the ledger. Protocol: `Mend`.
+
+**An independent check** went through a rebuild that is killed while it mends, and one in mid-change, and found no loss. One that resumes without a node keeps the counts that it had, so what that node had is left to the nodes' repair.

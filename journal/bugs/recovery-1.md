@@ -10,3 +10,5 @@ the free copies, so the best could be out of sight on a later page. It now gives
 **Test.** `no_blob_is_left_with_weaker_stripes_than_it_had`, `no_blob_gets_a_weaker_stripe_than_the_best_with_that_root`.
 
 **Cost.** Blobs share more often, and a shared stripe is never deleted. That is about one stripe for each root whose copies differ in strength. One more query for each common root.
+
+**An independent check** went through sharing within a page and across pages, mended copies, and a rebuild that resumes, and found no way to a weaker copy.

@@ -21,3 +21,9 @@ The rebuild also names the empty nodes that it skips, and each fragment, incompl
 `a_list_from_before_a_change_is_refused`, `nodes_that_never_heard_of_their_slices_are_not_missing`, `it_names_what_it_gives_up`. `nothing_is_deleted_because_a_node_was_away` used to rebuild without 150 shards unasked, and now has to give the flag.
 
 **Cost.** Format: the identity file gains the memo, at its end. Protocol: each heartbeat response carries it, at about 4 bytes a slice and 32 a key. A rebuild that lacks between f and 2f shards now takes a flag.
+
+**An independent check** tried unmounted disks, stale lists and resumed rebuilds, and found:
+
+- Empty mount points that had joined a restored ledger were no longer skipped as empty, and the backup answered for them, so the archive was given up after all. Now it answers for a node that has
+  nothing only while the change that gave it the slice runs: `a_backup_does_not_answer_for_nodes_that_have_only_a_mark`.
+- A list that had passed on the backup's word was refused when the rebuild resumed: `a_list_that_has_passed_is_not_refused_when_the_rebuild_resumes`.

@@ -7,9 +7,13 @@ shards by number alone. Even if the right root won, those nodes counted as havin
 
 **Fix.** One copy is asked for the stripes, and every other for a checksum of them. Those whose checksums differ are asked in full, and the root on most shards wins.
 Only its shards are counted. Once the rebuild has taken the ledger over, it has the nodes delete the other slivers, so they lack the stripe and repair it.
-If the other root is on n − 2f shards too, it counts as a fragment, and takes `--abandon-fragments`.
+If the other root is on n − 2f shards too, it is first copied to a new number.
 
 **Test.** `a_stripe_has_the_root_that_most_of_its_shards_have_and_the_others_lack_it`.
 
 **Cost.** Each node now reads the entries of all its slivers, where one node did for each stripe, and answers a call for each slice and 2,048 stripes.
 At 40 PB that is 900 million small calls: hours, by arithmetic. Protocol: `SumRoots` and `DropStrays`.
+
+**An independent check** tried a tie, and a wrong root on more shards than the right one, which one lost disk allows if n ≤ 4f, and so do two histories with different committees.
+The loser counted as a fragment, so with `--abandon-fragments`, which a fleet always needs, a readable certified stripe was deleted at once. Now it is decoded and stored under a new number before
+anything is deleted, and manifests find it by its root: `two_stripes_that_can_be_read_under_one_number_are_both_kept`. What is left: an old disk that comes back after the rebuild brings its strays back, and counts as having those stripes.

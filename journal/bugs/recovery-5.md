@@ -10,3 +10,5 @@ It stops, names the node, and resumes when that is mended or left out. It doesn'
 **Test.** `a_disk_that_hangs_does_not_hang_the_rebuild`.
 
 **Cost.** Nothing.
+
+**An independent check** went through every call that a rebuild makes, those that mend and delete too, and found each under a timeout.

@@ -11,3 +11,5 @@ coordinator signs the present epoch and its number of ready shards (rule 3), or 
 The judge and the simulator no longer excuse a rebuilt ledger's certificates.
 
 **Cost.** The memo. A 503 in place of a certificate that wouldn't verify.
+
+**An independent check** found that only slices which have reported ready in the present epoch are counted, and, by reading, that the test fails without the new signing: its blob is found on 850 shards.

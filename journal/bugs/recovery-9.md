@@ -11,3 +11,6 @@ for closed if it has no lease and a later one has closed, since blocks are lease
 the ledger with the blobs after a restore too, and brings back disks from before a rebuild.
 
 **Cost.** What is left of a blob that the rebuild gave up, and named, goes after a week. A ledger that an earlier version rebuilt keeps its ownerless stripes until it is rebuilt again.
+
+**An independent check** looked for a spare that a blob needs. Spares are chosen after the last blob, from stripes that aren't live, and shared ones have no owner, so it found none.
+By reading, the test of skipped blocks fails without its fix.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use erasure::WorkerPool;
 use futures::future::join_all;
 use protocol::{
-    CertifiedStripe, Manifest, NodeId, Sealed, Shard, encoding,
+    CertifiedStripe, Manifest, NodeId, Sealed, Shard, Stripe, StripeId, encoding,
     to_coordinator::View,
     to_node::{Mend, Put},
 };
@@ -26,9 +26,10 @@ impl Client {
         encoding::decode(&bytes).map_err(|error| Error::Invalid(error.to_string()))
     }
 
-    /// Decodes a stripe, and sends every holder its slivers. Gives how many shards have stored them.
-    pub async fn mend(self: &Arc<Self>, found: &CertifiedStripe) -> Result<u16> {
-        let (stripe, fleet) = (found.stripe, self.view()?.fleet);
+    /// Decodes a stripe, and sends every holder its slivers, as those of `id`. Gives how many shards
+    /// have stored them.
+    pub async fn mend(self: &Arc<Self>, found: &CertifiedStripe, id: StripeId) -> Result<u16> {
+        let (stripe, fleet) = (Stripe { id, ..found.stripe }, self.view()?.fleet);
         let body = self.clone().read(*found, 0..stripe.body_len()).await?;
         let (code, mut shards) = (fleet.code, BTreeMap::<NodeId, Vec<Shard>>::new());
         for (shard, assignment) in (0..).map(Shard).zip(fleet.assignments(stripe.id.volume)) {

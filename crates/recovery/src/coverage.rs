@@ -24,11 +24,16 @@ struct Absent {
 
 /// Refuses if a certified stripe may be unreadable for want of nodes: it had n − f shards, so that
 /// takes more than f. Otherwise gives a line for each volume that lacks any.
-pub fn check(nodes: &Nodes, remains: &Remains, abandoned: &[Volume]) -> Result<Vec<String>> {
-    let absent = absent(nodes, remains);
+pub fn check(
+    nodes: &Nodes,
+    remains: &Remains,
+    is_waived: impl Fn(Volume) -> bool,
+) -> Result<Vec<String>> {
+    let blank = nodes.blank();
+    let absent = absent(nodes, remains, &blank);
     let code = nodes.high_water_mark.code;
     let mut short = Vec::from_iter(absent.iter().filter(|(_, it)| it.shards > code.tolerance()));
-    short.retain(|(volume, _)| !abandoned.contains(volume));
+    short.retain(|(volume, _)| !is_waived(**volume));
     let Some((worst, Absent { shards, .. })) = short.iter().max_by_key(|(_, it)| it.shards) else {
         let line = |(volume, Absent { shards, .. })| {
             format!("Going on without {shards} of the {} shards of volume {volume}", code.shards())
@@ -37,7 +42,7 @@ pub fn check(nodes: &Nodes, remains: &Remains, abandoned: &[Volume]) -> Result<V
     };
 
     let mut names = BTreeSet::from_iter(short.iter().flat_map(|(_, it)| it.nodes.iter().cloned()));
-    names.extend(nodes.empty.iter().map(|name| format!("{name} (listed, but empty)")));
+    names.extend(nodes.empty.iter().chain(blank).map(|name| format!("{name} (listed, but empty)")));
     if let Some(backup) = &remains.fleet {
         let holders = short.iter().flat_map(|(volume, _)| backup.committee.get(volume.index()));
         let profiles = holders.flatten().map(|it| &backup.member(it.holder).profile);
@@ -57,7 +62,7 @@ pub fn check(nodes: &Nodes, remains: &Remains, abandoned: &[Volume]) -> Result<V
 }
 
 /// For each volume that may have data and lacks anything.
-fn absent(nodes: &Nodes, remains: &Remains) -> BTreeMap<Volume, Absent> {
+fn absent(nodes: &Nodes, remains: &Remains, blank: &BTreeSet<&String>) -> BTreeMap<Volume, Absent> {
     let mut memos = Vec::from_iter(nodes.all.iter().map(|node| &node.memo));
     memos.sort_by_key(|memo| (memo.epoch, memo.commit_number));
     // The newest word on each slice stays.
@@ -85,7 +90,11 @@ fn absent(nodes: &Nodes, remains: &Remains) -> BTreeMap<Volume, Absent> {
     let has_its_holder = |slice: Slice| {
         let assignment = backup?.committee.get(slice.volume.index())?.get(slice.shard.index())?;
         let holder = by_name.get(&backup?.member(assignment.holder).profile.name)?;
-        (assignment.previous_holders.is_empty() && !mentions(&holder.memo, slice)).then_some(())
+        // A holder that has had time to hear of it, and has nothing at all, is not on its own disk.
+        let is_new = assignment.since == epoch && backup?.change().is_some();
+        let has_its_disk = is_new || !blank.contains(&holder.profile.name);
+        let is_alone = assignment.previous_holders.is_empty();
+        (has_its_disk && is_alone && !mentions(&holder.memo, slice)).then_some(())
     };
     let is_there = |slice| has_a_copy(slice) || has_its_holder(slice).is_some();
     let mut absent = BTreeMap::<_, Absent>::new();

@@ -25,7 +25,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use client::Client;
 use futures::future::try_join_all;
 use ledger::Remains;
@@ -143,15 +143,20 @@ impl Rebuild {
         let network = Network::new(secrets);
         let mut remains = Remains::open(&config.ledger).await?;
         let mut nodes = Nodes::at(&network, &config.nodes).await?;
-        let earlier =
-            remains.progress::<Progress>()?.and_then(|it| it.resume(nodes.fingerprints()));
+        let earlier = remains.progress::<Progress>()?;
+        // The backup's committee, by which they may have passed, is gone once the ledger is taken over.
+        let have_passed = earlier
+            .as_ref()
+            .is_some_and(|it| it.stage.follows_the_scan() && it.nodes == nodes.fingerprints());
+        let earlier = earlier.and_then(|it| it.resume(nodes.fingerprints()));
         let (resumed, progress) =
             (earlier.is_some(), earlier.unwrap_or_else(|| Progress::new(&nodes)));
         nodes.high_water_mark = progress.high_water_mark;
 
         let (fleet, commit_number) =
             fleet::recover(&nodes, progress.volumes, &remains, config.settings, secrets)?;
-        let absent = coverage::check(&nodes, &remains, &config.consent.volumes)?;
+        let is_waived = |volume| have_passed || config.consent.volumes.contains(&volume);
+        let absent = coverage::check(&nodes, &remains, is_waived)?;
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
         empty.chain(absent).for_each(&config.consent.tell);
         if !resumed {
@@ -180,6 +185,7 @@ impl Rebuild {
         let (stage, doing, total) = match self.progress.stage {
             Stage::Scanning(_) => (1, "listing the nodes' stripes", self.nodes.stripes()),
             Stage::Indexing => (2, "indexing them", 0),
+            Stage::Renumbering(_) => (3, "parting stripes that have one number", flawed),
             Stage::Clearing => (3, "clearing the ledger", 0),
             Stage::Mending(_) => (4, "mending weak stripes", flawed),
             Stage::Assembling(_) => (4, "putting blobs together", manifests),
@@ -196,16 +202,19 @@ impl Rebuild {
         if !matches!(stage, Stage::Scanning(_)) {
             self.check_fragments()?;
         }
-        if !matches!(stage, Stage::Scanning(_) | Stage::Indexing) {
+        if stage.follows_the_scan() {
             self.take_over().await?;
         }
         match stage {
             Stage::Scanning(places) => self.scan(places).await.context("run it again to go on"),
             Stage::Indexing => {
-                let progress = self.progress.advanced(0, None, Stage::Clearing);
+                let renumbering = self.progress.has_rivals.then_some(Stage::Renumbering(None));
+                let progress =
+                    self.progress.advanced(0, None, renumbering.unwrap_or(Stage::Clearing));
                 self.remains.index_roots(&progress).await?;
                 Ok(progress)
             }
+            Stage::Renumbering(after) => self.renumber(after).await,
             Stage::Clearing => self.clear().await,
             Stage::Mending(after) => self.mend(after).await,
             Stage::Assembling(after) => self.assemble(after).await,
@@ -228,27 +237,17 @@ impl Rebuild {
         let count = pages.iter().map(|page| page.stripes.len()).sum();
         let same = (!places.is_empty()).then_some(Stage::Scanning(places));
         let mut progress = self.progress.advanced(count, same, Stage::Indexing);
-        for page in &pages {
-            progress.stripes += page.stripes.len() as u64;
-            progress.manifests += page.manifests.len() as u64;
-            progress.flawed += page.flawed.len() as u64;
-            // Only one stripe can have a number, so the other needs the operator's word as well.
-            let rivals = page.flawed.iter().filter(|it| it.has_a_rival);
-            for id in rivals.map(|it| it.found.stripe.id).chain(page.fragments.iter().copied()) {
-                progress.fragments += 1;
-                progress.some_fragment.get_or_insert(id);
-            }
-            let ids = page.stripes.iter().map(|found| &found.stripe.id).chain(&page.fragments);
-            progress.last_block =
-                ids.map(|&id| Lease::of(id).block).fold(progress.last_block, u32::max);
-        }
+        pages.iter().for_each(|page| progress.count(page));
         self.remains.collect(&pages, &progress).await?;
         Ok(progress)
     }
 
     /// Once the ledger has been cleared, they have been given up.
     fn check_fragments(&self) -> Result<()> {
-        let is_undecided = matches!(self.progress.stage, Stage::Indexing | Stage::Clearing);
+        let is_undecided = matches!(
+            self.progress.stage,
+            Stage::Indexing | Stage::Renumbering(_) | Stage::Clearing
+        );
         match self.progress.some_fragment {
             Some(example) if is_undecided && !self.consent.fragments => bail!(
                 "{} stripes, such as {example}, have too few slivers on these nodes to be read. Either \
@@ -267,12 +266,47 @@ impl Rebuild {
         Ok(())
     }
 
+    /// No gateway has had this block, nor any above it.
+    fn unused_block(&self) -> u32 {
+        self.progress.last_block.max(self.remains.last_block).saturating_add(BLOCKS_SKIPPED)
+    }
+
+    /// Either of two stripes with one number may be the certified one, so both are kept.
+    async fn renumber(&mut self, after: Option<StripeId>) -> Result<Progress> {
+        let flawed = self.remains.flawed(after, MENDED_A_PAGE).await?;
+        let same = flawed.last().map(|last| Stage::Renumbering(Some(last.found.stripe.id)));
+        let mut progress = self.progress.advanced(flawed.len(), same, Stage::Clearing);
+        let (quorum, mut copies) = (self.nodes.high_water_mark.code.quorum(), vec![]);
+        for (nth, rival) in (0..).zip(flawed.into_iter().flat_map(|it| it.rivals)) {
+            let old @ StripeId { volume, .. } = rival.stripe.id;
+            let number = Lease { volume, block: self.unused_block() }.extent(nth).stripe(0);
+            let new = StripeId { volume, number };
+            // Also if it fails, since some nodes may have taken it.
+            progress.last_block = Lease::of(new).block;
+            match mend::renumber(&self.client, quorum, rival, new).await {
+                Ok(copy) => copies.push(copy),
+                Err(why) => {
+                    let what = format!(
+                        "another stripe with the number {old}, which can't be copied ({why:#})"
+                    );
+                    ensure!(
+                        self.consent.fragments,
+                        "there is {what}. Run it again, or give that up with --abandon-fragments"
+                    );
+                    (self.consent.tell)(format!("Giving up {what}"));
+                    progress.fragments += 1;
+                }
+            }
+        }
+        copies.iter().for_each(|copy| progress.count(copy));
+        self.remains.collect(&copies, &progress).await?;
+        Ok(progress)
+    }
+
     async fn clear(&mut self) -> Result<Progress> {
         let mut progress = self.progress.advanced(0, None, Stage::Mending(None));
         progress.cleared = self.remains.commit_number;
-        let last_block =
-            progress.last_block.max(self.remains.last_block).saturating_add(BLOCKS_SKIPPED);
-        self.remains.clear(last_block, &progress).await?;
+        self.remains.clear(self.unused_block(), &progress).await?;
         Ok(progress)
     }
 
@@ -285,7 +319,7 @@ impl Rebuild {
         let disputed = Vec::from_iter(disputed);
         for id in disputed.iter().map(|it| it.id) {
             (self.consent.tell)(format!(
-                "Giving up another upload's slivers under the number of stripe {id}"
+                "Deleting another upload's slivers under the number of stripe {id}"
             ));
         }
         mend::drop_strays(&self.nodes, &disputed).await.context("run it again to go on")?;

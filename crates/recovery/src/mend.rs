@@ -6,15 +6,36 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use client::Client;
 use futures::{StreamExt, future::try_join_all, stream};
-use protocol::{CertifiedStripe, Stripe, to_node::DropStrays};
+use ledger::{Flawed, Found};
+use protocol::{CertifiedStripe, Quorum, Stripe, StripeId, to_node::DropStrays};
 
-use crate::nodes::Nodes;
+use crate::{nodes::Nodes, scan::manifest};
 
 /// Each is in memory about four times over.
 const STRIPES_AT_ONCE: usize = 8;
+
+/// Copies a stripe whose number another is to keep. Manifests name stripes by root, so any will do.
+pub async fn renumber(
+    client: &Arc<Client>,
+    quorum: Quorum,
+    rival: CertifiedStripe,
+    id: StripeId,
+) -> Result<Found> {
+    let shards = client.mend(&rival, id).await?;
+    let copy = CertifiedStripe { stripe: Stripe { id, ..rival.stripe }, shards, ..rival };
+    ensure!(copy.has_quorum(quorum) || shards >= rival.shards, "only {shards} shards took it");
+    let mut found = Found { stripes: vec![copy], ..Found::default() };
+    if copy.stripe.manifest_len > 0 {
+        found.manifests.push(manifest(client, copy).await?);
+    }
+    if !copy.has_quorum(quorum) {
+        found.flawed.push(Flawed { found: copy, has_strays: false, rivals: vec![] });
+    }
+    Ok(found)
+}
 
 /// The nodes then lack these stripes, and repair them as they would any other.
 pub async fn drop_strays(nodes: &Nodes, stripes: &[Stripe]) -> Result<()> {
@@ -28,7 +49,7 @@ pub async fn drop_strays(nodes: &Nodes, stripes: &[Stripe]) -> Result<()> {
 /// Gives them with the shards that they are on now. One that fails stays as it was found.
 pub async fn strengthen(client: &Arc<Client>, weak: Vec<CertifiedStripe>) -> Vec<CertifiedStripe> {
     let mend = |found: CertifiedStripe| async move {
-        let shards = client.mend(&found).await.unwrap_or(0).max(found.shards);
+        let shards = client.mend(&found, found.stripe.id).await.unwrap_or(0).max(found.shards);
         CertifiedStripe { shards, ..found }
     };
     stream::iter(weak).map(mend).buffered(STRIPES_AT_ONCE).collect().await

@@ -123,6 +123,16 @@ impl Nodes {
         self.all.iter().map(|node| &node.profile.name)
     }
 
+    /// The names of those that have joined, but have no sliver and no memo. So it is with an empty
+    /// mount point that has met a restored ledger.
+    pub fn blank(&self) -> BTreeSet<&String> {
+        let have_any = BTreeSet::from_iter(self.copies.values().flatten().map(|copy| copy.node));
+        let is_blank =
+            |(id, node): &(_, &Node)| !have_any.contains(id) && node.memo == Memo::default();
+        let nodes = (0..).map(NodeId).zip(&self.all);
+        nodes.filter(is_blank).map(|(_, node)| &node.profile.name).collect()
+    }
+
     /// Those of which any node has anything.
     pub fn volumes(&self) -> BTreeSet<Volume> {
         self.copies.keys().map(|slice| slice.volume).collect()

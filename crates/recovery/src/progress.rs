@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::{CommitNumber, ContentId, Extent, HighWaterMark, StripeId, Volume};
+use ledger::Found;
+use protocol::{CommitNumber, ContentId, Extent, HighWaterMark, Lease, StripeId, Volume};
 use serde::{Deserialize, Serialize};
 
 use crate::nodes::Nodes;
@@ -33,6 +34,8 @@ pub struct Progress {
     pub flawed: u64,
     #[serde(default)]
     pub abandoned: Abandoned,
+    #[serde(default)]
+    pub has_rivals: bool,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -56,7 +59,8 @@ impl Abandoned {
     }
 }
 
-/// In order, but that mending follows clearing. Each has the place from which its next page begins.
+/// In order, but that renumbering comes before clearing and mending after it. Each has the place from
+/// which its next page begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
     Scanning(BTreeMap<Volume, Extent>),
@@ -67,6 +71,13 @@ pub enum Stage {
     Pruning(Option<ContentId>),
     Finishing,
     Mending(Option<StripeId>),
+    Renumbering(Option<StripeId>),
+}
+
+impl Stage {
+    pub fn follows_the_scan(&self) -> bool {
+        !matches!(self, Stage::Scanning(_) | Stage::Indexing)
+    }
 }
 
 impl Progress {
@@ -88,6 +99,7 @@ impl Progress {
             spare_stripes: 0,
             flawed: 0,
             abandoned: Abandoned::default(),
+            has_rivals: false,
         }
     }
 
@@ -95,6 +107,17 @@ impl Progress {
     /// Fewer will do, since one disk among thousands may well fail during a rebuild.
     pub fn resume(self, nodes: BTreeSet<u64>) -> Option<Progress> {
         nodes.is_subset(&self.nodes).then_some(Progress { nodes, ..self })
+    }
+
+    pub fn count(&mut self, page: &Found) {
+        self.stripes += page.stripes.len() as u64;
+        self.manifests += page.manifests.len() as u64;
+        self.flawed += page.flawed.len() as u64;
+        self.has_rivals |= page.flawed.iter().any(|it| !it.rivals.is_empty());
+        self.fragments += page.fragments.len() as u64;
+        self.some_fragment = self.some_fragment.or(page.fragments.first().copied());
+        let ids = page.stripes.iter().map(|found| &found.stripe.id).chain(&page.fragments);
+        self.last_block = ids.map(|&id| Lease::of(id).block).fold(self.last_block, u32::max);
     }
 
     /// After a page of so many things, with the stage from which to go on, or else the next.

@@ -23,8 +23,8 @@ pub struct Copies<'a> {
 pub struct Identified {
     /// The one that most shards have.
     pub stripe: Stripe,
-    /// On how many shards the next commonest is.
-    pub strays: usize,
+    /// The others, each with how many shards have it.
+    pub strays: Vec<(Stripe, usize)>,
 }
 
 type Stripes = BTreeMap<StripeNumber, Stripe>;
@@ -45,7 +45,7 @@ pub async fn identify(
 
     let settle = |(number, guess): (StripeNumber, Stripe)| {
         if !disputed.contains(&number) {
-            return Identified { stripe: guess, strays: 0 };
+            return Identified { stripe: guess, strays: vec![] };
         }
         let word = |dissent: &Stripes| *dissent.get(&number).unwrap_or(&guess);
         let mut votes = BTreeMap::<Root, (Stripe, BTreeSet<Shard>)>::new();
@@ -62,7 +62,7 @@ pub async fn identify(
             page.primaries.remove(number);
             page.secondaries.remove(number);
         }
-        Identified { stripe, strays: votes.pop().map_or(0, |(_, shards)| shards) }
+        Identified { stripe, strays: votes }
     };
     Ok(guesses.into_iter().map(settle).collect())
 }

@@ -51,15 +51,19 @@ impl Scanner<'_> {
             held.remove(stripe.id.number);
             let certified = CertifiedStripe { stripe, epoch, shards };
             found.stripes.push(certified);
-            let (has_strays, has_a_rival) = (strays > 0, strays >= code.quorum().to_read());
+            let has_strays = !strays.is_empty();
             if has_strays || !certified.has_quorum(code.quorum()) {
-                found.flawed.push(Flawed { found: certified, has_strays, has_a_rival });
+                let rivals = strays.into_iter().filter(|it| it.1 >= code.quorum().to_read());
+                let rival =
+                    |(stripe, shards)| CertifiedStripe { stripe, epoch, shards: shards as u16 };
+                let rivals = rivals.map(rival).collect();
+                found.flawed.push(Flawed { found: certified, has_strays, rivals });
             }
         }
         found.fragments = held.iter().map(|number| StripeId { volume, number }).collect();
         let lasts =
             Vec::from_iter(found.stripes.iter().copied().filter(|it| it.stripe.manifest_len > 0));
-        let manifests = stream::iter(lasts).map(|last| self.manifest(last));
+        let manifests = stream::iter(lasts).map(|last| manifest(&self.client, last));
         found.manifests = manifests.buffered(MANIFESTS_AT_ONCE).try_collect().await?;
         Ok((found, next))
     }
@@ -85,18 +89,16 @@ impl Scanner<'_> {
         }
         Ok((copies, next))
     }
+}
 
-    async fn manifest(&self, last: CertifiedStripe) -> Result<(StripeId, FoundManifest)> {
-        let Stripe { id, root, .. } = last.stripe;
-        let manifest = self.client.manifest(&last).await;
-        Ok((
-            id,
-            FoundManifest {
-                manifest: manifest.with_context(|| format!("can't read stripe {id}"))?,
-                last: root,
-            },
-        ))
-    }
+pub async fn manifest(
+    client: &Arc<Client>,
+    last: CertifiedStripe,
+) -> Result<(StripeId, FoundManifest)> {
+    let Stripe { id, root, .. } = last.stripe;
+    let manifest =
+        client.manifest(&last).await.with_context(|| format!("can't read stripe {id}"))?;
+    Ok((id, FoundManifest { manifest, last: root }))
 }
 
 /// The slivers of a page that no node has.

@@ -28,13 +28,13 @@ pub struct Found {
 }
 
 /// A stripe that can be read, but lacks a quorum or has strays.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Flawed {
     pub found: CertifiedStripe,
     /// Slivers of another stripe under its number, from a ledger that had gone back.
     pub has_strays: bool,
-    /// Those are on so many shards that the other stripe too may have been certified.
-    pub has_a_rival: bool,
+    /// Those other stripes that are on so many shards that they too may have been certified.
+    pub rivals: Vec<CertifiedStripe>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     BLOBS,
     archive::{Archive, STRIPES_A_BLOB, blob_id, distinct, encoded, made_up, stripe_id},
-    assert_has, content, open, rebuild_with, remove,
+    assert_has, content, open, rebuild, rebuild_with, remove,
 };
 
 /// All are runs of zeros, in pages of their own, and only one blob's copies are on every shard.
@@ -58,6 +58,46 @@ async fn a_stripe_has_the_root_that_most_of_its_shards_have_and_the_others_lack_
             stripe.id.number
         ));
     }
+}
+
+/// The certified blob has lost a shard, and a refused upload has taken that one and the one that it
+/// had missed. Nothing says which is which. The rebuild is killed after every page.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_stripes_that_can_be_read_under_one_number_are_both_kept() {
+    let (archive, db, size) = (Archive::start().await, Scratch::sqlite(), 100_000);
+    let sealed = |blob: u64| {
+        let manifest = Manifest { id: blob_id(blob), size, earlier: vec![] };
+        Sealed::new(vec![blob as u8; size as usize], Some(&manifest))
+    };
+    for blob in 0..4 {
+        let slivers = encoded(&sealed(blob), stripe_id(0, blob / 2)).into_iter();
+        archive.put(slivers.filter(|it| u64::from(it.shard.0) % 2 == blob % 2)).await;
+    }
+    while rebuild(&db, &archive.addresses, 1).await.is_err() {}
+
+    let ledger = open(&db).await;
+    let fleet = ledger.cache().view().fleet.clone();
+    for blob in 0..4 {
+        let found = ledger.reader().blob(blob_id(blob)).await.unwrap().expect("it was recovered");
+        let id = found.stripes[0].stripe.id;
+        for Sliver { stripe, shard, axis, bytes } in encoded(&sealed(blob), id) {
+            let holder = fleet.assignments(id.volume)[shard.index()].holder;
+            let store = &archive.stores[holder.index()];
+            assert!(store.read(&stripe, axis, &[shard], Purpose::Download) == [Some(bytes)]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rival_that_can_not_be_copied_is_given_up_only_as_a_fragment() {
+    let (archive, db, id) = (Archive::start().await, Scratch::sqlite(), stripe_id(0, 0));
+    archive.put([made_up(id, 1, 0..2), made_up(id, 2, 2..4)].concat()).await;
+    let why = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap_err();
+    assert!(why.contains("--abandon-fragments"), "{why}");
+    assert!(archive.stores.iter().all(|it| !it.slices().is_empty()));
+    let consent = Consent { fragments: true, ..Consent::default() };
+    let (report, told) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    assert!(report.abandoned_fragments == 1 && told.contains("can't be copied"), "{told}");
 }
 
 /// One upload failed on n − 2f shards, one is very short, and of one

@@ -5,8 +5,8 @@ use protocol::{Axis, Memo, PublicKey, Sealed, Shard, Volume};
 use recovery::Consent;
 
 use crate::{
-    archive::{Archive, blob_id, distinct, encoded, stripe_id},
-    assert_has, content, open, rebuild_with, remove,
+    archive::{Archive, blob_id, distinct, encoded, made_up, stripe_id},
+    assert_has, content, open, rebuild, rebuild_with, remove,
 };
 
 fn fragments() -> Consent {
@@ -60,6 +60,39 @@ async fn nodes_that_never_heard_of_their_slices_are_not_missing() {
         }
     }
     rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
+}
+
+/// Their empty mount points had joined the restored ledger before it was found out.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_does_not_answer_for_nodes_that_have_only_a_mark() {
+    let (archive, db) = backed_up().await;
+    let epoch = open(&db).await.cache().view().fleet.epoch;
+    archive.stores[0].record_memo(Memo { epoch, ..archive.stores[0].memo() }).unwrap();
+    for store in &archive.stores[1..] {
+        store.record_memo(Memo::default()).unwrap();
+        for slice in store.slices() {
+            store.remove(slice, store.held(slice, Axis::Primary)).await.unwrap();
+        }
+    }
+    let why = rebuild_with(&db, &archive.addresses, fragments()).await.unwrap_err();
+    assert!(why.contains("lack 3 of the 4") && why.contains("node-1 (listed, but empty)"), "{why}");
+    assert_has(&db, 2).await;
+}
+
+/// By then the backup's committee, on which it went ahead, has been replaced.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_has_passed_is_not_refused_when_the_rebuild_resumes() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..1, content).await;
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    let epoch = open(&db).await.cache().view().fleet.epoch;
+    for store in &archive.stores {
+        store.record_memo(Memo { epoch, ..Memo::default() }).unwrap();
+    }
+    // All that volume 2 has is an upload that failed.
+    archive.put(made_up(stripe_id(1, 0), 0, 0..2)).await;
+    while rebuild(&db, &archive.addresses, 1).await.unwrap_err() < 4 {}
+    assert!(rebuild_with(&db, &archive.addresses, fragments()).await.unwrap().0.resumed);
 }
 
 #[tokio::test(flavor = "multi_thread")]
