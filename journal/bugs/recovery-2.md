@@ -27,3 +27,5 @@ The rebuild also names the empty nodes that it skips, and each fragment, incompl
 - Empty mount points that had joined a restored ledger were no longer skipped as empty, and the backup answered for them, so the archive was given up after all. Now it answers for a node that has
   nothing only while the change that gave it the slice runs: `a_backup_does_not_answer_for_nodes_that_have_only_a_mark`.
 - A list that had passed on the backup's word was refused when the rebuild resumed: `a_list_that_has_passed_is_not_refused_when_the_rebuild_resumes`.
+- Nodes that were replaced while they were switched off still had memos that named themselves, so a stale list with them passed. A memo now has the last change that has finished, and a node that never heard of
+  that one stands for no shard: `a_list_with_nodes_that_were_replaced_while_they_were_away_is_refused`, `nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards`. That costs each node two more syncs a change.

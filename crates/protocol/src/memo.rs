@@ -20,6 +20,9 @@ pub struct Memo {
     /// under no name if this node's copy says nothing about that: it has been released, or the real
     /// disk is away.
     pub slices: BTreeMap<Vec<String>, Vec<Slice>>,
+    /// That of the last change that has finished.
+    #[serde(default)]
+    pub finished: Epoch,
 }
 
 impl Memo {
@@ -32,13 +35,16 @@ impl Memo {
         let name = |node| fleet.member(node).profile.name.clone();
         let named = |(nodes, slices): (Vec<_>, _)| (nodes.into_iter().map(name).collect(), slices);
         let slices = slices.into_iter().map(named).collect();
-        Memo { epoch: fleet.epoch, commit_number, keys: fleet.keys.clone(), slices }
+        let finished = fleet.changes.iter().rfind(|it| it.finished.is_some());
+        let finished = finished.map_or(Epoch(0), |it| it.epoch);
+        Memo { epoch: fleet.epoch, commit_number, keys: fleet.keys.clone(), slices, finished }
     }
 
     /// Whether to write it over that one. An earlier epoch is that of a ledger that has gone back.
     pub fn supersedes(&self, old: &Memo) -> bool {
-        self.epoch > old.epoch
-            || self.epoch == old.epoch && (&self.keys, &self.slices) != (&old.keys, &old.slices)
+        let has_news =
+            (&self.keys, &self.slices, self.finished) != (&old.keys, &old.slices, old.finished);
+        self.epoch > old.epoch || self.epoch == old.epoch && has_news
     }
 }
 

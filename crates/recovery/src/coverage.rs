@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{Memo, Shard, Slice, Volume};
 
-use crate::nodes::Nodes;
+use crate::nodes::{Node, Nodes};
 
 /// Of the nodes that a refusal names.
 const NAMED: usize = 200;
@@ -63,7 +63,11 @@ pub fn check(
 
 /// For each volume that may have data and lacks anything.
 fn absent(nodes: &Nodes, remains: &Remains, blank: &BTreeSet<&String>) -> BTreeMap<Volume, Absent> {
-    let mut memos = Vec::from_iter(nodes.all.iter().map(|node| &node.memo));
+    // A node that has missed a whole change may have been replaced in it, and can't know.
+    let finished = nodes.all.iter().map(|node| node.memo.finished).max().unwrap_or_default();
+    let is_informed = |node: &Node| node.memo.epoch.max(node.high_water_mark.epoch) >= finished;
+    let mut memos =
+        Vec::from_iter(nodes.all.iter().filter(|it| is_informed(it)).map(|it| &it.memo));
     memos.sort_by_key(|memo| (memo.epoch, memo.commit_number));
     // The newest word on each slice stays.
     let mut custodians = BTreeMap::new();
@@ -80,8 +84,9 @@ fn absent(nodes: &Nodes, remains: &Remains, blank: &BTreeSet<&String>) -> BTreeM
 
     // A node takes uploads for a slice before it hears that it has it, and older ones wrote no memo.
     let has_a_copy = |slice| {
-        let mut copies = nodes.copies.get(&slice).into_iter().flatten();
-        copies.any(|copy| !mentions(&nodes.all[copy.node.index()].memo, slice))
+        let copies = nodes.copies.get(&slice).into_iter().flatten();
+        let mut having = copies.map(|copy| &nodes.all[copy.node.index()]);
+        having.any(|node| is_informed(node) && !mentions(&node.memo, slice))
     };
     // Such a node may have nothing of it either. A backup knows, if no switch has followed it.
     let epoch = memos.iter().map(|memo| memo.epoch).fold(nodes.high_water_mark.epoch, Ord::max);

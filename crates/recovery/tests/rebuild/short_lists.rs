@@ -1,7 +1,7 @@
 //! Rebuilds that lack nodes, and what they give up.
 
 use ledger::testing::Scratch;
-use protocol::{Axis, Memo, PublicKey, Sealed, Shard, Volume};
+use protocol::{Axis, Epoch, Memo, PublicKey, Sealed, Shard, Volume};
 use recovery::Consent;
 
 use crate::{
@@ -44,6 +44,22 @@ async fn a_copy_that_is_released_or_half_handed_over_does_not_stand_for_its_shar
     archive.remember(1, &["node-1", "leaver"]);
     let why = rebuild_with(&db, &archive.addresses, fragments()).await.unwrap_err();
     assert!(why.contains("lack 2 of the 4 shards") && why.contains("leaver"), "{why}");
+}
+
+/// Two nodes were switched off, and are on the list with the memos that they had then.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards() {
+    let archive = Archive::start().await;
+    archive.add(0..1, content).await;
+    let rebuild_after = async |finished| {
+        for store in &archive.stores[2..] {
+            store.record_memo(Memo { epoch: Epoch(2), finished, ..store.memo() }).unwrap();
+        }
+        rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await
+    };
+    rebuild_after(Epoch(1)).await.unwrap();
+    let why = rebuild_after(Epoch(2)).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
 }
 
 /// They were stopped just after the switch, and the volume has only an upload that failed.

@@ -425,6 +425,33 @@ fn a_list_from_before_a_change_is_refused() {
     cluster.read_back(&[newest]);
 }
 
+/// They have not heard that they have left, so only the others can tell.
+#[test]
+fn a_list_with_nodes_that_were_replaced_while_they_were_away_is_refused() {
+    let db = Scratch::sqlite();
+    let cluster = Cluster::up(&format!("--delete-after 1h --ledger {}", db.url()));
+    cluster.put(&Blob::random(1_000_000));
+    let list = Vec::from_iter(cluster.status().nodes.into_iter().map(|node| node.address));
+    for away in [nodes(0..2), nodes(2..4)] {
+        cluster.kill(&away);
+        cluster.replace(&away);
+        cluster.change();
+    }
+    // Some heartbeats, in which the others hear of the finish.
+    sleep(DEAD_AFTER);
+
+    cluster
+        .kill(&Vec::from_iter(cluster.names().into_iter().filter(|it| !nodes(0..4).contains(it))));
+    db.lose();
+    cluster.start(&nodes(0..20));
+    for address in &list {
+        eventually("the node listens", || TcpStream::connect(address).is_ok());
+    }
+    let (ledger, list) = (db.url(), list.join(","));
+    let flags = format!("--secret-file cluster/secret --nodes {list} --abandon-fragments");
+    cluster.run(&format!("ledger rebuild --ledger {ledger} {flags}")).fails(1, "--abandon-volumes");
+}
+
 #[test]
 fn a_certificate_from_before_the_secret_was_changed_verifies_after_a_rebuild_without_a_backup() {
     let (db, cluster) = up(Ledger::Sqlite);
