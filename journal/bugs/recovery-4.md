@@ -16,4 +16,4 @@ At 40 PB that is 900 million small calls: hours, by arithmetic. Protocol: `SumRo
 
 **An independent check** tried a tie, and a wrong root on more shards than the right one, which one lost disk allows if n ≤ 4f, and so do two histories with different committees.
 The loser counted as a fragment, so with `--abandon-fragments`, which a fleet always needs, a readable certified stripe was deleted at once. Now it is decoded and stored under a new number before
-anything is deleted, and manifests find it by its root: `two_stripes_that_can_be_read_under_one_number_are_both_kept`. What is left: an old disk that comes back after the rebuild brings its strays back, and counts as having those stripes.
+anything is deleted, and manifests find it by its root: `two_stripes_that_can_be_read_under_one_number_are_both_kept`. What is left is [recovery-4b](recovery-4b.md).
