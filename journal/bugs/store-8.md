@@ -11,4 +11,6 @@
 **Cost.** The walk reads the header of such a record twice. A step now takes up to 64 records: at one a step, the walk outlasted the healing by so
 much that `a_lost_index_costs_no_space` failed on a busy machine.
 
-**An independent check** read what the salvage wants against what the reclaimer keeps, and ran `a_lost_index_costs_no_space` on three busy cores, and found nothing.
+**An independent check** read what the salvage wants against what the reclaimer keeps, and ran `a_lost_index_costs_no_space` on three busy cores. It found that a salvage gave the reclaimer
+records faster than it took them, so that no repair or removal was done until the walk was over. Now each step reclaims its own records, which an upload may wait behind
+(`a_salvage_does_not_hold_up_repairs`).

@@ -9,6 +9,7 @@ use crate::{
     BLOCK, Error,
     compact::{self, Progress, Remedy, Rewrite, Space},
     queue::Chores,
+    reclaim,
     record::Change,
     salvage::Find,
     writer::{Writer, answer},
@@ -102,8 +103,11 @@ impl Writer {
             puts.extend(Some(new).filter(|new| !new.is_empty()));
         }
         self.write(&puts, false, Purpose::Control)?;
-        self.reclaimer.examine(to_reclaim);
         self.salvage.pass(end);
+        // At once, or the walk would keep the reclaimer busy, and repairs waiting, until its end.
+        let steps = to_reclaim.len().div_ceil(reclaim::RECORDS_PER_STEP);
+        self.reclaimer.examine(to_reclaim);
+        (0..steps).for_each(|_| self.reclaimer.step(&self.shared, self.log.end(), &self.salvage));
         Ok(())
     }
 

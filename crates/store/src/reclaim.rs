@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// What an upload may have to wait behind. With one, a busy store would free too slowly.
-const RECORDS_PER_STEP: usize = 4;
+pub const RECORDS_PER_STEP: usize = 4;
 
 #[derive(Default)]
 pub struct Reclaimer {
