@@ -9,3 +9,5 @@
 **Test.** `an_upload_is_not_answered_across_a_restore`.
 
 **Cost.** One more shared transaction for each upload and each certificate. [The figures](../vouching.md#measured).
+
+**An independent check** followed an upload through a gateway and a node that already have a higher mark, a repeated completion, and a commit that is too old to be listed. Each ends in a transaction that has every mark, or in 503. The test fails if `Attest` is answered from the cache.

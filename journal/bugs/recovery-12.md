@@ -9,3 +9,5 @@
 **Test.** `a_listing_that_meets_a_restore_fails`.
 
 **Cost.** One more lookup for each page.
+
+**An independent check** found that the lists of blobs, keys, uploads and parts all read through that check, and that the test fails without its second half. Lists of parts [skipped the nodes' round](recovery-8.md).

@@ -9,3 +9,5 @@
 **Test.** `joins_and_heartbeats_from_before_the_restore_vouch_for_nothing`. The tests' stand-ins for nodes now send a heartbeat after they join.
 
 **Cost.** One more heartbeat from each node after a coordinator's start or a failover. It is sent at once, so the wait is about the same.
+
+**An independent check** tried heartbeats that are refused and checked later, a node whose number is used again, and a backup's own record of who has vouched. None vouches for a new instance. The test fails if a heartbeat counts whatever commit it names.
