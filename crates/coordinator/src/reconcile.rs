@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Coordinator,
+    blackouts::Blackouts,
     events::EventLog,
     liveness::{self, Liveness, Sightings},
     rollback_check::RollbackCheck,
@@ -35,6 +36,7 @@ pub fn lag_limit(dead_after: Duration) -> Duration {
 
 pub struct Reconciler {
     seen: Sightings,
+    blackouts: Blackouts,
     /// Each node's newest readiness report since the last pass that took them.
     readiness: Reports,
     commits_on_disk: BTreeMap<NodeId, CommitNumber>,
@@ -54,6 +56,7 @@ impl Reconciler {
     pub fn new() -> Reconciler {
         Reconciler {
             seen: Sightings::default(),
+            blackouts: Blackouts::default(),
             readiness: BTreeMap::new(),
             commits_on_disk: BTreeMap::new(),
             condemned_by: CommitNumber(0),
@@ -177,9 +180,11 @@ impl Coordinator {
         };
         let (this, updates_liveness) = (self.clone(), pass.updates_liveness);
         let decided = self.ledger.transact(pass.prefetches(), move |txn| {
+            let mut reconciler = this.reconciler.lock();
             // Taken only now, or the wait for the lock would count as the nodes' silence.
-            let seen = updates_liveness.then(|| mem::take(&mut this.reconciler.lock().seen));
-            pass.decide(txn, seen).boxed()
+            let seen = updates_liveness.then(|| mem::take(&mut reconciler.seen));
+            let words_from = reconciler.blackouts.clock_has_run_since(txn.now());
+            pass.decide(txn, seen, words_from).boxed()
         });
         let Outcome { liveness, rollback_check } = decided.await?;
         if updates_liveness {
@@ -200,7 +205,12 @@ impl ReconcilePass {
         Vec::from_iter(self.updates_liveness.then(liveness::prefetch))
     }
 
-    async fn decide(mut self, txn: &mut Txn, seen: Option<Sightings>) -> ledger::Result<Outcome> {
+    async fn decide(
+        mut self,
+        txn: &mut Txn,
+        seen: Option<Sightings>,
+        words_from: Duration,
+    ) -> ledger::Result<Outcome> {
         let now = txn.now();
         let mut outcome = Outcome { liveness: self.liveness, rollback_check: self.rollback_check };
         if let Some(seen) = seen {
@@ -222,7 +232,7 @@ impl ReconcilePass {
         if !rollback_checked {
             return Ok(outcome);
         }
-        let word = |node| evidence.word_of(node);
+        let word = |node| evidence.word_of(node).filter(|word| word.sent_after >= words_from);
         fleet.settle(now, word);
         fleet.release_despite_losses(&self.readiness, now, word);
         fleet.expire_maintenance(now);

@@ -3,12 +3,20 @@
 use std::time::Duration;
 
 use ledger::{on_both_databases, testing::Scratch};
-use protocol::to_coordinator::Heartbeat;
+use protocol::{
+    CommitNumber,
+    catalog::Idempotent,
+    fleet::Readiness,
+    to_coordinator::{Advance, Heartbeat, Retire, Watch},
+};
 use tokio::time::{Instant, sleep};
 
-use crate::rig::{cluster, eventually, heartbeat};
+use crate::rig::{Desk, NEVER, NODES, cluster, eventually, heartbeat};
 
-on_both_databases!(a_heartbeat_from_before_a_nodes_death_does_not_revive_it);
+on_both_databases!(
+    a_heartbeat_from_before_a_nodes_death_does_not_revive_it,
+    no_word_from_before_the_ledgers_clock_stood_still_releases_anything
+);
 
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 
@@ -35,6 +43,61 @@ async fn a_heartbeat_from_before_a_nodes_death_does_not_revive_it(db: &Scratch) 
     eventually(async || {
         beat(beat(last_heard).await.now).await;
         !is_dead().await
+    })
+    .await;
+}
+
+/// While no coordinator runs, the ledger's clock doesn't either. So by that clock these heartbeats
+/// are still fresh, though their senders may have been gone for hours.
+async fn no_word_from_before_the_ledgers_clock_stood_still_releases_anything(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let mut nodes = vec![];
+    for node in 0..=NODES {
+        nodes.push(desk.start_node(node).await);
+    }
+    // Gives the ledger's time, if it was answered.
+    let all_say_ready = async |desk: &Desk, sent_after| {
+        let (epoch, mut now) = (desk.fleet().await.epoch, None);
+        for &joined in &nodes {
+            let readiness = Readiness { epoch, ..Readiness::default() };
+            let commit_number = desk
+                .ask(&Watch { known: CommitNumber(0), at_once: true })
+                .await
+                .unwrap()
+                .commit_number;
+            let ready = Heartbeat {
+                sent_after,
+                readiness,
+                commit_number,
+                high_water: commit_number,
+                ..heartbeat(joined)
+            };
+            now = desk.call(&ready).await.ok().flatten().map(|response| response.now);
+        }
+        now
+    };
+    let retire = Retire { names: vec!["node-0".into()], undo: false };
+    desk.ask(&Idempotent::new(retire)).await.unwrap();
+    desk.ask(&Advance { supersede: true, ..Advance::default() }).await;
+    let mut before = None;
+    eventually(async || {
+        let fleet = desk.fleet().await;
+        before = all_say_ready(&desk, Duration::ZERO).await;
+        before.is_some() && fleet.confirming_since().is_some() && fleet.outgoing.is_empty()
+    })
+    .await;
+
+    let frozen = desk.pause().await;
+    sleep(Duration::from_secs(6)).await;
+    let (desk, thawed) = (Desk::run(frozen).await, Instant::now());
+    while thawed.elapsed() < Duration::from_secs(2) {
+        all_say_ready(&desk, before.unwrap()).await;
+        assert!(desk.fleet().await.change().is_some(), "it has finished on old words");
+        sleep(Duration::from_millis(50)).await;
+    }
+    eventually(async || {
+        all_say_ready(&desk, Duration::MAX).await;
+        desk.fleet().await.shares()[0].kept == 0
     })
     .await;
 }
