@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Diagnosis, Fault, Fleet, Member, Word};
+use super::{Diagnosis, Fault, Fleet, Member, Word, watchers::Votes};
 use crate::{CommitNumber, Epoch, Incarnation, NodeId, Slice, Volume};
 
 /// One more than changing the cluster's secret takes.
@@ -175,20 +175,21 @@ impl Evidence {
         }
     }
 
-    /// Counts it against a node that the coordinators can reach if over two thirds of its watchers
-    /// can't, and more than one.
-    fn note_peers(&mut self, dead_after: Duration, now: Duration) {
-        let mut votes = vec![(0, 0); self.nodes.len()];
-        let watchers = self.nodes.iter().filter(|it| !it.is_out_of_touch(dead_after, now));
-        for &(node, has_passed) in watchers.flat_map(|it| &it.condition.peers) {
-            if let Some((passed, failed)) = votes.get_mut(node.index()) {
-                *(if has_passed { passed } else { failed }) += 1;
+    /// Counts it against a node that the coordinators can reach if its watchers can't. Too few votes
+    /// clear nobody: a node that has been given new watchers has yet to fail their probes.
+    fn note_peers(&mut self, fleet: &Fleet, now: Duration) {
+        let dead_after = fleet.settings.dead_after;
+        let mut votes = vec![Votes::default(); self.nodes.len()];
+        for (watcher, watched) in self.nodes.iter().zip(fleet.watched()) {
+            if !watcher.is_out_of_touch(dead_after, now) {
+                Votes::count(&mut votes, &watched, &watcher.condition.peers);
             }
         }
-        for (record, (passed, failed)) in self.nodes.iter_mut().zip(votes) {
-            match failed > 1 && failed > 2 * passed && !record.is_out_of_touch(dead_after, now) {
-                true => Streak::extend(&mut record.peer_complaints, now),
-                false => record.peer_complaints = None,
+        for (record, votes) in self.nodes.iter_mut().zip(votes) {
+            match (record.is_out_of_touch(dead_after, now), votes.is_cut_off()) {
+                (true, _) | (_, Some(false)) => record.peer_complaints = None,
+                (_, Some(true)) => Streak::extend(&mut record.peer_complaints, now),
+                (_, None) => {}
             }
         }
     }
@@ -301,7 +302,7 @@ impl Fleet {
     pub fn diagnose(&mut self, evidence: &mut Evidence, now: Duration) {
         let dead_after = self.settings.dead_after;
         evidence.note_joins(self, now);
-        evidence.note_peers(dead_after, now);
+        evidence.note_peers(self, now);
         let before = self.members.iter().map(|member| member.diagnosis).collect::<Vec<_>>();
         let was_readable = Vec::from_iter(self.members.iter().map(Member::is_readable));
         self.diagnose_each(evidence, &before, now);

@@ -30,3 +30,53 @@ impl Fleet {
         watched
     }
 }
+
+/// What the watchers that are in touch say of one node.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Votes {
+    watchers: usize,
+    all: Tally,
+    /// Without the watchers that can call hardly anybody, and so are likelier at fault themselves.
+    credible: Tally,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    passed: usize,
+    failed: usize,
+}
+
+impl Tally {
+    fn add(&mut self, has_passed: bool) {
+        *(if has_passed { &mut self.passed } else { &mut self.failed }) += 1;
+    }
+
+    /// One failure may be one bad link.
+    fn failures_outnumber(self, for_each_pass: usize) -> bool {
+        self.failed > 1 && self.failed > for_each_pass * self.passed
+    }
+}
+
+impl Votes {
+    /// Adds one watcher's verdicts to `votes`, which are by [`NodeId`].
+    pub(super) fn count(votes: &mut [Votes], watched: &[NodeId], verdicts: &[(NodeId, bool)]) {
+        watched.iter().for_each(|node| votes[node.index()].watchers += 1);
+        let mut own = Tally::default();
+        verdicts.iter().for_each(|&(_, has_passed)| own.add(has_passed));
+        for &(node, has_passed) in verdicts {
+            let Some(votes) = votes.get_mut(node.index()) else { continue };
+            votes.all.add(has_passed);
+            if !own.failures_outnumber(2) {
+                votes.credible.add(has_passed);
+            }
+        }
+    }
+
+    /// It is if over two thirds of its watchers can't call it, or most of the credible ones, as
+    /// when the fleet is split in two. `None` while most have yet to say.
+    pub(super) fn is_cut_off(self) -> Option<bool> {
+        let Votes { watchers, all, credible } = self;
+        let is_cut_off = all.failures_outnumber(2) || credible.failures_outnumber(1);
+        (is_cut_off || 2 * (all.passed + all.failed) >= watchers).then_some(is_cut_off)
+    }
+}

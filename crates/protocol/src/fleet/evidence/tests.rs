@@ -22,6 +22,10 @@ enum Behaviour {
     CutOffFromPeers,
     /// It can call no other node.
     CannotCallPeers,
+    /// Calls pass between it and the others like it, and no other node.
+    InSubnet,
+    /// Cut off from its peers, whose first probes of it have yet to time out.
+    NewlyWatched,
     Disk(DiskCondition),
     Stalled,
 }
@@ -68,8 +72,11 @@ impl Watch {
             let can_call = |peer| {
                 behaviour(peer) != Behaviour::CutOffFromPeers
                     && behaviour(node) != Behaviour::CannotCallPeers
+                    && (behaviour(node) == Behaviour::InSubnet)
+                        == (behaviour(peer) == Behaviour::InSubnet)
             };
-            let watched = fleet.watched().swap_remove(node.index());
+            let mut watched = fleet.watched().swap_remove(node.index());
+            watched.retain(|&peer| behaviour(peer) != Behaviour::NewlyWatched);
             let peers = watched.into_iter().map(|peer| (peer, can_call(peer))).collect();
             let mut condition = Condition { peers, ..Condition::default() };
             match behaviour(node) {
@@ -392,4 +399,37 @@ fn nodes_that_their_peers_cannot_call_are_named_and_a_repair_that_needs_them_is_
     assert_eq!((watch.fleet.margin(), watch.replaced()), (-6, 0));
     watch.run(1, 0, Behaviour::Well);
     assert_eq!(watch.fleet.margin(), 4);
+}
+
+/// Neither side can repair anything, though each node can be called by some of its watchers.
+#[test]
+fn a_fleet_that_is_split_in_two_has_no_margin_and_the_smaller_side_is_named() {
+    for subnet in 1..=5 {
+        let mut watch = Watch::new();
+        watch.run(20, subnet, Behaviour::InSubnet);
+        let named = Vec::from_iter(watch.fleet.nodes().filter(|it| it.1.has_failed()));
+        let named = Vec::from_iter(named.iter().map(|(node, _)| node.0).filter(|&it| it < 10));
+        match subnet {
+            5 => assert!(watch.fleet.margin() < 0, "{named:?}"),
+            _ => assert_eq!(named, Vec::from_iter(0..subnet)),
+        }
+    }
+}
+
+#[test]
+fn watchers_that_cannot_call_out_get_nobody_else_blamed() {
+    let mut watch = Watch::new();
+    watch.run(20, 4, Behaviour::CannotCallPeers);
+    assert_eq!(watch.fleet.margin(), 4);
+}
+
+/// A switch gives most nodes other watchers.
+#[test]
+fn a_node_stays_cut_off_from_its_peers_until_its_new_watchers_have_tried_it() {
+    let mut watch = Watch::new();
+    watch.run(20, 1, Behaviour::CutOffFromPeers);
+    watch.run(3, 1, Behaviour::NewlyWatched);
+    assert_eq!(watch.fault(), Some(Fault::CutOffFromPeers));
+    watch.run(1, 1, Behaviour::Well);
+    assert_eq!(watch.fault(), None);
 }
