@@ -78,14 +78,16 @@ impl Vertex {
                 }
             }
             Vertex::Volume(volume) => {
-                for (domain, bounds) in table.domains.iter().enumerate() {
-                    let has_room = table.domain_count(domain, volume) < bounds.limit;
+                for domain in 0..table.domains.len() {
+                    let has_room =
+                        table.domain_count(domain, volume) < table.domain_limit(domain, volume);
                     step(has_room, Vertex::Part { domain, volume }, false, 0);
                 }
             }
             Vertex::Part { domain, volume } => {
                 let (bounds, count) = (&table.domains[domain], table.domain_count(domain, volume));
-                step(count > 0, Vertex::Volume(volume), count > bounds.limit, 0);
+                let is_over = count > table.domain_limit(domain, volume);
+                step(count > 0, Vertex::Volume(volume), is_over, 0);
                 for at in bounds.nodes.clone() {
                     let count = table.count(at, volume);
                     let moves = is_moved(at, volume, count + 1);

@@ -88,7 +88,7 @@ impl Greedy<'_> {
         let table = &self.table;
         let domain = table.nodes[to].domain;
         let in_node = table.limit(to, volume).saturating_sub(table.count(to, volume));
-        match table.domains[domain].limit.checked_sub(table.domain_count(domain, volume)) {
+        match table.domain_limit(domain, volume).checked_sub(table.domain_count(domain, volume)) {
             None => 0,
             Some(_) if table.nodes[from].domain == domain => in_node,
             Some(in_domain) => in_node.min(in_domain),
@@ -157,7 +157,7 @@ impl Greedy<'_> {
     fn thin_domains(&mut self) {
         for (at, domain) in self.table.domains.clone().into_iter().enumerate() {
             for volume in 0..self.table.volumes {
-                for _ in domain.limit..self.table.domain_count(at, volume) {
+                for _ in self.table.domain_limit(at, volume)..self.table.domain_count(at, volume) {
                     let holders = domain.nodes.clone().filter(|&n| self.table.count(n, volume) > 0);
                     if let Some(fullest) = holders.max_by_key(|&node| self.fill(node)) {
                         self.spare += usize::from(self.overflow(fullest) == 0);

@@ -40,12 +40,14 @@ pub struct Table {
     counts: Vec<u16>,
     /// By domain, then by volume.
     domain_counts: Vec<u16>,
+    /// The same, of what must stay for the sake of pinned nodes.
+    pinned: Vec<u16>,
     held: Vec<usize>,
 }
 
 impl Table {
-    /// The bounds can always be met if every node may gain: fractional shares meet them, and a flow problem with a
-    /// fractional solution has a whole one.
+    /// The bounds can always be met if every node may gain: fractional shares meet them, and a flow
+    /// problem with a fractional solution has a whole one.
     pub fn new(shares: &Shares, volumes: &[Placement], fresh: usize) -> Table {
         let mut holders: BTreeSet<NodeId> =
             volumes.iter().flat_map(|v| &v.holders).copied().collect();
@@ -78,23 +80,22 @@ impl Table {
 
     /// These nodes may get nothing, so with a fixed total they keep what they have of every volume.
     fn pin(&mut self, nodes: impl Iterator<Item = usize>) {
-        let mut by_domain = BTreeMap::<(usize, usize), usize>::new();
         for at in nodes {
             let (domain, mut held) = (self.nodes[at].domain, 0);
             for volume in 0..self.first_fresh {
                 held += self.before(at, volume);
-                *by_domain.entry((domain, volume)).or_default() += self.before(at, volume);
+                self.pinned[domain * self.volumes + volume] +=
+                    self.before[at * self.volumes + volume];
             }
             let node = &mut self.nodes[at];
             (node.least, node.most, node.may_keep) = (held, held, usize::MAX);
         }
-        let has_room = by_domain.iter().filter(|&(at, &shards)| shards < self.domains[at.0].limit);
-        let has_room = BTreeSet::from_iter(has_room.map(|(at, _)| at.0));
-        for ((domain, volume), pinned) in by_domain {
-            // If they fill their domain, thinning it would take every slice from its other nodes.
-            let all = self.domains[domain].nodes.clone().map(|at| self.before(at, volume)).sum();
-            let shards = if has_room.contains(&domain) { pinned } else { all };
-            self.domains[domain].limit = self.domains[domain].limit.max(shards);
+        // If they fill their domain, thinning it would take every slice from its other nodes.
+        for (domain, bounds) in self.domains.iter().enumerate() {
+            let old = domain * self.volumes..domain * self.volumes + self.first_fresh;
+            if self.pinned[old.clone()].iter().all(|&shards| usize::from(shards) >= bounds.limit) {
+                self.pinned[old.clone()].copy_from_slice(&self.domain_counts[old]);
+            }
         }
     }
 
@@ -117,6 +118,7 @@ impl Table {
             before: Vec::new(),
             counts: vec![0; nodes.len() * volumes.len()],
             domain_counts: vec![0; domains.len() * volumes.len()],
+            pinned: vec![0; domains.len() * volumes.len()],
             held: vec![0; nodes.len()],
             nodes,
             domains,
@@ -146,6 +148,11 @@ impl Table {
     pub fn limit(&self, node: usize, volume: usize) -> usize {
         let held = if volume < self.first_fresh { self.before(node, volume) } else { 0 };
         held.clamp(self.nodes[node].may_get, self.nodes[node].may_keep)
+    }
+
+    /// A domain may go on holding what its pinned nodes have, but only of that volume.
+    pub fn domain_limit(&self, domain: usize, volume: usize) -> usize {
+        self.domains[domain].limit.max(self.pinned[domain * self.volumes + volume].into())
     }
 
     pub fn domain_count(&self, domain: usize, volume: usize) -> usize {
@@ -182,7 +189,8 @@ impl Table {
         self.nodes.iter().enumerate().all(|(at, node)| {
             let thin = |volume| {
                 self.count(at, volume) <= self.limit(at, volume)
-                    && self.domain_count(node.domain, volume) <= self.domains[node.domain].limit
+                    && self.domain_count(node.domain, volume)
+                        <= self.domain_limit(node.domain, volume)
             };
             (node.least..=node.most).contains(&self.held[at]) && (0..self.volumes).all(thin)
         })

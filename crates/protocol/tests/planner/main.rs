@@ -6,9 +6,9 @@ use fleet::{Fleet, TB, a_year_of_churn, tally};
 use proptest::{collection::vec, prelude::*};
 use protocol::{
     Code, NodeId, Shard,
-    planner::{Placement, Unplannable, plan},
+    planner::{Candidate, Placement, Unplannable, plan},
 };
-use rand::{SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 fn random() -> StdRng {
     StdRng::seed_from_u64(1)
@@ -282,6 +282,45 @@ proptest! {
             let sizes: Vec<usize> = tally(units).into_values().collect();
             let none_is_capped = sizes.iter().all(|size| size * 10 <= sizes.iter().sum());
             prop_assert!(!none_is_capped || fleet.imbalance() <= 1.0);
+        }
+    }
+}
+
+/// Some of these fleets begin with too few racks, so pinned nodes hold over f shards in one.
+#[test]
+fn pins_make_no_plan_impossible_and_take_no_domain_past_f() {
+    for seed in 0..1500 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (n, f) = [(20, 2), (20, 4), (40, 8), (100, 10)][random.random_range(0..4)];
+        let (mut fleet, racks) = (Fleet::new(n, f), random.random_range(4..16));
+        fleet.add_uneven(random.random_range(10..30), racks, random);
+        fleet.change().unwrap();
+        fleet.retire(random.random_range(0..4), random);
+        let mut away = Vec::from_iter(fleet.nodes.keys().copied());
+        away.retain(|_| random.random_ratio(1, 8));
+        fleet.add_uneven(random.random_range(0..20), racks + random.random_range(0..8), random);
+        let planned = |pins: bool| {
+            let candidates = fleet.candidates().into_iter().map(|it| {
+                let is_away = away.contains(&it.id);
+                Candidate { may_gain: !is_away, is_pinned: pins && is_away, ..it }
+            });
+            plan(fleet.code, &Vec::from_iter(candidates), &fleet.volumes)
+        };
+        let Ok(unpinned) = planned(false) else { continue };
+        let pinned = planned(true).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+
+        let by_domain = |holders: &[NodeId]| {
+            tally(holders.iter().filter_map(|node| Some(&fleet.nodes.get(node)?.1)))
+        };
+        if unpinned.iter().flat_map(|holders| by_domain(holders).into_values()).any(|it| it > f) {
+            continue;
+        }
+        for (volume, holders) in pinned.iter().enumerate() {
+            let had =
+                fleet.volumes.get(volume).map(|it| by_domain(&it.holders)).unwrap_or_default();
+            for (domain, shards) in by_domain(holders) {
+                assert!(shards <= f.max(had.get(domain).copied().unwrap_or(0)), "seed {seed}");
+            }
         }
     }
 }
