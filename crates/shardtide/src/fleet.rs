@@ -80,7 +80,10 @@ impl Command {
                 watch::run(&cluster.open()?, output).await
             }
             Command::Status { watch: false, output, cluster } => {
-                let status = cluster.open()?.status().await?;
+                let mut status = cluster.open()?.status().await?;
+                // As in the table, and not in the order in which they happened to join.
+                status.nodes =
+                    nodes::in_order(status.nodes.iter().collect()).into_iter().cloned().collect();
                 output.show(&status, status::describe(&status))
             }
             Command::Nodes { filter, output, cluster } => {
