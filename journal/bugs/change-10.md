@@ -14,3 +14,7 @@ Waiting for every holder to be heard or diagnosed was simpler, but a death just 
 **Test.** `a_change_does_not_finish_on_what_successors_said_before_they_fell_silent` and the others in `fleet/word.rs`; `a_heartbeat_from_before_a_nodes_death_does_not_revive_it`.
 
 **Cost.** A change that moves anything ends about a heartbeat later, or up to 5 s if a holder has just died, and rewrites the fleet once more. A heartbeat, its response, a change and the liveness record each have a new field, with a safe default where it is stored.
+
+**An independent check** tried long dead-afters, restarts, a restored ledger and frozen coordinators, and found one hole. The ledger's clock stands still while no coordinator can reach it, so a word from before
+an outage of any length was still fresh after it, and finished a change. A coordinator now compares that clock with its own, and after it has lost 3 s takes only newer words
+(`no_word_from_before_the_ledgers_clock_stood_still_releases_anything`). That costs up to two heartbeats after an outage or a coordinator's start. The 5 s at a deadline remain.

@@ -9,3 +9,5 @@
 **Test.** `a_node_that_rebuilds_one_slice_is_not_behind_with_its_others`; `only_the_slices_that_a_node_is_behind_with_count_against_f`.
 
 **Cost.** A field in the heartbeat and in the liveness record, which is empty unless the node is behind.
+
+**An independent check** read how a switch and `maintenance` use the slices, and what an older liveness record gives, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `a_join_whose_answer_was_lost_is_not_taken_for_a_restart`.
 
 **Cost.** A field in `Join`, and one with a default in each member's record.
+
+**An independent check** read the cases of a cloned disk, a restored disk or ledger, a first join and a late copy of an earlier process's join, and found nothing. The number is the process's, and is not on the disk.

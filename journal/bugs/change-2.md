@@ -9,3 +9,5 @@
 **Test.** `nodes_that_wait_for_the_first_committee_are_not_stalled`.
 
 **Cost.** Nothing.
+
+**An independent check** read what follows the first switch, a rebuild and a spare that joins later, and found no other way for an idle node to stay stalled.

@@ -9,3 +9,6 @@
 **Test.** `a_node_that_has_anothers_address_does_not_answer_for_it`.
 
 **Cost.** A field in three messages.
+
+**An independent check** read every call to a node. Acknowledgements, marks, audits, `fsck` and the rebuild's listing name their node. `IsGarbage` and the rebuild's `Identify`, `SumRoots`, `DropStrays` and `Mend` don't.
+The first releases nothing, and the others go wrong only if an address changes hands in the middle of a rebuild.

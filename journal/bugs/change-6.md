@@ -10,3 +10,5 @@ The transaction that raises it turns `AllButLost` back into `Lacking`, and older
 **Test.** `a_verdict_of_lost_ends_when_a_node_that_was_away_is_back`; `what_seemed_lost_is_looked_for_again_once_a_node_is_back`.
 
 **Cost.** While something is really lost, each return of a node has its holders ask everybody once more. A field in the fleet's record, with a default, and in three messages.
+
+**An independent check** read the cases of an outage shorter than dead-after, of nodes that only their peers can't call, and of a return during a pass. A silent node that the roster calls readable may have anything, so none gives a verdict.

@@ -14,3 +14,7 @@ It still counts as readable, because editors can read it, and repair must not ca
 
 `a_change_says_that_it_is_late_and_then_whom_it_gave_up_on` cut a successor off from its peers both ways. That is now diagnosed before the bound, so the change isn't late.
 The test now drops only the successor's own calls, and asserts all that it did.
+
+**An independent check** found two holes. A fleet that was split into halves kept its full margin, since no node failed two thirds of its watchers. Most now suffice, of those that can call others
+(`a_fleet_that_is_split_in_two_has_no_margin_and_the_smaller_side_is_named`). And a switch, which gives nodes new watchers, cleared the fault for dead-after
+(`a_node_stays_cut_off_from_its_peers_until_its_new_watchers_have_tried_it`). The repro failed only when the nodes had joined out of order, and `status --json` now lists them by name.

@@ -11,3 +11,5 @@ The same happened if the other coordinator was restarting when its turn came.
 **Test.** `a_server_that_refuses_late_is_asked_again_while_the_last_is_silent`.
 
 **Cost.** An extra heartbeat now and then, while a coordinator is silent.
+
+**An independent check** read the cases of one coordinator, of three, and of one that thaws meanwhile, and found nothing worse than a repeated heartbeat.

@@ -130,3 +130,22 @@ async fn a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_h
         assert!(store.describe(slice, right.id.number) == Some(right), "it still has the stray");
     });
 }
+
+/// Rebuilding a small blob on the grid took several milliseconds, in a call to each survivor.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_bound_has_a_millisecond_for_each_stripe() {
+    const BLOBS: u32 = 100;
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (_, client) = filled(&dir, &stop).await;
+    let bound = async || client.call(&PlanEpoch).await.unwrap().bound_seconds;
+    let before = bound().await;
+    for nth in 0..BLOBS {
+        save(&client, nth.to_le_bytes().repeat(100)).await;
+    }
+
+    let each = (bound().await - before) / f64::from(BLOBS);
+    expect_failure("change-5b", "for each stripe", || {
+        assert!(each >= 0.001, "the bound has {each} s for each stripe");
+    });
+}
