@@ -92,6 +92,18 @@ impl Throttle {
         }
     }
 
+    /// Pays with one part in `share` of the rate, and so in pieces. Otherwise, if the rate had fallen
+    /// since these bytes were chosen, every other caller could wait behind them for minutes.
+    pub async fn take_share(&self, mut bytes: usize, share: u32) {
+        while bytes > 0 {
+            let rate = self.rate() as f64;
+            let piece = bytes.min(self.step_bytes());
+            self.take(piece).await;
+            sleep(Duration::from_secs_f64(piece as f64 / rate) * (share - 1)).await;
+            bytes -= piece;
+        }
+    }
+
     /// Pays for as much of a debt as it can, from what the other callers have left unused. If some
     /// is left, it then waits a moment for more. It never keeps those callers waiting.
     pub async fn pay_from_spare(&self, debt: &mut usize) {
@@ -146,6 +158,19 @@ mod tests {
             let all = 1_000_000 - debt + wanted * (100_000 / period as usize);
             assert!((97_500..=100_100).contains(&all), "{all} with {wanted} in {period}");
         }
+    }
+
+    /// The scrub has read what a rate of 50 MB/s allowed it.
+    #[tokio::test(start_paused = true)]
+    async fn a_share_that_is_paid_after_the_rate_has_fallen_holds_up_nobody() {
+        let (throttle, began) = (Throttle::new(), Instant::now());
+        throttle.set_rate(20_000);
+        let copy = async {
+            throttle.take(200_000).await;
+            began.elapsed().as_secs()
+        };
+        assert_eq!(tokio::join!(throttle.take_share(2_000_000, 20), copy).1, 10);
+        assert!((1900..2020).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

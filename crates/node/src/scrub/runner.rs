@@ -185,13 +185,8 @@ impl Runner<'_> {
             let steps = if node.store.kind() == DiskKind::Hdd { 4 } else { 1 };
             let a_second = (node.reading.rate() / u64::from(SHARE)) as usize;
             let step = node.read_next(slices, unread, steps * a_second.min(LONGEST_READ)).await?;
-            let pay = async {
-                node.reading.take(step.bytes).await;
-                let took = Duration::from_secs_f64(step.bytes as f64 / node.reading.rate() as f64);
-                sleep(took * (SHARE - 1)).await;
-            };
             tokio::select! {
-                () = pay => {}
+                () = node.reading.take_share(step.bytes, SHARE) => {}
                 () = scrubber.hurried.notified() => {}
             }
             step
