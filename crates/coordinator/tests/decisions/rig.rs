@@ -45,6 +45,14 @@ pub async fn cluster(db: &Scratch, dead_after: Duration) -> [Desk; 2] {
     for node in 0..NODES {
         nodes.push(desks[0].join(node, None).await.unwrap());
     }
+    if dead_after < NEVER {
+        // On a busy machine the first may have died while the last joined, and would get no shard.
+        eventually(async || {
+            join_all(nodes.iter().map(|&node| desks[0].heartbeat(node))).await;
+            !desks[0].fleet().await.members.iter().any(|member| member.is_dead())
+        })
+        .await;
+    }
     desks[0].ask(&Advance::default()).await;
     for desk in &desks {
         eventually(async || {
