@@ -13,6 +13,7 @@ fn a_stall_is_excused_only_by_its_gateway_or_the_whole_ledger() {
             |faults: &[Vec<Event>]| broken_by([faults.concat(), vec![stall.clone()]].concat());
         let down = |name, role, kind| fault(name, role, kind, 10.0, 20.0);
         let killed = |name| down(name, Role::Coordinator, Kind::Kill);
+        let frozen = |name| down(name, Role::Coordinator, Kind::Freeze);
         let out_of_reach =
             |name: &str| vec![Event::OutOfReach { from: 10.0, to: 20.0, gateway: name.into() }];
         for faults in [
@@ -24,6 +25,7 @@ fn a_stall_is_excused_only_by_its_gateway_or_the_whole_ledger() {
             vec![down("h", Role::Gateway, Kind::BadLink), out_of_reach("h")],
             vec![fault("g", Role::Gateway, Kind::Freeze, 5.0, 14.0)],
             vec![killed("c")],
+            vec![frozen("c")],
             vec![killed("c"), down("c", Role::Coordinator, Kind::Partition)],
         ] {
             assert_eq!(stalled(&faults), [BoundedStalls], "{faults:?}");
@@ -31,7 +33,7 @@ fn a_stall_is_excused_only_by_its_gateway_or_the_whole_ledger() {
         assert_eq!(stalled(&[down("g", Role::Gateway, Kind::Freeze)]), []);
         assert_eq!(stalled(&[down("g", Role::Gateway, Kind::BadLink), out_of_reach("g")]), []);
         assert_eq!(stalled(&[killed("c"), killed("d")]), []);
-        assert_eq!(stalled(&[down("c", Role::Coordinator, Kind::Freeze)]), []);
+        assert_eq!(stalled(&[frozen("c"), frozen("d")]), []);
         assert_eq!(stalled(&[vec![period(10.0, 20.0, Conditions::Degraded)]]), []);
     }
     let gave_up = op(Effort::Retried, upload("b"), vec![attempt(2.0, 3.0, refusal(Unavailable))]);
