@@ -3,6 +3,9 @@
 One page for each design decision: the problem, what was tried, what was measured, and what failed.
 A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) tells of it as it is.
 
+[bugs](bugs) has a page for each bug that was known at 6b9345b or found since: how it showed, its cause, its fix, its test and the cost. The open ones are in the
+README's [known issues](../README.md#known-issues). [patches](patches) has the changes that fixes made necessary to the independent checks.
+
 **Coding and storing**
 
 - [code](code.md): how a stripe is encoded, decoded and repaired quickly.
@@ -14,6 +17,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [huge-pages](huge-pages.md): what halved uploads on one machine, and why nothing uses pages of 2 MiB.
 - [fsck](fsck.md): a job that resumes, and dating every blob's last check without a write for each.
 - [scrub](scrub.md): checking a disk in the order of its log, without trusting the log to be whole.
+- [reading-back](reading-back.md): why every change reads all that is stored, and what that costs at 40 PB.
 - [sick-disks](sick-disks.md): a disk that fills with the logs on it, one that hangs on reads, and the space behind a lost index.
 - [full-disks](full-disks.md): where uploads stop, and how a full fleet always gets out.
 - [transport](transport.md): plain frames over TLS, and what a call, a byte and a connection cost.
@@ -42,6 +46,7 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [ledger-rows](ledger-rows.md): a row for each extent, and what a stripe costs under the lock.
 - [live-sets](live-sets.md): getting 100 MB of live sets to each of 4,000 nodes, and what else fails only at 40 PB.
 - [ledger-rebuild](ledger-rebuild.md): noticing a restored ledger, and rebuilding a lost one.
+- [vouching](vouching.md): no denial and no deletion on a ledger that the nodes haven't vouched for.
 - [deletion](deletion.md): deleting blobs that several editors may share.
 - [delayed-deletion](delayed-deletion.md): three days in which to notice a ledger that has gone back.
 
@@ -66,6 +71,8 @@ A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) t
 - [simulation](simulation.md): the whole cluster in virtual time, what it found, and how soon it finds planted bugs.
 - [drills](drills.md): every run of faults under load, and what it found.
 - [independent-check](independent-check.md): the promises, checked by a program that was written without reading the code.
+- [promise-checks](promise-checks.md): each run of that kind of check since 6b9345b, with its commit, seed and result.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 6b9345b cost, as measured.
 - [test-kit](test-kit.md): one driver and one judge in place of three and two, and where each old check went.
 - [new-operator](new-operator.md): the documents, followed from a fresh clone, and what got in the way.
 - [fuzzing](fuzzing.md): hostile input, late calls and hung disks.
