@@ -24,7 +24,7 @@ Each read checks the store's checksum and the gateway's. What it has lost is cou
 A stripe that the disk refuses stays unread, and is tried again after the rest. The reads don't take one of repair's few threads.
 
 The reads spend only the part of the repair rate that has expired unused. Waiting for repair to be idle would starve them on a node that always has a little to do,
-and taking turns would have spent the two seconds that Red Stuff's helpers save up.
+and taking turns would have spent the two seconds that Red Stuff's helpers save up. But a step does wait until no read for repair is under way, since a hard disk is scarcer than the rate ([change-18](bugs/change-18.md)).
 
 While it is due, only `Fleet::blocker` and the time left look at it, so a healthy change keeps its margin. A holder that has only reading left, or that stays and has found damage, is waited for until the bound, and beyond that only if more than f shards would be lacking.
 Then its slices are *overdue*, and count against f, through any later switch or handoff, until they are read. So do those of a node that returns with an old disk.
@@ -45,7 +45,7 @@ With real processes, once each, at a reduced size, and on six cores of a machine
 | | the longest stall of uploads; of reads | the change |
 | --- | --- | --- |
 | 20 nodes on one flash disk, 3 GB, one leaver crashed | 1.5 s; 0.6 s | 29 s, of a bound of 32 |
-| 40 emulated hard disks, 13 GB, one leaver crashed | 2.6 s; 1.0 s | **90 s, of a bound of 42.** The disks were half idle, and the processors were not. It has yet to be run on a quiet machine |
+| 40 emulated hard disks, 13 GB, one leaver crashed | 2.6 s; 1.0 s | **90 s, of a bound of 42.** That was before the fix of [change-18](bugs/change-18.md). [Later runs](bugs/change-4.md#measured) |
 
 [Sizing](../docs/sizing.md#reading-back) has the cost for 40 PB.
 

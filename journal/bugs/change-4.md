@@ -12,3 +12,13 @@
 **Cost.** Every change reads all that is stored once: 65 PB a week on the grid, and 94 under Red Stuff. The bound gains one T, and a change that moves nothing takes about T.
 A hard disk may hold 12 TB for a weekly epoch on the grid, and 7.9 under Red Stuff. A node that misses a change, or returns with an old disk, counts against f until it has read all that it holds.
 `NodeAssignments`, `Readiness`, `Vitals` and the ledger's packed committee each gain fields at their ends. An older ledger reads as one with nothing left to read.
+
+## Measured
+
+It caused [change-18](change-18.md). These are single runs with real processes, on six cores of a machine that other work kept busy. One leaver crashes in each.
+
+| | | the change | its bound | the longest stall of uploads; of reads |
+| --- | --- | --- | --- | --- |
+| 20 emulated hard disks of 730 MB, Red Stuff | without reading back | 54 s | 49 s | 2.0 s; 0.9 s |
+| | before the fix of change-18 | over 120 s | 60 s | |
+| | now | 75 s | 60 s | 1.3 s; 1.0 s |

@@ -67,7 +67,12 @@ impl Throttle {
 
     /// As much as one wait for the rate limit allows, up to the largest batch.
     pub fn step_bytes(&self) -> usize {
-        ((self.rate() as f64 * STEP.as_secs_f64()) as usize).clamp(1, LARGEST_BATCH)
+        self.step_up_to(LARGEST_BATCH)
+    }
+
+    /// The same, up to this many bytes.
+    pub fn step_up_to(&self, most: usize) -> usize {
+        ((self.rate() as f64 * STEP.as_secs_f64()) as usize).clamp(1, most)
     }
 
     /// Waits until these bytes are paid for.

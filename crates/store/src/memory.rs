@@ -76,6 +76,8 @@ pub struct State {
     pub steps: u64,
     /// Counts the reads that went around the cache.
     pub direct_reads: usize,
+    /// And the bytes that they asked for.
+    pub direct_bytes: usize,
     pub written_bytes: u64,
     /// Writes fail to the files whose names start so.
     pub unwritable: Option<&'static str>,
@@ -178,6 +180,7 @@ impl MemoryDisk {
             rng: SmallRng::seed_from_u64(seed),
             steps: 0,
             direct_reads: 0,
+            direct_bytes: 0,
             written_bytes: 0,
             unwritable: None,
             fail_at: None,
@@ -303,7 +306,10 @@ impl File for MemoryFile {
         if state.is_cold && cache == Cache::Only {
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        state.direct_reads += usize::from(cache == Cache::Bypass);
+        if cache == Cache::Bypass {
+            state.direct_reads += 1;
+            state.direct_bytes += len;
+        }
         let inode = &state.inodes[self.inode];
         let mut bytes = Vec::new();
         for (number, range) in

@@ -2,8 +2,8 @@
 //!
 //! A finish renews the budget of f failures, so it must not rest on slivers that have rotted unseen.
 //! What arrives after the switch is verified as it comes. All that was here before is read, with
-//! whatever repair leaves of the repair rate. The ledger keeps which slices are done, so a restart
-//! repeats only those that were under way.
+//! whatever repair leaves of the repair rate and of the disk. The ledger keeps which slices are done,
+//! so a restart repeats only those that were under way.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,6 +17,10 @@ use crate::{Node, serve::unblock};
 /// On flash a stripe's slivers lie side by side, so several slices take fewer reads together. But
 /// each step also reads the entries of each slice, and covers the fewer stripes the more there are.
 const SLICES_A_READ: usize = 16;
+
+/// Each step on a hard disk seeks to a table and then to the slivers, and where it ends the next
+/// passes over some of the same pieces. Editors still wait for only one of its requests.
+const HARD_DISK_STEP: usize = 16 << 20;
 
 /// Before a read that the disk has refused, or has not answered, is made again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -116,6 +120,9 @@ impl Node {
             }
             // What is left of the debt was an earlier change's, whose bound allowed for it.
             debt = 0;
+            // The disk's scheduler takes turns by the request, and a helper makes one for each
+            // sliver. With 2 MB of this between every two, its read would seem to have hung.
+            _ = self.repair_reads.subscribe().wait_for(|&reads| reads == 0).await;
             if self.state.lock().unread.switches == page.switches {
                 debt = self.read_page(&page).await;
             }
@@ -131,7 +138,12 @@ impl Node {
             _ => StripeSet::new(),
         };
         let read = async {
-            let (wanted, bytes) = (&page.stripes - &garbage, self.reading.step_bytes());
+            let wanted = &page.stripes - &garbage;
+            let axes = self.joined()?.code.axes().len();
+            let bytes = match self.store.kind() {
+                DiskKind::Hdd => self.reading.step_up_to(HARD_DISK_STEP) / axes,
+                DiskKind::Flash => self.reading.step_bytes(),
+            };
             // For days on end it would hold one of the few threads that repair has. It computes
             // next to nothing, and the disk's scheduler puts it behind editors all the same.
             let read = unblock(self.next_read(&page.slices, &wanted, bytes)?);
@@ -158,9 +170,18 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use protocol::{Shard, StripeNumber, Volume};
+    use std::sync::{Arc, mpsc};
+
+    use erasure::WorkerPool;
+    use protocol::{
+        ClusterId, Code, CommitNumber, Extent, Incarnation, NodeId, Purpose, Sealed, Secret, Shard,
+        StripeId, StripeNumber, Volume, to_coordinator::Joined,
+    };
+    use store::{Limits, Sliver, memory::MemoryDisk};
+    use wire::Network;
 
     use super::*;
+    use crate::Config;
 
     fn slice(volume: u16, shard: u16) -> Slice {
         Slice { volume: Volume(volume), shard: Shard(shard) }
@@ -216,5 +237,81 @@ mod tests {
         unread.list(slice(0, 0), || stripes(0..4));
         unread.note(&page, &page.stripes, &StripeSet::new());
         assert_eq!(unread.stripes(), 4);
+    }
+
+    /// A node with so many extents of one slice on a hard disk, 1 MB of each on either axis or a
+    /// little less, and all of them unread.
+    async fn on_a_hard_disk(extents: u64) -> (Arc<Node>, MemoryDisk) {
+        let (disk, secrets) = (MemoryDisk::new(0), Secret([1; 32]).into());
+        disk.state().limits = Limits { commit_interval: Duration::ZERO, ..Limits::HDD };
+        let config = Config {
+            name: "node".into(),
+            data_dir: "node".into(),
+            address: String::new(),
+            domain: String::new(),
+            capacity: Some(1 << 40),
+            disk_kind: None,
+            coordinators: vec!["127.0.0.1:1".into()],
+        };
+        let node = Node::open_on(disk.clone(), config, &secrets, Network::new(&secrets)).unwrap();
+        let joined = Joined {
+            node: NodeId(0),
+            incarnation: Incarnation(0),
+            cluster: ClusterId([1; 16]),
+            code: Code::red_stuff(4, 1).unwrap(),
+            commit_number: CommitNumber(1),
+        };
+        node.joined.set(joined).unwrap();
+        node.reading.set_rate(1 << 30);
+
+        let (code, held) = (joined.code, slice(0, 0));
+        let sealed = Sealed::new(vec![7; 60_000], None);
+        let sliver = |number, axis| {
+            let stripe = sealed.named(StripeId { volume: held.volume, number });
+            let list = [vec![(axis, stripe.sliver_on(code, held.shard))]];
+            let (layout, root) = (stripe.layout(code), &stripe.root.0);
+            let made = layout.encode(root, sealed.payload(), &list, WorkerPool::ALONE);
+            Sliver { stripe, shard: held.shard, axis, bytes: made.concat().into() }
+        };
+        for extent in (0..extents).map(Extent) {
+            let both = |place| Axis::BOTH.map(|axis| sliver(extent.stripe(place), axis));
+            node.store.put((0..32).flat_map(both).collect(), Purpose::Copy).await.unwrap();
+        }
+        node.state.lock().unread.list(held, || node.store.held(held, Axis::Primary));
+        (node, disk)
+    }
+
+    async fn read_all_back(node: &Node) {
+        tokio::select! { () = node.read_back() => {}, () = node.news.notified() => {} }
+        assert!(node.state.lock().unread.is_read(slice(0, 0)));
+    }
+
+    #[tokio::test]
+    async fn a_hard_disk_is_read_back_in_long_requests_and_no_byte_twice() {
+        let (node, disk) = on_a_hard_disk(30).await;
+        let counts = || {
+            let state = disk.state();
+            (state.direct_reads, state.direct_bytes)
+        };
+        let (before, stored) = (counts(), node.store.stats().stored_bytes as usize);
+        read_all_back(&node).await;
+        let (requests, bytes) = (counts().0 - before.0, counts().1 - before.1);
+        assert!((stored..stored + stored / 50).contains(&bytes), "it read {bytes} of {stored}");
+        assert!(requests <= stored / 1_500_000, "it made {requests} requests for {stored}");
+    }
+
+    #[tokio::test]
+    async fn reading_back_leaves_the_disk_to_a_repair_that_is_reading() {
+        let (node, disk) = on_a_hard_disk(1).await;
+        let (before, (end, ended)) = (disk.state().direct_reads, mpsc::channel());
+        let repair = node.read_for_repair(move || ended.recv().unwrap());
+        let meanwhile = async {
+            sleep(Duration::from_millis(500)).await;
+            let requests = disk.state().direct_reads - before;
+            end.send(()).unwrap();
+            requests
+        };
+        let (_, (), requests) = futures::join!(repair, read_all_back(&node), meanwhile);
+        assert_eq!(requests, 0);
     }
 }
