@@ -29,7 +29,7 @@ and taking turns would have spent the two seconds that Red Stuff's helpers save 
 While it is due, only `Fleet::blocker` and the time left look at it, so a healthy change keeps its margin. A holder that has only reading left, or that stays and has found damage, is waited for until the bound, and beyond that only if more than f shards would be lacking.
 Then its slices are *overdue*, and count against f, through any later switch or handoff, until they are read. So do those of a node that returns with an old disk.
 
-The ledger keeps which slices are done. So a restart repeats only those under way: a sixteenth of a node in the archive, and up to 16 slices of one volume on flash.
+The ledger keeps which slices are done, and takes none for done while it is known to be lacking. So a restart repeats only those, and those under way: a sixteenth of a node in the archive, and up to 16 slices of one volume on flash.
 
 ## Measured
 

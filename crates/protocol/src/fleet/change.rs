@@ -276,9 +276,6 @@ impl Fleet {
             for (shard, assignment) in (0..).map(Shard).zip(assignments) {
                 let Some(report) = current[assignment.holder.index()] else { continue };
                 let slice = Slice { volume, shard };
-                if report.unread.binary_search(&slice).is_err() {
-                    assignment.reading = Reading::Done;
-                }
                 let loss = report.loss(slice).filter(|loss| loss.returns == self.returns);
                 assignment.contents = match (report.unready.binary_search(&slice), loss) {
                     (Err(_), _) => Contents::Complete,
@@ -288,6 +285,13 @@ impl Fleet {
                     }
                     (Ok(_), None) => Contents::Lacking,
                 };
+                // Not until the damage is healed. A disk that takes no writes can't record that a
+                // sliver is rotten, and would list it again after a restart.
+                if assignment.contents != Contents::Lacking
+                    && report.unread.binary_search(&slice).is_err()
+                {
+                    assignment.reading = Reading::Done;
+                }
             }
         }
     }

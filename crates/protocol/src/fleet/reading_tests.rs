@@ -64,6 +64,20 @@ fn a_holder_that_finds_damage_is_waited_for_only_until_the_bound() {
     assert_eq!((fleet.change(), fleet.margin()), (None, 2));
 }
 
+/// If its disk took no writes then, its index has the rotten slivers again.
+#[test]
+fn a_holder_that_restarts_before_it_has_healed_what_it_found_reads_again() {
+    let mut fleet = changing();
+    unready(&mut fleet, 1);
+    ready(&mut fleet, 2..=10);
+    settle_at_the_bound(&mut fleet);
+    fleet.join(fleet.member(NodeId(1)).profile.clone());
+    complete_but_unread(&mut fleet, [1]);
+    assert_eq!((unread_by(&fleet, 1), fleet.margin()), (fleet.shares()[1].held, 2));
+    ready(&mut fleet, [1]);
+    assert_eq!(fleet.margin(), 4);
+}
+
 #[test]
 fn the_unread_and_the_failed_are_together_at_most_f() {
     let mut fleet = changing();

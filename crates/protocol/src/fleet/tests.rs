@@ -391,12 +391,14 @@ fn either_end_of_a_handoff_counts_as_failed_if_it_returns_empty() {
         let mut fleet = changing();
         unready(&mut fleet, 10);
         assert_eq!(fleet.margin(), 4, "a handoff alone is no failure");
-        let before = fleet.node_assignments();
         let wiped = add(&mut fleet, name);
         fleet.note_lost_disk(wiped);
         unready(&mut fleet, 10);
         assert_eq!(fleet.margin(), 2, "{name}");
-        assert_eq!(fleet.node_assignments(), before, "the real disk may yet come back");
+        let slices = |fleet: &Fleet| {
+            Vec::from_iter(fleet.node_assignments().into_iter().map(|it| (it.held, it.kept)))
+        };
+        assert_eq!(slices(&fleet), slices(&changing()), "the real disk may yet come back");
         ready(&mut fleet, [10]);
         assert_eq!(fleet.margin(), 4);
     }
