@@ -172,18 +172,18 @@ impl Node {
         Ok(move || {
             // Beforehand, since one that is healed during the read may not have been read.
             let missing = incomplete(&store, axes, &slices, &page);
-            let Verified { bytes, sound, mut failed, rest } = match slices[..] {
+            let Verified { bytes, sound, mut failed, mut refused, rest } = match slices[..] {
                 [slice] => store.verify(slice, &page, bytes),
                 _ => store.verify_across(&slices, &page, bytes),
             };
             for Sliver { stripe, shard, axis, bytes } in sound {
                 if verified(&store, code, &stripe, axis, shard, bytes).is_none() {
                     failed.insert(stripe.id.number);
+                    refused |= store.holds(stripe.id.slice(shard), axis, stripe.id.number);
                 }
             }
             let read = page.iter().take_while(|&number| rest.is_none_or(|rest| number < rest));
             let read = StripeSet::from_iter(read);
-            let refused = incomplete(&store, axes, &slices, &failed) != failed;
             (Step { bytes, flawed: &(&missing | &failed) & &read, refused }, read)
         })
     }

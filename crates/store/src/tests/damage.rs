@@ -387,6 +387,26 @@ fn verifying_names_the_stripes_that_failed_and_says_where_it_stopped() {
 }
 
 #[test]
+fn a_refused_read_is_told_from_rot_though_another_sliver_of_its_stripe_is_lacking() {
+    let disk = disk_of(Hdd, 0);
+    let store = Stepped::open(&disk);
+    let key = Key { slice: slice(0), axis: Axis::Primary, number: numbered(0) };
+    let only = Sliver { bytes: vec![7; 5000].into(), ..sliver(key) };
+    store.wait(store.put(vec![only], Purpose::Copy)).unwrap();
+    let stripes = [key.number].into();
+    let verify = || {
+        let across = store.verify_across(&[slice(0), slice(1)], &stripes, usize::MAX);
+        [across, store.verify(slice(0), &stripes, usize::MAX)].map(|it| it.refused)
+    };
+    disk.state().fails_reads = Some(rustix::io::Errno::ACCESS);
+    assert_eq!(verify(), [true; 2]);
+    disk.state().fails_reads = None;
+    let primaries = names(&disk, "slice").remove(0);
+    disk.state().rot(&primaries, 2500, 1);
+    assert_eq!((verify(), store.stats().rotten), ([false; 2], 1));
+}
+
+#[test]
 fn an_unreadable_block_does_not_cost_the_slivers_fetched_with_it() {
     let disk = MemoryDisk::new(0);
     let store = open(&disk).unwrap();
