@@ -9,3 +9,6 @@
 **Tests.** `a_successor_that_restarts_in_a_slow_handoff_counts_against_f_for_the_uploads_that_it_missed`, and the survey's test in `volume/tests.rs`.
 
 **Cost.** Nothing.
+
+**An independent check** tried a successor that takes slices from a dead leaver and from a live one. The window counted against all of them until the handoff's end, so the margin was understated.
+A finding now names its shards (`a_slice_that_has_a_copy_to_come_is_not_behind_for_another_that_has_none`).

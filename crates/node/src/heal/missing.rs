@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use protocol::{Axis, Shard, StripeNumber, StripeSet, Volume, fleet::NodeAssignments};
 use store::Store;
 
+use crate::volume::NoCopy;
+
 /// No set in it is empty.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct MissingSet(BTreeMap<(Axis, Shard), StripeSet>);
@@ -65,6 +67,11 @@ impl MissingSet {
 
     pub fn stripes(&self) -> StripeSet {
         self.0.values().fold(StripeSet::new(), |all, some| all | some)
+    }
+
+    /// As a finding, once all that can be copied has been taken out.
+    pub fn without_copies(&self) -> NoCopy {
+        NoCopy { shards: self.shards().collect(), stripes: self.stripes() }
     }
 
     pub fn stripes_on(&self, axis: Axis) -> StripeSet {

@@ -107,7 +107,7 @@ impl<'a> Pass<'a> {
             .iter()
             .all(|&previous_holder| availability.has_answered(previous_holder))
         {
-            self.found(Finding::NoCopy(missing.stripes()));
+            self.found(Finding::NoCopy(missing.without_copies()));
         }
         if self.actions(&availability).doubt_copies {
             // Copying still gets its try, in case it is rebuilding that can't be done.
@@ -155,7 +155,7 @@ impl<'a> Pass<'a> {
         };
         // Also if a previous holder has not answered, since it may not be asked again for a long
         // time.
-        self.found(Finding::NoCopy(missing.stripes()));
+        self.found(Finding::NoCopy(missing.without_copies()));
         tokio::join!(self.copy_all(copies), self.rebuild(&availability, &missing));
         if !asks_everyone && !self.misled.load(Relaxed) {
             self.found(Finding::Lost(Lost::default()));

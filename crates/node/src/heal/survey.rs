@@ -12,7 +12,7 @@ use protocol::{
 use tokio::time::{Instant, sleep};
 
 use super::{availability::AvailabilityMap, missing::MissingSet};
-use crate::{Node, helper_schedule::HelperSchedule};
+use crate::{Node, helper_schedule::HelperSchedule, volume::NoCopy};
 
 /// A survey ends when this many windows have had such stripes. It begins with those that repair
 /// comes to last, so the node is behind for as long as if it had found them all.
@@ -31,33 +31,34 @@ impl Node {
                     let next = self.missing_before(epoch, volume, end);
                     let Some((first, missing)) = next.filter(|_| found < ENOUGH) else { return };
                     let asked = missing.stripes();
-                    let Some(no_copy) = self.not_offered(me, volume, &roster, missing).await else {
-                        // Until it is known, any may be among them.
-                        self.note_no_copy(epoch, volume, &asked, &asked, Instant::now());
+                    let (no_copy, is_sure) = self.not_offered(me, volume, &roster, missing).await;
+                    if !is_sure {
+                        // Until the others answer, they may have none of it.
+                        self.note_no_copy(epoch, volume, &asked, &no_copy, Instant::now());
                         break;
-                    };
+                    }
                     self.note_no_copy(epoch, volume, &asked, &no_copy, began);
-                    (end, found) = (Some(first), found + usize::from(!no_copy.is_empty()));
+                    (end, found) = (Some(first), found + usize::from(!no_copy.stripes.is_empty()));
                 }
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// The stripes that no previous holder has, if they all answer.
+    /// What no previous holder offers, and whether they have all answered.
     async fn not_offered(
         &self,
         me: NodeId,
         volume: Volume,
         roster: &Roster,
         mut missing: MissingSet,
-    ) -> Option<StripeSet> {
+    ) -> (NoCopy, bool) {
         let mut availability = AvailabilityMap::new(volume, missing.stripes(), roster.clone());
         let previous_holders = availability.previous_holders_of(missing.shards());
         let asked = BTreeSet::from_iter(previous_holders.filter(|&node| node != me));
         availability.query_inventory(self, asked.clone(), HelperSchedule::AT_ONCE).await;
         availability.take_copies(&mut missing);
-        asked.iter().all(|&node| availability.has_answered(node)).then(|| missing.stripes())
+        (missing.without_copies(), asked.iter().all(|&node| availability.has_answered(node)))
     }
 
     /// The last window before `end`, and where it begins.
@@ -78,7 +79,7 @@ impl Node {
         epoch: Epoch,
         volume: Volume,
         asked: &StripeSet,
-        no_copy: &StripeSet,
+        no_copy: &NoCopy,
         since: Instant,
     ) {
         if let Some(followed) = self.state.lock().volume_in(epoch, volume) {

@@ -36,17 +36,24 @@ struct Tally {
 
 /// What a repair pass has learned about the stripes of its window.
 pub enum Finding {
-    /// No previous holder offered these.
-    NoCopy(StripeSet),
+    NoCopy(NoCopy),
     Lost(Lost),
     Excused(Excused),
 }
 
 #[derive(Default)]
 struct Findings {
-    no_copy: StripeSet,
+    no_copy: NoCopy,
     lost: Lost,
     excused: Excused,
+}
+
+/// What no previous holder offered.
+#[derive(Clone, Default)]
+pub struct NoCopy {
+    /// The node's other shards may lack the same stripes, and yet have copies to come.
+    pub shards: ShardSet,
+    pub stripes: StripeSet,
 }
 
 /// Stripes that too few nodes have for any repair, and of which none has a sliver that we lack.
@@ -110,9 +117,10 @@ impl Gaps {
                 tally.slivers += stripes.len() as u32;
                 tally.all_lost &= stripes.is_subset(&found.lost.stripes);
             }
-            let no_copy = (&lacked & &found.no_copy)
-                | (&lacked & &found.excused.stripes)
-                | (&lacked - required);
+            let mut no_copy = (&lacked & &found.excused.stripes) | (&lacked - required);
+            if found.no_copy.shards.contains(slice.shard) {
+                no_copy |= &lacked & &found.no_copy.stripes;
+            }
             if !no_copy.is_empty() {
                 let lag = earlier.remove(&slice).unwrap_or(Lag::since(whole_at));
                 exposed.entry(slice).or_insert(lag).update(no_copy);
@@ -122,7 +130,7 @@ impl Gaps {
         };
         let tallies = self.slices.iter().map(tally).collect();
         found.lost.stripes &= &all;
-        found.no_copy &= &all;
+        found.no_copy.stripes &= &all;
         let missed = &all - required;
 
         self.set_tallies(span, (!all.is_empty()).then_some(tallies));
@@ -157,7 +165,9 @@ impl Gaps {
         }
         let found = self.findings.entry(extents.start).or_default();
         match finding {
-            Finding::NoCopy(stripes) => found.no_copy = stripes.within(extents),
+            Finding::NoCopy(NoCopy { shards, stripes }) => {
+                found.no_copy = NoCopy { shards: shards.clone(), stripes: stripes.within(extents) };
+            }
             Finding::Excused(Excused { shards, stripes }) => {
                 found.excused =
                     Excused { shards: shards.clone(), stripes: stripes.within(extents) };

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use self::{gaps::Gaps, lag::BEHIND_AFTER, window::Windows};
 pub use self::{
-    gaps::{Excused, Finding, Lost},
+    gaps::{Excused, Finding, Lost, NoCopy},
     window::Window,
 };
 

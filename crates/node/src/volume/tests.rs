@@ -223,6 +223,23 @@ async fn a_node_that_was_out_of_touch_is_behind_at_once_if_it_missed_anything() 
     assert_eq!(behind_after(&[(60, &[]), (60, &[1])]).await, [false, true]);
 }
 
+fn no_copy(extents: impl IntoIterator<Item = u64>) -> NoCopy {
+    NoCopy { shards: [SLICE.shard].into_iter().collect(), stripes: set(extents) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slice_that_has_a_copy_to_come_is_not_behind_for_another_that_has_none() {
+    let (mut rig, copied) = (Rig::loading(0..10, 0..0), Slice { shard: Shard(1), ..SLICE });
+    rig.volume.begin_epoch(vec![SLICE, copied]);
+    rig.heartbeat();
+    let lacking = |_, of: &StripeSet| vec![of.clone()];
+    rig.volume.note_no_copy(&set(0..10), &no_copy(0..10), Instant::now(), &lacking);
+    sleep(2 * BEHIND_AFTER).await;
+    rig.volume.whole_at = Instant::now();
+    rig.volume.check(&lacking);
+    assert!(rig.volume.is_behind() && rig.volume.up_to_date().eq([copied]));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stripe_with_no_copy_counts_long_before_its_window_has_its_turn() {
     let mut rig = Rig::counted(0..100, 0..0);
@@ -231,7 +248,7 @@ async fn a_stripe_with_no_copy_counts_long_before_its_window_has_its_turn() {
     let mut before = |end| rig.volume.gaps_before(Some(Extent(end)), &rig.disk.lacking());
     assert_eq!((before(64), before(0)), (Some((Extent(32), set(32..64))), None));
 
-    rig.volume.note_no_copy(&set([99]), &set([99]), Instant::now(), &rig.disk.lacking());
+    rig.volume.note_no_copy(&set([99]), &no_copy([99]), Instant::now(), &rig.disk.lacking());
     sleep(2 * BEHIND_AFTER).await;
     rig.heartbeat();
     assert!(rig.volume.is_behind());
@@ -241,8 +258,8 @@ async fn a_stripe_with_no_copy_counts_long_before_its_window_has_its_turn() {
 
     // What a survey finds late counts at once, and what it finds to have a copy no longer does.
     let began = Instant::now() - 2 * BEHIND_AFTER;
-    for (no_copy, is_behind) in [(set([70]), true), (set([]), false)] {
-        rig.volume.note_no_copy(&set(64..99), &no_copy, began, &rig.disk.lacking());
+    for (found, is_behind) in [(no_copy([70]), true), (no_copy([]), false)] {
+        rig.volume.note_no_copy(&set(64..99), &found, began, &rig.disk.lacking());
         rig.heartbeat();
         assert_eq!(rig.volume.is_behind(), is_behind);
     }
@@ -254,7 +271,7 @@ async fn a_node_that_rebuilds_one_slice_is_not_behind_with_its_others() {
     rig.volume.begin_epoch(vec![SLICE, whole]);
     rig.heartbeat();
     let lacking = |slice, of: &StripeSet| Vec::from_iter((slice == SLICE).then(|| of.clone()));
-    rig.volume.note_no_copy(&set(0..10), &set(0..10), Instant::now(), &lacking);
+    rig.volume.note_no_copy(&set(0..10), &no_copy(0..10), Instant::now(), &lacking);
     sleep(2 * BEHIND_AFTER).await;
     rig.volume.check(&lacking);
     assert_eq!(rig.volume.up_to_date().count(), 0, "it can't tell what it has missed");

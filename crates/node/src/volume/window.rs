@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use protocol::{Extent, StripeSet};
 use tokio::time::Instant;
 
-use super::{Finding, FollowedVolume, Lacking, STRAGGLER_GRACE, gaps::Gaps};
+use super::{Finding, FollowedVolume, Lacking, NoCopy, STRAGGLER_GRACE, gaps::Gaps};
 
 /// Stripes that some slice lacks, and that no gateway is going to deliver any more.
 #[derive(Clone, Default)]
@@ -113,7 +113,7 @@ impl FollowedVolume {
     pub fn note_no_copy(
         &mut self,
         asked: &StripeSet,
-        no_copy: &StripeSet,
+        no_copy: &NoCopy,
         since: Instant,
         lacking: Lacking,
     ) {
@@ -121,7 +121,7 @@ impl FollowedVolume {
         for span in self.spans_of(asked) {
             self.gaps.note(self.size.span_of(span), &finding);
             self.look_at(span, lacking);
-            if !no_copy.within(self.size.span_of(span)).is_empty() {
+            if !no_copy.stripes.within(self.size.span_of(span)).is_empty() {
                 self.gaps.backdate(span, since);
             }
         }
