@@ -9,3 +9,5 @@
 **Test.** `a_node_in_maintenance_that_fills_its_domain_gets_no_neighbour_replaced`.
 
 **Cost.** That domain stays over f for one more change, as `status` warns.
+
+**An independent check** read the limits for a domain that is filled in all volumes or only in some, and found no eviction. [change-12](change-12.md) has a later fix to the same limits.

@@ -22,3 +22,12 @@ It caused [change-18](change-18.md). These are single runs with real processes, 
 | 20 emulated hard disks of 730 MB, Red Stuff | without reading back | 54 s | 49 s | 2.0 s; 0.9 s |
 | | before the fix of change-18 | over 120 s | 60 s | |
 | | now | 75 s | 60 s | 1.3 s; 1.0 s |
+
+**An independent check** followed a slice's reading through restarts, swapped disks, superseding switches, giving up, a rebuilt ledger and an upgrade, and found two ways for it to count too early. Both are fixed.
+A slice counted as read while it still lacked what the reading had found. A disk that takes no writes forgets a rotten sliver only in memory, so after a restart the slice was whole by its index, and was not read again.
+Now it counts once it has healed, and a node that restarts before then reads it again (`a_holder_that_restarts_before_it_has_healed_what_it_found_reads_again`).
+And a refused read was taken for rot if the node lacked another sliver of the stripe (`a_refused_read_is_told_from_rot_though_another_sliver_of_its_stripe_is_lacking`).
+The simulator's case `checked-rot` keeps the workload that the ordinary seeds had, with an `fsck` after each rot. A change that is running at an upgrade finishes as it began, without reading.
+
+**Still open.** One `--rot` seed in about 350 overran its bound, and lost nothing. On the grid, f shards had rotted in the last epoch and f more rotted late in this change. Healing both took the helpers' whole rate,
+so they had none left to read back. The change took 84 s of a bound of 64.5, and gave up on one sound helper, within f.
