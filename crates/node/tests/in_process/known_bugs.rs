@@ -10,13 +10,13 @@ use std::{
 
 use client::Client;
 use erasure::WorkerPool;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use node::Node;
 use protocol::{
-    Axis, Code, Purpose, Sealed,
+    Axis, Code, Purpose, Sealed, Stripe,
     to_coordinator::{Describe, GetRoster, Heartbeat, Join, PlanEpoch, Retire},
 };
-use store::Sliver;
+use store::{Sliver, Store};
 use tempfile::TempDir;
 use testkit::known_bug::expect_failure;
 use tokio::time::sleep;
@@ -45,6 +45,32 @@ async fn filled(dir: &TempDir, stop: &CancellationToken) -> (Vec<String>, Arc<Cl
     tokio::spawn(async move { running.run().await });
     save(&client, vec![7; 100_000]).await;
     (direct, client)
+}
+
+/// Four nodes with no blob. Gives their stores, and a gateway.
+async fn with_stores(dir: &TempDir, stop: &CancellationToken) -> (Vec<Store>, Arc<Client>) {
+    let network = Network::new(&SECRET.into());
+    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, stop).await;
+    let mut stores = vec![];
+    for nth in 0..4 {
+        let (config, listener) =
+            place_node(dir.path(), format!("node-{nth}"), direct.clone()).await;
+        let node = Node::open(config, &SECRET.into(), network.clone()).unwrap();
+        tokio::spawn(node.clone().run(listener, stop.clone()));
+        node.wait_until_joined().await;
+        stores.push(node.store().clone());
+    }
+    let client = Client::new(network, &direct, 1 << 28);
+    change(&client).await;
+    client.refresh_view().await.unwrap();
+    let running = client.clone();
+    tokio::spawn(async move { running.run().await });
+    (stores, client)
+}
+
+async fn change(client: &Client) {
+    client.call(&ADVANCE).await.unwrap();
+    await_status(client, |status| !status.changing).await;
 }
 
 /// The bound has no time for lookups, and in the archive a change would make 5 × 10¹¹.
@@ -91,28 +117,9 @@ async fn the_disks_have_been_timed_before_a_change_with_data_is_planned() {
 async fn a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_has_healed() {
     let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
     let _running = stop.clone().drop_guard();
-    let network = Network::new(&SECRET.into());
-    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, &stop).await;
-    let mut stores = vec![];
-    for nth in 0..4 {
-        let (config, listener) =
-            place_node(dir.path(), format!("node-{nth}"), direct.clone()).await;
-        let node = Node::open(config, &SECRET.into(), network.clone()).unwrap();
-        tokio::spawn(node.clone().run(listener, stop.clone()));
-        node.wait_until_joined().await;
-        stores.push(node.store().clone());
-    }
-    let client = Client::new(network, &direct, 1 << 28);
-    let change = async || {
-        client.call(&ADVANCE).await.unwrap();
-        await_status(&client, |status| !status.changing).await
-    };
-    change().await;
-    client.refresh_view().await.unwrap();
-    let running = client.clone();
-    tokio::spawn(async move { running.run().await });
+    let (stores, client) = with_stores(&dir, &stop).await;
     let right = client.find(save(&client, vec![7; 1000]).await).await.unwrap().stripes[0].stripe;
-    change().await;
+    change(&client).await;
 
     let (store, slice, code) = (&stores[0], stores[0].slices()[0], Code::red_stuff(4, 1).unwrap());
     let sealed = Sealed::new(vec![8; 1000], None);
@@ -125,7 +132,7 @@ async fn a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_h
     store.remove(slice, [right.id.number].into()).await.unwrap();
     store.put(strays, Purpose::Upload).await.unwrap();
 
-    change().await;
+    change(&client).await;
     expect_failure("recovery-4b", "it still has the stray", || {
         assert!(store.describe(slice, right.id.number) == Some(right), "it still has the stray");
     });
@@ -147,5 +154,37 @@ async fn the_bound_has_a_millisecond_for_each_stripe() {
     let each = (bound().await - before) / f64::from(BLOBS);
     expect_failure("change-5b", "for each stripe", || {
         assert!(each >= 0.001, "the bound has {each} s for each stripe");
+    });
+}
+
+/// As when its holders come back with disks that are too little older to be told from their own.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (stores, client) = with_stores(&dir, &stop).await;
+    let mut upload = client.upload().await.unwrap();
+    let capacity = Stripe::capacity(Code::red_stuff(4, 1).unwrap());
+    upload.write(vec![7; capacity + 1000].into()).await.unwrap();
+    let has_it = |store: &Store| {
+        let is_whole = |&slice| Axis::BOTH.iter().all(|&axis| !store.held(slice, axis).is_empty());
+        store.slices().first().is_some_and(is_whole)
+    };
+    await_status(&client, |_| stores.iter().all(has_it)).await;
+    let first = |store: &Store| (store.slices()[0], store.held(store.slices()[0], Axis::Primary));
+    let firsts = Vec::from_iter(stores.iter().map(first));
+
+    // By then nothing is on its way that could bring the first stripe back.
+    let staged = upload.stage(None).await.unwrap();
+    let losses = stores.iter().zip(firsts).map(|(store, (slice, it))| store.remove(slice, it));
+    try_join_all(losses).await.unwrap();
+    let saved = staged.hold("editor".into()).await;
+    let health = match saved {
+        Ok((certificate, _)) => Some(client.health(certificate.id).await.unwrap()),
+        Err(error) if error.to_string().contains("was lost") => None,
+        Err(error) => panic!("{error}"),
+    };
+    expect_failure("A9", "can't be read", || {
+        assert!(health.is_none_or(|it| it.is_readable()), "a certified blob can't be read");
     });
 }
