@@ -289,9 +289,11 @@ impl Rebuild {
                     let what = format!(
                         "another stripe with the number {old}, which can't be copied ({why:#})"
                     );
+                    // Leave to drop fragments is not enough: a fleet always needs that, and the
+                    // fault may pass.
                     ensure!(
-                        self.consent.fragments,
-                        "there is {what}. Run it again, or give that up with --abandon-fragments"
+                        self.consent.volumes.contains(&volume),
+                        "there is {what}. Run it again, or give that up with --abandon-volumes {volume}"
                     );
                     (self.consent.tell)(format!("Giving up {what}"));
                     progress.fragments += 1;

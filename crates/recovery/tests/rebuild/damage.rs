@@ -89,13 +89,14 @@ async fn two_stripes_that_can_be_read_under_one_number_are_both_kept() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rival_that_can_not_be_copied_is_given_up_only_as_a_fragment() {
+async fn a_rival_that_can_not_be_copied_is_given_up_only_with_its_volume() {
     let (archive, db, id) = (Archive::start().await, Scratch::sqlite(), stripe_id(0, 0));
     archive.put([made_up(id, 1, 0..2), made_up(id, 2, 2..4)].concat()).await;
-    let why = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap_err();
-    assert!(why.contains("--abandon-fragments"), "{why}");
+    let fragments = || Consent { fragments: true, ..Consent::default() };
+    let why = rebuild_with(&db, &archive.addresses, fragments()).await.unwrap_err();
+    assert!(why.contains(&format!("--abandon-volumes {}", id.volume)), "{why}");
     assert!(archive.stores.iter().all(|it| !it.slices().is_empty()));
-    let consent = Consent { fragments: true, ..Consent::default() };
+    let consent = Consent { volumes: vec![id.volume], ..fragments() };
     let (report, told) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
     assert!(report.abandoned_fragments == 1 && told.contains("can't be copied"), "{told}");
 }

@@ -3,6 +3,7 @@
 use ledger::testing::Scratch;
 use protocol::{Axis, Epoch, Memo, PublicKey, Sealed, Shard, Volume};
 use recovery::Consent;
+use store::Store;
 
 use crate::{
     archive::{Archive, blob_id, distinct, encoded, made_up, stripe_id},
@@ -60,6 +61,24 @@ async fn nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards() {
     rebuild_after(Epoch(1)).await.unwrap();
     let why = rebuild_after(Epoch(2)).await.unwrap_err();
     assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+}
+
+/// Node 0 was off at the switch, and may have a successor that is as new as node 1's.
+#[tokio::test(flavor = "multi_thread")]
+async fn in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_for_its_shards() {
+    let archive = Archive::start().await;
+    archive.add(0..1, content).await;
+    archive.remember(0, &["node-0"]);
+    archive.remember(1, &["successor", "node-1"]);
+    let rebuild_once_heard_by = async |stores: &[Store]| {
+        for store in stores {
+            store.record_memo(Memo { epoch: Epoch(2), ..store.memo() }).unwrap();
+        }
+        rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await
+    };
+    let why = rebuild_once_heard_by(&archive.stores[1..]).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+    rebuild_once_heard_by(&archive.stores).await.unwrap();
 }
 
 /// They were stopped just after the switch, and the volume has only an upload that failed.
