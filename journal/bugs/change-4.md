@@ -29,12 +29,7 @@ Now it counts once it has healed, and a node that restarts before then reads it 
 And a refused read was taken for rot if the node lacked another sliver of the stripe (`a_refused_read_is_told_from_rot_though_another_sliver_of_its_stripe_is_lacking`).
 The simulator's case `checked-rot` keeps the workload that the ordinary seeds had, with an `fsck` after each rot. A change that is running at an upgrade finishes as it began, without reading.
 
-**Still open.** One `--rot` seed in about 350 overran its bound, and lost nothing. On the grid, f shards had rotted in the last epoch and f more rotted late in this change. Healing both took the helpers' whole rate,
-so they had none left to read back. The change took 84 s of a bound of 64.5, and gave up on one sound helper, within f.
-| the same uploads on the grid, 480 MB a disk | now | 17 s | 34 s | 0.6 s; 0.7 s |
-| 40 emulated hard disks of 1 GB, Red Stuff, with the cores saturated | without reading back | 75 s | 61 s | |
-| | now | 101 s | 80 s | 1.6 s; 0.8 s |
-| 20 nodes on one flash disk, Red Stuff | now | 41 s | 64 s | 1.1 s; 0.2 s |
+A successor that restarts while it is rebuilding reads again all that it had rebuilt. [change-19](change-19.md) is still open.
 
 In the first three the crashed leaver had a twentieth of the shards, and the helpers' disks were the limit: 83% busy now, and 66% without reading back. On 40 disks the rebuild alone took 90 s, and the nodes that didn't help had read back in 50.
 Both late changes with this fix gave up on a sound stayer or two. That is open, under [storm-1](storm-1.md).

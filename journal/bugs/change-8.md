@@ -14,3 +14,5 @@ at the bound passes these tests too, but would drop sound ones.
 **Test.** One for each of the first three routes: `a_successor_that_was_dead_and_is_back_is_waited_for_only_until_the_bound`,
 `a_successor_that_can_call_no_node_makes_no_change_late`,
 `a_successor_whose_disk_hangs_makes_no_change_late`.
+
+The script that showed a successor which was away passes since [change-4](change-4.md), but only because the bound grew. The change takes as long as it did.

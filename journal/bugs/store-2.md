@@ -39,3 +39,5 @@ it, which is within 200 s for 40,000 files, and its audit has passed them.
   A slice file whose trailer is zeroed is read whole, while writes wait.
 
 **What remains** is [store-11](store-11.md).
+
+A second check, by reading, left one window: a segment that has been found blank is cut or punched without looking again whether the whole disk has begun to give zeros. It takes both faults on one node, whose slivers are then healed.

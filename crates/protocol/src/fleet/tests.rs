@@ -396,7 +396,9 @@ fn either_end_of_a_handoff_counts_as_failed_if_it_returns_empty() {
         unready(&mut fleet, 10);
         assert_eq!(fleet.margin(), 2, "{name}");
         let slices = |fleet: &Fleet| {
-            Vec::from_iter(fleet.node_assignments().into_iter().map(|it| (it.held, it.kept)))
+            Vec::from_iter(
+                fleet.node_assignments().into_iter().map(|it| (it.epoch, it.held, it.kept)),
+            )
         };
         assert_eq!(slices(&fleet), slices(&changing()), "the real disk may yet come back");
         ready(&mut fleet, [10]);
