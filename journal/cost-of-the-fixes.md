@@ -39,3 +39,28 @@ and 1,890 of 1 KB, which left about 325 MB on a node. Five nodes were killed and
 
 All of these are worse by more than their ranges. The slowest start took 0.93 s to listen, against 0.15 s. The starts came right after the uploads.
 How their time grows with the data was not measured, nor which fix each cost belongs to.
+
+## Hard disks
+
+The referee's `hard-disks`, 40 emulated disks under Red Stuff, ran once, on f8b56d3. That has [change-18](bugs/change-18.md), but not the later fixes to reading back.
+
+**The change took 91.2 s against a bound of 78.8 s, which is the violation `change_overdue`.** There was no other, no request failed, and `fsck` was clean.
+Upload p50 and p99 were 263 and 836 ms when calm, and 570 and 2,256 ms during the change.
+
+The referee warned that uploads stopped early, at its limit on bytes, so the end of the change had less load than was meant. The cores waited about 400 s in all for their host.
+6b9345b was not run here. [change-4](bugs/change-4.md#measured) has a run without reading back, which was late too, and the bug is open as [storm-1](bugs/storm-1.md).
+
+## A far ledger
+
+The case of [ledger-3](bugs/ledger-3.md), with all three coordinators 90 ms from the ledger, which is three times what is allowed, and 400 blobs to delete.
+Each build ran three such clusters side by side. One client uploads 1 KB at a time, so a cluster's figure is of few uploads: 3 to 6 while deleting.
+
+| | 6b9345b | f8b56d3 |
+| --- | --- | --- |
+| Median upload, with nothing to delete | 0.56 s (0.55 to 0.56) | **1.12 s** (1.11 to 1.12) |
+| Longest upload, with nothing to delete | 1.03 s (0.83 to 1.21) | 1.57 s (1.38 to 1.76) |
+| Longest upload, while deleting | 22.2 s (21.7 to 24.8) | **1.89 s** in all three |
+| Uploads refused, while deleting | 7 of 11 | none of 15 |
+| The 400 blobs | none deleted after 53 to 66 s | all deleted in 6 to 8 s |
+
+The stall is gone, but at that distance an ordinary upload takes twice as long as it did, and all three runs are still over the case's limit of 1.5 s. Which fix added the time was not found.
