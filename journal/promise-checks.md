@@ -1,0 +1,41 @@
+# Checks of the promises since 6b9345b
+
+The promises were listed at 6b9345b, 84 in all, of which 79 can be checked on one machine. An independent check runs every node as its own process, records what
+clients send and get while it deals faults, and judges that record. Every run here was on a busy machine: a load of 55 to 130 on 32 cores, where it was noted.
+
+| commit | seed | scenarios | requests | faults | changes | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6b9345b | 101 | all 89 | 207,378 | 805 | 319 | 71 held. **8 broken:** B2, B4, B6, C3, C6, L6, L8, M2 |
+| f698d1d | 202 | all 89 | 245,087 | 780 | 320 | 78 held. **1 broken:** C3 |
+| f698d1d | 211, 212, 213 | `upload-across-restore` | 513 | 81 | 9 | held: all nine uploads that crossed a restore got 503 |
+| 639b8fd, a debug build | 203 | 29 on changes, rot and chaos | 101,529 | 389 | 159 | the 41 that they exercise held |
+
+The last row covers later fixes to reading back. It leaves out the scenarios in which C3 is known to break. Commits after 639b8fd were not checked.
+
+**C3, that a change finishes within its bound,** broke three times, all from [change-8](bugs/change-8.md). A successor that was cut off from five peers held a change for 32 s,
+of a bound of 16. One whose disk hung held it for 21 s, of 13 or 14, on both codes.
+
+**Some passes are owed to the longer bound.** It has grown by the time to read back what is stored. With rot on a node that stays, a change took 30 s of 33, where it had taken 35 of 27.
+So that pass, and C6's on one seed, don't show that change-8 is mended.
+
+## The repros
+
+On f698d1d, 53 of the 56 black-box repros no longer show their bug. These do:
+
+- [recovery-6](bugs/recovery-6.md): a rebuild forgets newer names and revocations.
+- [change-8](bugs/change-8.md): a partial partition makes a change take 23 s, of a bound of 11.6.
+- [store-9](bugs/store-9.md): deletions on hard disks make it take 72 s, of a bound of 55. It also finds deleted bytes still on the disks, as it does on 6b9345b.
+
+**One of the 53 passes without a fix.** A successor that was away still holds a change for 116 s, but the bound has grown from 102 s to 161.
+
+## Seen, and no promise broken
+
+In `power-cut`, on a shared disk, one of two coordinators on SQLite got `database is locked` four times. Three times it was called dead, and twice an `fsck` took 20 s.
+Uploads went on. SQLite's lock has no queue, which is the likely cause, and 6b9345b logged the same error in other scenarios.
+The two builds were then run side by side on seed 202, to compare them. Neither showed it, and both held every promise.
+
+## Changes to the checks
+
+Both [patches](patches) were applied. [recovery-10's](patches/recovery-10.patch) was read by someone who didn't write it. It looks for SQLite's lock in the coordinator's child too, and
+again after 0.2 s. That only narrows what counts as caught in a transaction, and a run that catches nothing fails. The freeze still lasts 25 s, and it fell within the change.
+On PostgreSQL the second look starts L3's 5 s about 0.3 s later. The lock was free 2.2 s after the first attempt to freeze, so the verdict doesn't depend on that.
