@@ -7,7 +7,7 @@ clients send and get while it deals faults, and judges that record. Every run he
 | --- | --- | --- | --- | --- | --- | --- |
 | 6b9345b | 101 | all 89 | 207,378 | 805 | 319 | 71 held. **8 broken:** B2, B4, B6, C3, C6, L6, L8, M2 |
 | f698d1d | 202 | all 89 | 245,087 | 780 | 320 | 78 held. **1 broken:** C3 |
-| f698d1d | 211, 212, 213 | `upload-across-restore` | 513 | 81 | 9 | held: all nine uploads that crossed a restore got 503 |
+| f698d1d | 211, 212, 213 | `upload-across-restore` | 503 | 81 | 9 | held: all nine uploads that crossed a restore got 503 |
 | 639b8fd, a debug build | 203 | 29 on changes, rot and chaos | 101,529 | 389 | 159 | the 41 that they exercise held |
 
 The last row covers later fixes to reading back. It leaves out the scenarios in which C3 is known to break. Commits after 639b8fd were not checked.
