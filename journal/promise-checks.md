@@ -9,8 +9,9 @@ clients send and get while it deals faults, and judges that record. Every run he
 | f698d1d | 202 | all 89 | 245,087 | 780 | 320 | 78 held. **1 broken:** C3 |
 | f698d1d | 211, 212, 213 | `upload-across-restore` | 503 | 81 | 9 | held: all nine uploads that crossed a restore got 503 |
 | 639b8fd, a debug build | 203 | 29 on changes, rot and chaos | 101,529 | 389 | 159 | the 41 that they exercise held |
+| 8ba77a6 | 204 | 11 on restores, rollbacks and rebuilds | 20,863 | 68 | 19 | none broken |
 
-The last row covers later fixes to reading back. It leaves out the scenarios in which C3 is known to break. Commits after 639b8fd were not checked.
+The last two rows cover later fixes to reading back and to the rebuild. They leave out the scenarios in which C3 is known to break.
 
 **C3, that a change finishes within its bound,** broke three times, all from [change-8](bugs/change-8.md). A successor that was cut off from five peers held a change for 32 s,
 of a bound of 16. One whose disk hung held it for 21 s, of 13 or 14, on both codes.
