@@ -40,3 +40,12 @@ The systemd units and the steps that write to `/etc` were not run, nor was `flee
 | an upload before the first committee was refused with "the ledger has leased this gateway no stripe numbers" | it gives the ledger's own reason, which says to advance the epoch |
 | a full disk brought the warning "Bring the dead back", when nobody was dead | it speaks of mending nodes that have failed |
 | for a few seconds after a change, a node's `STORED` is what it was before | only `nodes --help` says so: the figure comes with heartbeats |
+
+## Again, with verified TLS to the ledger
+
+[deploying.md](../docs/deploying.md) was later followed on one machine, with a network namespace for each host and a private `/etc`: the files of `deploy/`,
+one PostgreSQL 15 reached by name with `verify-full`, two coordinators, two gateways with HTTPS, and ten nodes on tmpfs. There was no systemd, so each
+unit's `ExecStart` was run by hand as the user `shardtide`, without the unit's sandbox. The nodes had been up for 135 s at the first `epoch advance`, which
+finished at once. An upload of 105 MB worked, and read back the same after a change that replaced two nodes. An unknown authority and a wrong name were
+refused, each with its reason. The documents left out that the user must own the database, how to give PostgreSQL TLS, the installing of `ledger-ca.pem`, and that the
+password is percent-encoded. Their `pg_basebackup` was refused, since the coordinators' user may not replicate. All are mended. There was no standby, so no failover was tried.
