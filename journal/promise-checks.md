@@ -1,13 +1,14 @@
 # Checks of the promises since 6b9345b
 
 The promises were listed at 6b9345b, 84 in all, of which 79 can be checked on one machine. An independent check runs every node as its own process, records what
-clients send and get while it deals faults, and judges that record. Every run here was on a busy machine: a load of 55 to 130 on 32 cores, where it was noted.
+clients send and get while it deals faults, and judges that record. Every run but one was on a busy machine: a load of 55 to 130 on 32 cores, where it was noted.
 
 | commit | seed | scenarios | requests | faults | changes | result |
 | --- | --- | --- | --- | --- | --- | --- |
 | 6b9345b | 101 | all 89 | 207,378 | 805 | 319 | 71 held. **8 broken:** B2, B4, B6, C3, C6, L6, L8, M2 |
 | f698d1d | 202 | all 89 | 245,087 | 780 | 320 | 78 held. **1 broken:** C3 |
 | f698d1d | 211, 212, 213 | `upload-across-restore` | 503 | 81 | 9 | held: all nine uploads that crossed a restore got 503 |
+| 8ba77a6 | 33, 221, 222 | `upload-across-restore`, on an idle machine | 498 | 81 | 9 | held |
 | 639b8fd, a debug build | 203 | 29 on changes, rot and chaos | 101,529 | 389 | 159 | the 41 that they exercise held |
 | 8ba77a6 | 204 | 11 on restores, rollbacks and rebuilds | 20,863 | 68 | 19 | none broken |
 
