@@ -30,6 +30,5 @@ The rebuild also names the empty nodes that it skips, and each fragment, incompl
 - Nodes that were replaced while they were switched off still had memos that named themselves, so a stale list with them passed. A memo now has the last change that has finished, and a node that never heard of
   that one stands for no shard: `a_list_with_nodes_that_were_replaced_while_they_were_away_is_refused`, `nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards`. That costs each node two more syncs a change.
 
-A second check, by reading, found that a node which was off at the switch of an unfinished change still hid its unlisted successor, so a rebuild could lack 2f shards. Where any shard of a volume is missing,
-such a node now counts as missing too: `in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_for_its_shards`. With nothing else missing it doesn't, or a fleet that stopped just after a switch would be refused.
+A second check, by reading, found [recovery-2b](recovery-2b.md), which is open.
 It also found that a list which passed on the backup's word is refused if it resumes with one node fewer. That loses nothing, and the flag overrides it.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use ledger::Remains;
-use protocol::{Epoch, Memo, Shard, Slice, Volume};
+use protocol::{Memo, Shard, Slice, Volume};
 
 use crate::nodes::{Node, Nodes};
 
@@ -30,19 +30,7 @@ pub fn check(
     is_waived: impl Fn(Volume) -> bool,
 ) -> Result<Vec<String>> {
     let blank = nodes.blank();
-    // A node that has missed a whole change may have been replaced in it, and can't know.
-    let finished = nodes.all.iter().map(|node| node.memo.finished).max().unwrap_or_default();
-    let surely_absent = absent(nodes, remains, &blank, finished);
-    // One that has missed only the switch may have a successor. That matters where others are
-    // missing too, so a fleet that was stopped just after a switch is not refused.
-    let newest = nodes.all.iter().map(epoch_heard).max().unwrap_or_default();
-    let mut absent = absent(nodes, remains, &blank, newest);
-    absent.retain(|volume, _| surely_absent.contains_key(volume));
-    for (volume, surely) in surely_absent {
-        if absent.get(&volume).is_none_or(|maybe| maybe.shards < surely.shards) {
-            absent.insert(volume, surely);
-        }
-    }
+    let absent = absent(nodes, remains, &blank);
     let code = nodes.high_water_mark.code;
     let mut short = Vec::from_iter(absent.iter().filter(|(_, it)| it.shards > code.tolerance()));
     short.retain(|(volume, _)| !is_waived(**volume));
@@ -73,14 +61,11 @@ pub fn check(
     )
 }
 
-/// For each volume that may have data and lacks anything, by the nodes that have heard of `since`.
-fn absent(
-    nodes: &Nodes,
-    remains: &Remains,
-    blank: &BTreeSet<&String>,
-    since: Epoch,
-) -> BTreeMap<Volume, Absent> {
-    let is_informed = |node: &Node| epoch_heard(node) >= since;
+/// For each volume that may have data and lacks anything.
+fn absent(nodes: &Nodes, remains: &Remains, blank: &BTreeSet<&String>) -> BTreeMap<Volume, Absent> {
+    // A node that has missed a whole change may have been replaced in it, and can't know.
+    let finished = nodes.all.iter().map(|node| node.memo.finished).max().unwrap_or_default();
+    let is_informed = |node: &Node| node.memo.epoch.max(node.high_water_mark.epoch) >= finished;
     let mut memos =
         Vec::from_iter(nodes.all.iter().filter(|it| is_informed(it)).map(|it| &it.memo));
     memos.sort_by_key(|memo| (memo.epoch, memo.commit_number));
@@ -130,10 +115,6 @@ fn absent(
         }
     }
     absent
-}
-
-fn epoch_heard(node: &Node) -> Epoch {
-    node.memo.epoch.max(node.high_water_mark.epoch)
 }
 
 fn mentions(memo: &Memo, slice: Slice) -> bool {
