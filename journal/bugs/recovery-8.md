@@ -25,3 +25,6 @@ Every transaction reads one more table, and one that changes something adds a ro
 
 By reading, it found no way for a healthy ledger to be called restored, after a failover, a lost answer to a commit, an upgrade, a rebuild or a node's long absence, and none for deletion to starve.
 A bad sector can cost a node its newest mark, which counts against f like a lost disk.
+
+**A test that this changed.** `as_nodes_die_uploads_stop_past_f_and_reads_past_2f` expected 404 at once with over f shards just killed. Until they count as dead too few can vouch, so it failed now and then with 503.
+It now takes that 503, and then requires the 404 once they are dead. Within f nothing has changed.

@@ -28,10 +28,22 @@ fn service_ends_by_stages(fail: fn(&Cluster, &[String]), revive: fn(&Cluster, &[
     // Over f, and up to 2f: only reads do.
     let refused = Blob::random(100_000);
     for more in [2..3, 3..4] {
-        fail(&cluster, &nodes(more));
+        fail(&cluster, &nodes(more.clone()));
         assert_try_later(cluster.try_put(&refused).unwrap());
-        assert_eq!(cluster.get(&refused).status(), 404);
+        let denial = cluster.get(&refused);
         cluster.read_back(&blobs);
+        // Too few can vouch for a denial while over f shards are silent and not yet dead.
+        if denial.status() != 404 {
+            assert_try_later(denial);
+            cluster.await_state(&nodes(0..more.end), NodeState::Dead);
+            eventually("the gateway has heard", || match cluster.get(&refused) {
+                denial if denial.status() == 404 => true,
+                refusal => {
+                    assert_try_later(refusal);
+                    false
+                }
+            });
+        }
     }
 
     // Beyond: a read is right, if what it needs happens to be there, or else refused.
