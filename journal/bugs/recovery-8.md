@@ -27,4 +27,5 @@ By reading, it found no way for a healthy ledger to be called restored, after a 
 A bad sector can cost a node its newest mark, which counts against f like a lost disk.
 
 **A test that this changed.** `as_nodes_die_uploads_stop_past_f_and_reads_past_2f` expected 404 at once with over f shards just killed. Until they count as dead too few can vouch, so it failed now and then with 503.
-It now takes that 503, and then requires the 404 once they are dead. Within f nothing has changed.
+It now takes a 503 for that one request, and requires 404 at the first try once they are dead, and when one more has just failed. An independent check agreed that the old assertion was wrong,
+and had a first, looser replacement tightened.

@@ -32,18 +32,14 @@ fn service_ends_by_stages(fail: fn(&Cluster, &[String]), revive: fn(&Cluster, &[
         assert_try_later(cluster.try_put(&refused).unwrap());
         let denial = cluster.get(&refused);
         cluster.read_back(&blobs);
-        // Too few can vouch for a denial while over f shards are silent and not yet dead.
-        if denial.status() != 404 {
+        // Too few can vouch while over f shards are silent and not yet dead, as at first they are.
+        if more.start == 2 && denial.status() != 404 {
             assert_try_later(denial);
-            cluster.await_state(&nodes(0..more.end), NodeState::Dead);
-            eventually("the gateway has heard", || match cluster.get(&refused) {
-                denial if denial.status() == 404 => true,
-                refusal => {
-                    assert_try_later(refusal);
-                    false
-                }
-            });
+        } else {
+            assert_eq!(denial.status(), 404);
         }
+        cluster.await_state(&nodes(0..more.end), NodeState::Dead);
+        assert_eq!(cluster.get(&refused).status(), 404);
     }
 
     // Beyond: a read is right, if what it needs happens to be there, or else refused.
