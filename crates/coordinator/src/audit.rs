@@ -124,8 +124,10 @@ impl OperatorCommand for Idempotent<SetRepairRate> {
 
 impl OperatorCommand for Idempotent<GrantToken> {
     fn describe(&self) -> String {
-        let GrantToken(_, grant) = &self.1;
-        format!("token create {} --role {}", grant.name, format!("{:?}", grant.role).to_lowercase())
+        let GrantToken { grant, take_over_holds, .. } = &self.1;
+        let role = format!("{:?}", grant.role).to_lowercase();
+        let flag = if *take_over_holds { " --take-over-holds" } else { "" };
+        format!("token create {} --role {role}{flag}", grant.name)
     }
 }
 

@@ -130,8 +130,12 @@ impl Coordinator {
     }
 
     pub(crate) async fn grant_token(self: Arc<Self>, call: Idempotent<GrantToken>) -> Reply<()> {
-        self.apply_command(call, |txn, GrantToken(hash, grant)| txn.access_mut().grant(hash, grant))
-            .await
+        let Idempotent(idempotency_key, command, token) = call;
+        let granted =
+            self.ledger.transact(vec![Prefetch::answer_to(idempotency_key)], move |txn| {
+                apply_once(txn, idempotency_key, token, |txn| grant(txn, command).boxed()).boxed()
+            });
+        Ok(answer(granted.await)?)
     }
 
     pub(crate) async fn revoke_token(self: Arc<Self>, call: Idempotent<RevokeToken>) -> Reply<()> {
@@ -173,6 +177,20 @@ async fn may_retire(mut snapshot: Snapshot, names: &[String]) -> Result<(), RpcE
     Arc::make_mut(&mut snapshot.fleet).set_leaving(names, true)?;
     let needed = |why| RpcError::Invalid(format!("the fleet can't do without those nodes: {why}"));
     snapshot.plan().await?.map(drop).map_err(needed)
+}
+
+async fn grant(txn: &mut Txn, command: GrantToken) -> ledger::Result<()> {
+    let GrantToken { token, grant, take_over_holds } = command;
+    let name = &grant.name;
+    let is_free = txn.access().grants().all(|other| other.name != *name);
+    if is_free && !take_over_holds && txn.has_holds(name).await? {
+        let why = format!(
+            "an earlier token called {name} still holds blobs, which this one could delete; \
+             choose another name, or give it those holds with --take-over-holds"
+        );
+        return Err(RpcError::Invalid(why).into());
+    }
+    Ok(txn.access_mut().grant(token, grant)?)
 }
 
 fn maintain(txn: &mut Txn, command: Maintain, evidence: &Evidence) -> Result<(), RpcError> {

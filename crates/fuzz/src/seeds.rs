@@ -220,7 +220,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         ),
         edit(Maintain { names: vec![name()], seconds: 60 }),
         edit(SetRepairRate { bytes_per_second: Some(1 << 40) }),
-        edit(GrantToken(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
+        edit(GrantToken::new(TokenHash::of("x"), Grant { name: name(), role: Role::Read })),
         edit(RevokeToken(name())),
         spell(b'c', GetLive { volume: VOLUME, from: protocol::Extent(0) }),
         spell(b'c', SyncScrubs { save: vec![(slice, ScrubRecord::default())], load: vec![slice] }),

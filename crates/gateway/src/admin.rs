@@ -1,7 +1,7 @@
 //! What operators ask for. Nearly all of it is passed on to a coordinator.
 
 use axum::{
-    extract::{Path, State},
+    extract::{Path, Query, State},
     http::HeaderMap,
 };
 use protocol::{
@@ -11,8 +11,8 @@ use protocol::{
         Advance, GetStatus, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken, SetRepairRate,
     },
 };
-use serde::Serialize;
-use utoipa::ToSchema;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Answer, Via,
@@ -107,18 +107,30 @@ pub async fn tokens(State(gateway): Via, _: Admin) -> Answer<Vec<Grant>> {
     Ok(Json(gateway.client.refresh_view().await?.access.grants().cloned().collect()))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Succession {
+    /// Give it the holds that an earlier token has left under its name.
+    #[serde(default)]
+    take_over_holds: bool,
+}
+
 /// Make a token
-#[utoipa::path(post, path = "/v1/tokens", responses((status = 200, body = Created)))]
+///
+/// A name under which an earlier token still holds blobs is refused, unless they are taken over.
+#[utoipa::path(
+    post, path = "/v1/tokens", params(Succession), responses((status = 200, body = Created)),
+)]
 pub async fn create_token(
     State(gateway): Via,
     admin: Admin,
+    Query(Succession { take_over_holds }): Query<Succession>,
     Json(grant): Json<Grant>,
 ) -> Answer<Created> {
     let token = new_token();
-    gateway
-        .client
-        .relay(&admin.command(&gateway, GrantToken(TokenHash::of(&token), grant)).await?)
-        .await?;
+    let command = GrantToken { token: TokenHash::of(&token), grant, take_over_holds };
+    gateway.client.relay(&admin.command(&gateway, command).await?).await?;
     Ok(Json(Created { token }))
 }
 

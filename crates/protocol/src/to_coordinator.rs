@@ -378,7 +378,18 @@ pub struct SetRepairRate {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GrantToken(pub TokenHash, pub Grant);
+pub struct GrantToken {
+    pub token: TokenHash,
+    pub grant: Grant,
+    /// Holds go by name. Without this, a name under which an earlier token has left some is refused.
+    pub take_over_holds: bool,
+}
+
+impl GrantToken {
+    pub fn new(token: TokenHash, grant: Grant) -> GrantToken {
+        GrantToken { token, grant, take_over_holds: false }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevokeToken(pub String);

@@ -24,6 +24,9 @@ pub enum Command {
         name: String,
         #[arg(long, default_value = "write", value_parser = roles())]
         role: Role,
+        /// Give it the holds that a revoked token has left under this name
+        #[arg(long)]
+        take_over_holds: bool,
         /// Ask the coordinators directly, with the join secret: for a cluster's first token
         #[arg(long, value_name = "FILE", requires = "coordinators")]
         secret_file: Option<PathBuf>,
@@ -67,13 +70,25 @@ fn roles() -> impl TypedValueParser<Value = Role> {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Create { name, role, secret_file, coordinators, output, cluster } => {
+            Command::Create {
+                name,
+                role,
+                take_over_holds,
+                secret_file,
+                coordinators,
+                output,
+                cluster,
+            } => {
                 let grant = Grant { name, role };
                 let created = match secret_file {
-                    None => cluster.open()?.post("/v1/tokens", &grant).await?,
+                    None => {
+                        let path = format!("/v1/tokens?take_over_holds={take_over_holds}");
+                        cluster.open()?.post(&path, &grant).await?
+                    }
                     Some(path) => {
                         let token = new_token();
-                        let call = GrantToken(TokenHash::of(&token), grant);
+                        let call =
+                            GrantToken { token: TokenHash::of(&token), grant, take_over_holds };
                         // A cluster's first token is often asked for while it is starting.
                         Coordinators::new(&path, &coordinators)?
                             .command(call, LEDGER_TIMEOUT)

@@ -63,9 +63,9 @@ async fn a_late_copy_of_a_revocation_spares_the_next_token_of_that_name(db: &Scr
     let [a, b] = cluster(db, NEVER).await;
     let ada = || Grant { name: "ada".into(), role: Role::Read };
     let revoke = Idempotent::new(RevokeToken(ada().name));
-    a.ask(&Idempotent::new(GrantToken(TokenHash::of("old"), ada()))).await.unwrap();
+    a.ask(&Idempotent::new(GrantToken::new(TokenHash::of("old"), ada()))).await.unwrap();
     a.ask(&revoke).await.unwrap();
-    a.ask(&Idempotent::new(GrantToken(TokenHash::of("new"), ada()))).await.unwrap();
+    a.ask(&Idempotent::new(GrantToken::new(TokenHash::of("new"), ada()))).await.unwrap();
     b.ask(&revoke).await.unwrap();
     let access = a.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap().access;
     assert_eq!((access.check("old"), access.check("new")), (None, Some(&ada())));
@@ -84,7 +84,7 @@ async fn a_command_that_was_refused_stays_refused(db: &Scratch) {
 async fn a_revoked_token_gets_its_old_answers_and_changes_nothing_more(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let grant = |name: &str| {
-        GrantToken(TokenHash::of(name), Grant { name: name.into(), role: Role::Admin })
+        GrantToken::new(TokenHash::of(name), Grant { name: name.into(), role: Role::Admin })
     };
     let stolen = Some(TokenHash::of("stolen"));
     a.ask(&Idempotent::new(grant("stolen"))).await.unwrap();
@@ -102,7 +102,7 @@ async fn a_revoked_token_gets_its_old_answers_and_changes_nothing_more(db: &Scra
 async fn a_revoked_token_starts_no_change(db: &Scratch) {
     let [a, b] = cluster(db, NEVER).await;
     let (name, hash) = (String::from("stolen"), TokenHash::of("stolen"));
-    let grant = GrantToken(hash, Grant { name: name.clone(), role: Role::Admin });
+    let grant = GrantToken::new(hash, Grant { name: name.clone(), role: Role::Admin });
     a.ask(&Idempotent::new(grant)).await.unwrap();
     let thief = Operator { token: name.clone(), request: None, hash: Some(hash) };
     let advance = OnBehalf(thief, Advance { from: None, supersede: true, trust_ledger: true });

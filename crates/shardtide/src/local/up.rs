@@ -89,7 +89,9 @@ impl Coordinators {
 
     pub async fn grant_token(&self, cluster_dir: &ClusterDir) -> Result<()> {
         let admin = Grant { name: "local".into(), role: protocol::Role::Admin };
-        self.command(GrantToken(TokenHash::of(&cluster_dir.token), admin), TIMEOUT).await
+        // It is the same token as ever, though a rebuilt ledger may know only its holds.
+        let token = TokenHash::of(&cluster_dir.token);
+        self.command(GrantToken { token, grant: admin, take_over_holds: true }, TIMEOUT).await
     }
 }
 

@@ -163,3 +163,22 @@ fn an_abandoned_upload_outlives_its_gateway_and_then_expires() {
     eventually("the upload has expired", || uploads() == 0);
     eventually("the nodes have collected the garbage", || stored_bytes(&cluster) == 0);
 }
+
+#[test]
+fn a_new_token_does_not_get_the_holds_of_a_revoked_one_with_its_name() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1000));
+    std::fs::write(cluster.path("master"), blob.bytes()).unwrap();
+    let create = |flags: &str| cluster.run(&format!("token create ada {flags}"));
+    let holds = || cluster.operate(&format!("stat {}", blob.id)).json::<BlobReferences>().holds;
+    cluster.run(&format!("put master --token {}", create("").ok().trim())).ok();
+    cluster.run("token revoke ada").ok();
+
+    create("").fails(1, "still holds blobs");
+    assert_eq!(holds(), ["ada"]);
+
+    let heir = create("--take-over-holds").ok();
+    cluster.operate(&format!("rm {} --token {}", blob.id, heir.trim())).ok();
+    assert!(holds().is_empty());
+    cluster.run("token revoke ada").ok();
+    create("").ok();
+}

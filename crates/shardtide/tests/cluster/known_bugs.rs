@@ -8,7 +8,7 @@ use std::{
 };
 
 use ledger::testing::Scratch;
-use protocol::{catalog::BlobReferences, report::NodeState};
+use protocol::report::NodeState;
 use reqwest::Method;
 use testkit::known_bug::expect_failure;
 
@@ -106,26 +106,6 @@ fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
     is_shown("HEAD", &|| succeeds(Method::HEAD, &blob.path()));
     is_shown("the certificate", &|| succeeds(Method::GET, &format!("{}/certificate", blob.path())));
     is_shown("S3's HEAD", &|| s3(&cluster, "-I", "reels/master").0 == "200");
-}
-
-#[test]
-fn a_new_token_does_not_get_the_holds_of_a_revoked_one_with_its_name() {
-    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1000));
-    fs::write(cluster.path("master"), blob.bytes()).unwrap();
-    let create = || {
-        let token = cluster.run("token create ada").ok().trim().to_owned();
-        let ls = format!("ls --token {token}");
-        eventually("the gateway has heard of it", || cluster.run(&ls).code == 0);
-        token
-    };
-    cluster.run(&format!("put master --token {}", create())).ok();
-    cluster.run("token revoke ada").ok();
-
-    cluster.operate(&format!("rm {} --token {}", blob.id, create()));
-    let left: BlobReferences = cluster.operate(&format!("stat {}", blob.id)).json();
-    expect_failure("F4", "has dropped", || {
-        assert!(!left.holds.is_empty(), "a new token has dropped the old one's hold");
-    });
 }
 
 #[test]
