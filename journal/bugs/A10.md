@@ -7,8 +7,11 @@
 **Fix.** The nodes follow the ledger too. Before it falls back on its cache, a gateway asks a few whether the blob's first stripe is garbage (rule 2), and answers 503 if one says so.
 It is not 410, because only the ledger may deny a blob.
 
-What is left: nodes that are cut off together with the gateway know no better, and nothing on that side of a partition can. And a stripe is garbage only once its extent has
-closed, which an older upload that is still open puts off. That matters only with a grace period that is shorter than an upload.
+What is left: nodes that are cut off together with the gateway know no better, and nothing on that side of a partition can.
+
+A stripe is garbage only once its extent has closed, which an older upload that is still open puts off. So a node also remembers the stripes that it has seen dropped from open extents
+(`a_dropped_stripe_is_called_garbage_though_an_older_upload_keeps_its_extent_open`). It misses one that came and went between two heartbeats, or before it restarted. That matters only
+if all three nodes miss it, with a grace period that is shorter than an upload.
 
 **Test.** `without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted`.
 

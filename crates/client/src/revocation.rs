@@ -1,22 +1,62 @@
 //! Tying a request to its token, so that it can do nothing once that has been revoked.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
-    IdempotencyKey, TokenHash,
+    IdempotencyKey, Revocations, TokenHash,
     catalog::{CatalogError, Edit, Idempotent},
     to_coordinator::View,
+    to_node::GetRevocations,
 };
+use rand::seq::IteratorRandom;
 use telemetry::RequestContext;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use wire::Ticket;
 
-use crate::{Client, Result};
+use crate::{Client, Result, SILENT_AFTER};
 
 /// How long a revoked token's connection stays open, for its request to be told why.
 const LAST_WORDS: Duration = Duration::from_secs(2);
 
+/// A coordinator confirms the view every 2 s.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
+
+/// How many nodes are then asked each second, and others each time.
+const NODES_ASKED: usize = 8;
+
 impl Client {
+    /// Reads go on without a coordinator, so a revocation needs another way here. A view can't be
+    /// made to expire instead: reads must outlast any outage of the ledger.
+    pub(crate) async fn hear_revocations_from_nodes(&self) {
+        loop {
+            sleep(SILENT_AFTER).await;
+            let is_cut_off = self.view_confirmed.lock().elapsed() > CUT_OFF_AFTER;
+            let (true, Ok(View { fleet, access, .. })) = (is_cut_off, self.view()) else {
+                continue;
+            };
+            let call = &GetRevocations { known: access.revocations().digest() };
+            // Those that were dead in the view may be back.
+            let peers = fleet.members.iter().map(|it| self.reading.peer(&it.profile.address));
+            let peers = peers.filter(|peer| !peer.is_down()).sample(&mut rand::rng(), NODES_ASKED);
+            let ask =
+                |peer: wire::Peer| async move { timeout(SILENT_AFTER, peer.call(call)).await };
+            let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
+            while let Some(answer) = answers.next().await {
+                if let Ok(Ok(Some(revocations))) = answer {
+                    self.note_revocations(&revocations);
+                }
+            }
+        }
+    }
+
+    fn note_revocations(&self, revocations: &Revocations) {
+        self.view.send_if_modified(|view| {
+            let Some(view) = view else { return false };
+            view.access.after(revocations).map(|access| view.access = Arc::new(access)).is_some()
+        });
+    }
+
     /// The current request has shown this token. Its edits and its connection last only as long.
     pub fn authenticate(&self, token: TokenHash, connection: Option<&Ticket>) {
         RequestContext::current().inspect(|request| request.set_token(token));

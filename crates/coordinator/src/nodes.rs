@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use ledger::LedgerCache;
 use protocol::{
-    ClusterId, CommitNumber, Incarnation, LiveSetPage, Memo, NodeId, RpcError, Stripe, Volume,
-    check_stripe_count,
+    ClusterId, CommitNumber, Incarnation, LiveSetPage, Memo, NodeId, Revocations, RpcError, Stripe,
+    Volume, check_stripe_count,
     fleet::{Assignment, NodeAssignments, Profile},
     to_coordinator::{
         Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster, Watched,
@@ -26,6 +26,7 @@ pub struct AssignmentsCache {
     view: CommitNumber,
     by_node: Vec<NodeAssignments>,
     watched: Vec<Vec<NodeId>>,
+    revocations: Revocations,
 }
 
 fn same_cluster(nodes: ClusterId, ledgers: ClusterId) -> Result<(), RpcError> {
@@ -168,20 +169,22 @@ impl Coordinator {
     ) -> Option<HeartbeatResponse> {
         let view = cache.view();
         view.fleet.members.get(call.node.index()).filter(|m| m.incarnation == call.incarnation)?;
-        let (assignments, watched) = {
+        let (assignments, watched, revocations) = {
             let mut cached = self.assignments_cache.lock();
             if cached.view != view.commit_number {
                 *cached = AssignmentsCache {
                     view: view.commit_number,
                     by_node: view.fleet.node_assignments(),
                     watched: view.fleet.watched(),
+                    revocations: view.access.revocations(),
                 };
             }
             let watched = cached.watched[call.node.index()].iter().map(|&node| {
                 let Profile { name, address, .. } = &view.fleet.member(node).profile;
                 Watched { node, name: name.clone(), address: address.clone() }
             });
-            (cached.by_node[call.node.index()].clone(), watched.collect())
+            let revocations = cached.revocations.unless_known(call.revocations);
+            (cached.by_node[call.node.index()].clone(), watched.collect(), revocations)
         };
         let start_over = cache.commits().has_forgotten(call.commit_number);
         let (live_sets, has_more) = match start_over {
@@ -205,6 +208,7 @@ impl Coordinator {
             now: cache.now(),
             returns: view.fleet.returns,
             watched,
+            revocations,
             vouched,
             start_over,
         })

@@ -39,6 +39,7 @@ impl Coordinator {
         status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
         status.warnings.extend(self.rehearsal.warning(view, usage, now).await);
         self.name_lost_stripes(&liveness, &mut status).await;
+        status.public_keys.sort_by_key(|key| *key == self.notary.public_key());
         status.processes = self.processes.report();
         status.warnings.extend(processes::warnings(&status.processes));
         Ok(status)

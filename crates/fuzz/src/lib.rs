@@ -18,7 +18,7 @@ macro_rules! each_call {
             to_survivor::*,
         };
         $apply! {
-            node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, Audit, IsGarbage,
+            node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, Audit, IsGarbage, GetRevocations,
                 StoreMark, GetMarks, Probe, HasJoined, TakeInventory, ListHeld, Identify, SumRoots, DropStrays, Mend, AddUp, Decode, Deliver;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
                 GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, Announce;

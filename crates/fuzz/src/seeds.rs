@@ -100,6 +100,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', decode),
         spell(b'n', Deliver { stripe: stripe(), shards: vec![Shard(0)] }),
         spell(b'n', Audit(inventory_query())),
+        spell(b'n', GetRevocations { known: 1 }),
         spell(b'n', IsGarbage { stripe: stripe().id }),
         spell(b'n', Probe("node-0".into())),
         spell(b'n', HasJoined("node-0".into())),
@@ -135,6 +136,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         high_water: commit_number,
         marks: marks(),
         condemned_by: commit_number,
+        revocations: 1,
         commit_number,
         cursors: [(VOLUME, protocol::Cursor::Before(CommitNumber(1), 1))].into(),
         readiness: Readiness {

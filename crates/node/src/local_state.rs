@@ -6,7 +6,8 @@ use std::{
 };
 
 use protocol::{
-    CommitNumber, Cursor, Epoch, LiveSetPage, PageSize, Slice, StripeId, StripeSet, Volume,
+    CommitNumber, Cursor, Epoch, LiveSetPage, PageSize, Revocations, Slice, StripeId, StripeSet,
+    Volume,
     fleet::{NodeAssignments, Readiness},
     to_coordinator::HeartbeatResponse,
 };
@@ -57,6 +58,7 @@ pub struct LocalState {
     /// those here, and the successor may take hours to come to the gap.
     damaged: BTreeSet<Slice>,
     pub unread: Unread,
+    pub revocations: Revocations,
 }
 
 impl LocalState {
@@ -105,6 +107,9 @@ impl LocalState {
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
         (self.page_size, self.ledger_time) = (response.page_size, response.now);
         self.vouched = response.vouched;
+        if let Some(revocations) = response.revocations {
+            self.revocations = revocations;
+        }
     }
 
     /// Takes in the slices in which the store has found rot since the last response.
@@ -138,7 +143,7 @@ impl LocalState {
     /// Only on the word of a ledger that the node would delete by. One that has gone back lacks
     /// stripes that are certified.
     pub fn is_garbage(&self, StripeId { volume, number }: StripeId) -> bool {
-        let has_it = |it: &FollowedVolume| !it.live_set().garbage(&[number].into()).is_empty();
+        let has_it = |it: &FollowedVolume| it.live_set().has_ended(number);
         self.may_delete() && self.volumes.get(&volume).is_some_and(has_it)
     }
 
@@ -277,6 +282,7 @@ mod tests {
             returns: 0,
             memo: Default::default(),
             watched: vec![],
+            revocations: None,
             vouched: CommitNumber(0),
             start_over: false,
         }
@@ -303,6 +309,23 @@ mod tests {
         let volume = state.volumes.get_mut(&Volume(0)).unwrap();
         state.forgotten_stripes += volume.apply(page, &|_, _| vec![]);
         assert!(!state.is_garbage(certified));
+    }
+
+    #[test]
+    fn a_dropped_stripe_is_called_garbage_though_an_older_upload_keeps_its_extent_open() {
+        let [dropped, unheard_of] =
+            [0, 1].map(|place| StripeId { volume: Volume(0), number: Extent(1).stripe(place) });
+        let mut state = LocalState::default();
+        respond(&mut state, &SLICES, [WHOLE, WHOLE], &SLICES);
+        for live in [[dropped.number].into(), StripeSet::new()] {
+            let is_dropped = live.is_empty();
+            let counts = LeaseCounts { live: 2, dropped: is_dropped.into(), closed: 0 };
+            let updates = vec![LeaseUpdate { block: 0, extents: 1..2, live, counts }];
+            let page = LiveSetPage { volume: Volume(0), updates, next: Cursor::default() };
+            state.volumes.get_mut(&Volume(0)).unwrap().apply(page, &|_, _| vec![]);
+            assert_eq!(state.is_garbage(dropped), is_dropped);
+            assert!(!state.is_garbage(unheard_of));
+        }
     }
 
     #[test]

@@ -41,7 +41,25 @@ pub struct Grant {
 pub struct Access {
     pub(crate) tokens: BTreeMap<TokenHash, Grant>,
     /// So that a late copy of the call that granted one can't bring it back.
-    revoked: BTreeSet<TokenHash>,
+    pub(crate) revoked: BTreeSet<TokenHash>,
+}
+
+/// The tokens that have been revoked. Nodes keep a copy, for gateways that have no coordinator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    tokens: Vec<TokenHash>,
+    /// Tells one list from another, so that none is sent to whoever has it.
+    digest: u64,
+}
+
+impl Revocations {
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn unless_known(&self, digest: u64) -> Option<Revocations> {
+        (self.digest != digest).then(|| self.clone())
+    }
 }
 
 impl Access {
@@ -51,6 +69,26 @@ impl Access {
 
     pub fn has(&self, token: TokenHash) -> bool {
         self.tokens.contains_key(&token)
+    }
+
+    pub fn has_revoked(&self, token: TokenHash) -> bool {
+        self.revoked.contains(&token)
+    }
+
+    pub fn revocations(&self) -> Revocations {
+        let word = |it: &TokenHash| u64::from_le_bytes(*it.0.first_chunk().expect("32 bytes"));
+        let digest = self.revoked.iter().map(word).fold(0, u64::wrapping_add);
+        Revocations { tokens: self.revoked.iter().copied().collect(), digest }
+    }
+
+    /// This without those tokens, if any of them is news.
+    pub fn after(&self, revocations: &Revocations) -> Option<Access> {
+        revocations.tokens.iter().any(|&token| !self.has_revoked(token)).then(|| {
+            let Access { mut tokens, mut revoked } = self.clone();
+            revoked.extend(&revocations.tokens);
+            tokens.retain(|token, _| !revoked.contains(token));
+            Access { tokens, revoked }
+        })
     }
 
     pub fn grants(&self) -> impl Iterator<Item = &Grant> {

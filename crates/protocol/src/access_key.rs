@@ -3,6 +3,8 @@
 //! Signature V4 needs the secret key itself at the gateway, and a hash won't do. So it is derived
 //! from the join secret and the token's hash, and the ledger holds nothing from which to sign.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -35,12 +37,22 @@ impl Access {
         access_key: &str,
         secrets: &Secrets,
     ) -> Option<(AccessKey, TokenHash, Grant)> {
-        let mut least = TokenHash([0; 32]);
-        hex::decode_to_slice(access_key.get(..2 * SHOWN)?, &mut least.0[..SHOWN]).ok()?;
-        let (&token, grant) = self.tokens.range(least..).next()?;
+        let (&token, grant) = self.tokens.range(hashes_like(access_key)?).next()?;
         let mut keys = secrets.accepted().iter().map(|secret| AccessKey::of(token, secret));
         Some((keys.find(|key| key.access_key == access_key)?, token, grant.clone()))
     }
+
+    pub fn has_revoked_key(&self, access_key: &str) -> bool {
+        hashes_like(access_key).is_some_and(|like| self.revoked.range(like).next().is_some())
+    }
+}
+
+/// Those that begin as the key does.
+fn hashes_like(access_key: &str) -> Option<RangeInclusive<TokenHash>> {
+    let [mut least, mut most] = [0, u8::MAX].map(|byte| TokenHash([byte; 32]));
+    hex::decode_to_slice(access_key.get(..2 * SHOWN)?, &mut least.0[..SHOWN]).ok()?;
+    most.0[..SHOWN].copy_from_slice(&least.0[..SHOWN]);
+    Some(least..=most)
 }
 
 #[cfg(test)]
@@ -62,7 +74,9 @@ mod tests {
             assert_eq!((&found.secret_key, grant.role), (&key.secret_key, Role::Read));
         }
         assert!(access.check_key(&old_key.access_key, &new.into()).is_none());
+        assert!(!access.has_revoked_key(&new_key.access_key));
         access.revoke("ada").unwrap();
+        assert!(access.has_revoked_key(&new_key.access_key));
         assert!(access.check_key(&new_key.access_key, &rotating).is_none());
     }
 }

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BadStripeSet, CommitNumber, Extent, StripeId, StripeSet, Volume};
+use crate::{BadStripeSet, CommitNumber, Extent, StripeId, StripeNumber, StripeSet, Volume};
 
 /// A block of extents that one gateway may use, until the ledger closes it for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -125,6 +125,8 @@ pub struct LiveSet {
     closed: BTreeSet<u32>,
     /// The other blocks that have been leased, each with how many of its extents have.
     open: BTreeMap<u32, u32>,
+    /// Stripes that it has seen dropped, for as long as their extents are open.
+    dropped: StripeSet,
 }
 
 /// What a page did to a live set.
@@ -159,6 +161,8 @@ impl LiveSet {
             let (added, removed) = (&live - &before, before - &live);
             self.live -= &removed;
             self.live |= &added;
+            self.dropped |= &removed;
+            self.dropped -= &added;
 
             let unexplained = removed.len().saturating_sub(counts.dropped.into());
             let unknown =
@@ -176,6 +180,7 @@ impl LiveSet {
             }
         }
         self.cursor = page.next;
+        self.dropped -= &self.garbage(&self.dropped);
         applied
     }
 
@@ -184,6 +189,11 @@ impl LiveSet {
     pub fn garbage(&self, held: &StripeSet) -> StripeSet {
         let not_live = held - &self.live;
         not_live.extents().filter(|&(extent, _)| self.is_closed(extent)).collect()
+    }
+
+    /// Whether a stripe is garbage, or has been dropped and only waits for its extent to close.
+    pub fn has_ended(&self, number: StripeNumber) -> bool {
+        self.dropped.contains(number) || !self.garbage(&[number].into()).is_empty()
     }
 
     fn is_closed(&self, extent: Extent) -> bool {

@@ -36,7 +36,7 @@ pub struct Status {
     /// The fill from which new uploads are refused.
     pub refuse_uploads_at: f64,
     pub cluster: ClusterId,
-    /// The keys that have signed this cluster's certificates, the newest last.
+    /// The keys that have signed this cluster's certificates, the one in use last.
     pub public_keys: Vec<PublicKey>,
     pub repair_rate: u64,
     pub change: Option<Progress>,

@@ -14,8 +14,8 @@ use utoipa::ToSchema;
 use crate::{
     Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, Epoch,
     Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Marks, Memo, Moment, NodeId,
-    PageSize, Purpose, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash, UploadId,
-    Volume,
+    PageSize, Purpose, Revocations, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash,
+    UploadId, Volume,
     call::calls,
     fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness, Word},
     report::{Forecast, Status},
@@ -88,6 +88,8 @@ pub struct Heartbeat {
     pub marks: Marks,
     /// The view that last condemned more of its slivers. They wait for a later commit.
     pub condemned_by: CommitNumber,
+    /// The digest of the [`Revocations`] that it has.
+    pub revocations: u64,
 }
 
 impl Heartbeat {
@@ -106,6 +108,7 @@ impl Heartbeat {
             sent_after: Duration::ZERO,
             marks: Marks::default(),
             condemned_by: CommitNumber(0),
+            revocations: 0,
         }
     }
 
@@ -174,6 +177,8 @@ pub struct HeartbeatResponse {
     pub start_over: bool,
     /// The peers that it is to [watch](Fleet::watched).
     pub watched: Vec<Watched>,
+    /// Unless the node has them.
+    pub revocations: Option<Revocations>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Ack, Axis, ClusterId, Code, CommitNumber, Epoch, Extent, HighWaterMark, Marks, Memo, NodeId,
-    RpcError, Runs, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume, call::calls,
-    fleet::Profile,
+    Revocations, RpcError, Runs, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume,
+    call::calls, fleet::Profile,
 };
 
 calls! {
@@ -30,6 +30,7 @@ calls! {
     13: Recheck => (), Download;
     14: FetchAhead => Fetched, Download;
     33: IsGarbage => bool, Control;
+    37: GetRevocations => Option<Revocations>, Control;
     19: Check => Vec<SliceCheck>, Scrub;
     20: TakeInventory => Inventory, Control;
     21: Identify => Vec<Stripe>, Control;
@@ -189,10 +190,16 @@ pub struct InventoryQuery {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Audit(pub InventoryQuery);
 
-/// Whether the node has heard that a stripe is not live and never will be (rule 2).
+/// Whether the node has heard that a stripe has been dropped, or can never be certified (rule 2).
 #[derive(Debug, Serialize, Deserialize)]
 pub struct IsGarbage {
     pub stripe: StripeId,
+}
+
+/// Asks which tokens the node has heard to be revoked, unless that list has this digest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetRevocations {
+    pub known: u64,
 }
 
 /// Shards of one node that lack the same stripes. Most lack none.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::{HeaderMap, Uri, header::CONTENT_RANGE};
 use client::Client;
-use protocol::{AccessKey, Grant, Role, Secrets, TokenHash};
+use protocol::{Access, AccessKey, Grant, Role, Secrets, TokenHash};
 use s3s::{
     S3Result,
     access::{S3Access, S3AccessContext},
@@ -27,7 +27,12 @@ pub struct Keys {
 
 impl Keys {
     async fn find(&self, key: &str) -> Result<(AccessKey, TokenHash, Grant)> {
-        match self.client.recognise(|access| access.check_key(key, &self.secrets)).await? {
+        let is_revoked = |access: &Access| access.has_revoked_key(key);
+        match self
+            .client
+            .recognise(|access| access.check_key(key, &self.secrets), is_revoked)
+            .await?
+        {
             Some(found) => Ok(found),
             None => fail!(InvalidAccessKeyId, "the access key is wrong, or has been revoked"),
         }

@@ -257,7 +257,8 @@ pub async fn send(request: RequestBuilder) -> Result<Response> {
         Err(_) => status.to_string(),
     };
     Err(match status {
-        StatusCode::NOT_FOUND | StatusCode::GONE => Failure::NotFound(why).into(),
+        StatusCode::NOT_FOUND => Failure::NotFound(why).into(),
+        StatusCode::GONE => Failure::Gone(why).into(),
         StatusCode::CONFLICT => Failure::Conflict(why).into(),
         // The last two come from a load balancer whose gateway has gone.
         StatusCode::SERVICE_UNAVAILABLE | StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => {

@@ -5,13 +5,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use protocol::{Certificate, ContentId, PublicKey, report::Saved};
+use protocol::{Certificate, ContentId, PublicKey, catalog::BlobReferences, report::Saved};
 use serde_json::{Value, json};
 
 use crate::{
     api::{Api, Connection},
+    failure::{is_gone, is_not_found},
     output::{self, Output},
     process::interruptible,
     transfer::{self, Folder, Source, Stamp},
@@ -100,15 +101,40 @@ impl Command {
             Command::Verify { file, key, output, cluster } => {
                 let certificate = read_certificate(&file)
                     .with_context(|| format!("{} holds no certificate", file.display()))?;
-                certificate.verify(&match key {
-                    Some(key) => vec![key],
-                    None => cluster.open()?.status().await?.public_keys,
-                })?;
-                let Certificate { id, size, cluster, .. } = certificate;
-                let verdict = format!("Valid: cluster {cluster} saved {id}, {size} bytes.");
+                let size = match key {
+                    Some(key) => certificate.verify(&[key]).map(|()| Some(certificate.size))?,
+                    None => verify_online(&cluster.open()?, &certificate).await?,
+                };
+                let Certificate { id, cluster, .. } = certificate;
+                let rest = size.map_or("which it has deleted".into(), |it| format!("{it} bytes"));
+                let verdict = format!("Valid: cluster {cluster} saved {id}, {rest}.");
                 output.show(&json!({"valid": true, "id": id, "size": size}), verdict)
             }
         }
+    }
+}
+
+/// Whoever has an old secret can still sign with its key, so the ledger must bear out what such a
+/// key has signed. Gives the size, unless it can no longer tell.
+async fn verify_online(api: &Api, certificate: &Certificate) -> Result<Option<u64>> {
+    let (status, &Certificate { id, size, key, .. }) = (api.status().await?, certificate);
+    certificate.verify(&status.public_keys)?;
+    if status.public_keys.last() == Some(&key) {
+        return Ok(Some(size));
+    }
+    let unconfirmed = |why| {
+        format!(
+            "the certificate is signed with a secret that is no longer in use, and {why}; if that \
+             secret never got out, verify it with --key {key}"
+        )
+    };
+    ensure!(certificate.cluster == status.cluster, unconfirmed("names another cluster"));
+    match api.get::<BlobReferences>(&format!("/v1/blobs/{id}/references")).await {
+        Ok(known) if known.size == size => Ok(Some(size)),
+        Ok(_) => bail!(unconfirmed("the blob has another size")),
+        Err(error) if is_gone(&error) => Ok(None),
+        Err(error) if is_not_found(&error) => bail!(unconfirmed("the ledger has no such blob")),
+        Err(error) => Err(error),
     }
 }
 

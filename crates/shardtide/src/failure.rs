@@ -14,6 +14,9 @@ pub enum Failure {
     Usage(String),
     #[error("{0}")]
     NotFound(String),
+    /// It was there, and has been deleted.
+    #[error("{0}")]
+    Gone(String),
     #[error("{0}")]
     Later(String),
     #[error("{0}")]
@@ -34,7 +37,11 @@ pub fn may_pass(error: &anyhow::Error) -> bool {
 }
 
 pub fn is_not_found(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Failure::NotFound(_)))
+    matches!(error.downcast_ref(), Some(Failure::NotFound(_))) || is_gone(error)
+}
+
+pub fn is_gone(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::Gone(_)))
 }
 
 pub fn is_conflict(error: &anyhow::Error) -> bool {
@@ -48,7 +55,7 @@ pub fn exit_code(outcome: anyhow::Result<()>) -> i32 {
     writeln!(io::stderr(), "error: {error:#}").ok();
     match error.downcast_ref() {
         Some(Failure::Usage(_)) => 2,
-        Some(Failure::NotFound(_)) => 3,
+        _ if is_not_found(&error) => 3,
         _ if may_pass(&error) => 75,
         _ => 1,
     }

@@ -8,10 +8,11 @@ use futures::{
     future::{join, join_all, try_join_all},
 };
 use protocol::{
-    Blob, Cause, ClusterId, Code, CommitNumber, ContentId, NodeId, RpcError,
+    Blob, Cause, ClusterId, Code, CommitNumber, ContentId, Grant, NodeId, Role, RpcError,
+    TokenHash,
     catalog::{ChangeRetention, DropHolds, GetBucket},
     fleet::{Assignment, Contents, Fleet},
-    to_coordinator::{Lookup, Renew, View, Watch},
+    to_coordinator::{GrantToken, Lookup, Renew, RevokeToken, View, Watch},
 };
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -63,6 +64,33 @@ async fn without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is
     gateway.find(kept).await.unwrap();
     let _silent = freeze(&nodes[..2]).await;
     gateway.find(kept).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_gateway_that_has_no_coordinator_hears_of_a_revocation_from_the_nodes() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let (network, _running) = (Network::new(&SECRET.into()), stop.clone().drop_guard());
+    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, &stop).await;
+    join_all((0..4).map(|nth| start_node(format!("node-{nth}"), &dir, &direct, stop.clone())))
+        .await;
+    let other = Client::new(network.clone(), &direct, 1 << 28);
+    other.call(&ADVANCE).await.unwrap();
+    for name in ["kept", "leaked"] {
+        let grant = Grant { name: name.into(), role: Role::Read };
+        other.command(GrantToken::new(TokenHash::of(name), grant)).await.unwrap();
+    }
+
+    let gateway = Client::new(network, &serve(Router::new(Arc::new(())).build()).await, 1 << 28);
+    gateway.assume(other.refresh_view().await.unwrap());
+    let running = gateway.clone();
+    tokio::spawn(async move { running.run().await });
+    assert!(gateway.grant_of("leaked").await.unwrap().is_some());
+    other.command(RevokeToken("leaked".into())).await.unwrap();
+
+    let heard = timeout(Duration::from_secs(60), gateway.revocation_of(TokenHash::of("leaked")));
+    heard.await.expect("the gateway hears of it");
+    assert_eq!(gateway.grant_of("leaked").await.unwrap(), None);
+    assert!(gateway.grant_of("kept").await.unwrap().is_some());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -276,3 +276,34 @@ fn the_ledgers_password_is_never_logged_however_connecting_goes() {
         assert_keeps(&log(), &["hunter2", &cluster.secret()]);
     }
 }
+
+#[test]
+fn verify_takes_an_old_secrets_word_only_for_what_the_ledger_bears_out() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1000));
+    let genuine = cluster.put(&blob).certificate;
+    let old: Secrets = cluster.secret().parse().unwrap();
+    cluster.kill(&cluster.names());
+    cluster.run("secret new").ok();
+    fs::write(cluster.path("cluster/secret"), fs::read(cluster.path("new")).unwrap()).unwrap();
+    cluster.start(&cluster.names());
+    eventually("the new key is in use", || cluster.status().public_keys.len() == 2);
+
+    let verify = |certificate: &protocol::Certificate| {
+        fs::write(cluster.path("it.json"), serde_json::to_vec(certificate).unwrap()).unwrap();
+        cluster.operate("verify it.json")
+    };
+    let forge = |id, size: u32| {
+        let mut stripes = genuine.stripes.clone();
+        stripes[0].stripe.data_len = size;
+        let blob = protocol::Blob { id, size: size.into(), stripes };
+        protocol::Notary::new(old.current()).sign(genuine.cluster, genuine.code, blob)
+    };
+    assert_eq!(verify(&genuine).json::<serde_json::Value>()["size"], 1000);
+    verify(&forge(protocol::ContentId([7; 32]), 1000)).fails(1, "no such blob");
+    verify(&forge(genuine.id, 999)).fails(1, "another size");
+
+    cluster.operate("retention --grace 0s").ok();
+    cluster.operate(&format!("rm {}", blob.id)).ok();
+    eventually("it is gone", || cluster.get(&blob).status() == 410);
+    assert!(verify(&genuine).json::<serde_json::Value>()["size"].is_null());
+}
