@@ -1,12 +1,23 @@
-# A8: a lost blob passes for saved
+# A8: a lost blob passed for saved
 
-**Open.** It takes a loss beyond f.
+It takes a loss beyond f.
 
-**How it shows.** `status` names a blob as lost, and `HEAD`, its certificate, listings, holds and `restore` all succeed. So a tool that syncs by them skips a file that it could have saved.
-`put` asks the nodes, and sends it again.
+**Seen.** `status` names a blob as lost, and `HEAD`, its certificate, listings, holds and `restore` all succeeded. So a tool that syncs by them skipped a file that it could have saved.
 
-**Cause.** Those answers come from the ledger alone.
+**Cause.** Those answers came from the ledger alone.
 
-**A fix to try.** Have `HEAD` and the certificate ask the nodes when a volume is in doubt, as an S3 copy does, and answer 503. A hold must still succeed, since it saves a blob whose nodes are only away.
+**Fix.** While a node reports a loss, or the fleet is beyond f, the gateway [asks the nodes](../../crates/client/src/losses.rs) first. It hears of reports with each renewal of its session.
 
-**Test.** `a_blob_that_status_names_as_lost_does_not_pass_for_saved`. It tries both kinds of `HEAD` and the certificate, and no listing.
+| request | for a lost blob |
+| --- | --- |
+| `HEAD`, over HTTP or S3, and the certificate | 503 |
+| a hold, and `restore` | 503, but it is held, since that saves a blob whose nodes are only away |
+| `GET /v1/blobs`, and `ls` | `"lost": true`, and `LOST` |
+| S3's listings | it is dated 1970, so `aws s3 sync` sends it again, which heals it |
+
+S3's listing has no field for it. To leave the key out would deny it, and `sync --delete` the other way would delete the last good copy. To refuse the page would hide a thousand sound keys for as
+long as the loss lasts, and stop the sync that could mend it. Its size and ETag stay true, so a tool that compares only those still skips it.
+
+**Tests.** `a_blob_that_status_names_as_lost_does_not_pass_for_saved`, `a_blob_that_only_the_nodes_report_as_lost_does_not_pass_for_saved`.
+
+**Cost.** None within f. Otherwise each such request asks the blob's nodes, and a page of a listing also looks up each of its blobs. They get 503 if too few nodes answer to tell.

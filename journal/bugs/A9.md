@@ -1,12 +1,17 @@
-# A9: a slow upload is certified though its beginning was lost
+# A9: a slow upload was certified though its beginning was lost
 
-**Open.** It takes a loss beyond f, during the upload, that the margin doesn't show.
+It takes a loss beyond f, during the upload, that the margin doesn't show.
 
-**How it shows.** The holders of an upload's first stripe come back with disks from just before it. The rest arrives, the editor gets a certificate, and the blob can't be read.
+**Seen.** The holders of an upload's first stripe come back with disks from just before it. The rest arrives, the editor gets a certificate, and the blob can't be read.
+In the same way, an upload of a blob that was lost unnoticed was dropped as a duplicate, and certified.
 
-**Cause.** The gateway asks the nodes about the earlier stripes only if its view's margin is negative. A disk that is only a little old passes for current, and readiness covers only the stripes of earlier epochs.
+**Cause.** The gateway asked the nodes only if the ledger's view gave a reason to. A disk that is only a little old passes for current, and readiness covers only the stripes of earlier epochs.
 
-**A fix to try.** Ask about the earlier stripes whenever one of their holders has restarted since it acknowledged them. Asking always would cost every large upload an audit.
+**Fix.** It always asks: about an upload's earlier stripes, about parts, and about the blob that an upload or a copy repeats. Going by restarts would miss a disk that loses files under a running node.
+Nodes that don't answer in 5 s are no reason to refuse, unless the volume is in doubt or the others' answers show more than f shards lacking.
+The answers come from the nodes' indexes, so rot that no node has met is still not seen.
 
-**Test.** `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole`. Whether an old disk is noticed depends on timing, so it takes the stripe out of running nodes' stores.
-A fix that goes by restarts needs it to restart them too.
+**Tests.** `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole`, `uploading_a_blob_again_brings_it_back_though_its_loss_has_not_shown`.
+
+**Cost.** An upload of more than one stripe makes one more small call to each holder of each volume that it has used, and waits for n − 2f shards' answers. So does each listing or completion of parts, and each S3 copy.
+A duplicate takes that, a lookup and two more transactions.

@@ -154,14 +154,10 @@ impl Staged {
         }
     }
 
-    /// A slow upload may have outlasted a loss. Nearly every upload passes here, so it goes by
-    /// the margin, and not by doubt, which any large change raises.
+    /// A slow upload may have outlasted a loss.
     async fn check_earlier(&self) -> Result<()> {
-        if self.earlier.is_empty() {
-            return Ok(());
-        }
-        let fleet = self.client.view()?.fleet;
-        if fleet.margin() < 0 && !self.client.lost_among(&fleet, &self.earlier).await?.is_empty() {
+        let (_, lost) = self.client.lost_among(&self.earlier).await?;
+        if !lost.is_empty() {
             return Err(Error::unavailable(
                 Cause::Nodes,
                 "some of the upload was lost after it had been saved",

@@ -70,21 +70,32 @@ impl Client {
             return Ok(Duplicate::Readable);
         };
         let stripes = stripes_of(&blob);
-        let lost = self.lost_among(&self.view()?.fleet, &stripes).await?;
+        let (_, lost) = self.lost_among(&stripes).await?;
         Ok(if lost.is_empty() { Duplicate::Readable } else { Duplicate::Lost(stripes[0]) })
     }
 
-    /// The stripes that can't be read. No node is asked about a volume that is not in doubt.
+    /// The stripes that can't be read, and the view that the nodes were asked by. They are always
+    /// asked, since a disk that is only a little old passes for current.
     pub(crate) async fn lost_among(
         &self,
-        fleet: &Fleet,
         stripes: &[StripeId],
-    ) -> Result<BTreeSet<StripeId>> {
-        let in_doubt = BTreeSet::from_iter(fleet.volumes().filter(|&v| fleet.is_in_doubt(v)));
-        let suspects = stripes.iter().copied().filter(|id| in_doubt.contains(&id.volume));
-        let findings = self.findings(fleet, suspects.collect(), Until::Readable).await;
+    ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
+        loop {
+            let fleet = self.view()?.fleet;
+            let lost = self.lost_in(&fleet, stripes).await;
+            if lost.as_ref().is_ok_and(BTreeSet::is_empty)
+                || !self.has_switched_since(fleet.epoch).await
+            {
+                return Ok((fleet, lost?));
+            }
+        }
+    }
+
+    async fn lost_in(&self, fleet: &Fleet, stripes: &[StripeId]) -> Result<BTreeSet<StripeId>> {
+        let findings = self.findings(fleet, stripes.into(), Until::Readable).await;
         let mut lost = BTreeSet::from_iter(findings.stripes.iter().copied());
         lost.retain(|&id| !findings.is_readable(id, Silent::HasNothing));
+        lost.retain(|&id| !findings.shows_no_harm(id));
         if let Some(id) = lost.iter().find(|&&id| findings.is_readable(id, Silent::HasAll)) {
             let nodes = fleet.assignments(id.volume).iter().flat_map(Assignment::nodes);
             let silent = nodes.filter(|&node| !findings.holdings[&id.volume].has_answered(node));
@@ -115,7 +126,7 @@ impl Client {
     }
 }
 
-fn stripes_of(blob: &Blob) -> Vec<StripeId> {
+pub fn stripes_of(blob: &Blob) -> Vec<StripeId> {
     blob.stripes.iter().map(|certified| certified.stripe.id).collect()
 }
 
@@ -124,6 +135,12 @@ impl Findings<'_> {
         let needed = self.fleet.code.quorum().to_read();
         self.holdings[&id.volume].are_plainly_readable(self.fleet)
             || self.primaries(id, silent).take(needed).count() == needed
+    }
+
+    /// Nodes that are only slow to answer are no reason to refuse anything, within f.
+    fn shows_no_harm(&self, id: StripeId) -> bool {
+        !self.fleet.is_in_doubt(id.volume)
+            && self.primaries(id, Silent::HasAll).count() >= self.fleet.code.quorum().to_write()
     }
 
     fn health(&self, id: StripeId) -> StripeHealth {

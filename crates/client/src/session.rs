@@ -40,6 +40,7 @@ struct State {
     /// The ledger has no more leases to give in some volume.
     exhausted: bool,
     fill: f64,
+    has_losses: bool,
     /// By serial number.
     uploads: BTreeMap<u64, Writer>,
     next_upload: u64,
@@ -113,6 +114,10 @@ impl Session {
                 Err(why) => return why,
             }
         }
+    }
+
+    pub fn knows_of_losses(&self) -> bool {
+        self.state.lock().has_losses
     }
 
     /// Fails if the fleet is too full for new uploads. Those that have begun may finish.
@@ -251,6 +256,7 @@ impl Client {
             let may_rest = {
                 let mut state = session.state.lock();
                 (state.fill, state.exhausted) = (renewed.fill, renewed.exhausted);
+                state.has_losses = renewed.has_losses;
                 if let Some(with_stripes) = &renewed.with_stripes {
                     let State { uploads, expired, .. } = &mut *state;
                     let lost = had_stripes.difference(with_stripes);

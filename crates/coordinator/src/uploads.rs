@@ -1,11 +1,7 @@
 //! The RPCs that gateways make for editors: leases, certifying stripes, recording and finding
 //! blobs.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use ledger::{LedgerCache, Owner, Prefetch, Txn};
@@ -42,7 +38,12 @@ impl Coordinator {
             wanted.map(Prefetch::last_lease).chain([Prefetch::uploads_of(call.session)]).collect();
         let renewed = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
         let fill = self.reconciler.lock().fill;
-        self.with_cache(|cache| Renewed { volume_bytes: cache.volume_bytes(), fill, ..renewed })
+        let liveness = self.liveness();
+        self.with_cache(|cache| {
+            let mut reports = liveness.vitals.iter().zip(&cache.view().fleet.members);
+            let has_losses = reports.any(|(it, member)| !it.lost.is_empty() && !member.is_dead());
+            Renewed { volume_bytes: cache.volume_bytes(), fill, has_losses, ..renewed }
+        })
     }
 
     pub(crate) async fn certify(
@@ -136,6 +137,7 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<Renewed> {
         with_stripes: Some(with_stripes),
         volume_bytes: vec![],
         fill: 0.0,
+        has_losses: false,
     })
 }
 
@@ -180,7 +182,6 @@ pub async fn dedup_decision(
     Blob::check_stripe_count(source.stripes.len())?;
     let Some(old) = txn.blob(id).await? else { return Ok(DedupDecision::NewBlob) };
     let fleet = txn.fleet();
-    let volumes = BTreeSet::from_iter(old.stripes.iter().map(|s| s.stripe.id.volume));
     match source.duplicate {
         _ if !old.stripes.iter().all(|s| s.has_quorum(fleet.code.quorum())) => {
             Ok(DedupDecision::Replacement)
@@ -188,9 +189,8 @@ pub async fn dedup_decision(
         Duplicate::Lost(first) if first == old.stripes[0].stripe.id => {
             Ok(DedupDecision::Replacement)
         }
-        Duplicate::Unexamined if volumes.into_iter().any(|volume| fleet.is_in_doubt(volume)) => {
-            Err(CatalogError::Doubt.into())
-        }
+        // The ledger doesn't hear of every loss, and never at once.
+        Duplicate::Unexamined => Err(CatalogError::Doubt.into()),
         _ => Ok(DedupDecision::Dropped),
     }
 }

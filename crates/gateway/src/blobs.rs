@@ -115,7 +115,7 @@ pub fn saved(gateway: &Gateway, certificate: Certificate, created: bool) -> Resp
 /// Read a blob, or a range of it
 ///
 /// Every byte is verified before it is sent. A read that can't go on is cut short of its
-/// `Content-Length`. `HEAD` works too.
+/// `Content-Length`. `HEAD` works too, and gets 503 if the blob is known to be lost.
 #[utoipa::path(
     get, path = "/v1/blobs/{id}",
     params(("id" = ContentId, Path), ("Range" = Option<String>, Header, description = "One range of bytes")),
@@ -155,7 +155,7 @@ pub async fn get(
         (header::ETAG, format!("\"{id}\"")),
     ];
     let body = match method {
-        Method::HEAD => Body::empty(),
+        Method::HEAD => gateway.client.check_not_lost(id).await.map(|()| Body::empty())?,
         _ => {
             gateway.meters.downloaded.inc_by(range.end - range.start);
             match asked.is_some_and(|asked| asked.ends_with('-')) {
@@ -177,5 +177,7 @@ pub async fn certificate(
     _: Reader,
     Path(id): Path<ContentId>,
 ) -> Answer<Certificate> {
-    Ok(Json(gateway.client.certificate(id).await?))
+    let certificate = gateway.client.certificate(id).await?;
+    gateway.client.check_not_lost(id).await?;
+    Ok(Json(certificate))
 }

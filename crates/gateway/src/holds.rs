@@ -62,8 +62,8 @@ pub async fn drop_hold(
 
 /// Hold a blob that exists
 ///
-/// This restores one that is in its grace period. It works while the blob's nodes are away, so it
-/// doesn't show that the blob can be read: its health does.
+/// This restores one that is in its grace period. If the blob is known to be lost the answer is
+/// 503, but it is held all the same, since its nodes may come back.
 #[utoipa::path(
     put, path = "/v1/blobs/{id}/hold", params(("id" = ContentId, Path)),
     responses((status = 200, body = BlobReferences)),
@@ -77,6 +77,11 @@ pub async fn hold(
         .client
         .commit_blob(CommitBlob { id, source: None, reference: Reference::Hold(writer.0.name) })
         .await?;
+    gateway
+        .client
+        .check_not_lost(id)
+        .await
+        .map_err(|why| client::Error::unavailable(why.cause(), format!("it is held, but {why}")))?;
     Ok(Json(gateway.client.ask(&GetReferences(id)).await?))
 }
 
@@ -117,7 +122,10 @@ pub async fn list(
     Query(Which { holder, all, after }): Query<Which>,
 ) -> Answer<Vec<Listed>> {
     let holder = Whose { holder, all }.or(&reader.0);
-    Ok(Json(gateway.client.ask(&ListBlobs { holder, after }).await?))
+    let mut page: Vec<Listed> = gateway.client.ask(&ListBlobs { holder, after }).await?;
+    let lost = gateway.client.lost_blobs(page.iter().map(|it| it.id).collect()).await?;
+    page.iter_mut().for_each(|it| it.lost = lost.contains(&it.id));
+    Ok(Json(page))
 }
 
 /// See how long unreferenced blobs and unfinished uploads are kept

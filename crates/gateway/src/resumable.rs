@@ -9,8 +9,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use protocol::{
-    ContentId, MultipartId, Stripe,
-    catalog::{BeginMultipart, CatalogError, Multipart, SavedPart},
+    Cause, ContentId, MultipartId, Stripe,
+    catalog::{BeginMultipart, CatalogError, Multipart, Part, SavedPart},
     report::Saved,
 };
 use serde::Deserialize;
@@ -66,7 +66,8 @@ pub async fn save_part(
 /// See which parts of a blob this token has saved
 ///
 /// Any that the nodes have lost since are left out. The `Shardtide-Part-Size` header gives the size
-/// of part that fills a stripe.
+/// of part that fills a stripe. A 503 has it too if the parts' nodes are away, and sending every
+/// part again would work.
 #[utoipa::path(
     get, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
     responses((status = 200, body = [SavedPart])),
@@ -77,12 +78,18 @@ pub async fn parts(
     Path(id): Path<ContentId>,
 ) -> Result<impl IntoResponse, Problem> {
     let parts = match gateway.client.list_all_parts(upload_of(&writer, id)).await {
-        Err(client::Error::Denied(CatalogError::NoSuchUpload)) => vec![],
-        found => found?,
+        Err(client::Error::Denied(CatalogError::NoSuchUpload)) => Ok(vec![]),
+        Err(away @ client::Error::Unavailable(Cause::Nodes, _))
+            if gateway.client.check_ready(client::Service::Uploads).is_ok() =>
+        {
+            Err(Problem::from(away))
+        }
+        found => Ok(found?),
     };
-    let parts = parts.iter().map(|part| SavedPart { number: part.number, size: part.size });
+    let show = |part: Part| SavedPart { number: part.number, size: part.size };
+    let parts = parts.map(|parts| Json(Vec::from_iter(parts.into_iter().map(show))));
     let part_size = Stripe::capacity(gateway.client.view()?.fleet.code) / 1024 * 1024;
-    Ok(([(Multipart::PART_SIZE_HEADER, part_size)], Json(Vec::from_iter(parts))))
+    Ok(([(Multipart::PART_SIZE_HEADER, part_size)], parts))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -106,8 +113,7 @@ pub async fn finish(
     Json(finish): Json<Finish>,
 ) -> Result<Response, Problem> {
     let (client, upload) = (&gateway.client, upload_of(&writer, id));
-    let (_, mut parts, _permit) = client.parts(upload).await?;
-    parts.retain(|part| part.number <= finish.parts);
+    let (_, parts, _permit) = client.chosen_parts(upload, |it| it <= finish.parts).await?;
     if parts.len() != finish.parts as usize {
         return Err(client::Error::from(CatalogError::NoSuchPart).into());
     }

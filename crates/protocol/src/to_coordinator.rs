@@ -290,6 +290,9 @@ pub struct Renewed {
     /// The session's uploads that own stripes. One that has lost its own has expired.
     #[serde(default)]
     pub with_stripes: Option<BTreeSet<u64>>,
+    /// Some living node reports a stripe as lost.
+    #[serde(default)]
+    pub has_losses: bool,
 }
 
 /// Makes a stripe live, on a quorum of acknowledgements.

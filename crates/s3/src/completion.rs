@@ -1,5 +1,6 @@
 //! Completing a multipart upload.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -96,7 +97,10 @@ impl Archive {
     }
 
     async fn complete(&self, target: &Target, request: &Request) -> Result<Object> {
-        let (upload, saved, _permit) = self.client.parts(target.id).await?;
+        let named = request.input.multipart_upload.iter().flat_map(|it| it.parts.iter().flatten());
+        let named = BTreeSet::from_iter(named.filter_map(|part| part.part_number));
+        let is_named = |number| named.contains(&(number as i32));
+        let (upload, saved, _permit) = self.client.chosen_parts(target.id, is_named).await?;
         target.check(&upload)?;
         let listed = listed(request)?;
         let parts = choose(&saved, listed)?;

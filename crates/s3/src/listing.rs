@@ -1,5 +1,7 @@
 //! The four lists of a bucket, which are one walk in different words.
 
+use std::time::UNIX_EPOCH;
+
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::catalog::{self, ListMultiparts, ListObjects, PAGE, Page, Walk};
 use s3s::{S3Request, S3Response, dto::*, s3_error};
@@ -105,12 +107,23 @@ fn object(key: Option<String>, object: catalog::Object, owner: Option<Owner>) ->
 }
 
 impl Archive {
+    /// A lost object is dated 1970, so that a tool which syncs by the listing sends it again. To
+    /// leave it out would be to deny it, and a refusal would hide all the others, maybe for good.
+    async fn objects(&self, listing: &Listing) -> Result<Page<catalog::Object>> {
+        let mut page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
+        let blobs = page.entries.iter().filter_map(|(_, it)| Some(it.as_ref()?.blob)).collect();
+        let lost = self.client.lost_blobs(blobs).await?;
+        let objects = page.entries.iter_mut().filter_map(|(_, it)| it.as_mut());
+        objects.filter(|it| lost.contains(&it.blob)).for_each(|it| it.modified = UNIX_EPOCH);
+        Ok(page)
+    }
+
     pub async fn list_objects(
         &self,
         S3Request { input, .. }: S3Request<ListObjectsInput>,
     ) -> Reply<ListObjectsOutput> {
         let listing = listing!(input, after: input.marker, limit: input.max_keys);
-        let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
+        let page = self.objects(&listing).await?;
         let shown = listing.show(page, |key, found| object(key, found, owner()));
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(input.bucket),
@@ -139,7 +152,7 @@ impl Archive {
             },
         };
         let listing = listing!(input, after: after, limit: input.max_keys);
-        let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
+        let page = self.objects(&listing).await?;
         let (count, owner) =
             (page.entries.len(), owner().filter(|_| input.fetch_owner == Some(true)));
         let shown = listing.show(page, |key, found| object(key, found, owner.clone()));
@@ -169,7 +182,7 @@ impl Archive {
             fail!(InvalidArgument, "the only version is null");
         }
         let listing = listing!(input, after: input.key_marker, limit: input.max_keys);
-        let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
+        let page = self.objects(&listing).await?;
         let shown = listing.show(page, |key, found| {
             let Object {
                 key, size, e_tag, last_modified, checksum_algorithm, checksum_type, ..

@@ -55,6 +55,7 @@ impl Archive {
         let name = terms::name(&request.input.bucket, &request.input.key)?;
         let Found { object, metadata, headers, .. } =
             self.find(name, request.input.range, &request).await?;
+        self.client.check_not_lost(object.blob).await?;
         let mut response = about(object.blob, HeadObjectOutput { metadata, ..Default::default() });
         response.headers.extend(headers);
         Ok(response)

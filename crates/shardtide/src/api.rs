@@ -244,7 +244,10 @@ pub struct Problem {
 
 /// Sends a request. Any answer but success is an error, with the gateway's own words.
 pub async fn send(request: RequestBuilder) -> Result<Response> {
-    let response = request.send().await.map_err(cut_off)?;
+    success(request.send().await.map_err(cut_off)?).await
+}
+
+pub async fn success(response: Response) -> Result<Response> {
     let status = response.status();
     if status.is_success() {
         return Ok(response);

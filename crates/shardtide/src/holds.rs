@@ -140,7 +140,8 @@ async fn list(api: &Api, whose: &Whose, output: Output) -> Result<()> {
         let page: Vec<Listed> =
             api.ask(|to| to.request(Method::GET, "/v1/blobs").query(whose).query(&query)).await?;
         for blob in &page {
-            if !output.offer(blob, format!("{}  {:>9}", blob.id, output::size(blob.size)))? {
+            let (size, note) = (output::size(blob.size), if blob.lost { "  LOST" } else { "" });
+            if !output.offer(blob, format!("{}  {size:>9}{note}", blob.id))? {
                 return Ok(());
             }
         }

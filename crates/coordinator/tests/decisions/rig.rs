@@ -284,7 +284,7 @@ impl Gateway {
             upload: last.upload,
             multipart: None,
             last,
-            duplicate: protocol::catalog::Duplicate::Unexamined,
+            duplicate: protocol::catalog::Duplicate::Readable,
         });
         Idempotent::new(CommitBlob { id, source, reference: Reference::Hold("editor".into()) })
     }

@@ -10,10 +10,10 @@ use std::{
 
 use client::Client;
 use erasure::WorkerPool;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use node::Node;
 use protocol::{
-    Axis, Code, Purpose, Sealed, Stripe,
+    Axis, Code, Purpose, Sealed,
     to_coordinator::{Describe, GetRoster, Heartbeat, Join, PlanEpoch, Retire},
 };
 use store::{Sliver, Store};
@@ -48,7 +48,7 @@ async fn filled(dir: &TempDir, stop: &CancellationToken) -> (Vec<String>, Arc<Cl
 }
 
 /// Four nodes with no blob. Gives their stores, and a gateway.
-async fn with_stores(dir: &TempDir, stop: &CancellationToken) -> (Vec<Store>, Arc<Client>) {
+pub async fn with_stores(dir: &TempDir, stop: &CancellationToken) -> (Vec<Store>, Arc<Client>) {
     let network = Network::new(&SECRET.into());
     let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, stop).await;
     let mut stores = vec![];
@@ -154,37 +154,5 @@ async fn the_bound_has_a_millisecond_for_each_stripe() {
     let each = (bound().await - before) / f64::from(BLOBS);
     expect_failure("change-5b", "for each stripe", || {
         assert!(each >= 0.001, "the bound has {each} s for each stripe");
-    });
-}
-
-/// As when its holders come back with disks that are too little older to be told from their own.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole() {
-    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
-    let _running = stop.clone().drop_guard();
-    let (stores, client) = with_stores(&dir, &stop).await;
-    let mut upload = client.upload().await.unwrap();
-    let capacity = Stripe::capacity(Code::red_stuff(4, 1).unwrap());
-    upload.write(vec![7; capacity + 1000].into()).await.unwrap();
-    let has_it = |store: &Store| {
-        let is_whole = |&slice| Axis::BOTH.iter().all(|&axis| !store.held(slice, axis).is_empty());
-        store.slices().first().is_some_and(is_whole)
-    };
-    await_status(&client, |_| stores.iter().all(has_it)).await;
-    let first = |store: &Store| (store.slices()[0], store.held(store.slices()[0], Axis::Primary));
-    let firsts = Vec::from_iter(stores.iter().map(first));
-
-    // By then nothing is on its way that could bring the first stripe back.
-    let staged = upload.stage(None).await.unwrap();
-    let losses = stores.iter().zip(firsts).map(|(store, (slice, it))| store.remove(slice, it));
-    try_join_all(losses).await.unwrap();
-    let saved = staged.hold("editor".into()).await;
-    let health = match saved {
-        Ok((certificate, _)) => Some(client.health(certificate.id).await.unwrap()),
-        Err(error) if error.to_string().contains("was lost") => None,
-        Err(error) => panic!("{error}"),
-    };
-    expect_failure("A9", "can't be read", || {
-        assert!(health.is_none_or(|it| it.is_readable()), "a certified blob can't be read");
     });
 }

@@ -12,4 +12,5 @@ mod stalled;
 mod taken_address;
 mod unannounced;
 mod uncallable;
+mod unseen_losses;
 mod wrong_sums;

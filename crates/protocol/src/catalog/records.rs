@@ -141,6 +141,9 @@ pub struct BlobReferences {
 pub struct Listed {
     pub id: ContentId,
     pub size: u64,
+    /// Too few nodes are known to have its bytes.
+    #[serde(default)]
+    pub lost: bool,
 }
 
 /// A part of a resumable upload that need not be sent again.

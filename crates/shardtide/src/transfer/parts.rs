@@ -24,7 +24,7 @@ use serde_json::json;
 
 use super::CHUNK;
 use crate::{
-    api::{Api, Gateway, json, send},
+    api::{Api, Gateway, cut_off, json, send, success},
     failure::{is_conflict, is_not_found},
 };
 
@@ -80,14 +80,20 @@ async fn hash(file: Arc<File>, size: u64, bar: ProgressBar) -> Result<ContentId>
 
 /// Holds the blob, if the cluster already has it and has no need of a fresh copy.
 async fn hold(api: &Api, id: ContentId) -> Result<Option<Saved>> {
-    match api.tell(Method::PUT, &format!("/v1/blobs/{id}/hold"), &()).await {
-        Err(error) if is_not_found(&error) => return Ok(None),
-        held => held?,
+    let held = async {
+        let health: BlobHealth = api.get(&format!("/v1/blobs/{id}/health")).await?;
+        if health.is_readable() {
+            api.tell(Method::PUT, &format!("/v1/blobs/{id}/hold"), &()).await?;
+        }
+        anyhow::Ok(health.is_readable())
+    };
+    match held.await {
+        Ok(true) => {}
+        Err(error) if !is_not_found(&error) => return Err(error),
+        _ => return Ok(None),
     }
-    let health: BlobHealth = api.get(&format!("/v1/blobs/{id}/health")).await?;
     let certificate: Certificate = api.get(&format!("/v1/blobs/{id}/certificate")).await?;
-    let is_safe =
-        health.is_readable() && certificate.stripes.iter().all(|s| s.has_quorum(certificate.code));
+    let is_safe = certificate.stripes.iter().all(|s| s.has_quorum(certificate.code));
     Ok(is_safe.then_some(Saved { id, size: certificate.size, certificate }))
 }
 
@@ -150,10 +156,15 @@ impl Upload<'_> {
 
 /// With the size of part that fills a stripe.
 async fn saved_parts(at: &Gateway, path: &str) -> Result<(Vec<SavedPart>, NonZeroU64)> {
-    let response = send(at.request(Method::GET, path)).await?;
+    let response = at.request(Method::GET, path).send().await.map_err(cut_off)?;
     let size = response.headers().get(Multipart::PART_SIZE_HEADER);
     let size = size.and_then(|size| size.to_str().ok()?.parse().ok());
-    Ok((json(response).await?, size.context("the gateway didn't say how long a part should be")?))
+    // A refusal gives the size if the parts' nodes are away, and others could take them.
+    let saved = match size.is_some() && !response.status().is_success() {
+        true => vec![],
+        false => json(success(response).await?).await?,
+    };
+    Ok((saved, size.context("the gateway didn't say how long a part should be")?))
 }
 
 #[cfg(test)]

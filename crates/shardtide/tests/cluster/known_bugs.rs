@@ -1,20 +1,11 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
 
-use std::{
-    fs,
-    process::Stdio,
-    thread::sleep,
-    time::{Duration, Instant},
-};
-
 use ledger::testing::Scratch;
 use protocol::report::NodeState;
 use reqwest::Method;
 use testkit::known_bug::expect_failure;
 
-use crate::harness::{
-    Blob, Cluster, FOREVER, Running, SMALL, eventually, nodes, shell, wait_for, within,
-};
+use crate::harness::{Cluster, SMALL, nodes, shell, wait_for};
 
 /// Gives the status and the body of the first answer that is not "try later".
 fn s3(cluster: &Cluster, flags: &str, path: &str) -> (String, String) {
@@ -78,62 +69,4 @@ fn the_files_of_a_node_make_no_token_whether_it_works_or_has_retired() {
             assert!(ran.code != 0, "{config} made an admin's token");
         });
     }
-}
-
-#[test]
-fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
-    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(100_000));
-    cluster.put(&blob);
-    s3(&cluster, "-X PUT", "reels");
-    fs::write(cluster.path("master"), blob.bytes()).unwrap();
-    assert_eq!(s3(&cluster, "-T master", "reels/master").0, "200");
-    cluster.wipe(&nodes(0..3));
-    cluster.start(&nodes(0..3));
-    eventually("it is named", || !cluster.status().lost_blobs.is_empty());
-
-    // A refusal counts only if it lasts, since a busy gateway refuses too.
-    let is_shown = |what: &str, shows: &dyn Fn() -> bool| {
-        let began = Instant::now();
-        expect_failure("A8", "shows a lost blob", || {
-            while began.elapsed() < FOREVER {
-                assert!(!shows(), "{what} shows a lost blob as saved");
-                sleep(Duration::from_millis(200));
-            }
-        });
-    };
-    let succeeds =
-        |method, path: &str| cluster.request(method, path).send().unwrap().status() == 200;
-    is_shown("HEAD", &|| succeeds(Method::HEAD, &blob.path()));
-    is_shown("the certificate", &|| succeeds(Method::GET, &format!("{}/certificate", blob.path())));
-    is_shown("S3's HEAD", &|| s3(&cluster, "-I", "reels/master").0 == "200");
-}
-
-#[test]
-fn put_sends_again_a_part_whose_holders_are_dead_and_replaced() {
-    let (cluster, blob, dead) = (Cluster::up(SMALL), Blob::random(3 * Blob::part()), nodes(0..3));
-    let (bytes, upload) = (blob.bytes(), format!("/v1/uploads/{}", blob.id));
-    fs::write(cluster.path("master"), &bytes).unwrap();
-    let part = cluster.request(Method::PUT, &format!("{upload}/parts/1"));
-    assert_eq!(part.body(bytes[..100_000].to_vec()).send().unwrap().status(), 204);
-    cluster.kill(&dead);
-    cluster.await_state(&dead, NodeState::Dead);
-    cluster.replace(&dead);
-    cluster.operate("epoch advance").ok();
-    eventually("the change has finished", || !cluster.status().changing);
-    eventually("uploads work", || {
-        cluster.try_put(&Blob::random(1000)).is_ok_and(|it| it.status() == 201)
-    });
-
-    let refusal = wait_for("the parts are listed, or said to be away", || {
-        let answer = cluster.request(Method::GET, &upload).send().unwrap();
-        let (is_listed, text) = (answer.status() == 200, answer.text().unwrap());
-        (is_listed || text.contains("are away")).then_some(text)
-    });
-    let mut put = Running::of(cluster.command("put master").stderr(Stdio::null()));
-    // A `put` that hasn't been refused gets all the time that it needs.
-    let limit = if refusal.contains("are away") { Duration::from_secs(5) } else { FOREVER };
-    expect_failure("D11", "are away", || {
-        let what = format!("put ends, after {refusal}");
-        assert!(within(limit, &what, || put.0.try_wait().unwrap()).success(), "{refusal}");
-    });
 }

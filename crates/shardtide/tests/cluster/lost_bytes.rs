@@ -7,14 +7,17 @@ use std::{
     thread,
 };
 
-use protocol::{catalog::SavedPart, report::NodeState};
+use protocol::{
+    catalog::{Listed, SavedPart},
+    report::NodeState,
+};
 use reqwest::{
     Method,
     blocking::{Body, Response},
 };
 use serde_json::json;
 
-use crate::harness::{Blob, Cluster, Running, assert_try_later, eventually, nodes, shell};
+use crate::harness::{Blob, Cluster, Running, SMALL, assert_try_later, eventually, nodes, shell};
 
 /// Empties the first nodes, and has them rejoin. Three leave every stripe readable, and eight none.
 fn empty(cluster: &Cluster, count: usize) {
@@ -245,7 +248,8 @@ fn a_lost_blob_can_be_held_but_not_copied() {
         begin
         refused ServiceUnavailable upload upload-part-copy --part-number 1 --copy-source reels/master";
     s3(&cluster, script);
-    assert!(cluster.run(&format!("restore {}", blob.id)).ok().contains("held by"));
+    cluster.run(&format!("restore {}", blob.id)).fails(75, "it is held, but");
+    assert!(cluster.run(&format!("stat {}", blob.id)).ok().contains("held by"));
     s3(&cluster, &format!("{put}; copy master late; aws s3 cp s3://reels/late - | cmp - master"));
 }
 
@@ -269,4 +273,63 @@ fn within_f_parts_and_copies_get_through_a_large_change() {
     });
     cluster.read_back(&[upload.blob]);
     s3(&cluster, "aws s3 cp s3://reels/again - | cmp - <(cat part1 part2)");
+}
+
+#[test]
+fn put_sends_again_a_part_whose_holders_are_dead_and_replaced() {
+    let (cluster, blob, dead) = (Cluster::up(SMALL), Blob::random(3 * Blob::part()), nodes(0..3));
+    let (bytes, upload) = (blob.bytes(), format!("/v1/uploads/{}", blob.id));
+    fs::write(cluster.path("master"), &bytes).unwrap();
+    let part = cluster.request(Method::PUT, &format!("{upload}/parts/1"));
+    assert_eq!(part.body(bytes[..100_000].to_vec()).send().unwrap().status(), 204);
+    // One that is left from parts of another size, and that `put` won't send again.
+    let part = cluster.request(Method::PUT, &format!("{upload}/parts/9"));
+    assert_eq!(part.body(bytes[..100_000].to_vec()).send().unwrap().status(), 204);
+    cluster.kill(&dead);
+    cluster.await_state(&dead, NodeState::Dead);
+    cluster.replace(&dead);
+    cluster.operate("epoch advance").ok();
+    eventually("the change has finished", || !cluster.status().changing);
+    eventually("uploads work", || {
+        cluster.try_put(&Blob::random(1000)).is_ok_and(|it| it.status() == 201)
+    });
+
+    assert_eq!(cluster.run("put master").ok().trim(), blob.id);
+    cluster.read_back(&[blob]);
+}
+
+#[test]
+fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(100_000));
+    fs::create_dir(cluster.path("tapes")).unwrap();
+    fs::write(cluster.path("tapes/master"), blob.bytes()).unwrap();
+    cluster.put(&blob);
+    let sync = "aws s3 sync tapes s3://reels --no-progress";
+    s3(&cluster, &format!("touch -d yesterday tapes/master; aws s3 mb s3://reels; {sync}"));
+    cluster.wipe(&nodes(0..3));
+    cluster.start(&nodes(0..3));
+    eventually("it is named", || !cluster.status().lost_blobs.is_empty());
+    let sound = Blob::random(1000);
+    eventually("uploads work", || cluster.try_put(&sound).is_ok_and(|it| it.status() == 201));
+
+    let ask = |method, path: &str| cluster.request(method, path).send().unwrap();
+    let statuses = |blob: &Blob| {
+        [(Method::HEAD, ""), (Method::GET, "/certificate"), (Method::PUT, "/hold")]
+            .map(|(method, what)| ask(method, &format!("{}{what}", blob.path())).status())
+    };
+    let listed_as_lost = || {
+        let listed: Vec<Listed> = ask(Method::GET, "/v1/blobs").json().unwrap();
+        assert_eq!(listed.len(), 2);
+        Vec::from_iter(listed.iter().filter(|it| it.lost).map(|it| it.id.to_string()))
+    };
+    assert_eq!(statuses(&blob), [503; 3]);
+    assert_eq!(statuses(&sound), [200; 3]);
+    assert_eq!(listed_as_lost(), [&*blob.id]);
+    let head = "aws s3api head-object --bucket reels --key master";
+    s3(&cluster, &format!("refused 503 {head}"));
+
+    assert!(s3(&cluster, &format!("{sync}; {head}")).contains("upload: tapes/master"));
+    assert_eq!(statuses(&blob), [200; 3]);
+    assert!(listed_as_lost().is_empty() && s3(&cluster, sync).is_empty());
+    cluster.read_back(&[blob]);
 }

@@ -1,0 +1,84 @@
+//! Losses beyond f that leave the ledger's margin whole.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use protocol::{Axis, Code, Stripe};
+use store::Store;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    known_bugs::with_stores,
+    rig::{await_status, save},
+};
+
+async fn empty(stores: &[Store]) {
+    let removals = stores.iter().flat_map(|store| {
+        store.slices().into_iter().map(|it| store.remove(it, store.held(it, Axis::Primary)))
+    });
+    try_join_all(removals).await.unwrap();
+}
+
+/// As when its holders come back with disks that are too little older to be told from their own.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (stores, client) = with_stores(&dir, &stop).await;
+    let mut upload = client.upload().await.unwrap();
+    let capacity = Stripe::capacity(Code::red_stuff(4, 1).unwrap());
+    upload.write(vec![7; capacity + 1000].into()).await.unwrap();
+    let has_it = |store: &Store| {
+        let is_whole = |&slice| Axis::BOTH.iter().all(|&axis| !store.held(slice, axis).is_empty());
+        store.slices().first().is_some_and(is_whole)
+    };
+    await_status(&client, |_| stores.iter().all(has_it)).await;
+    let first = |store: &Store| (store.slices()[0], store.held(store.slices()[0], Axis::Primary));
+    let firsts = Vec::from_iter(stores.iter().map(first));
+
+    // By then nothing is on its way that could bring the first stripe back.
+    let staged = upload.stage(None).await.unwrap();
+    let losses = stores.iter().zip(firsts).map(|(store, (slice, it))| store.remove(slice, it));
+    try_join_all(losses).await.unwrap();
+    let saved = staged.hold("editor".into()).await;
+    let health = match saved {
+        Ok((certificate, _)) => Some(client.health(certificate.id).await.unwrap()),
+        Err(error) if error.to_string().contains("was lost") => None,
+        Err(error) => panic!("{error}"),
+    };
+    assert!(health.is_none_or(|it| it.is_readable()), "a certified blob can't be read");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uploading_a_blob_again_brings_it_back_though_its_loss_has_not_shown() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (stores, client) = with_stores(&dir, &stop).await;
+    let id = save(&client, vec![7; 100_000]).await;
+    await_status(&client, |_| stores.iter().all(|store| !store.slices().is_empty())).await;
+    empty(&stores).await;
+
+    save(&client, vec![7; 100_000]).await;
+    assert!(client.health(id).await.unwrap().is_readable());
+}
+
+/// It is of this epoch, so every slice stays ready.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_blob_that_only_the_nodes_report_as_lost_does_not_pass_for_saved() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (stores, client) = with_stores(&dir, &stop).await;
+    let lost = save(&client, vec![7; 100_000]).await;
+    await_status(&client, |_| stores.iter().all(|store| !store.slices().is_empty())).await;
+    empty(&stores).await;
+    let sound = save(&client, vec![8; 100_000]).await;
+
+    let refused = async {
+        while client.check_not_lost(lost).await.is_ok() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), refused).await.expect("it is refused");
+    client.check_not_lost(sound).await.unwrap();
+}
