@@ -23,7 +23,7 @@ So a new slice has nothing to read, one that comes back is read in full, and not
 Each read checks the store's checksum and the gateway's. What it has lost is counted under the same lock that marks the stripes read, so no report has one without the other.
 A stripe that the disk refuses stays unread, and is tried again after the rest. The reads don't take one of repair's few threads.
 
-The reads spend only the part of the repair rate that has expired unused. Waiting for repair to be idle would starve them on a node that always has a little to do,
+Until the bound is near ([change-19](bugs/change-19.md)), the reads spend only the part of the repair rate that has expired unused. Waiting for repair to be idle would starve them on a node that always has a little to do,
 and taking turns would have spent the two seconds that Red Stuff's helpers save up. But a step does wait until no read for repair is under way, since a hard disk is scarcer than the rate ([change-18](bugs/change-18.md)).
 
 While it is due, only `Fleet::blocker` and the time left look at it, so a healthy change keeps its margin. A holder that has only reading left, or that stays and has found damage, is waited for until the bound, and beyond that only if more than f shards would be lacking.

@@ -29,7 +29,7 @@ Now it counts once it has healed, and a node that restarts before then reads it 
 And a refused read was taken for rot if the node lacked another sliver of the stripe (`a_refused_read_is_told_from_rot_though_another_sliver_of_its_stripe_is_lacking`).
 The simulator's case `checked-rot` keeps the workload that the ordinary seeds had, with an `fsck` after each rot. A change that is running at an upgrade finishes as it began, without reading.
 
-A successor that restarts while it is rebuilding reads again all that it had rebuilt. [change-19](change-19.md) is still open.
+A successor that restarts while it is rebuilding reads again all that it had rebuilt. Healing could leave no time for reading: [change-19](change-19.md).
 
 In the first three the crashed leaver had a twentieth of the shards, and the helpers' disks were the limit: 83% busy now, and 66% without reading back. On 40 disks the rebuild alone took 90 s, and the nodes that didn't help had read back in 50.
 Both late changes with this fix gave up on a sound stayer or two. That is open, under [storm-1](storm-1.md).

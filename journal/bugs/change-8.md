@@ -1,18 +1,41 @@
-# change-8, simulator-2 and 3, check-5, 6 and 10: a change waits past its bound for a holder that has failed
+# change-8, simulator-2 and 3, check-5, 6 and 10: a change waited past its bound for a holder that had failed
 
-**Open.**
-
-**How it shows.** One successor, within f, is down for most of T and comes back (115 s, of a bound of 102), or reaches the coordinators and not its peers (23 s of 11.5), or has
+**How it showed.** One successor, within f, is down for most of T and comes back (115 s, of a bound of 102), or reaches the coordinators and not its peers (23 s of 11.5), or has
 a disk that hangs (22 s of 11.5). It was also seen with a holder that found rot late in the change, and one that restarted beside nodes that couldn't be called.
 
-**Cause.** `Fleet::blocker` gives up at the bound on a successor only if it has lost a disk. One that is well again, or has no diagnosis yet, passes for slow, and is awaited for twice
-the bound. A hang is diagnosed after 20 s, and a stall after 120. Also, a pass of repair waits out one unreachable node after another.
+**Cause.** `Fleet::blocker` gave up at the bound on a successor only if it had lost a disk. One that was well again, or had no diagnosis yet, passed for slow, and was awaited for twice
+the bound. A hang is diagnosed after 20 s, and a stall after 120. Also, each step of a pass of repair waited out the silence of nodes that were known to have failed.
 
-**A fix to try.** Note the epoch in which each member last failed, restarted or couldn't call readable peers, and give up on those at the bound, within f. Giving up on every unready holder
-at the bound passes these tests too, but would drop sound ones.
+**Fix.** `Member::failed_in` is the last epoch in which a node failed, and the change waits for those only until a second before the bound, within f. It is no diagnosis, and gets nobody replaced.
+Giving up on every unready holder would drop sound ones, so it takes one of these signs:
 
-**Test.** One for each of the first three routes: `a_successor_that_was_dead_and_is_back_is_waited_for_only_until_the_bound`,
-`a_successor_that_can_call_no_node_makes_no_change_late`,
-`a_successor_whose_disk_hangs_makes_no_change_late`.
+| sign | seen by |
+| --- | --- |
+| a restart, or any diagnosis | the coordinators |
+| silence for 5 s or D/2, while most others are heard | the coordinators |
+| over two thirds of its own probes fail, of peers that are callable | the coordinators |
+| one call to its disk has taken 5 s. A slow disk ends one call after another | the node |
+| it has found damage | the node |
+| readable nodes with over f shards don't answer its repair. Or fewer don't, over f shards are then out of reach, and the pass stores nothing | the node |
 
-The script that showed a successor which was away passes since [change-4](change-4.md), but only because the bound grew. The change takes as long as it did.
+During an outage only restarts and the node's own signs count. A pass gives unreadable nodes half a second to answer, unless it is stalled, they hold over f shards, or it would call a stripe lost.
+A switch ends its queries. A holder that counts as full gets its chance to report, where the change used to finish without it.
+
+**Tests.** In `simulator/tests/failed_holders.rs`, on both codes. The seconds are the grid's and Red Stuff's:
+
+| | the bound | with the old rule | now |
+| --- | --- | --- | --- |
+| four successors return in turn, or thaw | 164.5, 242.6 | 203, 279 | 163.6, 241.7 |
+| one can call no node, or not six of twenty | 11.5 | 23 | 10.6 |
+| one's disk hangs | 11.5 | 22 | 10.6 |
+
+Also `a_successor_that_was_dead_and_is_back_is_waited_for_only_until_the_bound`, `a_change_remembers_who_has_failed_in_it_and_blames_nobody_else`,
+`a_successor_whose_sync_is_stuck_is_given_up_on_before_it_has_a_diagnosis` and `holders_that_restart_beside_uncallable_nodes_keep_the_bound`.
+
+**The judges** no longer excuse a partial partition, a hung disk, a slow disk that no repair waited for, over f faults that came one after another, a disk that has been full,
+or rot that a change has since read back.
+
+**Cost.** A field in `Member` and one in the heartbeat, both with defaults. One more rewrite of the fleet for each node that fails in a change. The store times each write.
+A holder that had one blip and is also slow is given up on at the bound, and counts against f from then.
+
+**What it leaves.** A fault shows only after some seconds. If one begins in the last 5 s or so, to a successor that is still at work, the change ends when it shows.

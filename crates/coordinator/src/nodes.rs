@@ -211,6 +211,7 @@ impl Coordinator {
             revocations,
             vouched,
             start_over,
+            due: view.fleet.change().map(|change| change.due),
         })
     }
 

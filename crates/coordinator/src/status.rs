@@ -76,12 +76,10 @@ impl Coordinator {
         let sum = |of: fn(&Vitals) -> u64| current.clone().map(of).fold(0, u64::saturating_add);
         let total_bytes = change.move_bytes + change.rebuild_bytes;
         let blocker = fleet.blocker(now);
-        // Slow holders that are within f are waited for only until a deadline.
-        let gives_up_at = fleet.gives_up_at()?;
-        let limit = match fleet.blocker(gives_up_at) {
-            None => gives_up_at.saturating_sub(now).as_secs_f64(),
-            Some(_) => f64::INFINITY,
-        };
+        // Failed or slow holders that are within f are waited for only until a deadline.
+        let ends =
+            [change.due, fleet.gives_up_at()?].into_iter().find(|&at| fleet.blocker(at).is_none());
+        let limit = ends.map_or(f64::INFINITY, |at| at.saturating_sub(now).as_secs_f64());
         Some(Progress {
             elapsed_seconds: now.saturating_sub(change.began).as_secs_f64(),
             bound_seconds: change.due.saturating_sub(change.began).as_secs_f64(),

@@ -14,6 +14,10 @@ use crate::{background::Threads, watchdog::Watchdog};
 /// them: a call for many reads, or behind many, can be overdue on a disk that is only busy.
 const READ_HUNG_AFTER: Duration = Put::WITHIN;
 
+/// No sound disk keeps one call for this long. It may yet answer, so that is no diagnosis, but it
+/// shows well within the shortest bound of a change.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+
 /// Between spot checks, at most. They take about three seeks, which is 0.3% of a hard disk.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 
@@ -105,6 +109,10 @@ impl DiskHealth {
 
     pub fn reads_hang(&self) -> bool {
         self.store.longest_read() >= READ_HUNG_AFTER
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.store.longest_read().max(self.store.longest_write()) >= STUCK_AFTER
     }
 
     /// Takes in how a write of slivers went.

@@ -59,6 +59,8 @@ pub struct LocalState {
     damaged: BTreeSet<Slice>,
     pub unread: Unread,
     pub revocations: Revocations,
+    /// For [`Condition::failed_in`](protocol::fleet::Condition::failed_in).
+    pub failed_in: Option<Epoch>,
 }
 
 impl LocalState {
@@ -110,10 +112,14 @@ impl LocalState {
         if let Some(revocations) = response.revocations {
             self.revocations = revocations;
         }
+        self.unread.due = response.due.map(|due| asked + due.saturating_sub(response.now));
     }
 
     /// Takes in the slices in which the store has found rot since the last response.
     pub fn note_damaged(&mut self, slices: BTreeSet<Slice>) {
+        if !slices.is_empty() {
+            self.failed_in = Some(self.assignments.epoch);
+        }
         self.damaged.extend(slices);
         self.damaged.retain(|slice| self.assignments.kept.binary_search(slice).is_ok());
     }
@@ -285,6 +291,7 @@ mod tests {
             revocations: None,
             vouched: CommitNumber(0),
             start_over: false,
+            due: None,
         }
     }
 

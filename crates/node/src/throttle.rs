@@ -1,13 +1,13 @@
 //! A budget of bytes a second, spent in the order asked.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
 use tokio::{
     sync::Mutex,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 /// Unused time that anybody can make up for.
@@ -22,8 +22,12 @@ pub const LARGEST_BATCH: usize = 4 << 20;
 /// A batch ends with the sliver or the stripe that takes it past this.
 const FULL_BATCH: usize = 3 << 20;
 
+/// What [`Throttle::pay_first`] takes of the rate. The rest keeps every other caller moving.
+pub const FIRST_SHARE: f64 = 0.9;
+
 pub struct Throttle {
     rate: AtomicU64,
+    is_paying_first: AtomicBool,
     budget: Mutex<Budget>,
 }
 
@@ -48,7 +52,11 @@ impl Throttle {
     /// Lets nothing through until it is given a rate.
     pub fn new() -> Throttle {
         let budget = Budget { spent_until: Instant::now(), saved: BURST, spare: Duration::ZERO };
-        Throttle { rate: AtomicU64::new(1), budget: Mutex::new(budget) }
+        Throttle {
+            rate: AtomicU64::new(1),
+            is_paying_first: false.into(),
+            budget: Mutex::new(budget),
+        }
     }
 
     pub fn rate(&self) -> u64 {
@@ -87,7 +95,8 @@ impl Throttle {
         budget.expire();
         let mut remaining = bytes as f64;
         while remaining >= 1.0 {
-            let rate = self.rate() as f64;
+            let share = if self.is_paying_first.load(Relaxed) { 1.0 - FIRST_SHARE } else { 1.0 };
+            let rate = self.rate() as f64 * share;
             let step = remaining.min(rate * STEP.as_secs_f64());
             remaining -= step;
             budget.spent_until += Duration::from_secs_f64(step / rate);
@@ -112,7 +121,7 @@ impl Throttle {
     /// Pays for as much of a debt as it can, from what the other callers have left unused. If some
     /// is left, it then waits a moment for more. It never keeps those callers waiting.
     pub async fn pay_from_spare(&self, debt: &mut usize) {
-        let mut budget = self.budget.lock().await;
+        let Ok(mut budget) = timeout(STEP, self.budget.lock()).await else { return };
         budget.expire();
         let rate = self.rate() as f64;
         let paid = ((budget.spare.as_secs_f64() * rate) as usize).min(*debt);
@@ -123,6 +132,20 @@ impl Throttle {
             let needed = Duration::from_secs_f64(*debt as f64 / rate);
             sleep(needed.clamp(STEP / 40, STEP / 2)).await;
         }
+    }
+
+    /// Pays a step of a debt, ahead of the other callers. It is for one caller at a time.
+    pub async fn pay_first(&self, debt: &mut usize) {
+        let paid = (*debt).min(self.step_up_to(usize::MAX));
+        self.is_paying_first.store(true, Relaxed);
+        scopeguard::defer! { self.is_paying_first.store(false, Relaxed) }
+        sleep(Duration::from_secs_f64(paid as f64 / self.rate() as f64 / FIRST_SHARE)).await;
+        // Or the same time would be spent again, as spare.
+        if let Ok(mut budget) = self.budget.try_lock() {
+            budget.expire();
+            budget.spare = Duration::ZERO;
+        }
+        *debt -= paid;
     }
 }
 
@@ -163,6 +186,27 @@ mod tests {
             let all = 1_000_000 - debt + wanted * (100_000 / period as usize);
             assert!((97_500..=100_100).contains(&all), "{all} with {wanted} in {period}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn paying_first_leaves_the_others_a_tenth_and_keeps_to_the_rate() {
+        let (throttle, began) = (Throttle::new(), Instant::now());
+        throttle.set_rate(1000);
+        let (mut debt, mut taken) = (90_000, 0);
+        let others = async {
+            loop {
+                throttle.take(2500).await;
+                taken += 2500;
+            }
+        };
+        let first = async {
+            while debt > 0 {
+                throttle.pay_first(&mut debt).await;
+            }
+        };
+        tokio::select! { () = others => {}, () = first => {} }
+        assert_eq!(began.elapsed().as_secs(), 100);
+        assert!((7500..=10_000).contains(&taken), "{taken}");
     }
 
     /// The scrub has read what a rate of 50 MB/s allowed it.

@@ -175,6 +175,9 @@ pub struct HeartbeatResponse {
     /// The node's last response is too old for the ledger to tell that it was of this history. So
     /// its cursors are void, and it loads its live sets anew.
     pub start_over: bool,
+    /// When the running change is due, in the ledger's time.
+    #[serde(default)]
+    pub due: Option<Duration>,
     /// The peers that it is to [watch](Fleet::watched).
     pub watched: Vec<Watched>,
     /// Unless the node has them.

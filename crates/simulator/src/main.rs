@@ -41,7 +41,7 @@ use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 use crate::{
     cases::Case,
     scenario::Scenario,
-    storm::{KnownBug, Storm},
+    storm::{FailedHolder, KnownBug, Storm},
     world::trace,
 };
 
@@ -76,6 +76,9 @@ struct Options {
     /// In place of a drawn scenario, one change that shows a bug which is still open
     #[arg(long, conflicts_with_all = ["weeks", "case", "storm"])]
     known_bug: Option<KnownBug>,
+    /// In place of a drawn scenario, one change in which a holder fails. Takes one seed
+    #[arg(long, conflicts_with_all = ["weeks", "case", "storm", "known_bug"])]
+    failed_holder: Option<FailedHolder>,
     /// In place of a drawn scenario, one change in which leavers fail. Prints what repair cost
     #[arg(long, conflicts_with_all = ["weeks", "case"])]
     storm: Option<Storm>,
@@ -109,8 +112,8 @@ fn parse_seeds(text: &str) -> Result<Seeds, std::num::ParseIntError> {
 fn main() -> ExitCode {
     let options = Options::parse();
     match options.seeds.clone() {
-        Seeds::Many(_) if options.known_bug.is_some() => {
-            eprintln!("--known-bug takes one seed");
+        Seeds::Many(_) if options.known_bug.is_some() || options.failed_holder.is_some() => {
+            eprintln!("--known-bug and --failed-holder take one seed");
             ExitCode::from(2)
         }
         Seeds::One(seed) => simulate(seed, options),
@@ -167,6 +170,7 @@ fn simulate(seed: u64, options: Options) -> ! {
     };
     let run = async move || match storm {
         _ if let Some(bug) = options.known_bug => bug.run(scheme).await,
+        _ if let Some(how) = options.failed_holder => how.run(scheme).await,
         Some(storm) => storm.run(scheme).await,
         None if rot => rot::run(draw()).await,
         None => run::run(draw()).await,

@@ -152,7 +152,7 @@ async fn await_reading(cluster: &Cluster, node: &Server) {
 }
 
 /// So thick that the same stripes are hit on every node.
-fn rot(node: &Server) {
+pub fn rot(node: &Server) {
     node.note_damaged();
     let (mut disk, every) = (node.machine.disk.state(), one_of(&[40, 40, 1000]));
     for (file, bytes) in disk.extents().into_iter().filter(|it| !it.0.starts_with("identity")) {

@@ -19,16 +19,6 @@ fn simulate(bug: &str, code: &[&str]) {
 }
 
 #[test]
-fn a_successor_that_can_call_no_node_makes_no_change_late() {
-    expect_failure("change-8", "seconds until", || simulate("successor-cut-off", RED_STUFF));
-}
-
-#[test]
-fn a_successor_whose_disk_hangs_makes_no_change_late() {
-    expect_failure("change-8", "seconds until", || simulate("successor-hangs", GRID));
-}
-
-#[test]
 fn leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has() {
     expect_failure("change-7", "scans by the helpers", || simulate("one-by-one", RED_STUFF));
 }

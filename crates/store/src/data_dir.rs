@@ -7,8 +7,12 @@ use parking_lot::Mutex;
 use protocol::{Axis, Purpose, Shard, Slice, Volume};
 
 use crate::{
-    Advice, BLOCK, Cache, Disk, DiskKind, File, Limits, disk::empty_if_lost, gate::Gate,
-    key::Partition, record::Segment,
+    Advice, BLOCK, Cache, Disk, DiskKind, File, Limits,
+    disk::empty_if_lost,
+    gate::Gate,
+    key::Partition,
+    record::Segment,
+    timed::{Calls, Timed},
 };
 
 /// Well within the usual limit of 1,024, though each may take two descriptors.
@@ -73,16 +77,18 @@ pub struct DataDir {
     pub disk: Box<dyn Disk>,
     pub limits: Limits,
     pub gate: Gate,
+    pub writes: Calls,
     /// Locked across opening and deleting, so that it never holds a file that we have deleted.
     open: Mutex<HashMap<Name, Arc<dyn File>>>,
 }
 
 impl DataDir {
     pub fn new(disk: impl Disk) -> DataDir {
-        let limits = disk.limits();
+        let (limits, writes) = (disk.limits(), Calls::default());
         DataDir {
             limits,
-            disk: Box::new(disk),
+            disk: Box::new(Timed { inner: disk, writes: writes.clone() }),
+            writes,
             gate: Gate::new(limits.kind),
             open: Mutex::default(),
         }

@@ -2,22 +2,19 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use protocol::Purpose;
-use tokio::time::Instant;
 
-use crate::{DiskKind, scheduler::Scheduler};
+use crate::{DiskKind, scheduler::Scheduler, timed::Calls};
 
 /// The work that passes has finished with the disk when it returns, and never passes again.
 pub struct Gate {
     pub scheduler: Scheduler,
-    /// When each read that is under way began, since one that hangs will never say so itself.
-    reads: Mutex<Vec<Instant>>,
+    reads: Calls,
 }
 
 impl Gate {
     pub fn new(kind: DiskKind) -> Gate {
-        Gate { scheduler: Scheduler::new(kind == DiskKind::Hdd), reads: Mutex::default() }
+        Gate { scheduler: Scheduler::new(kind == DiskKind::Hdd), reads: Calls::default() }
     }
 
     /// The most that one read may ask for.
@@ -32,8 +29,8 @@ impl Gate {
     /// wait with it.
     pub fn read<T>(&self, purpose: Purpose, bytes: usize, read: impl FnOnce() -> T) -> T {
         match purpose {
-            Purpose::Control => self.time(read),
-            _ => self.scheduler.run(purpose, bytes, || self.time(read)),
+            Purpose::Control => self.reads.time(read),
+            _ => self.scheduler.run(purpose, bytes, || self.reads.time(read)),
         }
     }
 
@@ -48,16 +45,6 @@ impl Gate {
 
     /// Not counting its wait for a turn.
     pub fn longest_read(&self) -> Duration {
-        self.reads.lock().iter().min().map_or(Duration::ZERO, Instant::elapsed)
-    }
-
-    fn time<T>(&self, read: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
-        self.reads.lock().push(start);
-        let outcome = read();
-        let mut reads = self.reads.lock();
-        let place = reads.iter().position(|&other| other == start).expect("it was pushed");
-        reads.swap_remove(place);
-        outcome
+        self.reads.longest()
     }
 }

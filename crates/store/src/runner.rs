@@ -25,7 +25,9 @@ async fn run_as_task(host: Arc<dyn Simulated>, shared: Arc<Shared>, writer: Arc<
         if let Some(until) = shared.queue.paused_until() {
             tokio::time::sleep_until(until).await;
         }
+        let call = shared.data_dir.writes.begin();
         host.disk_delay().await;
+        drop(call);
         // A reader may have taken the turn meanwhile, and then another would block.
         let mut writer = writer.lock();
         let is_due =

@@ -28,6 +28,9 @@ use crate::{
 /// won't come.
 const QUERY_LULL: Duration = Duration::from_secs(4);
 
+/// Nodes that are known to have failed are still asked, but in a hurry they get only this long.
+const HURRIED_LULL: Duration = Duration::from_millis(500);
+
 /// How often a wait checks whether it still has reason to go on.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -38,6 +41,9 @@ pub struct AvailabilityMap {
     asked: BTreeSet<NodeId>,
     answered: BTreeSet<NodeId>,
     queried_in: Duration,
+    /// A switch from this epoch ends its queries.
+    only_in: Option<Epoch>,
+    is_hurried: bool,
     /// In the order in which they are asked for help, which is the same for every rebuilder.
     sources: Vec<Source>,
 }
@@ -95,8 +101,21 @@ impl AvailabilityMap {
             asked: BTreeSet::new(),
             answered: BTreeSet::new(),
             queried_in: Duration::ZERO,
+            only_in: None,
+            is_hurried: false,
             sources: vec![],
         }
+    }
+
+    /// For a pass. If it is hurried, it hardly waits for nodes that the roster calls unreadable.
+    /// Within f it needs none of them, and each step would wait out their silence again.
+    pub fn for_pass(self, epoch: Epoch, is_hurried: bool) -> AvailabilityMap {
+        AvailabilityMap { only_in: Some(epoch), is_hurried, ..self }
+    }
+
+    /// Later queries wait for everybody.
+    pub fn slow_down(&mut self) {
+        self.is_hurried = false;
     }
 
     pub fn previous_holders_of(
@@ -120,9 +139,11 @@ impl AvailabilityMap {
     ) {
         let began = Instant::now();
         self.asked.extend(&nodes);
-        let mut answers = FuturesUnordered::new();
+        let (mut answers, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
         for node in &nodes - &self.answered {
             let Some(address) = self.roster.addresses.get(&node) else { continue };
+            awaited
+                .extend((!self.is_hurried || self.roster.readable.contains(&node)).then_some(node));
             let peer = me.network.peer(address);
             let query = InventoryQuery { node, volume: self.volume, stripes: self.stripes.clone() };
             answers.push(async move {
@@ -131,11 +152,18 @@ impl AvailabilityMap {
             });
         }
         let mut last = began;
-        while !answers.is_empty() && last.elapsed() < QUERY_LULL + me.network.timeout_allowance() {
-            let Ok(Some((node, Ok(holdings), peer))) = timeout(LOOK_EVERY, answers.next()).await
-            else {
+        while !answers.is_empty() {
+            let lull = if awaited.is_empty() { HURRIED_LULL } else { QUERY_LULL };
+            if last.elapsed() >= lull + me.network.timeout_allowance()
+                || self.only_in.is_some_and(|it| it != me.state.lock().assignments.epoch)
+            {
+                break;
+            }
+            let Ok(Some((node, answer, peer))) = timeout(LOOK_EVERY, answers.next()).await else {
                 continue;
             };
+            awaited.remove(&node);
+            let Ok(holdings) = answer else { continue };
             last = Instant::now();
             self.answered.insert(node);
             holdings.into_iter().for_each(|holding| self.add_source(node, &peer, holding));
@@ -217,6 +245,26 @@ impl AvailabilityMap {
     pub fn silent(&self) -> BTreeSet<NodeId> {
         let silent = self.asked.difference(&self.answered).copied();
         silent.filter(|node| self.roster.addresses.contains_key(node)).collect()
+    }
+
+    /// How many shards can give no help, once everyone has been asked: those that have failed, and
+    /// those whose nodes haven't answered.
+    pub fn shards_out_of_reach(&self) -> usize {
+        self.shards_without(|node| self.has_answered(node))
+    }
+
+    /// How many of those are with nodes that the roster calls readable.
+    pub fn shards_cut_off(&self) -> usize {
+        let is_well = |node| self.has_answered(node) || self.roster.readable.contains(&node);
+        self.shards_out_of_reach() - self.shards_without(is_well)
+    }
+
+    fn shards_without(&self, helps: impl Fn(NodeId) -> bool) -> usize {
+        let has_helper = |it: &&Assignment| {
+            !matches!(it.contents, Contents::Arriving | Contents::Lacking) && helps(it.holder)
+                || it.previous_holders.iter().any(|&node| helps(node))
+        };
+        self.roster.assignments.iter().filter(|it| !has_helper(it)).count()
     }
 
     /// How many nodes hold the volume in this epoch, dead or alive.

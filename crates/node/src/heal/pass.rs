@@ -34,6 +34,9 @@ use crate::{
 /// A pass starts nothing new after this long, since what it knows of its peers is getting old.
 const PASS_FOR: Duration = Duration::from_secs(30);
 
+/// Once repair has got nowhere for this long, it waits even for nodes that are known to have failed.
+const HURRY_FOR: Duration = Duration::from_secs(3);
+
 /// Stripes looked up in the ledger at a time.
 const PAGE: usize = 2048;
 
@@ -91,7 +94,8 @@ impl<'a> Pass<'a> {
     /// Returns whether it presumed what some nodes have.
     async fn fetch(&self, mut missing: MissingSet) -> Result<bool, RpcError> {
         let roster = self.node.coordinators.call(&GetRoster(self.volume)).await?;
-        let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster);
+        let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster)
+            .for_pass(self.repair.epoch, self.stalled < HURRY_FOR);
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
         let previous_holders = availability
@@ -136,8 +140,7 @@ impl<'a> Pass<'a> {
         }
         let asks_everyone = self.actions(&availability).ask_everyone;
         if asks_everyone {
-            self.ask_everyone(&mut availability).await;
-            self.found(Finding::Lost(availability.lost(all, 2 * self.code.tolerance())));
+            self.ask_everyone(&mut availability, all).await;
         } else {
             let suspect = missing.shards().collect();
             availability.query_unsettled(self.node, &suspect, &BTreeSet::new()).await;
@@ -160,17 +163,45 @@ impl<'a> Pass<'a> {
         if !asks_everyone && !self.misled.load(Relaxed) {
             self.found(Finding::Lost(Lost::default()));
         }
+        // Congestion silences a few helpers too, but repair gets on without those.
+        if asks_everyone
+            && !self.progressed.load(Relaxed)
+            && availability.shards_cut_off() > 0
+            && availability.shards_out_of_reach() > self.code.tolerance()
+        {
+            self.note_cut_off();
+        }
     }
 
-    async fn ask_everyone(&self, availability: &mut AvailabilityMap) {
+    /// Also finds out which stripes are lost, of `all` that the pass is for.
+    async fn ask_everyone(&self, availability: &mut AvailabilityMap, all: MissingSet) {
+        let f = self.code.tolerance();
         availability
             .query_inventory(self.node, availability.everyone(), self.schedule(availability))
             .await;
+        // Beyond f the failed nodes are needed, and no stripe is called lost in a hurry.
+        if availability.shards_out_of_reach() - availability.shards_cut_off() > f
+            || !availability.lost(all.clone(), 2 * f).stripes.is_empty()
+        {
+            availability.slow_down();
+        }
         // Those that were only slow to reach are back by now, and a previous holder may be among
         // them.
         availability
             .query_inventory(self.node, availability.reachable(self.node), HelperSchedule::AT_ONCE)
             .await;
+        if availability.shards_cut_off() > f {
+            self.note_cut_off();
+        }
+        self.found(Finding::Lost(availability.lost(all, 2 * f)));
+    }
+
+    /// Over f shards are out of its reach. So if the fleet is within f, the fault is this node's.
+    fn note_cut_off(&self) {
+        let mut state = self.node.state.lock();
+        if state.assignments.epoch == self.repair.epoch {
+            state.failed_in = Some(self.repair.epoch);
+        }
     }
 
     async fn rebuild(&self, availability: &AvailabilityMap, missing: &MissingSet) {

@@ -2,17 +2,17 @@
 //!
 //! A finish renews the budget of f failures, so it must not rest on slivers that have rotted unseen.
 //! What arrives after the switch is verified as it comes. All that was here before is read, with
-//! whatever repair leaves of the repair rate and of the disk. The ledger keeps which slices are done,
-//! so a restart repeats only those that were under way.
+//! whatever repair leaves of the repair rate and of the disk, until that would make the change late.
+//! The ledger keeps which slices are done, so a restart repeats only those that were under way.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use protocol::{Axis, Cursor, Slice, StripeSet};
 use store::DiskKind;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::STRIPES_A_READ;
-use crate::{Node, serve::unblock};
+use crate::{Node, serve::unblock, throttle::FIRST_SHARE};
 
 /// On flash a stripe's slivers lie side by side, so several slices take fewer reads together. But
 /// each step also reads the entries of each slice, and covers the fewer stripes the more there are.
@@ -25,12 +25,19 @@ const HARD_DISK_STEP: usize = 16 << 20;
 /// Before a read that the disk has refused, or has not answered, is made again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+/// For the last read's damage to be counted, and for the report to reach the ledger.
+const TIME_TO_REPORT: Duration = Duration::from_secs(5);
+
 /// What is left to read since the last switch. There is no I/O here.
 #[derive(Default)]
 pub struct Unread {
     /// A read that began before a switch says nothing of the time after it.
     switches: u64,
     slices: BTreeMap<Slice, Left>,
+    /// When the running change is.
+    pub due: Option<Instant>,
+    /// The node's average when the slices were listed, for one stripe of one slice.
+    stripe_bytes: f64,
 }
 
 struct Left {
@@ -50,7 +57,7 @@ struct Page {
 
 impl Unread {
     pub fn begin_anew(&mut self) {
-        *self = Unread { switches: self.switches + 1, slices: BTreeMap::new() };
+        *self = Unread { switches: self.switches + 1, ..Unread::default() };
     }
 
     pub fn is_read(&self, slice: Slice) -> bool {
@@ -60,6 +67,17 @@ impl Unread {
     /// Added up over the slices.
     pub fn stripes(&self) -> u64 {
         self.slices.values().map(|it| it.untried.len() + it.refused.len()).sum()
+    }
+
+    /// Whether reading must now go ahead of repair. The change can give up on a holder that is healing
+    /// damage, but not on all the helpers that it keeps from reading. If it is too late anyway, repair
+    /// had better have the rate.
+    fn is_urgent(&self, debt: usize, rate: u64, now: Instant) -> bool {
+        let Some(left) = self.due.and_then(|due| due.checked_duration_since(now)) else {
+            return false;
+        };
+        let needed = (debt as f64 + self.stripes() as f64 * self.stripe_bytes) / rate as f64;
+        (needed..needed / FIRST_SHARE + TIME_TO_REPORT.as_secs_f64()).contains(&left.as_secs_f64())
     }
 
     /// Fixes what has to be read of a slice, so that no amount of uploading or healing adds to it.
@@ -96,6 +114,12 @@ impl Node {
     /// To be called with each heartbeat response.
     pub(crate) fn list_unread(&self) {
         let state = &mut *self.state.lock();
+        if state.unread.slices.is_empty() && !state.assignments.unread.is_empty() {
+            let slices = state.assignments.held.iter().chain(&state.assignments.kept);
+            let stripes: u64 = slices.map(|&it| self.store.held(it, Axis::Primary).len()).sum();
+            state.unread.stripe_bytes =
+                self.store.stats().stored_bytes as f64 / stripes.max(1) as f64;
+        }
         for &slice in &state.assignments.unread {
             state.unread.list(slice, || self.store.held(slice, Axis::Primary));
             self.scrubber.listed.notify_one();
@@ -116,7 +140,12 @@ impl Node {
                 sleep(RETRY_PAUSE).await;
             }
             while debt > 0 && self.state.lock().unread.switches == page.switches {
-                self.reading.pay_from_spare(&mut debt).await;
+                let (rate, now) = (self.reading.rate(), Instant::now());
+                if self.state.lock().unread.is_urgent(debt, rate, now) {
+                    self.reading.pay_first(&mut debt).await;
+                } else {
+                    self.reading.pay_from_spare(&mut debt).await;
+                }
             }
             // What is left of the debt was an earlier change's, whose bound allowed for it.
             debt = 0;
@@ -237,6 +266,18 @@ mod tests {
         unread.list(slice(0, 0), || stripes(0..4));
         unread.note(&page, &page.stripes, &StripeSet::new());
         assert_eq!(unread.stripes(), 4);
+    }
+
+    #[test]
+    fn reading_goes_ahead_of_repair_only_when_it_must_and_while_that_keeps_the_bound() {
+        let (mut unread, now) =
+            (Unread { stripe_bytes: 1000.0, ..Unread::default() }, Instant::now());
+        unread.list(slice(0, 0), || stripes(0..90));
+        assert!(!unread.is_urgent(0, 1000, now), "no change is running");
+        for (seconds_left, is_urgent) in [(106, false), (104, true), (91, true), (89, false)] {
+            unread.due = Some(now + Duration::from_secs(seconds_left));
+            assert_eq!(unread.is_urgent(0, 1000, now), is_urgent, "{seconds_left} s left");
+        }
     }
 
     /// A node with so many extents of one slice on a hard disk, 1 MB of each on either axis or a

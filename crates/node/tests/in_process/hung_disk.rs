@@ -352,22 +352,26 @@ async fn an_idle_disk_that_gives_back_its_identity_but_no_sliver_has_failed() {
     await_status(&cluster.client, |it| it.nodes[0].fault == Some(Fault::ReadErrors)).await;
 }
 
+/// While two holders hang, which is over f, it can't give up on either.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_change_that_has_moved_nothing_by_its_bound_says_that_it_is_late_and_then_that_it_gave_up()
  {
     let cluster = Cluster::start(Duration::from_secs(2)).await;
     let client = &cluster.client;
-    for name in ["leaver", "b", "c", "d"] {
+    for name in ["leaver", "b", "c"] {
         cluster.add(name, Io::Sync).await;
     }
+    let stayer = cluster.add("stayer", Io::Data).await;
     cluster.save_blob().await;
     let hung = cluster.add("successor", Io::Sync).await.write_owned().await;
+    let unread = stayer.write().await;
     client.command(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
     client.call(&ADVANCE).await.unwrap();
     let says = |status: &Status, words| status.warnings.iter().any(|it| it.contains(words));
 
     let status = await_status(client, |it| it.change.as_ref().is_none_or(|it| it.late)).await;
-    assert!(says(&status, "is late. It is waiting for successor"), "{status:?}");
+    assert!(says(&status, "is late. It is waiting for stayer, successor"), "{status:?}");
+    drop(unread);
     let status = await_status(client, |status| !status.changing).await;
     assert_eq!(status.changes[1].gave_up_on, ["successor"]);
     assert!(says(&status, "gave up on successor"), "{status:?}");
@@ -376,6 +380,22 @@ async fn a_change_that_has_moved_nothing_by_its_bound_says_that_it_is_late_and_t
     drop(hung);
     await_retirement(client, 1).await;
     await_status(client, |status| status.margin_shards == 1 && status.warnings.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_successor_whose_sync_is_stuck_is_given_up_on_before_it_has_a_diagnosis() {
+    let cluster = Cluster::start(Duration::from_secs(2)).await;
+    let client = &cluster.client;
+    for name in ["leaver", "b", "c", "d"] {
+        cluster.add(name, Io::Sync).await;
+    }
+    cluster.save_blob().await;
+    let _hung = cluster.add("successor", Io::Sync).await.write_owned().await;
+    client.command(Retire { names: vec!["leaver".into()], undo: false }).await.unwrap();
+    let epoch = client.call(&ADVANCE).await.unwrap();
+    let status = await_status(client, |it| it.epoch == epoch && !it.changing).await;
+    assert_eq!(status.changes[1].gave_up_on, ["successor"]);
+    assert_eq!((status.nodes[4].fault, status.nodes[0].state), (None, NodeState::Retiring));
 }
 
 /// Its index is in memory, and would vouch for everything.

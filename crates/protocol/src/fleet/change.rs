@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Contents, Fleet, Member, Pace, Reading, Word};
+use super::{Assignment, Contents, Fault, Fleet, Member, Pace, Reading, Word};
 use crate::{
     Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -339,6 +339,13 @@ impl Fleet {
         current.collect()
     }
 
+    /// The running change will wait for this node only until its bound.
+    pub(super) fn note_failure(&mut self, node: NodeId) {
+        if self.change().is_some() {
+            self.members[node.index()].failed_in = Some(self.epoch);
+        }
+    }
+
     /// When the running change stops waiting for holders that are well but slow: at twice its
     /// bound or when the next is due, but never before the bound.
     pub fn gives_up_at(&self) -> Option<Duration> {
@@ -351,11 +358,11 @@ impl Fleet {
     /// read back or its holder has failed, with at most f failed in any volume.
     pub fn blocker(&self, now: Duration) -> Option<Blocker> {
         let before_deadline = now < self.gives_up_at()?;
-        // A holder that has lost its disk during the change has had to begin again. It has failed,
-        // so it may not take the change past its bound.
+        // A holder that has failed during the change has lost time, though it may be well again. It
+        // may not take the change past its bound. One that has not is only slow.
         let is_due = now + TIME_TO_FINISH >= self.change()?.due;
         let is_awaited =
-            |node: &NodeId| !is_due || self.member(*node).lost_a_disk_in != Some(self.epoch);
+            |node: &NodeId| !is_due || self.member(*node).failed_in != Some(self.epoch);
         let mut healing = vec![];
         for volume in self.volumes() {
             // The troubled have yet to read back, or stay and have found damage. If that outlasts
@@ -363,7 +370,13 @@ impl Fleet {
             let (mut failed, mut slow, mut troubled) = (vec![], vec![], vec![]);
             for assignment in self.assignments(volume) {
                 let holder = self.member(assignment.holder);
-                if !holder.is_readable() || !assignment.is_healed() && !holder.is_writable() {
+                if holder.fault() == Some(Fault::Full)
+                    && assignment.contents == Contents::Unconfirmed
+                {
+                    // It may lack nothing, and its disk may have room again.
+                    troubled.push(assignment.holder);
+                } else if !holder.is_readable() || !assignment.is_healed() && !holder.is_writable()
+                {
                     failed.push(assignment.holder);
                 } else if assignment.contents == Contents::Lacking
                     && assignment.previous_holders.is_empty()

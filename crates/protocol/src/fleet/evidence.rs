@@ -4,6 +4,8 @@
 //! called, are judged by others. The evidence changes every second, so the ledger keeps it apart
 //! from the [`Fleet`], which every gateway fetches again whenever it changes.
 
+mod first_signs;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -42,6 +44,10 @@ pub struct Condition {
     /// The peers that it [watches](Fleet::watched), and whether each passed its last probe.
     #[serde(default)]
     pub peers: Vec<(NodeId, bool)>,
+    /// The last epoch in which it found damage, a call to its disk was stuck, or its repair couldn't
+    /// call enough of the nodes that are well.
+    #[serde(default)]
+    pub failed_in: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -323,6 +329,7 @@ impl Fleet {
         for diagnosis in self.members.iter_mut().filter_map(|member| member.diagnosis.as_mut()) {
             diagnosis.since = evidence.counts_from(*diagnosis, dead_after);
         }
+        evidence.failing(self, now).into_iter().for_each(|node| self.note_failure(node));
     }
 
     fn diagnose_each(&mut self, evidence: &Evidence, before: &[Option<Diagnosis>], now: Duration) {

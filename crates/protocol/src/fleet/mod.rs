@@ -115,6 +115,10 @@ pub struct Member {
     /// The [`Join::process`](crate::to_coordinator::Join::process) that has this incarnation.
     #[serde(default)]
     pub process: Option<u64>,
+    /// The last epoch in which it restarted or was seen to fail, however briefly. That decides only
+    /// how long the epoch's change [waits](Fleet::blocker) for it.
+    #[serde(default)]
+    pub failed_in: Option<Epoch>,
 }
 
 /// Who has one slice.
@@ -343,6 +347,7 @@ impl Fleet {
             lost_a_disk_in,
             report_version: 0,
             process: None,
+            failed_in: earlier.and(self.change()).map(|change| change.epoch),
         };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,
@@ -376,6 +381,7 @@ impl Fleet {
     /// It stays a previous holder all the same. Its disk may merely have failed to mount, and when
     /// it came back with that, it would drop the copies that it was no longer told to keep.
     pub fn note_lost_disk(&mut self, node: NodeId) {
+        self.note_failure(node);
         for assignment in self.committee.iter_mut().flatten() {
             if assignment.relies_on().any(|other| other == node) {
                 assignment.contents = Contents::Lacking;

@@ -156,6 +156,33 @@ fn a_successor_that_has_lost_its_disk_is_waited_for_only_until_the_bound() {
 }
 
 #[test]
+fn a_successor_that_was_dead_and_is_back_is_waited_for_only_until_the_bound() {
+    let mut fleet = changing();
+    kill(&mut fleet, [10]);
+    add(&mut fleet, "n10");
+    unready(&mut fleet, 10);
+    ready(&mut fleet, 1..10);
+    let due = fleet.change().unwrap().due;
+    assert_eq!(fleet.blocker(due), None);
+    fleet.settle(due - Duration::from_secs(2), in_touch);
+    assert!(fleet.change().is_some());
+    fleet.settle(due - Duration::from_secs(1), in_touch);
+    assert_eq!(fleet.changes.last().unwrap().gave_up_on, ["n10"]);
+    assert_eq!((fleet.margin(), state(&fleet, 0)), (2, NodeState::Retiring));
+    assert_eq!(fleet.plan(&[], LATE).unwrap().forecast.moved_slices, 0, "nobody is replaced");
+}
+
+#[test]
+fn a_holder_whose_disk_has_been_full_gets_its_chance_to_report() {
+    let mut fleet = changing();
+    sicken(&mut fleet, [1], Fault::Full);
+    ready(&mut fleet, 2..=10);
+    assert!(fleet.change().is_some());
+    unready(&mut fleet, 1);
+    assert_eq!(fleet.blocker(NOW), None);
+}
+
+#[test]
 fn what_a_leaver_was_behind_with_counts_against_f_until_its_successor_has_healed() {
     let mut fleet = formed();
     add(&mut fleet, "n10");

@@ -57,16 +57,22 @@ impl Tally {
     }
 }
 
+/// Whether over two thirds of a watcher's own probes have failed.
+pub(super) fn cannot_call_out<'a>(verdicts: impl IntoIterator<Item = &'a (NodeId, bool)>) -> bool {
+    let mut own = Tally::default();
+    verdicts.into_iter().for_each(|&(_, has_passed)| own.add(has_passed));
+    own.failures_outnumber(2)
+}
+
 impl Votes {
     /// Adds one watcher's verdicts to `votes`, which are by [`NodeId`].
     pub(super) fn count(votes: &mut [Votes], watched: &[NodeId], verdicts: &[(NodeId, bool)]) {
         watched.iter().for_each(|node| votes[node.index()].watchers += 1);
-        let mut own = Tally::default();
-        verdicts.iter().for_each(|&(_, has_passed)| own.add(has_passed));
+        let is_credible = !cannot_call_out(verdicts);
         for &(node, has_passed) in verdicts {
             let Some(votes) = votes.get_mut(node.index()) else { continue };
             votes.all.add(has_passed);
-            if !own.failures_outnumber(2) {
+            if is_credible {
                 votes.credible.add(has_passed);
             }
         }

@@ -53,7 +53,7 @@ fn a_change_says_that_it_is_late_and_then_whom_it_gave_up_on() {
     if !isolated() {
         return;
     }
-    let cluster = Cluster::up("");
+    let cluster = Cluster::up("--nodes 10 --shards 10 --tolerate 1");
     cluster.put(&Blob::random(100_000));
     let browser = console(&cluster);
     // It can't call its peers. They can call it, or it would be found to have failed in time.
@@ -63,20 +63,23 @@ fn a_change_says_that_it_is_late_and_then_whom_it_gave_up_on() {
         let (host, port) = address.rsplit_once(':').unwrap();
         format!("ip saddr {successor} ip daddr {host} tcp dport {port}")
     };
-    let packets = Vec::from_iter(nodes(0..20).iter().map(calls_to));
+    let packets = Vec::from_iter(nodes(0..10).iter().map(calls_to));
     let firewall = Firewall::dropping("output", &packets).unwrap();
+    // With this one that is over f, so the change can't give up on both.
+    cluster.freeze(&nodes(1..2));
 
     let advance = std::thread::scope(|scope| {
         let advance = scope.spawn(|| cluster.run("epoch advance --wait").ok());
         await_shown(&cluster, "status", "LATE: changing for");
         browser.sees("#change", "Late");
+        cluster.thaw(&nodes(1..2));
         advance.join().unwrap()
     });
-    assert!(advance.contains("has finished without waiting for node-20"), "{advance}");
-    await_shown(&cluster, "status", "settled without waiting for node-20");
+    assert!(advance.contains("has finished without waiting for node-10"), "{advance}");
+    await_shown(&cluster, "status", "settled without waiting for node-10");
     assert_eq!(cluster.gauge("coordinator", "nodes_given_up_on", ""), 1);
-    browser.sees("#change", "gave up on node-20");
-    browser.sees("#epochs", "node-20");
+    browser.sees("#change", "gave up on node-10");
+    browser.sees("#epochs", "node-10");
     browser.screenshot("console-gave-up");
 
     drop(firewall);

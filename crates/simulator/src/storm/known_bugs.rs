@@ -13,15 +13,11 @@ use crate::{
     report::Failure,
     scenario::{Scenario, code},
     server::Server,
-    world::{Route, now, seconds},
+    world::seconds,
 };
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum KnownBug {
-    /// change-8: a successor can call the coordinators, and no node
-    SuccessorCutOff,
-    /// change-8: a successor's disk hangs
-    SuccessorHangs,
     /// change-7, under Red Stuff: leavers of several sizes, with at most f shards, crash one after another
     OneByOne,
     /// simulator-6, on the grid: leavers with f shards crash while the whole fleet is being replaced
@@ -31,40 +27,10 @@ pub enum KnownBug {
 impl KnownBug {
     pub async fn run(self, scheme: Scheme) -> Option<Failure> {
         match self {
-            KnownBug::SuccessorCutOff => {
-                with_a_failed_successor(scheme, |cluster, node| {
-                    let name = node.name().to_owned();
-                    let its_calls =
-                        move |it: &Route| it.server != name && it.server.starts_with('n');
-                    cluster.world.network.cut(node.name(), its_calls)
-                })
-                .await
-            }
-            KnownBug::SuccessorHangs => {
-                with_a_failed_successor(scheme, |_, node| {
-                    node.machine.condition().disk_hangs = true
-                })
-                .await
-            }
             KnownBug::OneByOne => one_by_one(scheme).await,
             KnownBug::AllLeave => all_leave(scheme).await,
         }
     }
-}
-
-/// There is next to nothing to move, so the bound is hardly more than its fixed part.
-async fn with_a_failed_successor<T>(
-    scheme: Scheme,
-    fault: impl FnOnce(&Cluster, &Server) -> T,
-) -> Option<Failure> {
-    let shape = Shape { nodes: 20, leavers: 1, blobs: 10, ..Storm::AtOnce.shape() };
-    let mut scenario = shape.scenario(scheme);
-    (scenario.settings.repair_rate, scenario.settings.dead_after) = (Some(1 << 30), seconds(2.0));
-    let change = Change::prepare(&shape, scenario).await;
-    let began = advance_once(&change.cluster, &mut None).await;
-    let _lasting = fault(&change.cluster, &change.newcomers[0]);
-    let bound = change.finish().await.changes.last().expect("it was made").bound_seconds;
-    judge(&[("seconds until the change finished", now() - began, bound)])
 }
 
 /// The bound allows for two scans.

@@ -113,6 +113,33 @@ impl Watch {
 }
 
 #[test]
+fn a_change_remembers_who_has_failed_in_it_and_blames_nobody_else() {
+    use Behaviour::*;
+    // For so many seconds, so many nodes act so. So many have then failed.
+    for (seconds, nodes, behaviour, failed) in [
+        (30, 0, Well, 0),
+        (3, 1, Silent, 0),
+        (7, 1, Silent, 1),
+        (30, 2, Silent, 2),
+        (30, 12, Silent, 0),
+        (1, 1, Restarts, 1),
+        (1, 1, READ_ONLY, 1),
+        (12, 2, Uncallable, 2),
+        (12, 2, CutOffFromPeers, 2),
+        (1, 1, CannotCallPeers, 1),
+        (30, 1, HalfCallable, 0),
+    ] {
+        let mut watch = Watch::new();
+        watch.fleet.switch(&watch.fleet.plan(&[], watch.now).unwrap(), watch.now);
+        watch.run(seconds, nodes, behaviour);
+        watch.run(2, 0, Well);
+        let found = watch.fleet.nodes().filter(|(_, it)| it.failed_in == Some(watch.fleet.epoch));
+        let found = Vec::from_iter(found.map(|(node, _)| node.0));
+        assert_eq!(found, Vec::from_iter(0..failed), "{nodes} nodes for {seconds} s");
+    }
+}
+
+#[test]
 fn a_fault_gets_a_node_replaced_only_once_it_has_lasted_dead_after() {
     let cases = [
         (Behaviour::Silent, Some(Fault::Silent), 2, 1),

@@ -4,17 +4,6 @@ use testkit::known_bug::expect_failure;
 
 use super::*;
 
-#[test]
-fn a_successor_that_was_dead_and_is_back_is_waited_for_only_until_the_bound() {
-    let mut fleet = changing();
-    kill(&mut fleet, [10]);
-    add(&mut fleet, "n10");
-    unready(&mut fleet, 10);
-    ready(&mut fleet, 1..10);
-    let due = fleet.change().unwrap().due;
-    expect_failure("change-8", "Healing([NodeId(10)])", || assert_eq!(fleet.blocker(due), None));
-}
-
 /// They will hold over f shards, so the change can't finish without them.
 #[test]
 fn the_bound_goes_by_the_disks_of_successors_too() {

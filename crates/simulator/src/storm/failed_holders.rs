@@ -1,0 +1,131 @@
+//! One change with holders that can't be ready in time, within f. It must keep its bound, and give
+//! up on nobody else.
+
+use std::rc::Rc;
+
+use clap::ValueEnum;
+use protocol::{
+    Scheme,
+    report::{NodeState, Status},
+    to_coordinator::Retire,
+};
+use testkit::fault::Role;
+use tokio::time::sleep;
+
+use super::{SCAN_SECONDS, Shape, Storm, advance_once, await_status, judge};
+use crate::{
+    cluster::Cluster,
+    report::Failure,
+    rot::rot,
+    scenario::{Scenario, code},
+    server::Server,
+    world::{Route, seconds},
+};
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum FailedHolder {
+    /// Four successors are down from the switch. Each returns, with its disk, before the last is
+    /// ready, and the fourth at half of T before the bound
+    Returns,
+    /// They are frozen for as long
+    Thaws,
+    /// A successor can call the coordinators, and no node
+    CutOff,
+    /// It can't call its predecessor, nor a quarter of the other nodes
+    PartlyCutOff,
+    /// Its disk hangs
+    Hangs,
+    /// Holders of f shards rotted in the last epoch, and f more rot once those have healed
+    RotsTwice,
+    /// They rot while those are healing. On the grid that shows change-19b, which is still open
+    RotsOverlap,
+}
+
+impl FailedHolder {
+    pub async fn run(self, scheme: Scheme) -> Option<Failure> {
+        use FailedHolder::*;
+        if let RotsTwice | RotsOverlap = self {
+            return rots_twice(scheme, self == RotsOverlap).await;
+        }
+        let (nodes, leavers) = if let Returns | Thaws = self { (50, 4) } else { (20, 1) };
+        let shape = Shape { nodes, leavers, blobs: 40, ..Storm::AtOnce.shape() };
+        let mut scenario = shape.scenario(scheme);
+        // With next to nothing to move, the bound is hardly more than its fixed part.
+        if let CutOff | PartlyCutOff | Hangs = self {
+            let settings = &mut scenario.settings;
+            (settings.repair_rate, settings.dead_after) = (Some(1 << 30), seconds(2.0));
+        }
+        let cluster = Cluster::start(scenario);
+        shape.fill(&cluster).await;
+        let nodes = cluster.all(Role::Node);
+        let successors = Vec::from_iter((0..leavers).map(|_| cluster.add_node()));
+        await_status(&cluster, |it| it.nodes.len() == shape.nodes + leavers).await;
+        let names = nodes[..leavers].iter().map(|it| it.name().into()).collect();
+        let retire = Retire { names, undo: false };
+        cluster.ask(async |client| client.command(retire).await).await.expect("all is well");
+
+        advance_once(&cluster, &mut None).await;
+        let status = await_status(&cluster, |it| it.changing).await;
+        let bound = status.change.expect("it is running").bound_seconds;
+        let turn = || sleep(seconds((bound - SCAN_SECONDS / 2.0) / leavers as f64));
+        let cut_off_from = |nodes: &[Rc<Server>]| {
+            let names = Vec::from_iter(nodes.iter().map(|it| it.name().to_owned()));
+            let its_calls = move |it: &Route| names.iter().any(|name| name == it.server);
+            cluster.world.network.cut(successors[0].name(), its_calls)
+        };
+        let mut _cut = None;
+        match self {
+            Returns => {
+                successors.iter().for_each(|it| it.stop());
+                for successor in &successors {
+                    turn().await;
+                    successor.start(&cluster);
+                }
+            }
+            Thaws => {
+                successors.iter().for_each(|it| it.machine.freeze());
+                for successor in &successors {
+                    turn().await;
+                    successor.machine.thaw();
+                }
+            }
+            CutOff => _cut = Some(cut_off_from(&nodes)),
+            PartlyCutOff => _cut = Some(cut_off_from(&nodes[..6])),
+            Hangs => successors[0].machine.condition().disk_hangs = true,
+            RotsTwice | RotsOverlap => unreachable!(),
+        }
+        let status = await_status(&cluster, |it| !it.changing).await;
+        let retired = status.nodes.iter().filter(|it| it.state == NodeState::Retired).count();
+        judge_finish(&status, &successors)
+            .or_else(|| judge(&[("leavers retired", retired as f64, leavers as f64 - 1.0)]))
+    }
+}
+
+/// Healing either rot takes all of the helpers' repair rate.
+async fn rots_twice(scheme: Scheme, overlaps: bool) -> Option<Failure> {
+    let shape = Shape { nodes: 10, blobs: 30, blob_bytes: 150_000, ..Storm::AtOnce.shape() };
+    let mut scenario = Scenario { code: code(10, 2, scheme), ..shape.scenario(scheme) };
+    scenario.settings.repair_rate = Some(shape.rate(scenario.code));
+    let cluster = Cluster::start(scenario);
+    shape.fill(&cluster).await;
+    let nodes = cluster.all(Role::Node);
+    nodes[..2].iter().for_each(|node| rot(node));
+    advance_once(&cluster, &mut None).await;
+    sleep(seconds(0.9 * SCAN_SECONDS)).await;
+    if !overlaps {
+        await_status(&cluster, |it| it.nodes.iter().all(|it| it.unready_slices == 0)).await;
+    }
+    nodes[2..4].iter().for_each(|node| rot(node));
+    judge_finish(&await_status(&cluster, |it| !it.changing).await, &nodes[..4])
+}
+
+fn judge_finish(status: &Status, failed: &[Rc<Server>]) -> Option<Failure> {
+    let change = status.changes.last().expect("it was made");
+    println!("it gave up on {:?}", change.gave_up_on);
+    let sound = change.gave_up_on.iter().filter(|name| failed.iter().all(|it| it.name() != *name));
+    let took = change.took_seconds.expect("it has finished");
+    judge(&[
+        ("seconds until the change finished", took, change.bound_seconds),
+        ("sound holders given up on", sound.count() as f64, 0.0),
+    ])
+}

@@ -1,0 +1,43 @@
+//! A holder that has failed makes no change late. The changes are in `src/storm/failed_holders.rs`.
+
+use std::process::Command;
+
+fn simulate(seed: u64, how: &str, code: &[&str]) {
+    let mut simulator = Command::new(env!("CARGO_BIN_EXE_simulator"));
+    simulator.args([&seed.to_string(), "--failed-holder", how]).args(code);
+    let output = simulator.output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    let failure = printed.lines().find(|it| it.contains("FAILED"));
+    assert!(output.status.success(), "{code:?}: {failure:?}");
+}
+
+macro_rules! tests {
+    ($($test:ident: $how:literal,)*) => {$(
+        #[test]
+        fn $test() {
+            simulate(1, $how, &[]);
+            simulate(1, $how, &["--red-stuff"]);
+        }
+    )*};
+}
+
+tests! {
+    a_successor_that_was_down_makes_no_change_late: "returns",
+    a_successor_that_was_frozen_makes_no_change_late: "thaws",
+    a_successor_that_can_call_no_node_makes_no_change_late: "cut-off",
+    a_successor_that_cannot_call_some_nodes_makes_no_change_late: "partly-cut-off",
+    a_successor_whose_disk_hangs_makes_no_change_late: "hangs",
+    healing_rot_leaves_the_helpers_time_to_read_back: "rots-twice",
+}
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    /// Most seeds show it, and the first that does ends the test.
+    #[test]
+    fn healing_two_epochs_of_rot_at_once_makes_no_change_late() {
+        expect_failure("change-19b", "seconds until", || {
+            (1..=8).for_each(|seed| super::simulate(seed, "rots-overlap", &[]));
+        });
+    }
+}

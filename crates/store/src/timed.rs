@@ -1,0 +1,138 @@
+//! Times each call that changes the disk, since one that is stuck will never say so itself. A disk
+//! that is only slow ends one call after another.
+
+use std::{io, ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{Advice, Cache, Disk, File, Limits};
+
+/// When each call that is under way began.
+#[derive(Clone, Default)]
+pub struct Calls(Arc<Mutex<Vec<Instant>>>);
+
+/// A call is under way until this is dropped.
+pub struct Call<'a>(&'a Calls, Instant);
+
+impl Calls {
+    pub fn begin(&self) -> Call<'_> {
+        let start = Instant::now();
+        self.0.lock().push(start);
+        Call(self, start)
+    }
+
+    pub fn time<T>(&self, call: impl FnOnce() -> T) -> T {
+        let _under_way = self.begin();
+        call()
+    }
+
+    pub fn longest(&self) -> Duration {
+        self.0.lock().iter().min().map_or(Duration::ZERO, Instant::elapsed)
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        let mut calls = self.0.0.lock();
+        let place = calls.iter().position(|&other| other == self.1).expect("it was pushed");
+        calls.swap_remove(place);
+    }
+}
+
+/// A disk, or one of its files.
+pub struct Timed<T> {
+    pub inner: T,
+    pub writes: Calls,
+}
+
+impl<D: Disk> Disk for Timed<D> {
+    fn lock(&mut self) -> io::Result<()> {
+        self.inner.lock()
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.inner.list()
+    }
+
+    fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        let inner = self.writes.time(|| self.inner.open(name, create))?;
+        Ok(Arc::new(Timed { inner, writes: self.writes.clone() }))
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.writes.time(|| self.inner.delete(name))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.writes.time(|| self.inner.rename(from, to))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.writes.time(|| self.inner.sync_names())
+    }
+
+    fn capacity(&self) -> io::Result<u64> {
+        self.inner.capacity()
+    }
+
+    fn available(&self) -> io::Result<u64> {
+        self.inner.available()
+    }
+
+    fn limits(&self) -> Limits {
+        self.inner.limits()
+    }
+}
+
+impl File for Timed<Arc<dyn File>> {
+    fn has_name(&self) -> io::Result<bool> {
+        self.inner.has_name()
+    }
+
+    fn is_in_place(&self) -> io::Result<bool> {
+        self.inner.is_in_place()
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.inner.size()
+    }
+
+    /// The [gate](crate::gate) times these.
+    fn read(&self, offset: u64, len: usize, cache: Cache) -> io::Result<Bytes> {
+        self.inner.read(offset, len, cache)
+    }
+
+    fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        self.writes.time(|| self.inner.write(offset, parts))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.writes.time(|| self.inner.sync())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.writes.time(|| self.inner.truncate(size))
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        self.writes.time(|| self.inner.allocate(size))
+    }
+
+    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        self.writes.time(|| self.inner.punch(range))
+    }
+
+    fn next_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        self.inner.next_data(offset)
+    }
+
+    fn next_hole(&self, offset: u64) -> io::Result<u64> {
+        self.inner.next_hole(offset)
+    }
+
+    fn advise(&self, range: Range<u64>, advice: Advice) {
+        self.writes.time(|| self.inner.advise(range, advice));
+    }
+}
