@@ -121,12 +121,12 @@ Most failures were the checks' own. The judge was written for drills, whose faul
 - A read may be cut when its blob's grace period ends.
 - A restart, a partition or a hang hides a node's other faults, whose evidence is gathered anew. Four restarts are a crash loop, however short each is.
 - A disk that is full at a switch loses its shards. A sick node stays if the others have no room.
-- A slow disk or a partial partition may make a change late, up to twice its bound.
+- A slow disk may make a change late, by twice the time for which repair waited for it, and up to twice the bound. One that hangs may not.
 - A node can't be seen to restart while its disk keeps it from joining, though it is then silent, or during an outage. An outage that is too short to be noticed adds to its silence.
 - A part may be told that there is no such upload, if the ledger goes back while it is being sent.
 - `status` doesn't tell a holder from a previous one, so the simulator's samples do. They also say how many shards it holds, since old copies don't weigh.
 - A node that is killed can't be seen to restart. A ledger recovery restarts every node, and so does the check of the routine scrub.
-- A disk counts as full for 30 s unless it takes a write, and a change may finish without it.
+- A disk counts as full for 30 s unless it takes a write.
 - A recovery brings back a half-deleted blob, whose missing slivers were rightly deleted.
 - After superseded changes, each old committee that must store the high-water mark has its own f.
 
@@ -147,7 +147,7 @@ An independent review found that eight allowances went further than they must. A
 | a late change, for any node's partition | for a partial one |
 | timing, when the old and the new committee's failures together passed f | when either's do. Faults are still dealt by both together |
 
-The partial partition stays a miss of the product. A change could give up at its bound on every holder that is behind, but so is each one that is rebuilding, and a node takes over 5 s to say so.
+The partial partition was a miss of the product until [change-8](bugs/change-8.md) was mended, and is no longer excused.
 
 ## Planted bugs
 

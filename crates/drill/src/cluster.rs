@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    io::{Read, Write},
     net::TcpStream,
     os::unix::{fs::FileExt, process::CommandExt},
     path::{Path, PathBuf},
@@ -293,6 +294,14 @@ impl Process {
             Role::Gateway => "127.0.0.1",
             _ => self.metrics_address().split(':').next().unwrap_or_default(),
         }
+    }
+
+    pub fn read_metrics(&self) -> Result<String> {
+        let (mut socket, mut page) = (TcpStream::connect(self.metrics_address())?, String::new());
+        socket.set_read_timeout(Some(Duration::from_secs(5)))?;
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        socket.read_to_string(&mut page)?;
+        Ok(page)
     }
 
     fn metrics_address(&self) -> &str {

@@ -105,6 +105,8 @@ impl Node {
             );
         }
         sink.gauge("missing_slivers", "Slivers to fetch before it is ready", missing as f64);
+        let reads = *self.repair_reads.borrow();
+        sink.gauge("repair_reads", "Reads for repair that wait for the disk", reads as f64);
         let loading = self.state.lock().volumes_loading();
         sink.gauge("live_sets_loading", "Volumes whose live set is not yet whole", loading as f64);
         let disk = self.disk.condition();

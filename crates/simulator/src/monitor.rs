@@ -103,6 +103,7 @@ impl Monitor {
             }
             self.enter(self.conditions());
             self.note_bad_links(since);
+            self.note_slow_disks(since);
             self.note_hung_uploads();
             sleep(LOOK_EVERY).await;
         }
@@ -113,7 +114,6 @@ impl Monitor {
         let has_no_coordinator =
             cluster.all(Role::Coordinator).iter().all(|it| it.was_impaired_after(lately));
         if self.is_beyond_f(|_| false)
-            || self.has_outlasted_f()
             || has_no_coordinator
             || cluster.ledger.was_away_after(lately)
         {
@@ -157,14 +157,14 @@ impl Monitor {
         }
     }
 
-    /// Whether a change is near its bound, and over f shards have failed since it began. Faults are
-    /// dealt to keep within f at each moment, but for the bound, coming back undoes no failure.
-    fn has_outlasted_f(&self) -> bool {
-        let Some((asked, status)) = self.latest.borrow().clone() else { return false };
-        let Some(change) = &status.change else { return false };
-        let began = asked - change.elapsed_seconds;
-        now() + 1.0 > began + change.bound_seconds
-            && self.is_beyond_f(|node| node.was_impaired_after(began))
+    fn note_slow_disks(&self, from: Moment) {
+        for node in self.cluster.all(Role::Node) {
+            let is_slow = !node.machine.condition().disk_slowness.is_zero();
+            if is_slow && history::waits_for_disk(&node.metrics()) {
+                let name = node.name().into();
+                self.cluster.record(Event::WaitedForDisk { from, to: now(), name });
+            }
+        }
     }
 
     fn enter(&self, next: Option<Conditions>) {

@@ -128,7 +128,7 @@ impl Kind {
         }
     }
 
-    /// Whether a node may lack slivers for an unknown time after this has ended.
+    /// Whether a node may lack slivers after this has ended, until the next change finds out.
     pub fn lingers(self) -> bool {
         self == Kind::Rot
     }

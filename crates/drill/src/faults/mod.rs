@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, seq::IndexedRandom};
 use testkit::{
     fault::{Kind, Role},
-    history::Event,
+    history::{self, Event},
 };
 
 use self::{
@@ -40,6 +40,8 @@ use crate::{
 const MAINTENANCE: &str = "2s";
 /// A node in a crash loop is down for this long each time, which is less than any dead-after.
 const CRASH_LOOP_PAUSE: Duration = Duration::from_secs(1);
+/// At whether repair waits for a slow disk.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// What a fault needs of the machine, and a shell command that fails if that is missing.
 pub fn needs(kind: Kind) -> Option<(&'static str, &'static str)> {
@@ -103,7 +105,8 @@ impl Faults {
                 Kind::Rot => self.rot(name, dice.random_range(1..=40), 0, dice)?,
                 Kind::SlowDisk => {
                     let delay = format!("delay_enter={}ms", dice.random_range(20..800));
-                    return Ok(Box::new(trace(&[disk::READS, disk::WRITES].join(","), &delay)?));
+                    let tracer = trace(&[disk::READS, disk::WRITES].join(","), &delay)?;
+                    return Ok(Box::new((self.watch_slow_disk(process.clone()), tracer)));
                 }
                 Kind::NoWrites => return Ok(Box::new(trace(disk::WRITES, "error=EROFS")?)),
                 // EIO would be taken for damage, which is healed by writing the sliver again.
@@ -111,11 +114,7 @@ impl Faults {
                 Kind::FullDisk => self.fill_disk(process)?,
                 Kind::Partition | Kind::OneWay => {
                     let (all, one_way) = (cluster.listing()?.processes, kind == Kind::OneWay);
-                    let (firewall, peers) = Firewall::drawn(process, &all, one_way, dice)?;
-                    if process.role == Role::Node && peers != Some(Role::Node) {
-                        cluster.recorder.record(Event::NotPartial { at: now(), name: name.into() });
-                    }
-                    return Ok(Box::new(firewall));
+                    return Ok(Box::new(Firewall::drawn(process, &all, one_way, dice)?));
                 }
                 Kind::Uncallable => return Ok(Box::new(Firewall::deafen(process)?)),
                 Kind::Clock => self.skew(name, dice)?,
@@ -217,6 +216,17 @@ impl Faults {
     }
 
     /// Starts a node after each pause, as a supervisor would, and kills it once it has come up.
+    fn watch_slow_disk(&self, node: Process) -> Repeated {
+        let (recorder, mut looked) = (self.cluster.recorder.clone(), now());
+        Repeated::every(LOOK_EVERY, move || {
+            let waits = node.read_metrics().is_ok_and(|page| history::waits_for_disk(&page));
+            let from = std::mem::replace(&mut looked, now());
+            if waits {
+                recorder.record(Event::WaitedForDisk { from, to: looked, name: node.name.clone() });
+            }
+        })
+    }
+
     fn crash_loop(&self, name: &str) -> Result<Repeated> {
         let (cluster, names) = (self.cluster.clone(), [name.to_owned()]);
         cluster.kill(&names)?;

@@ -20,14 +20,13 @@ impl Firewall {
         Firewall::dropping("input", &directions(process, peers)?)
     }
 
-    /// Parts a process from all others or from all of one role, in one direction or both. Gives that
-    /// role too.
+    /// Parts a process from all others or from all of one role, in one direction or both.
     pub fn drawn(
         process: &Process,
         all: &[Process],
         one_way: bool,
         dice: &mut Dice,
-    ) -> Result<(Firewall, Option<Role>)> {
+    ) -> Result<Firewall> {
         let roles = [None, None, Some(Role::Node), Some(Role::Gateway), Some(Role::Coordinator)];
         let mut role = *roles.choose(dice).expect("not empty");
         // Coordinators don't talk to each other.
@@ -41,7 +40,7 @@ impl Firewall {
             Some(1) => vec![outward],
             Some(_) => vec![format!("{inward} tcp dport {}", ports(process, "listening")?)],
         };
-        Ok((Firewall::dropping("input", &rules)?, role))
+        Firewall::dropping("input", &rules)
     }
 
     /// Nobody can call the process, though its own calls go through and its metrics can be read.

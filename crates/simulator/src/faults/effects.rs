@@ -158,13 +158,6 @@ impl Faults {
         });
         if kind == Kind::BadLink {
             victim.bad_link_to.replace(one_node.clone());
-        } else if victim.role() == Role::Node && kind != Kind::Uncallable {
-            let is_cut = |it: &Rc<Server>| !is_partial || some.iter().any(|name| name == it.name());
-            let mut peers = self.cluster.all(Role::Node);
-            peers.retain(|it| it.name() != name);
-            if self.cluster.all(Role::Coordinator).iter().all(is_cut) || !peers.iter().any(is_cut) {
-                self.cluster.record(Event::NotPartial { at: now(), name: name.clone() });
-            }
         }
         let is_peer = move |other: &str| match kind {
             Kind::BadLink => other == one_node,

@@ -40,10 +40,11 @@ pub enum Event {
         name: String,
         kind: Kind,
     },
-    /// The last partition of a node to begin by this time was not a partial one: the node reached no
-    /// coordinator, or every other node.
-    NotPartial {
-        at: Moment,
+    /// For this long a node's disk was slow, though it didn't hang, and [repair waited](waits_for_disk)
+    /// for it.
+    WaitedForDisk {
+        from: Moment,
+        to: Moment,
         name: String,
     },
     /// For this long, more than f shards had failed or were behind this gateway's bad link.
@@ -174,6 +175,15 @@ pub enum NodeState {
     Retiring,
     Retired,
     Dead,
+}
+
+/// Whether a node's metrics show that it has slivers to fetch, or is reading for a repair.
+pub fn waits_for_disk(metrics: &str) -> bool {
+    let mut series = metrics.lines().filter_map(|line| line.rsplit_once(' '));
+    series.any(|(name, value)| {
+        matches!(name.trim_start_matches("shardtide_"), "missing_slivers" | "repair_reads")
+            && value.parse().is_ok_and(|value: f64| value > 0.0)
+    })
 }
 
 pub fn operations(events: &[Event]) -> impl Iterator<Item = &Operation> {

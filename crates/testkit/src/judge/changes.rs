@@ -3,11 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{FULL_FOR, Promise, Verdict, run::Run, spans::Spans};
-use crate::{
-    fault::{Kind, Role},
-    history::{self, Event, Moment, Node, NodeState, Sample},
-};
+use super::{Promise, Verdict, run::Run, spans::Spans};
+use crate::history::{self, Event, Moment, Node, NodeState, Sample};
 
 /// What was seen of one change.
 #[derive(Clone, Copy)]
@@ -21,9 +18,11 @@ struct Change {
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
     let changes = changes(run, verdict);
-    // That a partial partition can make a change late is a known miss (docs/guarantees.md).
-    let slowed =
-        run.while_any(|it| it.role == Role::Node && (it.kind == Kind::SlowDisk || it.is_partial));
+    let wait = |event: &Event| match *event {
+        Event::WaitedForDisk { from, to, .. } => Some((from, to)),
+        _ => None,
+    };
+    let slowed: Spans = run.events.iter().filter_map(wait).collect();
     for (epoch, change) in &changes {
         let took = run.excused.seconds_outside(change.began.1, change.still);
         let bound = change.bound.unwrap_or(0.0);
@@ -38,8 +37,8 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
     check_retirements(run, verdict);
 }
 
-/// The bound takes disks and links that keep up. A change may lose the time for which one didn't,
-/// and as much again in timeouts. It gives up at twice the bound.
+/// The bound takes disks that keep up. A change may lose the time for which it waited for one that
+/// didn't, and as much again in timeouts. It gives up at twice the bound.
 fn limit(slowed: &Spans, bound: f64, from: Moment, to: Moment) -> f64 {
     let lost: f64 = slowed.between(from, to).map(|(a, b)| b - a).sum();
     bound + (2.0 * lost).min(bound + 1.0)
@@ -88,6 +87,14 @@ fn check_successors(
     notice: f64,
     verdict: &mut Verdict,
 ) {
+    // Rot may go unseen until the next change reads it back, which it does by its finish.
+    let finishes = Vec::from_iter(changes.iter().filter_map(|(epoch, change)| {
+        let mut samples = history::samples(run.events);
+        Some((change.began.0, samples.find(|it| it.epoch == *epoch && !it.changing)?.answered))
+    }));
+    let found_by = |dealt: Moment| {
+        finishes.iter().find(|(began, _)| *began >= dealt).map_or(Moment::INFINITY, |it| it.1)
+    };
     let mut unready = BTreeSet::<&str>::new();
     // Those that have not yet been seen ready in this epoch.
     let (mut awaited, mut epoch) = (BTreeSet::new(), 0);
@@ -101,7 +108,8 @@ fn check_successors(
         let Some(change) = changes.get(&epoch) else { continue };
         awaited.retain(|name| {
             let faults = run.faults_of(name).iter().filter(|it| it.from <= sample.answered);
-            let ends = faults.map(|it| if it.kind.lingers() { Moment::INFINITY } else { it.to });
+            let ends = faults
+                .map(|it| if it.kind.lingers() { it.to.max(found_by(it.from)) } else { it.to });
             let well_since = ends.fold(Moment::NEG_INFINITY, f64::max) + notice;
             let waited = run.excused.seconds_outside(well_since.max(change.began.1), sample.asked);
             let overdue = change
@@ -109,13 +117,7 @@ fn check_successors(
                 .is_some_and(|bound| waited > limit(slowed, bound, change.began.0, sample.asked));
             // Nodes that no coordinator could hear may count as failed.
             let disturbed = run.excused.overlap(change.began.0 - notice, sample.answered);
-            let is_full = run.faults_of(name).iter().any(|it| {
-                it.kind == Kind::FullDisk
-                    && it.from <= sample.answered
-                    && it.to + FULL_FOR >= change.began.0
-            });
-            let passed_over =
-                !sample.changing && well_since < change.began.0 && !disturbed && !is_full;
+            let passed_over = !sample.changing && well_since < change.began.0 && !disturbed;
 
             let (ready, late) = (!unready.contains(name), overdue || passed_over);
             if ready || late {

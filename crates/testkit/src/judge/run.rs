@@ -32,8 +32,6 @@ pub struct Fault {
     pub from: Moment,
     /// Infinite if it was never healed.
     pub to: Moment,
-    /// A partition that may have left a node in touch with a coordinator, but not with its peers.
-    pub is_partial: bool,
 }
 
 /// One attempt, with what it asked.
@@ -247,8 +245,7 @@ fn faults(events: &[Event]) -> BTreeMap<&str, Vec<Fault>> {
     let mut faults = BTreeMap::<&str, Vec<Fault>>::new();
     for event in events {
         if let &Event::Fault { at, ref name, role, kind } = event {
-            let is_partial = matches!(kind, Kind::Partition | Kind::OneWay);
-            let fault = Fault { role, kind, from: at, to: Moment::INFINITY, is_partial };
+            let fault = Fault { role, kind, from: at, to: Moment::INFINITY };
             faults.entry(name).or_default().push(fault);
         }
     }
@@ -258,13 +255,6 @@ fn faults(events: &[Event]) -> BTreeMap<&str, Vec<Fault>> {
             for fault in theirs.filter(|it| it.kind == *kind && it.from <= *at) {
                 fault.to = fault.to.min(*at);
             }
-        }
-        if let Event::NotPartial { at, name } = event {
-            let theirs = faults.get_mut(&**name).into_iter().flatten();
-            let theirs = theirs.filter(|it| matches!(it.kind, Kind::Partition | Kind::OneWay));
-            let latest =
-                theirs.filter(|it| it.from <= *at).max_by(|a, b| a.from.total_cmp(&b.from));
-            latest.into_iter().for_each(|fault| fault.is_partial = false);
         }
     }
     faults

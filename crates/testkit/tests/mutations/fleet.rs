@@ -34,6 +34,11 @@ fn sick(name: &str, kind: Kind, from: Moment, to: Moment) -> Vec<Event> {
     fault(name, Role::Node, kind, from, to)
 }
 
+fn waited_for(name: &str, from: Moment, to: Moment) -> Vec<Event> {
+    let waited = Event::WaitedForDisk { from, to, name: name.into() };
+    [sick(name, Kind::SlowDisk, from, to), vec![waited]].concat()
+}
+
 fn no_ledger(from: Moment, to: Moment) -> Vec<Event> {
     ["c", "d"]
         .iter()
@@ -49,14 +54,13 @@ fn a_change_that_overruns() {
     assert_eq!(running_until(31.0, vec![]), [ChangeWithinBound]);
     assert_eq!(running_until(31.0, no_ledger(12.0, 15.0)), []);
     assert_eq!(running_until(31.0, sick("n0", Kind::Kill, 12.0, 15.0)), [ChangeWithinBound]);
-    assert_eq!(running_until(50.0, sick("n0", Kind::SlowDisk, 12.0, 40.0)), []);
-    assert_eq!(running_until(35.0, sick("n0", Kind::SlowDisk, 12.0, 15.0)), []);
-    assert_eq!(running_until(37.0, sick("n0", Kind::SlowDisk, 12.0, 15.0)), [ChangeWithinBound]);
-    assert_eq!(running_until(52.0, sick("n0", Kind::SlowDisk, 12.0, 40.0)), [ChangeWithinBound]);
-    let partition = || sick("n0", Kind::Partition, 12.0, 15.0);
-    assert_eq!(running_until(35.0, partition()), []);
-    let whole = vec![Event::NotPartial { at: 12.1, name: "n0".into() }];
-    assert_eq!(running_until(31.0, [partition(), whole].concat()), [ChangeWithinBound]);
+    for kind in [Kind::SlowDisk, Kind::Partition, Kind::OneWay] {
+        assert_eq!(running_until(31.0, sick("n0", kind, 12.0, 40.0)), [ChangeWithinBound]);
+    }
+    assert_eq!(running_until(50.0, waited_for("n0", 12.0, 40.0)), []);
+    assert_eq!(running_until(35.0, waited_for("n0", 12.0, 15.0)), []);
+    assert_eq!(running_until(37.0, waited_for("n0", 12.0, 15.0)), [ChangeWithinBound]);
+    assert_eq!(running_until(52.0, waited_for("n0", 12.0, 40.0)), [ChangeWithinBound]);
     let planned = Event::Planned { epoch: 2, bound_seconds: 15.0 };
     assert_eq!(running_until(29.0, vec![planned]), [ChangeWithinBound]);
 }
@@ -89,19 +93,33 @@ fn a_change_that_is_called_finished_though_a_healthy_successor_is_not_ready() {
     assert_eq!(finished(30.0, 1, sick("n1", Kind::Kill, 21.0, 25.0)), [SuccessorsReady]);
     assert_eq!(finished(30.0, 1, sick("n0", Kind::Kill, 2.0, 3.0)), [SuccessorsReady]);
     assert_eq!(finished(30.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), []);
-    assert_eq!(finished(30.0, 1, sick("n0", Kind::FullDisk, 2.0, 3.0)), []);
+    assert_eq!(finished(30.0, 1, sick("n0", Kind::FullDisk, 2.0, 3.0)), [SuccessorsReady]);
     assert_eq!(finished(30.0, 1, sick("n0", Kind::FullDisk, -20.0, -12.0)), [SuccessorsReady]);
     assert_eq!(finished(41.0, 1, sick("n0", Kind::FullDisk, 2.0, 3.0)), [SuccessorsReady]);
     // Once it is well again, it has the bound.
     assert_eq!(finished(49.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), []);
     assert_eq!(finished(51.0, 1, sick("n0", Kind::Kill, 21.0, 25.0)), [SuccessorsReady]);
-    // A helper's bad link adds twice the time that it lasted.
-    let slowed =
-        || [sick("n0", Kind::Kill, 21.0, 25.0), sick("n1", Kind::OneWay, 31.0, 33.0)].concat();
+    // A helper's slow disk adds twice the time that repair waited for it.
+    let slowed = || [sick("n0", Kind::Kill, 21.0, 25.0), waited_for("n1", 31.0, 33.0)].concat();
     assert_eq!(
         (finished(53.0, 1, slowed()), finished(55.0, 1, slowed())),
         (vec![], vec![SuccessorsReady])
     );
+}
+
+#[test]
+fn rot_excuses_a_holder_only_until_a_change_has_read_it_back() {
+    let left_behind_in = |last: u64| {
+        let change = |epoch: u64| {
+            let (at, unready) = (epoch as Moment * 20.0, usize::from(epoch == last));
+            let n0 = |unready| [node("n0", Active, 4, unready)];
+            [(-1.0, epoch - 1, false, 0), (0.0, epoch, true, 4), (5.0, epoch, false, unready)]
+                .map(|(after, epoch, changing, it)| sample(at + after, epoch, changing, &n0(it)))
+        };
+        let samples = Vec::from_iter((2..=last).flat_map(change));
+        broken_by_samples(&samples, sick("n0", Kind::Rot, 2.0, 3.0))
+    };
+    assert_eq!((left_behind_in(2), left_behind_in(3)), (vec![], vec![SuccessorsReady]));
 }
 
 #[test]
