@@ -292,6 +292,10 @@ impl World {
                 self.fleet_mut().members[node.index()].incarnation = Incarnation(0);
             }
         }
+        // It matters only between the bound and twice that, and no step is taken then.
+        if self.fleet.members.iter().any(|member| member.failed_in.is_some()) {
+            self.fleet_mut().members.iter_mut().for_each(|member| member.failed_in = None);
+        }
         // Nothing is reported lost here.
         if self.fleet.returns > 0 {
             self.fleet_mut().returns = 0;
