@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use protocol::{
-    Call, Cause, Certificate, ContentId, MultipartId, StripeId,
+    Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
     catalog::{
         Answer, Bucket, CatalogError, CommitBlob, CommittedBlob, CreateBucket, DeleteBucket,
-        DeleteObjects, Duplicate, Edit, NewKey, Question, Reference, Source,
+        DeleteObjects, Duplicate, Edit, Idempotent, NewKey, Question, Reference, Source,
     },
+    edits::FindEdit,
     to_coordinator::{Certify, GetCertificate},
 };
 
@@ -68,23 +69,46 @@ impl Client {
         denies: impl Fn(&Answer<E::Outcome>) -> bool,
     ) -> Result<E::Outcome> {
         let edit = as_requested(self.call_with_retries(&NewKey {}).await?, edit);
-        let answer = self.call_with_retries(&edit).await?;
-        Ok(if denies(&answer) { self.call_vouched_with_retries(&edit).await? } else { answer }?)
+        let decide = async {
+            let answer = self.call_with_retries(&edit).await?;
+            Ok(if denies(&answer) { self.call_vouched_with_retries(&edit).await? } else { answer }?)
+        };
+        self.saved(&edit, decide.await).await
+    }
+
+    /// Gives an edit's outcome once that would outlive the ledger. So it does a refusal, from which
+    /// an editor may learn that an earlier try has worked.
+    pub async fn saved<E: Edit, T>(&self, edit: &Idempotent<E>, outcome: Result<T>) -> Result<T> {
+        if !E::NEEDS_SAVING || matches!(outcome, Err(Error::Unavailable(..))) {
+            return outcome;
+        }
+        match self.call_with_retries(&FindEdit { key: edit.0 }).await? {
+            // There is nobody to ask. The first change hands the record to its committee.
+            Some(Moment { epoch: Epoch(0), .. }) => {}
+            Some(moment) => self.replicate_mark(moment.commit_number).await?,
+            None if outcome.is_ok() => {
+                return Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit"));
+            }
+            None => {}
+        }
+        outcome
     }
 
     /// An edit by an operator, who is told at once if the ledger is away.
     pub async fn command<E: Edit>(&self, command: E) -> Result<E::Outcome> {
-        self.relay(&as_requested(self.call(&NewKey {}).await?, command)).await
+        let command = as_requested(self.call(&NewKey {}).await?, command);
+        self.saved(&command, self.relay(&command).await).await
     }
 
     pub async fn create_bucket(&self, bucket: Bucket) -> Result<()> {
-        self.replicate_mark(self.edit(CreateBucket(bucket)).await?).await
+        self.edit(CreateBucket(bucket)).await.map(drop)
     }
 
     /// That it succeeds denies that the bucket has any key.
     pub async fn delete_bucket(&self, name: String) -> Result<()> {
         let edit = as_requested(self.call_with_retries(&NewKey {}).await?, DeleteBucket(name));
-        Ok(self.call_vouched_with_retries(&edit).await??)
+        let answer = self.call_vouched_with_retries(&edit).await?;
+        self.saved(&edit, answer.map_err(Error::from)).await
     }
 
     /// Gives a blob a hold or a name, on which the editor can rely from then on.
@@ -92,7 +116,7 @@ impl Client {
         let id = commit_blob.id;
         let committed = self.edit(commit_blob).await?;
         self.found.forget(id);
-        self.replicate_mark(committed.moment).await?;
+        self.replicate_mark(committed.moment.commit_number).await?;
         Ok(committed)
     }
 
@@ -101,7 +125,7 @@ impl Client {
             return Err(self.why_absent(id).await);
         };
         // The gateway that had it recorded may have stopped before it got this far.
-        self.replicate_mark(moment).await?;
+        self.replicate_mark(moment.commit_number).await?;
         Ok(certificate)
     }
 }

@@ -10,6 +10,7 @@ use protocol::{
         AddPart, CommitBlob, DeleteObjects, GetMultipart, Idempotent, ListBlobs, ListBuckets,
         ListMultiparts, ListObjects, NewKey,
     },
+    edits::{FindEdit, GetUnsaved},
     fixity::{GetFixity, ListFixity},
     processes::Announce,
     to_coordinator::{
@@ -22,7 +23,7 @@ use crate::{Result, memory::Pool};
 
 #[derive(Clone, Copy)]
 pub enum Lane {
-    /// The client's own view and session. No request can add to these.
+    /// The client's own view, session and round of marks. No request can add to these.
     Upkeep,
     Revocations,
     /// Every edit begins with one, which is answered from memory.
@@ -47,13 +48,14 @@ impl Lane {
 
     pub fn of<C: Call>() -> Lane {
         match C::KIND {
-            Renew::KIND | Announce::KIND => Lane::Upkeep,
+            Renew::KIND | Announce::KIND | GetUnsaved::KIND => Lane::Upkeep,
             Idempotent::<RevokeToken>::KIND | OnBehalf::<Idempotent<RevokeToken>>::KIND => {
                 Lane::Revocations
             }
             Certify::KIND
             | Idempotent::<AddPart>::KIND
             | Idempotent::<CommitBlob>::KIND
+            | FindEdit::KIND
             | Attest::KIND => Lane::Saving,
             NewKey::KIND => Lane::Keys,
             Idempotent::<DeleteObjects>::KIND => Lane::Deletions,

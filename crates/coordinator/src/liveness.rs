@@ -82,7 +82,10 @@ pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> 
     liveness.add(txn, seen, now);
     txn.fleet_mut().diagnose(&mut liveness.evidence, now);
     let vouched = txn.fleet().vouched(|node| liveness.vouched_by[node.index()]);
-    liveness.vouched = liveness.vouched.max(vouched.unwrap_or_default());
+    if let Some(vouched) = vouched.filter(|&it| it > liveness.vouched) {
+        liveness.vouched = vouched;
+        txn.note_vouched(vouched);
+    }
     txn.forget_old_commits(liveness.vouched);
     txn.set_document(DOCUMENT, &liveness).await?;
     Ok(liveness)

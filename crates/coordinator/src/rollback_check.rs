@@ -93,12 +93,14 @@ impl Coordinator {
     /// An upload's last step. It takes a transaction, since the ledger may have been restored, and
     /// the nodes heard, before they had the upload's mark.
     pub(crate) async fn attest(self: Arc<Self>, call: Attest) -> Result<Attested, RpcError> {
-        let Attest { commit_number, marks } = call;
+        let Attest { commit_number, marks, saved } = call;
         let attest = move |txn: &mut Txn| {
             marks.iter().chain([commit_number]).for_each(|seen| txn.check_rollback(seen));
             if txn.commits().has_forgotten(commit_number) {
                 return Err(RpcError::unavailable("that commit is too old to be attested").into());
             }
+            let is_ours = !marks.iter().any(|seen| txn.lacks(seen));
+            saved.filter(|_| is_ours).into_iter().for_each(|through| txn.note_saved(through));
             Ok(Attested { latest: txn.commits().latest().take(LATEST_COMMITS).collect() })
         };
         Ok(self.prove(vec![], move |txn| ready(attest(txn)).boxed()).await?)

@@ -14,14 +14,14 @@ pub use rig::Rig;
 macro_rules! each_call {
     ($apply:ident) => {{
         use protocol::{
-            Many, catalog::*, fixity::*, fsck::*, processes::Announce, to_coordinator::*, to_node::*,
+            Many, catalog::*, edits::*, fixity::*, fsck::*, processes::Announce, to_coordinator::*, to_node::*,
             to_survivor::*,
         };
         $apply! {
             node: Put, Fetch, FetchAhead, DegradedRead, Recheck, Handoff, FetchForDecode, Many<InventoryQuery>, Many<Symbols>, Scrub, Check, Audit, IsGarbage, GetRevocations,
-                StoreMark, GetMarks, Probe, HasJoined, TakeInventory, ListHeld, Identify, SumRoots, DropStrays, Mend, AddUp, Decode, Deliver;
+                StoreMark, GetMarks, Probe, HasJoined, TakeInventory, ListHeld, ListEdits, Identify, SumRoots, DropStrays, Mend, AddUp, Decode, Deliver;
             coordinator: Join, Heartbeat, GetRoster, Describe, Watch, Renew, Certify, Lookup,
-                GetCertificate, Attest, GetStatus, PlanEpoch, Advance, GetLive, Announce;
+                GetCertificate, Attest, FindEdit, GetUnsaved, CopyEdits, GetStatus, PlanEpoch, Advance, GetLive, Announce;
             coordinator: Idempotent<Retire>, Idempotent<Maintain>, Idempotent<SetRepairRate>, Idempotent<GrantToken>,
                 Idempotent<RevokeToken>, OnBehalf<Advance>, OnBehalf<Idempotent<Retire>>;
             coordinator: Idempotent<CommitBlob>, Idempotent<DropHolds>, Idempotent<ChangeRetention>, Idempotent<CreateBucket>,

@@ -8,6 +8,7 @@ use protocol::{
     MultipartId, NodeId, Notary, Role, Sealed, Secret, Session, Shard, Stripe, StripeId,
     StripeNumber, StripeSet, SubtreeHasher, TokenHash, UploadId, Volume,
     catalog::*,
+    edits::*,
     encoding,
     fixity::*,
     fleet::{Condition, Loss, Profile, Readiness},
@@ -157,6 +158,8 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         last: certify(),
         duplicate: Duplicate::Unexamined,
     };
+    let (row, notary) = (RowId([1; 16]), protocol::Notary::new(&protocol::Secret([1; 32])));
+    let page = RowPage::sign(&notary, cluster, commit_number, row, vec![(row, vec![1])]);
     vec![
         spell(
             b'c',
@@ -170,7 +173,12 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         ),
         spell(
             b'n',
-            StoreMark { node: "node-0".into(), mark: high_water_mark, one_history: marks() },
+            StoreMark {
+                node: "node-0".into(),
+                mark: high_water_mark,
+                one_history: marks(),
+                edits: page.map(Into::into),
+            },
         ),
         spell(b'n', GetMarks { cluster, node: "node-0".into() }),
         spell(
@@ -192,7 +200,11 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', Describe(VOLUME, numbers())),
         spell(b'c', Lookup(BLOB)),
         spell(b'c', GetCertificate(BLOB)),
-        spell(b'c', Attest { commit_number, marks: marks() }),
+        spell(b'c', Attest { commit_number, marks: marks(), saved: Some(row) }),
+        spell(b'c', FindEdit { key: Idempotent::new(CancelFsck { id: 1 }).0 }),
+        spell(b'c', GetUnsaved {}),
+        spell(b'c', CopyEdits { seen: commit_number, rebuilt: commit_number, after: row }),
+        spell(b'n', ListEdits { after: row, from: Place::default() }),
         spell(
             b'c',
             Vouched {

@@ -130,7 +130,8 @@ pub async fn create_token(
 ) -> Answer<Created> {
     let token = new_token();
     let command = GrantToken { token: TokenHash::of(&token), grant, take_over_holds };
-    gateway.client.relay(&admin.command(&gateway, command).await?).await?;
+    let command = admin.command(&gateway, command).await?;
+    gateway.client.saved(&command.1, gateway.client.relay(&command).await).await?;
     Ok(Json(Created { token }))
 }
 

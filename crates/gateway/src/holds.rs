@@ -142,5 +142,6 @@ pub async fn change_retention(
     Json(change): Json<ChangeRetention>,
 ) -> Answer<Retention> {
     let command = admin.command(&gateway, change).await?;
-    Ok(Json(gateway.client.call_with_retries(&command).await?.map_err(client::Error::from)?))
+    let outcome = gateway.client.call_with_retries(&command).await?.map_err(client::Error::from);
+    Ok(Json(gateway.client.saved(&command.1, outcome).await?))
 }

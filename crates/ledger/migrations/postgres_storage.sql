@@ -25,3 +25,7 @@ ALTER TABLE deletions SET (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum
 
 -- Every transaction looks for the oldest row, behind those that have been deleted.
 ALTER TABLE commits SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0.05);
+
+-- The first is rewritten for every few edits, and the second loses its oldest rows all the time.
+ALTER TABLE edits_head SET (vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0);
+ALTER TABLE edits SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 100000);

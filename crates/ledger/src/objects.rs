@@ -1,7 +1,10 @@
 //! Buckets, and the names in them.
 
 use futures::FutureExt;
-use protocol::catalog::{Attributes, Bucket, CatalogError, Name, Object};
+use protocol::{
+    catalog::{Attributes, Bucket, CatalogError, Name, Object},
+    edits::Outcome,
+};
 use sqlx::{AssertSqlSafe, raw_sql};
 
 use crate::{
@@ -54,7 +57,7 @@ impl Txn {
         rows.iter().map(|(row,): &(Vec<u8>,)| decode(row)).collect()
     }
 
-    async fn has_bucket(&mut self, name: &str) -> Result<bool> {
+    pub(crate) async fn has_bucket(&mut self, name: &str) -> Result<bool> {
         Ok(!self.db.read(Prefetch::bucket(name)).await?.is_empty())
     }
 
@@ -69,10 +72,17 @@ impl Txn {
         if self.has_bucket(&bucket.name).await? {
             return Err(CatalogError::BucketExists.into());
         }
-        self.changes();
-        let name = bucket.name.as_bytes();
-        self.db.write(sql!("INSERT INTO buckets VALUES ($1, $2)", name, encode(bucket)));
+        self.put_bucket(bucket);
         Ok(())
+    }
+
+    pub(crate) fn put_bucket(&mut self, bucket: &Bucket) {
+        self.record(Outcome::BucketMade { bucket: bucket.clone() });
+        self.db.write(sql!(
+            "INSERT INTO buckets VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET body = $2",
+            bucket.name.as_bytes(),
+            encode(bucket),
+        ));
     }
 
     pub async fn delete_bucket(&mut self, name: &str) -> Result<()> {
@@ -82,6 +92,7 @@ impl Txn {
         }
         self.changes();
         self.abandon_multiparts_in(name).await?;
+        self.record(Outcome::BucketDeleted { name: name.into() });
         self.db.write(sql!("DELETE FROM buckets WHERE name = $1", name.as_bytes()));
         Ok(())
     }
@@ -97,7 +108,12 @@ impl Txn {
         object: &Object,
         attributes: &Attributes,
     ) -> Result<()> {
-        self.delete_object(name).await?;
+        self.remove_object(name).await?;
+        self.record(Outcome::Named {
+            name: name.clone(),
+            object: object.clone().into(),
+            attributes: attributes.clone(),
+        });
         let insert = sql!(
             "INSERT INTO objects VALUES ($1, $2, $3, $4)",
             path(&name.bucket, &name.key),
@@ -111,7 +127,13 @@ impl Txn {
         Ok(())
     }
 
+    /// It is recorded also if there is no such name, which another history may have.
     pub async fn delete_object(&mut self, name: &Name) -> Result<()> {
+        self.record(Outcome::Unnamed { name: name.clone() });
+        self.remove_object(name).await
+    }
+
+    async fn remove_object(&mut self, name: &Name) -> Result<()> {
         if let Some((object, _)) = self.object(name).await? {
             self.db
                 .write_keys(sql!(

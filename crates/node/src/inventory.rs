@@ -124,7 +124,7 @@ impl Node {
     }
 
     /// Until it joins, a node stores and deletes only what a rebuild tells it to.
-    fn check_unchanging(&self) -> Result<(), RpcError> {
+    pub(crate) fn check_unchanging(&self) -> Result<(), RpcError> {
         match self.joined() {
             Ok(_) => {
                 Err(RpcError::invalid("it follows a ledger; restart it with no coordinator up"))

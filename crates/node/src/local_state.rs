@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::{
     Node,
+    edits::Handover,
     scrub::Unread,
     volume::{FollowedVolume, Lacking},
 };
@@ -58,6 +59,7 @@ pub struct LocalState {
     /// those here, and the successor may take hours to come to the gap.
     damaged: BTreeSet<Slice>,
     pub unread: Unread,
+    pub handover: Handover,
     pub revocations: Revocations,
     /// For [`Condition::failed_in`](protocol::fleet::Condition::failed_in).
     pub failed_in: Option<Epoch>,
@@ -79,6 +81,7 @@ impl LocalState {
             (epoch, &response.assignments.held) != (self.assignments.epoch, &self.assignments.held);
         if switched {
             self.unread.begin_anew();
+            self.handover.begin_anew();
         }
         for volume in volumes {
             let is_new = switched || !self.volumes.contains_key(&volume);
@@ -203,7 +206,8 @@ impl LocalState {
                 }
             }
         }
-        let unread = self.assignments.unread.iter().filter(|&&it| !self.unread.is_read(it));
+        let is_unread = |&&it: &&Slice| !self.unread.is_read(it) || self.handover.holds_up(it);
+        let unread = self.assignments.unread.iter().filter(is_unread);
         readiness.unread = unread.copied().collect();
         (readiness, slivers)
     }

@@ -20,7 +20,11 @@ impl Node {
         let turn = timeout(STORE_MARK_TIMEOUT, self.storing_mark.lock()).await;
         let _turn = turn.map_err(|_| RpcError::unavailable("the disk is slow"))?;
         self.store.merge_marks(&call.one_history);
+        // The mark comes first, so that no ledger can lack the rows unnoticed.
         self.note_mark(call.mark).await?;
+        if let Some(page) = call.edits {
+            self.store_edits(Arc::unwrap_or_clone(page)).await?;
+        }
         Ok(self.all_seen())
     }
 

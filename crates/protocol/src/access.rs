@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::RpcError;
+use crate::{RpcError, edits::Outcome};
 
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -117,6 +117,35 @@ impl Access {
         let unknown = || RpcError::Invalid(format!("no token is called {name}"));
         self.revoked.insert(revoked.ok_or_else(unknown)?.0);
         Ok(())
+    }
+}
+
+/// For the [record of edits](crate::edits).
+impl Access {
+    pub fn changes_since(&self, old: &Access) -> Vec<Outcome> {
+        let revoked =
+            self.revoked.difference(&old.revoked).map(|&token| Outcome::Revoked { token });
+        let granted = self.tokens.iter().filter(|&(token, it)| old.tokens.get(token) != Some(it));
+        let granted = granted.map(|(&token, it)| Outcome::Granted { token, grant: it.clone() });
+        revoked.chain(granted).collect()
+    }
+
+    /// A revocation always wins. Of two histories' tokens with one name, the later stays.
+    pub fn replay_grant(&mut self, token: TokenHash, grant: Grant) {
+        if !self.revoked.contains(&token) {
+            self.tokens.retain(|_, other| other.name != grant.name);
+            self.tokens.insert(token, grant);
+        }
+    }
+
+    pub fn replay_revocation(&mut self, token: TokenHash) {
+        self.tokens.remove(&token);
+        self.revoked.insert(token);
+    }
+
+    /// Those that are known to be revoked stay so.
+    pub fn drop_tokens(&mut self) {
+        self.tokens.clear();
     }
 }
 

@@ -73,11 +73,9 @@ impl Certificate {
         if !trusted.contains(&self.key) {
             return Err(BadCertificate::Stranger(self.key));
         }
-        let check = || {
-            let signature = Signature::from_slice(&self.signature)?;
-            VerifyingKey::from_bytes(&self.key.0)?.verify_strict(&self.message(), &signature)
-        };
-        check().map_err(|_| BadCertificate::Signature)?;
+        if !self.key.has_signed(&self.message(), &self.signature) {
+            return Err(BadCertificate::Signature);
+        }
 
         let size: u64 = self.stripes.iter().map(|s| u64::from(s.stripe.data_len)).sum();
         let quorate = self.stripes.iter().all(|s| s.has_quorum(self.code));
@@ -102,7 +100,17 @@ impl Certificate {
     }
 }
 
-/// Signs certificates.
+impl PublicKey {
+    pub(crate) fn has_signed(self, message: &[u8], signature: &[u8]) -> bool {
+        let check = || {
+            let signature = Signature::from_slice(signature)?;
+            VerifyingKey::from_bytes(&self.0)?.verify_strict(message, &signature)
+        };
+        check().is_ok()
+    }
+}
+
+/// Signs certificates, and the record of edits.
 pub struct Notary(SigningKey);
 
 impl Notary {
@@ -118,7 +126,11 @@ impl Notary {
         let Blob { id, size, stripes } = blob;
         let key = self.public_key();
         let unsigned = Certificate { id, size, cluster, code, stripes, key, signature: vec![] };
-        Certificate { signature: self.0.sign(&unsigned.message()).to_bytes().into(), ..unsigned }
+        Certificate { signature: self.signature(&unsigned.message()), ..unsigned }
+    }
+
+    pub(crate) fn signature(&self, message: &[u8]) -> Vec<u8> {
+        self.0.sign(message).to_bytes().into()
     }
 }
 

@@ -99,6 +99,11 @@ impl History {
         seen > newest || gap.is_some_and(|gap| gap.contains(&seen))
     }
 
+    /// Zero if there has been none.
+    pub fn last_rebuild(&self) -> CommitNumber {
+        self.recovered
+    }
+
     pub fn was_recovered_after(&self, commit_number: CommitNumber) -> bool {
         commit_number < self.recovered
     }

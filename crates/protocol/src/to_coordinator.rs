@@ -17,6 +17,7 @@ use crate::{
     PageSize, Purpose, Revocations, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash,
     UploadId, Volume,
     call::calls,
+    edits::RowId,
     fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness, Word},
     report::{Forecast, Status},
 };
@@ -226,6 +227,9 @@ pub struct Watch {
 pub struct Attest {
     pub commit_number: CommitNumber,
     pub marks: Marks,
+    /// Those nodes have stored the record of edits up to this row, as one of those commits had it.
+    #[serde(default)]
+    pub saved: Option<RowId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

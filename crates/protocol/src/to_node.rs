@@ -3,6 +3,7 @@
 //! An address may pass to another node. So a call whose answer is believed, and not verified, names
 //! the node that it is for, and any other refuses it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Ack, Axis, ClusterId, Code, CommitNumber, Epoch, Extent, HighWaterMark, Marks, Memo, NodeId,
     Revocations, RpcError, Runs, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume,
-    call::calls, fleet::Profile,
+    call::calls, edits::RowPage, fleet::Profile,
 };
 
 calls! {
@@ -50,6 +51,9 @@ pub struct StoreMark {
     pub mark: HighWaterMark,
     /// Recent commits of one ledger, of which the node need keep only one.
     pub one_history: Marks,
+    /// Rows of the record of edits, which are stored too.
+    #[serde(default)]
+    pub edits: Option<Arc<RowPage>>,
 }
 
 /// Asks what a node has seen of the ledger.

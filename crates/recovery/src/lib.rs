@@ -13,6 +13,7 @@
 
 mod blobs;
 mod coverage;
+mod edits;
 mod fleet;
 mod mend;
 mod nodes;
@@ -30,8 +31,9 @@ use client::Client;
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
-    CommitNumber, ContentId, Extent, Lease, Secrets, StripeId, Volume,
+    CommitNumber, ContentId, Extent, Lease, Notary, Secrets, StripeId, Volume,
     catalog::BlobReferences,
+    edits::RowId,
     fleet::{Fleet, Settings},
     to_coordinator::View,
 };
@@ -40,6 +42,7 @@ use wire::Network;
 
 pub use crate::progress::Abandoned;
 use crate::{
+    edits::Record,
     nodes::Nodes,
     progress::{Progress, Stage},
     scan::Scanner,
@@ -69,13 +72,15 @@ pub struct Consent {
     pub fragments: bool,
     /// Those in which to go on though more than f shards are missing.
     pub volumes: Vec<Volume>,
+    /// Those that are newer than the backup, and that the nodes' record lacks.
+    pub edits: bool,
     /// Gets a line for each thing that the rebuild does without or gives up, before it does.
     pub tell: Box<dyn Fn(String) + Send + Sync>,
 }
 
 impl Default for Consent {
     fn default() -> Consent {
-        Consent { fragments: false, volumes: vec![], tell: Box::new(drop) }
+        Consent { fragments: false, volumes: vec![], edits: false, tell: Box::new(drop) }
     }
 }
 
@@ -92,6 +97,8 @@ pub struct Report {
     pub empty_nodes: Vec<String>,
     /// It went on from an earlier run.
     pub resumed: bool,
+    /// Some edits of buckets, names, holds or tokens were in neither the backup nor the record.
+    pub lacks_edits: bool,
 }
 
 /// Where a rebuild is, for people.
@@ -149,7 +156,7 @@ impl Rebuild {
             .as_ref()
             .is_some_and(|it| it.stage.follows_the_scan() && it.nodes == nodes.fingerprints());
         let earlier = earlier.and_then(|it| it.resume(nodes.fingerprints()));
-        let (resumed, progress) =
+        let (resumed, mut progress) =
             (earlier.is_some(), earlier.unwrap_or_else(|| Progress::new(&nodes)));
         nodes.high_water_mark = progress.high_water_mark;
 
@@ -161,6 +168,14 @@ impl Rebuild {
         empty.chain(absent).for_each(&config.consent.tell);
         if !resumed {
             remains.start_over(&progress).await?;
+        }
+        if !progress.has_edits {
+            let backup = remains.fleet.as_ref().filter(|it| it.cluster == fleet.cluster);
+            let current = secrets.accepted().iter().map(|it| Notary::new(it).public_key());
+            let keys = backup.iter().flat_map(|it| it.keys.clone()).chain(current).collect();
+            let has_backup = backup.is_some();
+            let record = Record::collect(&nodes, &mut remains, keys, &progress).await?;
+            (progress.gap, progress.has_edits) = (record.check(has_backup, &config.consent)?, true);
         }
         let client = Client::new(network, &[], 1 << 30);
         client.assume(View {
@@ -190,6 +205,7 @@ impl Rebuild {
             Stage::Mending(_) => (4, "mending weak stripes", flawed),
             Stage::Assembling(_) => (4, "putting blobs together", manifests),
             Stage::KeepingSpares(_) => (5, "keeping the other stripes", stripes + fragments),
+            Stage::Replaying(_) => (6, "replaying the edits since the backup", 0),
             Stage::Pruning(_) => (6, "forgetting deleted blobs", blobs),
             Stage::Finishing => (7, "finishing", 0),
         };
@@ -219,6 +235,7 @@ impl Rebuild {
             Stage::Mending(after) => self.mend(after).await,
             Stage::Assembling(after) => self.assemble(after).await,
             Stage::KeepingSpares(after) => self.keep_spares(after).await,
+            Stage::Replaying(after) => self.replay(after).await,
             Stage::Pruning(after) => self.prune(after).await,
             Stage::Finishing => Ok(self.progress.clone()),
         }
@@ -373,10 +390,18 @@ impl Rebuild {
                 (self.consent.tell)(format!("Giving up the fragments of stripes {names}"));
             }
             let same = ids.last().map(|&last| Stage::KeepingSpares(Some(last)));
-            let progress = before.advanced(ids.len(), same, Stage::Pruning(None));
+            let progress = before.advanced(ids.len(), same, Stage::Replaying(None));
             Progress { spare_stripes: before.spare_stripes + kept, ..progress }
         });
         Ok(added.await?)
+    }
+
+    async fn replay(&mut self, after: Option<RowId>) -> Result<Progress> {
+        let replayed = self.remains.replay(after, self.progress.gap, |ids| {
+            let same = ids.last().map(|&last| Stage::Replaying(Some(last)));
+            self.progress.advanced(ids.len(), same, Stage::Pruning(None))
+        });
+        Ok(replayed.await?)
     }
 
     async fn prune(&mut self, after: Option<ContentId>) -> Result<Progress> {
@@ -408,6 +433,7 @@ impl Rebuild {
             abandoned,
             empty_nodes: self.nodes.empty,
             resumed: self.resumed,
+            lacks_edits: self.progress.gap.is_some(),
         })
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::Found;
-use protocol::{CommitNumber, ContentId, Extent, HighWaterMark, Lease, StripeId, Volume};
+use protocol::{
+    CommitNumber, ContentId, Extent, HighWaterMark, Lease, StripeId, Volume, edits::RowId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::nodes::Nodes;
@@ -36,6 +38,12 @@ pub struct Progress {
     pub abandoned: Abandoned,
     #[serde(default)]
     pub has_rivals: bool,
+    /// Whether the nodes' record of edits has been collected and checked.
+    #[serde(default)]
+    pub has_edits: bool,
+    /// The end of the last gap in it.
+    #[serde(default)]
+    pub gap: Option<RowId>,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -59,8 +67,8 @@ impl Abandoned {
     }
 }
 
-/// In order, but that renumbering comes before clearing and mending after it. Each has the place from
-/// which its next page begins.
+/// In order, but that renumbering comes before clearing, mending after it, and replaying before
+/// pruning. Each has the place from which its next page begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
     Scanning(BTreeMap<Volume, Extent>),
@@ -72,6 +80,7 @@ pub enum Stage {
     Finishing,
     Mending(Option<StripeId>),
     Renumbering(Option<StripeId>),
+    Replaying(Option<RowId>),
 }
 
 impl Stage {
@@ -100,6 +109,8 @@ impl Progress {
             flawed: 0,
             abandoned: Abandoned::default(),
             has_rivals: false,
+            has_edits: false,
+            gap: None,
         }
     }
 

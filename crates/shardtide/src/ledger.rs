@@ -50,6 +50,9 @@ pub struct Rebuild {
     /// Go on though these volumes lack more than f shards. Certified blobs may be lost
     #[arg(long, value_name = "VOLUME", value_delimiter = ',')]
     abandon_volumes: Vec<u16>,
+    /// Go on though the nodes' record of edits doesn't reach back to the backup. Older tokens are dropped
+    #[arg(long)]
+    abandon_edits: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten, next_help_heading = "If there is no backup")]
@@ -72,6 +75,7 @@ impl Command {
         let consent = Consent {
             fragments: flags.abandon_fragments,
             volumes: flags.abandon_volumes.into_iter().map(Volume).collect(),
+            edits: flags.abandon_edits,
             tell: Box::new(move |text| line.suspend(|| _ = writeln!(io::stderr(), "{text}."))),
         };
         let report = match (flags.dir, flags.ledger, flags.secret_file) {
@@ -129,5 +133,11 @@ fn describe(report: &Report) -> String {
     if !report.empty_nodes.is_empty() {
         text += &format!("Skipped as empty: {}.\n", report.empty_nodes.join(", "));
     }
-    text + "Tokens, names and retirements are as the backup had them, if there was one."
+    text += match report.lacks_edits {
+        true => {
+            "Some edits of buckets, names and holds are missing, and older tokens are dropped.\n"
+        }
+        false => "Buckets, names, holds and tokens have every edit that the nodes had recorded.\n",
+    };
+    text + "Retirements are as the backup had them, if there was one."
 }

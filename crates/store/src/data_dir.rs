@@ -29,6 +29,7 @@ pub enum Name {
     Slice(Partition, u32),
     Index(u32),
     Reserve,
+    Edits(u32),
 }
 
 impl fmt::Display for Name {
@@ -43,6 +44,7 @@ impl fmt::Display for Name {
             }
             Name::Index(generation) => write!(f, "index-{generation}"),
             Name::Reserve => write!(f, "reserve"),
+            Name::Edits(number) => write!(f, "edits-{number}"),
         }
     }
 }
@@ -67,6 +69,7 @@ impl Name {
             }
             ["index", generation] => Name::Index(generation.parse().ok()?),
             ["reserve"] => Name::Reserve,
+            ["edits", number] => Name::Edits(number.parse().ok()?),
             _ => return None,
         };
         (name.to_string() == text).then_some(name)

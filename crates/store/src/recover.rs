@@ -99,7 +99,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
                 shared.index.read().file(partition).is_some_and(|file| file.name() == name)
             }
             Name::Index(_) => has_index && name == index.name(),
-            Name::Identity(_) | Name::Checkpoint(_) | Name::Reserve => true,
+            Name::Identity(_) | Name::Checkpoint(_) | Name::Reserve | Name::Edits(_) => true,
         };
         if !is_needed {
             shared.data_dir.discard(name);

@@ -13,7 +13,7 @@ use crate::{
     sql::{Sql, sql},
 };
 
-pub const TABLES: &[&str] = &["found_stripes", "found_manifests", "found_flaws"];
+pub const TABLES: &[&str] = &["found_stripes", "found_manifests", "found_flaws", "found_edits"];
 
 const NUMBER_BITS: u32 = 50;
 

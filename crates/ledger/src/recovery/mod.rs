@@ -7,6 +7,7 @@
 
 mod found;
 mod replace;
+mod replay;
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Putting what was found in the place of the ledger's stripes and blobs. Tokens, names and holds
-//! stay.
+//! stay, and are then [brought up to date](super::replay).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Who else had asked for a blob to be kept is not known, so this holds it for them.
-const HOLDER: &str = "(rebuilt)";
+pub(super) const HOLDER: &str = "(rebuilt)";
 
 /// An upload expires in one transaction, and editors wait for its lock.
 const SPARES_AN_UPLOAD: usize = 1024;
@@ -188,16 +188,17 @@ impl Remains {
         txn.commit().await.map(drop)
     }
 
-    async fn begin(&mut self) -> Result<Txn> {
+    pub(super) async fn begin(&mut self) -> Result<Txn> {
         let (db, view) = (Connection::new(self.take_db()), self.view.clone());
         let view = view.expect("the rebuild has taken the ledger over");
         let mut txn =
             Txn::begin(&self.database, db, view, self.commit_number.into(), vec![]).await?;
         self.check_alone(&mut txn.db).await?;
+        txn.outcomes = None;
         Ok(txn)
     }
 
-    async fn commit(&mut self, mut txn: Txn, progress: &impl Serialize) -> Result<()> {
+    pub(super) async fn commit(&mut self, mut txn: Txn, progress: &impl Serialize) -> Result<()> {
         txn.db.write(self.save(progress));
         let (connection, update) = txn.commit().await?;
         (self.db, self.view) = (Some(connection.into_inner()), Some(update.view));

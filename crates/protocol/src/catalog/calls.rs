@@ -66,6 +66,8 @@ pub type Answer<T> = Result<T, CatalogError>;
 /// A change to the catalog, or an operator's command. It travels only inside an [`Idempotent`].
 pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
     const KIND: u8;
+    /// It goes into the [record of edits](crate::edits), and its answer doesn't say in which commit.
+    const NEEDS_SAVING: bool = false;
     type Outcome: Serialize + DeserializeOwned + Send + Sync + 'static;
 }
 
@@ -121,9 +123,10 @@ impl<E: Edit> Call for Idempotent<E> {
 }
 
 macro_rules! edits {
-    ($($kind:literal: $edit:ty => $outcome:ty;)*) => {$(
+    ($($kind:literal: $edit:ty => $outcome:ty $(, $saving:ident)?;)*) => {$(
         impl Edit for $edit {
             const KIND: u8 = $kind;
+            $(const $saving: bool = true;)?
             type Outcome = $outcome;
         }
     )*};
@@ -131,19 +134,19 @@ macro_rules! edits {
 
 edits! {
     60: CommitBlob => CommittedBlob;
-    61: DropHolds => BlobReferences;
-    62: ChangeRetention => Retention;
-    63: CreateBucket => Moment;
-    64: DeleteBucket => ();
-    65: DeleteObjects => Vec<Answer<()>>;
+    61: DropHolds => BlobReferences, NEEDS_SAVING;
+    62: ChangeRetention => Retention, NEEDS_SAVING;
+    63: CreateBucket => Moment, NEEDS_SAVING;
+    64: DeleteBucket => (), NEEDS_SAVING;
+    65: DeleteObjects => Vec<Answer<()>>, NEEDS_SAVING;
     66: BeginMultipart => ();
     67: AddPart => ();
     68: AbortMultipart => ();
     70: Retire => ();
     71: Maintain => ();
     72: SetRepairRate => ();
-    73: GrantToken => ();
-    74: RevokeToken => ();
+    73: GrantToken => (), NEEDS_SAVING;
+    74: RevokeToken => (), NEEDS_SAVING;
     78: StartFsck => u32;
     79: CancelFsck => ();
 }

@@ -1,0 +1,52 @@
+//! Handing the [record of edits](protocol::edits) to the gateways and the nodes.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use ledger::{Prefetch, StoredRow, Txn};
+use protocol::{
+    Moment, RpcError,
+    edits::{CopiedEdits, CopyEdits, FindEdit, GetUnsaved, RowId, RowPage, Unsaved},
+};
+
+use crate::Coordinator;
+
+/// It covers every edit that had been answered when the transaction began.
+fn last_commit(txn: &Txn) -> Moment {
+    Moment { commit_number: txn.commit_number(), epoch: txn.fleet().epoch }
+}
+
+impl Coordinator {
+    pub(crate) async fn find_edit(
+        self: Arc<Self>,
+        FindEdit { key }: FindEdit,
+    ) -> Result<Option<Moment>, RpcError> {
+        let found = self.ledger.transact(vec![Prefetch::answer_to(key)], move |txn| {
+            async move { Ok(txn.answer_to::<()>(key).await?.map(|()| last_commit(txn))) }.boxed()
+        });
+        Ok(found.await?)
+    }
+
+    pub(crate) async fn unsaved(self: Arc<Self>, _: GetUnsaved) -> Result<Unsaved, RpcError> {
+        let found = self.ledger.transact(vec![Prefetch::saved_edit()], |txn| {
+            async move { Ok((last_commit(txn), txn.unsaved_edits().await?)) }.boxed()
+        });
+        let (moment, (saved, rows, has_more)) = found.await?;
+        Ok(Unsaved { moment, page: self.sign_rows(saved, rows), has_more })
+    }
+
+    pub(crate) async fn copy_edits(
+        self: Arc<Self>,
+        call: CopyEdits,
+    ) -> Result<CopiedEdits, RpcError> {
+        let rebuilt = self.with_cache(|cache| cache.view().fleet.history.last_rebuild())?;
+        let after = if call.rebuilt == rebuilt { call.after } else { RowId::default() };
+        let (oldest, newest, rows) = self.ledger.reader().edits(call.seen, after).await?;
+        Ok(CopiedEdits { page: self.sign_rows(after, rows), oldest, newest })
+    }
+
+    fn sign_rows(&self, after: RowId, rows: Vec<StoredRow>) -> Option<RowPage> {
+        let fleet = self.ledger.cache().view().fleet.clone();
+        RowPage::sign(&self.notary, fleet.cluster, fleet.history.last_rebuild(), after, rows)
+    }
+}

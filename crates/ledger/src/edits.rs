@@ -1,0 +1,195 @@
+//! The ledger's side of the [record of edits](protocol::edits).
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use protocol::{
+    CommitNumber,
+    edits::{Outcome, Row, RowId},
+};
+use sqlx::{AssertSqlSafe, query, query_as, raw_sql};
+
+use crate::{
+    Prefetch, Reader, Result, Txn, decode,
+    dialect::Dialect,
+    encode,
+    sql::{Sql, sql},
+    statement_batch::parse,
+};
+
+/// A day more than the age of the oldest backup that is promised to do.
+const KEPT_FOR: Duration = Duration::from_secs(31 * 24 * 3600);
+
+/// How many are deleted at a time. Once a heartbeat, that is more than the ledger can write.
+const FORGOTTEN: i64 = 4096;
+
+/// A row takes no more outcomes once it has this many bytes, so that pages stay small.
+const ROW_BYTES: usize = 64 << 10;
+
+/// A row, by its ID and in its bytes.
+pub type StoredRow = (RowId, Vec<u8>);
+
+/// Selects the rows of a table that follow an ID, up to about 512 KB.
+macro_rules! page_of {
+    ($table:literal) => {
+        concat!(
+            "SELECT id, body FROM ",
+            $table,
+            " WHERE id > $1 AND id <= (
+                 SELECT id FROM (
+                     SELECT id, sum(bytes) OVER (ORDER BY id) - bytes AS earlier FROM (
+                         SELECT id, length(body) AS bytes FROM ",
+            $table,
+            "
+                         WHERE id > $1 ORDER BY id LIMIT 2048
+                     ) AS sizes
+                 ) AS sums WHERE earlier < 524288 ORDER BY id DESC LIMIT 1
+             ) ORDER BY id"
+        )
+    };
+}
+pub(crate) use page_of;
+
+pub(crate) fn stored(rows: Vec<(Vec<u8>, Vec<u8>)>) -> Result<Vec<StoredRow>> {
+    rows.into_iter().map(|(id, body)| Ok((decode(&id)?, body))).collect()
+}
+
+/// Before any row, if there is none.
+pub(crate) fn id_or_first(id: Option<Vec<u8>>) -> Result<RowId> {
+    id.map_or(Ok(RowId::default()), |id| decode(&id))
+}
+
+impl Prefetch {
+    pub(crate) fn newest_edit() -> Prefetch {
+        Prefetch::broad("edits", sql!("SELECT id, 0 FROM edits ORDER BY id DESC LIMIT 1"))
+    }
+
+    pub fn saved_edit() -> Prefetch {
+        let select = sql!("SELECT saved, 0 FROM edits_head WHERE saved IS NOT NULL");
+        Prefetch::broad("edits_head", select)
+    }
+}
+
+impl Txn {
+    /// Adds this to the record when the transaction commits.
+    pub(crate) fn record(&mut self, outcome: Outcome) {
+        self.changes();
+        self.outcomes.iter_mut().for_each(|outcomes| outcomes.push(outcome.clone()));
+    }
+
+    /// Gives an empty record its first row, which tells a rebuild how far back the record reaches.
+    pub(crate) async fn begin_record(&mut self) -> Result<()> {
+        if self.head.restored || self.newest_edit().await?.is_some() {
+            return Ok(());
+        }
+        let began = self.db.first(sql!("SELECT began FROM edits_head")).await?;
+        let (began,): (i64,) = began.ok_or(sqlx::Error::RowNotFound)?;
+        self.add_row(RowId::origin(CommitNumber(began as u64)), vec![]).await.map(drop)
+    }
+
+    pub(crate) async fn write_record(&mut self) -> Result<()> {
+        let mut outcomes = self.outcomes.take().unwrap_or_default().into_iter().peekable();
+        if outcomes.peek().is_none() {
+            return Ok(());
+        }
+        let mut previous = self.newest_edit().await?.unwrap_or_default();
+        while outcomes.peek().is_some() {
+            let (mut row, mut bytes) = (vec![], 0);
+            while bytes < ROW_BYTES
+                && let Some(outcome) = outcomes.next()
+            {
+                bytes += encode(&outcome).len();
+                row.push(outcome);
+            }
+            previous = self.add_row(previous, row).await?;
+        }
+        Ok(())
+    }
+
+    async fn add_row(&mut self, previous: RowId, outcomes: Vec<Outcome>) -> Result<RowId> {
+        const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
+        let row = Row { id: previous.next(host::now()), previous, outcomes };
+        let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
+        if has_a_token(&row) {
+            let insert = query(INSERT).bind(row.id.0.to_vec()).bind(commit_number).bind(now);
+            insert.bind(encode(&row)).execute(self.db.bypass(&Prefetch::newest_edit())).await?;
+        } else {
+            _ = self.db.write_row(sql!(INSERT, row.id.0, commit_number, now, encode(&row)));
+        }
+        Ok(row.id)
+    }
+
+    async fn newest_edit(&mut self) -> Result<Option<RowId>> {
+        self.value(Prefetch::newest_edit()).await
+    }
+
+    /// The last row that a quorum of nodes is known to have, the next ones, and whether there are more.
+    pub async fn unsaved_edits(&mut self) -> Result<(RowId, Vec<StoredRow>, bool)> {
+        let saved: RowId = self.value(Prefetch::saved_edit()).await?.unwrap_or_default();
+        let newest = self.newest_edit().await?.unwrap_or_default();
+        if saved >= newest {
+            return Ok((saved, vec![], false));
+        }
+        let rows = stored(self.db.query(sql!(page_of!("edits"), saved.0)).await?)?;
+        let has_more = rows.last().is_some_and(|(last, _)| *last < newest);
+        Ok((saved, rows, has_more))
+    }
+
+    /// A quorum of nodes has every row of this ledger up to that one.
+    pub fn note_saved(&mut self, through: RowId) {
+        let raise = "UPDATE edits_head SET saved = $1 WHERE saved IS NULL OR saved < $1";
+        self.db.write(sql!(raise, through.0));
+    }
+
+    /// Notes which rows that commit covers, since a rebuild need look for no others. Forgets some of
+    /// the oldest, but never the newest, by which a rebuild sees that its backup lacks any.
+    pub fn note_vouched(&mut self, vouched: CommitNumber) {
+        self.db.write(sql!(
+            "UPDATE edits_head SET vouched = coalesce(
+                 (SELECT id FROM edits WHERE commit_number <= $1 ORDER BY id DESC LIMIT 1), vouched)",
+            vouched.0 as i64,
+        ));
+        self.db.write(sql!(
+            "DELETE FROM edits WHERE id < (SELECT saved FROM edits_head) AND id IN
+             (SELECT id FROM edits WHERE at_ms < $1 ORDER BY at_ms LIMIT $2)",
+            self.ms_ago(KEPT_FOR),
+            FORGOTTEN,
+        ));
+    }
+}
+
+/// Such a row goes as a parameter: a token's hash must not be in a statement, which the database
+/// may log.
+pub(crate) fn has_a_token(row: &Row) -> bool {
+    row.outcomes.iter().any(|it| matches!(it, Outcome::Granted { .. } | Outcome::Revoked { .. }))
+}
+
+impl Reader {
+    /// The IDs of the oldest row and the newest, and the rows that follow this one. They miss
+    /// nothing up to that commit.
+    pub async fn edits(
+        &self,
+        since: CommitNumber,
+        after: RowId,
+    ) -> Result<(RowId, RowId, Vec<StoredRow>)> {
+        let _turn = self.turn_in_bulk().await?;
+        self.read_since(since, move |db| {
+            async move {
+                let ends = query_as(
+                    "SELECT (SELECT id FROM edits ORDER BY id LIMIT 1),
+                            (SELECT id FROM edits ORDER BY id DESC LIMIT 1)",
+                );
+                let (oldest, newest) = ends.fetch_one(&mut *db).await?;
+                let (oldest, newest) = (id_or_first(oldest)?, id_or_first(newest)?);
+                if after >= newest {
+                    return Ok((oldest, newest, vec![]));
+                }
+                let select: Sql = sql!(page_of!("edits"), after.0);
+                let select = raw_sql(AssertSqlSafe(select.spell(Dialect::of(db))));
+                Ok((oldest, newest, stored(parse(&select.fetch_all(db).await?)?)?))
+            }
+            .boxed()
+        })
+        .await
+    }
+}

@@ -1,0 +1,170 @@
+//! Replaying the [record of edits](protocol::edits), as the nodes and the ledger have it between them.
+//!
+//! It begins after the last row that the nodes had vouched for. The ledger's own later rows are
+//! replayed too, since it may have gone back, and so lack rows that belong between them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use protocol::{
+    CommitNumber, ContentId,
+    catalog::Bucket,
+    edits::{Outcome, Row, RowId},
+};
+use serde::Serialize;
+use sqlx::{query, query_as, query_scalar};
+
+use super::{Remains, replace::HOLDER};
+use crate::{
+    Error, Prefetch, Result, Text, Txn, decode,
+    edits::{has_a_token, id_or_first, page_of, stored},
+    sql::sql,
+};
+
+impl Remains {
+    /// The ledger lacks no acknowledged edit up to this.
+    pub async fn edits_vouched(&mut self) -> Result<RowId> {
+        let select = query_as("SELECT began, vouched FROM edits_head");
+        let (began, vouched): (i64, _) = select.fetch_one(self.db()).await?;
+        Ok(id_or_first(vouched)?.max(RowId::origin(CommitNumber(began as u64))))
+    }
+
+    /// The IDs of the ledger's own rows after that one.
+    pub async fn edits_after(&mut self, after: RowId) -> Result<Vec<RowId>> {
+        let select = query_scalar("SELECT id FROM edits WHERE id > $1").bind(after.0.to_vec());
+        let ids: Vec<Vec<u8>> = select.fetch_all(self.db()).await?;
+        ids.iter().map(|id| decode(id)).collect()
+    }
+
+    /// Takes in rows that the nodes have, each with its bytes.
+    pub async fn collect_edits(
+        &mut self,
+        rows: Vec<(Row, Vec<u8>)>,
+        progress: &impl Serialize,
+    ) -> Result<()> {
+        const INSERT: &str = "INSERT INTO found_edits VALUES ($1, $2) ON CONFLICT DO NOTHING";
+        let mut db = self.begin_collecting().await?;
+        for (row, body) in rows {
+            if has_a_token(&row) {
+                let insert = query(INSERT).bind(row.id.0.to_vec()).bind(body);
+                insert.execute(db.bypass(&Prefetch::newest_edit())).await?;
+            } else {
+                _ = db.write_row(sql!(INSERT, row.id.0, body));
+                db.send_if_long().await?;
+            }
+        }
+        self.commit_collected(db, progress).await
+    }
+
+    /// Replays the next rows, and adds them to the ledger's record. With no `after` it begins. No
+    /// token outlasts a `gap`, since it may have been revoked in it. `progress` gets the rows' IDs.
+    pub async fn replay<P: Serialize>(
+        &mut self,
+        after: Option<RowId>,
+        gap: Option<RowId>,
+        progress: impl FnOnce(&[RowId]) -> P,
+    ) -> Result<P> {
+        let start = self.edits_vouched().await?;
+        let mut txn = self.begin().await?;
+        if after.is_none() && gap.is_some() {
+            txn.access_mut().drop_tokens();
+        }
+        let after = after.unwrap_or(start);
+        let own = stored(txn.db.query(sql!(page_of!("edits"), after.0)).await?)?;
+        let found = stored(txn.db.query(sql!(page_of!("found_edits"), after.0)).await?)?;
+        // Beyond the end of either page, its table may have rows that belong between the other's.
+        let end = [&own, &found].into_iter().filter_map(|rows| Some(rows.last()?.0)).min();
+        let rows = own.iter().chain(&found).filter(|(id, _)| Some(*id) <= end);
+        let rows = rows.map(|(id, body)| Ok((*id, decode(body)?)));
+        let rows: BTreeMap<RowId, Row> = rows.collect::<Result<_>>()?;
+
+        let outcomes = rows.values().flat_map(|row| &row.outcomes);
+        txn.db.declare(outcomes.filter_map(|outcome| match outcome {
+            Outcome::Named { name, .. } | Outcome::Unnamed { name } => Some(Prefetch::object(name)),
+            _ => None,
+        }));
+        let ids = Vec::from_iter(rows.keys().copied());
+        for Row { id, outcomes, .. } in rows.into_values() {
+            for outcome in outcomes {
+                if Some(id) >= gap || !matches!(outcome, Outcome::Granted { .. }) {
+                    txn.replay(outcome).await?;
+                }
+            }
+            txn.db.send_if_long().await?;
+        }
+        if let Some(end) = end {
+            txn.adopt_rows(after, end);
+        }
+        let progress = progress(&ids);
+        self.commit(txn, &progress).await?;
+        Ok(progress)
+    }
+}
+
+impl Txn {
+    fn adopt_rows(&mut self, after: RowId, through: RowId) {
+        // The next edit has the nodes store whatever is above `saved`. That must include the last
+        // rows, which may be on too few, and any that only the backup had.
+        self.db.write(sql!(
+            "UPDATE edits_head SET saved = $2
+             WHERE saved >= $1 AND saved < $2
+               AND EXISTS (SELECT 1 FROM found_edits WHERE id > $2)
+               AND NOT EXISTS (SELECT 1 FROM edits WHERE id > saved AND id <= $2
+                   AND NOT EXISTS (SELECT 1 FROM found_edits WHERE found_edits.id = edits.id))",
+            after.0,
+            through.0,
+        ));
+        let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
+        self.db.write(sql!(
+            "INSERT INTO edits SELECT id, $3, $4, body FROM found_edits WHERE id > $1 AND id <= $2
+             ON CONFLICT DO NOTHING",
+            after.0,
+            through.0,
+            commit_number,
+            now,
+        ));
+    }
+
+    async fn replay(&mut self, outcome: Outcome) -> Result<()> {
+        match outcome {
+            Outcome::BucketMade { bucket } => self.put_bucket(&bucket),
+            // Its names are then from later, or from another history.
+            Outcome::BucketDeleted { name } => match self.delete_bucket(&name).await {
+                Err(Error::Denied(_)) => {}
+                other => other?,
+            },
+            Outcome::Named { name, object, attributes } => {
+                // Its creation may be beyond the record's reach.
+                if !self.has_bucket(&name.bucket).await? {
+                    self.put_bucket(&Bucket { name: name.bucket.clone(), created: object.modified });
+                }
+                self.expect_blob(object.blob);
+                self.put_object(&name, &object, &attributes).await?;
+            }
+            Outcome::Unnamed { name } => self.delete_object(&name).await?,
+            Outcome::Held { blob, holder } => {
+                self.expect_blob(blob);
+                self.add_hold(blob, Text::new(&holder)?);
+            }
+            Outcome::Dropped { blob, holder } => self.db.write(sql!(
+                "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder) AND holder <> $3",
+                blob.0,
+                holder.as_deref().map(Text::new).transpose()?,
+                HOLDER,
+            )),
+            Outcome::Granted { token, grant } => self.access_mut().replay_grant(token, grant),
+            Outcome::Revoked { token } => self.access_mut().replay_revocation(token),
+            Outcome::Retention { retention } => self.set_retention(retention).await?,
+        }
+        Ok(())
+    }
+
+    /// If the nodes didn't have it, this leaves a row that is pruned like those of the backup.
+    fn expect_blob(&mut self, id: ContentId) {
+        _ = self.db.write_row(sql!(
+            "INSERT INTO blobs VALUES ($1, 0, $2, 0, 0, $3, NULL) ON CONFLICT DO NOTHING",
+            id.0,
+            Vec::new(),
+            crate::blobs::today(),
+        ));
+    }
+}

@@ -1,0 +1,211 @@
+//! Keeping a whole copy of the [record of edits](protocol::edits), while this node holds a slice of
+//! the first volume.
+//!
+//! A gateway gives a row to only some of the holders, and those leave and fail in time. So after a
+//! switch each holder reads its copy back, and fetches what that lacks from the ledger. Until then
+//! its slices of that volume count as unread, and the change waits for it (rule 3).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use protocol::{
+    CommitNumber, Purpose, RpcError, Slice, Volume,
+    edits::{CopiedEdits, CopyEdits, ListEdits, ListedEdits, Place, RowId, RowPage},
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Node, serve::unblock};
+
+/// Between changes, the holders fetch about once in this time between them.
+const FETCH_EVERY: Duration = Duration::from_millis(100);
+const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
+
+/// Even with no switch, since reading is also how a node finds what has expired.
+const READ_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// Whether the copy has been found whole since the last switch.
+#[derive(Default)]
+pub struct Handover {
+    switches: u64,
+    is_begun: bool,
+    is_done: bool,
+}
+
+impl Handover {
+    pub fn begin_anew(&mut self) {
+        *self = Handover { switches: self.switches + 1, ..Handover::default() };
+    }
+
+    pub fn holds_up(&self, slice: Slice) -> bool {
+        keeps_the_record(slice) && !self.is_done
+    }
+}
+
+fn keeps_the_record(slice: Slice) -> bool {
+    slice.volume == Volume(0)
+}
+
+/// What was read from the disk, or has been written since.
+struct Copy {
+    read: Instant,
+    switches: u64,
+    spans: Spans,
+    /// The newest row in each file.
+    files: BTreeMap<u32, RowId>,
+}
+
+/// The stretches of the ledger's rows that some pages cover.
+#[derive(Default)]
+struct Spans {
+    /// Pages from before the last rebuild lack the rows that it put between theirs.
+    rebuilt: CommitNumber,
+    /// Each is after its key, up to its value. No two touch.
+    spans: BTreeMap<RowId, RowId>,
+}
+
+impl Spans {
+    fn add(&mut self, rebuilt: CommitNumber, mut after: RowId, mut through: RowId) {
+        if rebuilt > self.rebuilt {
+            *self = Spans { rebuilt, spans: BTreeMap::new() };
+        }
+        if rebuilt < self.rebuilt {
+            return;
+        }
+        while let Some((&start, &end)) = self.spans.range(..=through).next_back()
+            && end >= after
+        {
+            self.spans.remove(&start);
+            (after, through) = (after.min(start), through.max(end));
+        }
+        self.spans.insert(after, through);
+    }
+
+    fn whole_through(&self) -> RowId {
+        self.spans.get(&RowId::default()).copied().unwrap_or_default()
+    }
+}
+
+impl Node {
+    /// To be called with each heartbeat response.
+    pub(crate) fn wake_for_handover(&self) {
+        if !std::mem::replace(&mut self.state.lock().handover.is_begun, true) {
+            self.switched.notify_one();
+        }
+    }
+
+    pub(crate) async fn keep_edits(&self, shards: usize) {
+        let pause = SHORTEST_PAUSE.max(FETCH_EVERY * shards as u32);
+        let mut copy = None;
+        self.switched.notified().await;
+        loop {
+            let wait = match self.catch_up(&mut copy).await {
+                Ok(()) => pause,
+                Err(_) => RETRY_PAUSE.max(pause / 50),
+            };
+            let wait = wait.mul_f64(rand::random_range(0.5..1.0));
+            timeout(wait, self.switched.notified()).await.ok();
+        }
+    }
+
+    async fn catch_up(&self, copy: &mut Option<Copy>) -> Result<(), RpcError> {
+        let (switches, is_holder) = {
+            let state = self.state.lock();
+            let is_holder = state.assignments.held.iter().any(|&it| keeps_the_record(it));
+            (state.handover.switches, is_holder)
+        };
+        copy.take_if(|it| it.read.elapsed() > READ_EVERY || is_holder && it.switches != switches);
+        let copy = match copy {
+            Some(copy) => copy,
+            None => copy.insert(self.read_copy(switches).await?),
+        };
+        // A node that has left keeps what it has until that expires. Its last two files always stay.
+        if !is_holder && copy.files.len() <= 2 {
+            return Ok(());
+        }
+        let mut goal = RowId::MAX;
+        loop {
+            let after = if is_holder { copy.spans.whole_through() } else { RowId::MAX };
+            let seen = self.state.lock().commit_number;
+            let call = CopyEdits { seen, rebuilt: copy.spans.rebuilt, after };
+            let CopiedEdits { page, oldest, newest } = self.coordinators.call(&call).await?;
+            for (file, _) in Vec::from_iter(copy.files.extract_if(.., |_, last| *last < oldest)) {
+                let store = self.store.clone();
+                unblock(move || store.forget_edits(file)).await?.ok();
+            }
+            goal = goal.min(newest);
+            let Some(page) = page.filter(|_| is_holder) else { break };
+            let RowPage { rebuilt, after, through, .. } = page;
+            if rebuilt < copy.spans.rebuilt {
+                return Err(RpcError::unavailable("the ledger is from before a rebuild"));
+            }
+            self.store_edits(page).await?;
+            copy.spans.add(rebuilt, after, through);
+            if copy.spans.whole_through() >= goal {
+                break;
+            }
+            // A thousand nodes may be asking for a month's rows.
+            sleep(FETCH_EVERY / 10).await;
+        }
+        let handover = &mut self.state.lock().handover;
+        if is_holder && handover.switches == switches && !handover.is_done {
+            handover.is_done = true;
+            self.news.notify_one();
+        }
+        Ok(())
+    }
+
+    async fn read_copy(&self, switches: u64) -> Result<Copy, RpcError> {
+        let (spans, files) = Default::default();
+        let mut copy = Copy { read: Instant::now(), switches, spans, files };
+        let mut from = Some(Place::default());
+        while let Some(place) = from {
+            let ListedEdits { pages, next } = self.read_edits(place, Purpose::Scrub).await?;
+            for RowPage { rebuilt, after, through, .. } in pages {
+                copy.spans.add(rebuilt, after, through);
+                let last = copy.files.entry(place.file).or_default();
+                *last = through.max(*last);
+            }
+            from = next;
+        }
+        Ok(copy)
+    }
+
+    async fn read_edits(&self, from: Place, purpose: Purpose) -> Result<ListedEdits, RpcError> {
+        let store = self.store.clone();
+        unblock(move || store.list_edits(from, purpose)).await?.map_err(RpcError::unavailable)
+    }
+
+    pub(crate) async fn store_edits(&self, page: RowPage) -> Result<(), RpcError> {
+        let store = self.store.clone();
+        unblock(move || store.add_edits(page)).await?.map_err(RpcError::unavailable)
+    }
+
+    pub(crate) async fn list_edits(
+        self: Arc<Self>,
+        ListEdits { after, from }: ListEdits,
+    ) -> Result<ListedEdits, RpcError> {
+        self.check_unchanging()?;
+        let this = self.clone();
+        let read = async move { this.read_edits(from, Purpose::Control).await };
+        let mut listed = self.downloads.watch(read).await??;
+        listed.pages.retain(|page| page.through > after);
+        Ok(listed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_whole_only_up_to_its_first_hole_and_not_across_a_rebuild() {
+        let (mut spans, id) = (Spans::default(), |byte| RowId([byte; 16]));
+        let mut add = |rebuilt, after, through| {
+            spans.add(CommitNumber(rebuilt), id(after), id(through));
+            spans.whole_through().0[0]
+        };
+        assert_eq!([add(0, 5, 7), add(0, 0, 2), add(0, 8, 9), add(0, 2, 6)], [0, 2, 2, 7]);
+        assert_eq!([add(0, 1, 8), add(1, 3, 4), add(0, 0, 9), add(1, 0, 3)], [9, 0, 0, 4]);
+    }
+}

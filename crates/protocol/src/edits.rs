@@ -1,0 +1,241 @@
+//! The record of edits, by which buckets, names, holds and tokens outlive the ledger (rule 7).
+//!
+//! The ledger adds a row in each transaction that edits any of them. A gateway has nodes store the
+//! rows before it answers, the holders of the first volume copy them all, and `ledger rebuild`
+//! replays those that its backup lacks.
+
+use std::{
+    fmt,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterId, CommitNumber, ContentId, Grant, IdempotencyKey, Moment, Notary, PublicKey,
+    TokenHash,
+    call::calls,
+    catalog::{Attributes, Bucket, Name, Object, Retention},
+    fixity::Date,
+};
+
+calls! {
+    // To coordinators.
+    7: CopyEdits => CopiedEdits, Control;
+    27: FindEdit => Option<Moment>, Control;
+    28: GetUnsaved => Unsaved, Control;
+    // To nodes.
+    43: ListEdits => ListedEdits, Control;
+}
+
+/// Nanoseconds since 1970, and random bits. Each row's is above that of the row before it, whatever
+/// the clocks say. So they order one history exactly, and two by the time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowId(pub [u8; 16]);
+
+impl RowId {
+    pub const MAX: RowId = RowId([u8::MAX; 16]);
+
+    fn new(nanos: u64, rest: u64) -> RowId {
+        RowId((u128::from(nanos) << 64 | u128::from(rest)).to_be_bytes())
+    }
+
+    /// What the first row follows, in a ledger that had this commit before it kept a record.
+    pub fn origin(began: CommitNumber) -> RowId {
+        RowId::new(0, began.0)
+    }
+
+    pub fn next(self, now: SystemTime) -> RowId {
+        let now = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
+        RowId::new(now.max(self.nanos().saturating_add(1)), rand::random())
+    }
+
+    pub fn is_origin(self) -> bool {
+        self.nanos() == 0
+    }
+
+    fn nanos(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 64) as u64
+    }
+}
+
+impl fmt::Display for RowId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        Date(self.nanos() / 1_000_000).fmt(f)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Row {
+    pub id: RowId,
+    /// By this a gap shows.
+    pub previous: RowId,
+    /// In the order in which they were decided.
+    pub outcomes: Vec<Outcome>,
+}
+
+/// What an edit came to. It is replayed with no condition, so a replay can be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    BucketMade {
+        bucket: Bucket,
+    },
+    BucketDeleted {
+        name: String,
+    },
+    Named {
+        name: Name,
+        object: Box<Object>,
+        attributes: Attributes,
+    },
+    Unnamed {
+        name: Name,
+    },
+    Held {
+        blob: ContentId,
+        holder: String,
+    },
+    /// With no holder, everybody's.
+    Dropped {
+        blob: ContentId,
+        holder: Option<String>,
+    },
+    Granted {
+        token: TokenHash,
+        grant: Grant,
+    },
+    Revoked {
+        token: TokenHash,
+    },
+    Retention {
+        retention: Retention,
+    },
+}
+
+/// All the rows that a ledger had after one and up to another. A coordinator signs it, since a node
+/// could otherwise make up a row that grants it a token.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RowPage {
+    /// The commit number at which that ledger was last rebuilt, which may have put rows between others.
+    pub rebuilt: CommitNumber,
+    pub after: RowId,
+    pub through: RowId,
+    /// Each is a [`Row`], in the bytes that the ledger has.
+    pub rows: Vec<Vec<u8>>,
+    key: PublicKey,
+    signature: Vec<u8>,
+}
+
+impl RowPage {
+    /// There is none without rows.
+    pub fn sign(
+        notary: &Notary,
+        cluster: ClusterId,
+        rebuilt: CommitNumber,
+        after: RowId,
+        rows: Vec<(RowId, Vec<u8>)>,
+    ) -> Option<RowPage> {
+        let through = rows.last()?.0;
+        let rows = Vec::from_iter(rows.into_iter().map(|(_, row)| row));
+        let (key, signature) = (notary.public_key(), notary.signature(&message(cluster, &rows)));
+        Some(RowPage { rebuilt, after, through, rows, key, signature })
+    }
+
+    /// Whether its rows are the cluster's own.
+    pub fn is_signed(&self, cluster: ClusterId, trusted: &[PublicKey]) -> bool {
+        trusted.contains(&self.key)
+            && self.key.has_signed(&message(cluster, &self.rows), &self.signature)
+    }
+}
+
+fn message(cluster: ClusterId, rows: &[Vec<u8>]) -> Vec<u8> {
+    let mut hasher = blake3::Hasher::new();
+    for row in rows {
+        hasher.update(&(row.len() as u64).to_le_bytes()).update(row);
+    }
+    [&b"shardtide 1 edits"[..], &cluster.0, hasher.finalize().as_bytes()].concat()
+}
+
+/// Asks for a commit that covers the edit with this key and all before it. The answer is `None` if
+/// the ledger has decided no such edit.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindEdit {
+    pub key: IdempotencyKey,
+}
+
+/// Asks for the first of the rows that no quorum of nodes is known to have.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetUnsaved {}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Unsaved {
+    /// A ledger that has this commit has those rows.
+    pub moment: Moment,
+    pub page: Option<RowPage>,
+    pub has_more: bool,
+}
+
+/// A node asks for the rows that follow those it has.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopyEdits {
+    /// The ledger must have this commit.
+    pub seen: CommitNumber,
+    /// Unless this is the ledger's own [`RowPage::rebuilt`], the node gets the first rows.
+    pub rebuilt: CommitNumber,
+    pub after: RowId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopiedEdits {
+    pub page: Option<RowPage>,
+    /// Of the ledger's rows. Older ones have expired.
+    pub oldest: RowId,
+    pub newest: RowId,
+}
+
+/// A place in a node's copy of the record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub file: u32,
+    pub offset: u64,
+}
+
+/// For a rebuild: the next of a node's pages that have any row after this one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListEdits {
+    pub after: RowId,
+    pub from: Place,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListedEdits {
+    /// In no order, and some rows more than once.
+    pub pages: Vec<RowPage>,
+    pub next: Option<Place>,
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::Secret;
+
+    #[test]
+    fn a_row_follows_the_last_though_the_clock_has_gone_back() {
+        let first = RowId::origin(CommitNumber(7)).next(UNIX_EPOCH + Duration::from_secs(9));
+        assert!(!first.is_origin() && first.next(UNIX_EPOCH) > first);
+    }
+
+    #[test]
+    fn only_the_rows_that_a_trusted_key_has_signed_for_this_cluster_are_believed() {
+        let (notary, cluster) = (Notary::new(&Secret([1; 32])), ClusterId([2; 16]));
+        let rows = vec![(RowId::MAX, vec![1, 2])];
+        let page =
+            RowPage::sign(&notary, cluster, CommitNumber(0), RowId::default(), rows).unwrap();
+        let keys = [notary.public_key()];
+        assert!(page.is_signed(cluster, &keys));
+        assert!(!page.is_signed(cluster, &[]) && !page.is_signed(ClusterId([3; 16]), &keys));
+        assert!(!RowPage { rows: vec![vec![1], vec![2]], ..page }.is_signed(cluster, &keys));
+    }
+}
