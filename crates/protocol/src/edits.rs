@@ -1,4 +1,4 @@
-//! The record of edits, by which buckets, names, holds and tokens outlive the ledger (rule 7).
+//! The record of edits, by which buckets, names, holds and tokens outlive the ledger (rule 8).
 //!
 //! The ledger adds a row in each transaction that edits any of them. A gateway has nodes store the
 //! rows before it answers, the holders of the first volume copy them all, and `ledger rebuild`

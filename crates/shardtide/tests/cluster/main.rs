@@ -32,6 +32,7 @@ mod judged;
 mod known_bugs;
 mod logs;
 mod lost_bytes;
+mod lost_edits;
 mod lost_ledger;
 mod margin;
 mod openapi;

@@ -1,0 +1,328 @@
+//! What a rebuild makes of the record of edits. The tests play the gateway, which takes the
+//! ledger's rows to the nodes.
+
+use std::time::SystemTime;
+
+use ledger::{Text, Txn};
+use protocol::{
+    ContentId, Grant, Notary, Role, Secret, TokenHash,
+    catalog::{Attributes, Bucket, Name, Object},
+    edits::RowPage,
+};
+
+use super::*;
+
+ledger::on_both_databases!(
+    the_later_of_two_edits_in_one_transaction_stands_and_so_does_all_else,
+    a_backup_that_had_gone_back_is_merged_with_the_history_that_it_lost,
+    a_second_rebuild_from_the_same_backup_loses_nothing_nor_does_a_killed_one,
+    a_gap_stops_the_rebuild_and_then_costs_the_older_tokens,
+    a_name_for_a_blob_that_is_gone_is_pruned_and_listed,
+    rows_that_a_node_has_made_up_are_never_replayed,
+    a_backup_from_before_there_was_a_record_is_a_gap,
+    a_record_of_many_pages_is_replayed_in_order,
+    rows_expire_after_a_month_but_not_the_newest,
+);
+
+const CLUSTER: ClusterId = ClusterId([2; 16]);
+
+#[derive(Clone, Copy)]
+enum Edit {
+    Put(&'static str, u64),
+    Delete(&'static str),
+    Hold(u64, &'static str),
+    Release(u64, &'static str),
+    /// A name, and the token.
+    Create(&'static str, &'static str),
+    Revoke(&'static str),
+    Grace(u64),
+}
+use Edit::*;
+
+fn name(key: &str) -> Name {
+    Name { bucket: "reels".into(), key: key.into() }
+}
+
+async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
+    match edit {
+        Put(key, blob) => {
+            let (blob, etag, modified) = (blob_id(blob), key.into(), SystemTime::UNIX_EPOCH);
+            let object = Object { blob, size: 1, etag, checksum: None, modified, multipart: None };
+            let metadata = [("padding".into(), "x".repeat(2000))].into();
+            let attributes = Attributes { metadata, ..Attributes::default() };
+            txn.put_object(&name(key), &object, &attributes).await?
+        }
+        Delete(key) => txn.delete_object(&name(key)).await?,
+        Hold(blob, holder) => txn.add_hold(blob_id(blob), Text::new(holder)?),
+        Release(blob, holder) => txn.drop_holds(blob_id(blob), Some(holder.into())).await?,
+        Create(name, token) => {
+            let grant = Grant { name: name.into(), role: Role::Admin };
+            txn.access_mut().grant(TokenHash::of(token), grant)?
+        }
+        Revoke(name) => txn.access_mut().revoke(name)?,
+        Grace(grace_seconds) => {
+            txn.set_retention(Retention { grace_seconds, ..Retention::default() }).await?
+        }
+    }
+    Ok(())
+}
+
+struct Rig<'a> {
+    db: &'a Scratch,
+    archive: Archive,
+}
+
+impl Rig<'_> {
+    /// With three blobs and a bucket.
+    async fn start(db: &Scratch) -> Rig<'_> {
+        let rig = Rig { db, archive: Archive::start().await };
+        rig.archive.add(0..3, distinct).await;
+        rig.rebuild(Consent::default()).await.unwrap();
+        let bucket = Bucket { name: "reels".into(), created: SystemTime::UNIX_EPOCH };
+        let ledger = open(db).await;
+        let create =
+            ledger.transact(vec![], |txn| async move { txn.create_bucket(&bucket).await }.boxed());
+        create.await.unwrap();
+        ledger.close().await;
+        rig
+    }
+
+    /// One transaction, whose rows only one node still has.
+    async fn edit(&self, edits: &[Edit]) {
+        for page in self.pages_of(edits, SECRET).await {
+            self.archive.stores[3].add_edits(page).unwrap();
+        }
+    }
+
+    async fn pages_of(&self, edits: &[Edit], signer: Secret) -> Vec<RowPage> {
+        let (ledger, edits, mut pages) = (open(self.db).await, edits.to_vec(), vec![]);
+        let edit = ledger.transact(vec![], |txn| {
+            Box::pin(async move {
+                for edit in edits {
+                    apply(txn, edit).await?;
+                }
+                Ok(())
+            })
+        });
+        edit.await.unwrap();
+        loop {
+            let unsaved = ledger.transact(vec![], |txn| txn.unsaved_edits().boxed());
+            let (after, rows, _) = unsaved.await.unwrap();
+            let page =
+                RowPage::sign(&Notary::new(&signer), CLUSTER, Default::default(), after, rows);
+            let Some(page @ RowPage { through, .. }) = page else { break };
+            let note = ledger.decide(move |txn| {
+                txn.note_saved(through);
+                Ok(())
+            });
+            note.await.unwrap();
+            pages.push(page);
+        }
+        ledger.close().await;
+        pages
+    }
+
+    async fn vouch(&self) {
+        let ledger = open(self.db).await;
+        let note = ledger.decide(|txn| {
+            txn.note_vouched(txn.commit_number());
+            Ok(())
+        });
+        note.await.unwrap();
+        ledger.close().await;
+    }
+
+    async fn back_up(&self) {
+        self.vouch().await;
+        self.db.back_up();
+    }
+
+    async fn rebuild(&self, consent: Consent) -> Result<String, String> {
+        rebuild_with(self.db, &self.archive.addresses, consent).await.map(|(_, told)| told)
+    }
+
+    async fn ask<T: Send + 'static>(
+        &self,
+        ask: impl FnOnce(&mut Txn) -> futures::future::BoxFuture<'_, ledger::Result<T>> + Send + 'static,
+    ) -> T {
+        let ledger = open(self.db).await;
+        let answer = ledger.transact(vec![], ask).await.unwrap();
+        ledger.close().await;
+        answer
+    }
+
+    async fn assert_names(&self, expected: &[(&str, Option<u64>)]) {
+        for &(key, blob) in expected {
+            let name = name(key);
+            let found = self.ask(|txn| async move { txn.object(&name).await }.boxed()).await;
+            let found: Option<ContentId> = found.map(|(object, _)| object.blob);
+            assert_eq!(found, blob.map(blob_id), "{key}");
+        }
+    }
+
+    /// Those of these that work.
+    async fn tokens(&self, tokens: &[&'static str]) -> Vec<&'static str> {
+        let access = self.ask(|txn| async move { Ok(txn.access().clone()) }.boxed()).await;
+        tokens.iter().copied().filter(|token| access.check(token).is_some()).collect()
+    }
+}
+
+fn abandoning() -> Consent {
+    Consent { edits: true, ..Consent::default() }
+}
+
+async fn the_later_of_two_edits_in_one_transaction_stands_and_so_does_all_else(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Put("gone", 0), Hold(0, "bo"), Create("ada", "old"), Create("bo", "kept")]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("a", 0), Put("a", 1), Put("b", 0), Delete("b"), Delete("gone")]).await;
+    rig.edit(&[Revoke("ada"), Create("ada", "new"), Release(0, "bo"), Hold(0, "ada"), Grace(9)])
+        .await;
+
+    for has_backup in [true, false] {
+        if has_backup {
+            db.restore()
+        } else {
+            db.lose()
+        }
+        rig.rebuild(Consent::default()).await.unwrap();
+        rig.assert_names(&[("a", Some(1)), ("b", None), ("gone", None)]).await;
+        assert_eq!(rig.tokens(&["old", "new", "kept"]).await, ["new", "kept"]);
+        let holds = rig.ask(|txn| txn.references(blob_id(0)).boxed()).await.holds;
+        assert_eq!(BTreeSet::from_iter(holds), ["(rebuilt)".into(), "ada".into()].into());
+        assert_eq!(rig.ask(|txn| txn.retention().boxed()).await.grace_seconds, 9);
+    }
+}
+
+/// Its newest row is newer than all that it lacks.
+async fn a_backup_that_had_gone_back_is_merged_with_the_history_that_it_lost(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Create("ada", "stolen")]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("both", 0), Put("first", 0), Put("deleted", 0), Revoke("ada")]).await;
+    rig.edit(&[Create("bo", "earlier")]).await;
+    db.restore();
+    rig.edit(&[Put("both", 1), Put("second", 1), Delete("deleted"), Create("bo", "later")]).await;
+
+    for _ in 0..2 {
+        rig.rebuild(Consent::default()).await.unwrap();
+        let names = [("both", Some(1)), ("first", Some(0)), ("second", Some(1)), ("deleted", None)];
+        rig.assert_names(&names).await;
+        assert_eq!(rig.tokens(&["stolen", "earlier", "later"]).await, ["later"]);
+    }
+}
+
+async fn a_second_rebuild_from_the_same_backup_loses_nothing_nor_does_a_killed_one(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("a", 0), Put("b", 0)]).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.edit(&[Put("a", 1), Put("c", 2)]).await;
+
+    db.restore();
+    while rebuild(db, &rig.archive.addresses, 1).await.unwrap_err() < 6 {}
+    rebuild(db, &rig.archive.addresses, 1).await.unwrap_err();
+    // It has to start over, on a ledger that has been taken over and partly replayed.
+    rig.archive.set_commit_number(2);
+    while rebuild(db, &rig.archive.addresses, 1).await.is_err() {}
+    rig.assert_names(&[("a", Some(1)), ("b", Some(0)), ("c", Some(2))]).await;
+}
+
+async fn a_gap_stops_the_rebuild_and_then_costs_the_older_tokens(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Create("ada", "stolen"), Put("a", 0)]).await;
+    rig.back_up().await;
+    rig.edit(&[Create("bo", "stolen too")]).await;
+    rig.pages_of(&[Revoke("ada"), Revoke("bo"), Put("lost", 0)], SECRET).await;
+    rig.edit(&[Put("b", 1), Create("cy", "newer")]).await;
+    let tokens = ["stolen", "stolen too", "newer"];
+
+    db.restore();
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.contains("--abandon-edits") && refusal.contains("Z to 2"), "{refusal}");
+    assert_eq!(rig.tokens(&tokens).await, ["stolen"]);
+    for has_backup in [true, false] {
+        if !has_backup {
+            db.lose();
+        }
+        let told = rig.rebuild(Consent { edits: has_backup, ..Consent::default() }).await.unwrap();
+        assert!(told.contains("without the edits"), "{told}");
+        rig.assert_names(&[("a", Some(0)), ("lost", None), ("b", Some(1))]).await;
+        assert_eq!(rig.tokens(&tokens).await, ["newer"]);
+    }
+}
+
+async fn a_name_for_a_blob_that_is_gone_is_pruned_and_listed(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Put("a", 0)]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("a", 99), Hold(98, "ada")]).await;
+    db.restore();
+    let told = rig.rebuild(Consent::default()).await.unwrap();
+    assert!(told.contains("reels/a") && told.contains("ada"), "{told}");
+    rig.assert_names(&[("a", None)]).await;
+    assert_eq!(open(db).await.cache().totals().0, 3);
+}
+
+async fn rows_that_a_node_has_made_up_are_never_replayed(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    for page in rig.pages_of(&[Create("eve", "forged"), Put("a", 0)], Secret([6; 32])).await {
+        rig.archive.stores[1].add_edits(page).unwrap();
+    }
+    db.restore();
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.contains("node-1 has some that no known key has signed"), "{refusal}");
+    rig.rebuild(abandoning()).await.unwrap();
+    assert!(rig.tokens(&["forged"]).await.is_empty());
+    rig.assert_names(&[("a", None)]).await;
+}
+
+async fn a_backup_from_before_there_was_a_record_is_a_gap(db: &Scratch) {
+    let upgrade = || {
+        db.execute("DELETE FROM edits");
+        db.execute("UPDATE edits_head SET began = (SELECT commit_number FROM head), saved = NULL");
+    };
+    let rig = Rig::start(db).await;
+    rig.pages_of(&[Create("ada", "stolen")], SECRET).await;
+    upgrade();
+    db.back_up();
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.contains("from the backup to now"), "{refusal}");
+
+    rig.pages_of(&[Revoke("ada")], SECRET).await;
+    upgrade();
+    rig.edit(&[]).await;
+    db.restore();
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.contains("from the backup to 2"), "{refusal}");
+    rig.rebuild(abandoning()).await.unwrap();
+    assert!(rig.tokens(&["stolen"]).await.is_empty());
+}
+
+async fn a_record_of_many_pages_is_replayed_in_order(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    rig.edit(&[vec![Put("a", 0), Put("b", 0)], vec![Put("a", 1); 700]].concat()).await;
+    db.restore();
+    rig.edit(&[vec![Put("b", 1); 300], vec![Put("a", 2), Put("b", 2)]].concat()).await;
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.assert_names(&[("a", Some(2)), ("b", Some(2))]).await;
+}
+
+async fn rows_expire_after_a_month_but_not_the_newest(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Put("a", 0)]).await;
+    for (days, left) in [(30_u64, 3), (2, 1)] {
+        db.execute(&format!("UPDATE head SET clock_ms = clock_ms + {}", days * 86_400_000));
+        rig.vouch().await;
+        let ledger = open(db).await;
+        let since = ledger.cache().commit_number();
+        assert_eq!(ledger.reader().edits(since, Default::default()).await.unwrap().2.len(), left);
+        ledger.close().await;
+    }
+}

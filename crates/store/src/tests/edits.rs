@@ -1,0 +1,78 @@
+//! The node's copy of the record of edits.
+
+use std::collections::BTreeSet;
+
+use protocol::{
+    Notary, Secret,
+    edits::{Place, RowId, RowPage},
+};
+
+use super::*;
+
+fn page(number: u8, bytes: usize) -> RowPage {
+    let (notary, rows) =
+        (Notary::new(&Secret([1; 32])), vec![(RowId([number; 16]), vec![7; bytes])]);
+    RowPage::sign(&notary, ClusterId([0; 16]), CommitNumber(0), RowId::default(), rows).unwrap()
+}
+
+fn listed(store: &Store) -> BTreeSet<u8> {
+    let (mut numbers, mut from) = (BTreeSet::new(), Some(Place::default()));
+    while let Some(place) = from {
+        let listed = store.list_edits(place, Purpose::Control).unwrap();
+        numbers.extend(listed.pages.iter().map(|page| page.through.0[0]));
+        from = listed.next;
+    }
+    numbers
+}
+
+#[test]
+fn no_page_that_was_stored_is_lost_to_a_power_cut() {
+    for seed in 0..20 {
+        let (disk, mut rng) = (disk_of(Flash, seed), SmallRng::seed_from_u64(seed));
+        let (mut stored, mut numbers) = (BTreeSet::new(), 0..200);
+        while !numbers.is_empty() {
+            let store = Stepped::open(&disk);
+            assert!(listed(&store).is_superset(&stored), "seed {seed}");
+            let at = disk.state().steps + rng.random_range(0..100);
+            disk.state().halt_at = Some(at);
+            let mut add = |&number: &u8| {
+                let bytes = *[100, 100, 100, 100, 5000, 70_000].choose(&mut rng).unwrap();
+                store.add_edits(page(number, bytes)).is_ok()
+            };
+            stored.extend(numbers.by_ref().take_while(&mut add));
+            drop(store);
+            disk.state().halt_at = None;
+            disk.state().cut_power();
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_has_filled_still_stores_pages_and_gives_up_none_for_them() {
+    let disk = disk_of(Flash, 0);
+    let store = open(&disk).unwrap();
+    store.add_edits(page(0, 100)).unwrap();
+    let used = disk.state().blocks_used();
+    disk.state().room = used;
+    let refused = (1..=255).find(|&number| store.add_edits(page(number, 100)).is_err()).unwrap();
+    assert!(refused > 100, "{refused}");
+    assert_eq!(listed(&store), (0..refused).collect());
+}
+
+#[test]
+fn a_bad_sector_costs_only_its_own_page() {
+    let disk = disk_of(Flash, 0);
+    let store = open(&disk).unwrap();
+    (0..5).for_each(|number| store.add_edits(page(number, 100)).unwrap());
+    disk.state().bad_block = Some(("edits-0".into(), 2));
+    assert_eq!(listed(&store), [0, 1, 3, 4].into());
+}
+
+#[test]
+fn an_expired_file_goes_but_never_one_that_is_written_to() {
+    let store = open(&disk_of(Flash, 0)).unwrap();
+    (0..5).for_each(|number| store.add_edits(page(number, 1 << 20)).unwrap());
+    store.add_edits(page(5, 100)).unwrap();
+    (0..3).for_each(|file| store.forget_edits(file).unwrap());
+    assert_eq!(listed(&store), [4, 5].into());
+}
