@@ -65,4 +65,4 @@ In the archive a round is up to 1,000 small calls with no disk, and a denial may
 - **A 200 takes no round.** Until a node is heard, a ledger that has gone back can give a name's old value, or accept a revoked token. A round for each
   S3 read would close the first, and would add its wait to every one. That is a choice, and no proof: n − 2f shards are enough both to read and to meet every mark. Only a token, whose revocation leaves no mark, is beyond it.
 - **Two copies can both confirm uploads** for a moment, since two sets of 2f + 1 shards need not meet. Neither denies the other's, and a rebuild recovers both.
-- **Deletions, tokens and parts leave no mark** before they are answered. Nodes note a commit within about a second.
+- **Parts leave no mark** before they are answered. Nodes note a commit within about a second. Deletions and tokens [now do](record-of-edits.md).

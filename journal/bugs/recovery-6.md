@@ -1,12 +1,15 @@
-# recovery-6: after a restore, S3 names and tokens are as in the backup
+# recovery-6: after a restore, S3 names and tokens were as in the backup
 
-**Open.**
+**How it showed.** After a restore and `ledger rebuild`, an object that was answered 200 since the backup got 404, an overwritten key gave its old bytes with 200, and a revoked
+token worked again. A backup that lacked only the last second of deletions or revocations passed for the ledger (A4).
 
-**How it shows.** After a restore and `ledger rebuild`, an object that was answered 200 since the backup gets 404, an overwritten key gives its old bytes with 200, and a revoked
-token works again. The blobs come back, by ID. With a nightly backup the archive could lose the names of 576,000 masters, and nothing lists them.
+**Cause.** Buckets, names, holds and tokens were only in the ledger.
 
-**Cause.** Names, holds and tokens are only in the ledger. The nodes have nothing from which a rebuild could bring them back.
+**Fix.** The nodes keep a [record of edits](../record-of-edits.md). Each is stored before it is answered, changes hand the record on, and a rebuild replays what its backup lacks.
+If the record has a gap the rebuild gives the times and stops. With `--abandon-edits` it goes on, and drops the older tokens.
 
-**A fix to try.** Send each such edit with the high-water mark that already follows it. Nodes keep some weeks of them, and a rebuild replays those that are newer than the backup.
+**Tests.** `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` and the rest of the cluster's `lost_edits`, and `edits` in the tests of `recovery` and `store`.
+[recovery-6.patch](../patches/recovery-6.patch) makes the promise check judge names after a rebuild.
 
-**Test.** `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore`, with an expected failure for each of the three harms.
+**Cost.** An upload takes one more transaction and one more sync on the mark replicas. Other edits now wait for those nodes too, and get 503 if too few can write.
+Migration 10, files `edits-N` on the nodes, four new calls, and a field each in `StoreMark` and `Attest`. A backup from before the upgrade needs `--abandon-edits`. The [journal](../record-of-edits.md#cost) has the figures.
