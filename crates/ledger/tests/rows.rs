@@ -114,9 +114,9 @@ async fn a_blob_of_900_mb_takes_at_most_4_kb() {
     let mut bytes = async || -> i64 {
         // These three are rewritten as a blob arrives, and their dead rows are used again.
         db.execute("VACUUM FULL stripes, leases, head");
-        // That one lists only the latest commits, so it doesn't grow with the archive.
+        // Those list only the latest commits and edits, so they don't grow with the archive.
         let select = "SELECT sum(pg_total_relation_size(relid))::bigint FROM pg_stat_user_tables
-                      WHERE relname <> 'commits'";
+                      WHERE relname NOT IN ('commits', 'edits')";
         query_scalar(select).fetch_one(&mut sql).await.unwrap()
     };
     let before = bytes().await;

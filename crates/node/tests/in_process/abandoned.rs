@@ -14,8 +14,10 @@ use std::{
 use client::Client;
 use futures::{TryFutureExt, future::join_all};
 use protocol::{
-    Call, ContentId, Extent, IdempotencyKey, MultipartId, Purpose, RpcError, Stripe, SubtreeHasher,
+    Call, CommitNumber, ContentId, Epoch, Extent, IdempotencyKey, Moment, MultipartId, Purpose,
+    RpcError, Stripe, SubtreeHasher,
     catalog::{CatalogError, GetMultipart, Idempotent, ListBlobs, Multipart, NewKey, Part, Walk},
+    edits::FindEdit,
     fixity::ListFixity,
     to_coordinator::{GetLive, GetStatus, Lookup, PlanEpoch, RevokeToken, Vouched, Watch},
 };
@@ -61,6 +63,9 @@ async fn no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation() {
         .call(stall::<Lookup>)
         .call(async |_, _: NewKey| Ok(IdempotencyKey::issue(Duration::ZERO, &Default::default())))
         .call(async |_, _: Idempotent<RevokeToken>| Ok(Ok(())))
+        .call(async |_, _: FindEdit| {
+            Ok(Some(Moment { commit_number: CommitNumber(1), epoch: Epoch(0) }))
+        })
         .call(move |_, _: Watch| {
             note_watch.notify_one();
             pending()

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use node::Node;
 use protocol::{
     Axis, Code, Purpose, Sealed,
+    edits::CopyEdits,
     to_coordinator::{Describe, GetRoster, Heartbeat, Join, PlanEpoch, Retire},
 };
 use store::{Sliver, Store};
@@ -83,7 +84,11 @@ async fn a_successor_that_copies_looks_no_stripe_up_in_the_ledger() {
     let looked_up = Arc::new(AtomicU64::new(0));
     let count = looked_up.clone();
     let proxy = Router::new(Arc::new(Network::new(&SECRET.into()).peer(&direct[0])));
-    let proxy = proxy.call(pass_on::<Join>).call(pass_on::<Heartbeat>).call(pass_on::<GetRoster>);
+    let proxy = proxy
+        .call(pass_on::<Join>)
+        .call(pass_on::<Heartbeat>)
+        .call(pass_on::<CopyEdits>)
+        .call(pass_on::<GetRoster>);
     let proxy = proxy.call(move |coordinator, call: Describe| {
         count.fetch_add(call.1.len(), Relaxed);
         pass_on(coordinator, call)

@@ -6,6 +6,7 @@ use client::Client;
 use node::Node;
 use protocol::{
     Call, RpcError,
+    edits::CopyEdits,
     fleet::Fault,
     to_coordinator::{GetStatus, Heartbeat, Join, PlanEpoch, Retire},
 };
@@ -28,7 +29,8 @@ async fn heartbeats_only(coordinator: &str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let router = Router::new(Arc::new(network().peer(coordinator)));
-    let router = router.call(pass_on::<Join>).call(pass_on::<Heartbeat>).build();
+    let router =
+        router.call(pass_on::<Join>).call(pass_on::<Heartbeat>).call(pass_on::<CopyEdits>).build();
     tokio::spawn(async { network().serve(listener, router).await });
     address
 }

@@ -182,7 +182,8 @@ fn nothing_is_denied_or_deleted_while_too_few_nodes_can_vouch() {
     cluster.kill(&nodes(2..4));
     assert_try_later(cluster.get(&absent));
 
-    cluster.run(&format!("rm {}", blob.id)).ok();
+    // It takes effect, but too few nodes can record it.
+    assert_try_later(cluster.request(Method::DELETE, &blob.path()).send().unwrap());
     let gauge = |name| cluster.gauge("node-0", name, "");
     eventually("it is condemned", || gauge("condemned_bytes") > 0);
     sleep(2 * DEAD_AFTER);
