@@ -15,7 +15,7 @@ use super::{
     launch::launch,
     up::bring_up,
 };
-use crate::{coordinators::Coordinators, roles::secret};
+use crate::{coordinators::Coordinators, failure::may_pass, roles::secret};
 
 pub async fn recover_ledger(
     dir: &Path,
@@ -43,6 +43,10 @@ pub async fn recover_ledger(
     let config = Config { ledger: cluster_dir.ledger(), nodes, settings, consent };
     let report = recover(config, &secret::read(&cluster_dir.secret_file())?, show).await?;
     bring_up(&mut cluster_dir, false).await?;
-    Coordinators::of(&cluster_dir)?.grant_token(&cluster_dir).await?;
+    match Coordinators::of(&cluster_dir)?.grant_token(&cluster_dir).await {
+        // It has been revoked, and stays so.
+        Err(why) if !may_pass(&why) => eprintln!("Warning: the cluster's own token: {why:#}"),
+        granted => granted?,
+    }
     Ok(report)
 }

@@ -79,6 +79,12 @@ fn names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore() {
     assert_eq!(s3(&cluster, "", "reels/trailer"), (200, "short".into()));
     assert_eq!(s3(&cluster, "", "reels/master"), (200, "final".into()));
     assert!(!works(&cluster, &leaked));
+
+    // A local rebuild grants this one again, if it may.
+    cluster.run("token revoke local").ok();
+    kill_all(&cluster);
+    restore_and_rebuild(&db, &cluster);
+    assert!(!works(&cluster, &cluster.listing().token));
 }
 
 #[test]
