@@ -23,7 +23,7 @@ fn probe(data_dir: &DataDir, name: Name, len: u64) -> io::Result<bool> {
     let has_zeros = |name, start, most| {
         zeros(data_dir, name, start, most).map(|(count, is_all)| count > 0 && is_all)
     };
-    let is_blank = match name {
+    Ok(match name {
         Name::Slice(..) => has_zeros(name, len, BLOCK)?,
         Name::Segment(segment) if segment.is_kept => {
             let Some(file) = data_dir.open(name)? else { return Ok(false) };
@@ -31,10 +31,7 @@ fn probe(data_dir: &DataDir, name: Name, len: u64) -> io::Result<bool> {
         }
         // The slivers of other segments are in memory, and a start checks them all.
         _ => false,
-    };
-    // A disk that gives zeros for everything may yet recover.
-    let is_zeroed = |side| has_zeros(Name::Identity(side), 0, BLOCK);
-    Ok(is_blank && !(is_zeroed(0)? && is_zeroed(1)?))
+    })
 }
 
 /// Makes a hole of the zeros that a segment begins with, which an audit can see. If that is all of

@@ -136,7 +136,27 @@ impl DataDir {
         if len > most {
             return self.read_in_parts(name, range, most, cache, purpose);
         }
-        self.unless_lost(|| self.read_once(name, range.start, len as usize, cache, purpose))
+        let read = |cache| {
+            self.unless_lost(|| self.read_once(name, range.start, len as usize, cache, purpose))
+        };
+        let bytes = read(cache)?;
+        if !is_zeros(&bytes) || matches!(name, Name::Identity(_)) {
+            return Ok(bytes);
+        }
+        // Zeros have slivers forgotten and files cut, and a disk that gives them for everything may
+        // yet recover. So they count only between two reads that give something else.
+        self.check_for_zeros()?;
+        let bytes = read(Cache::Bypass)?;
+        self.check_for_zeros().map(|()| bytes)
+    }
+
+    fn check_for_zeros(&self) -> io::Result<()> {
+        let read =
+            |side| self.read_once(Name::Identity(side), 0, 16, Cache::Bypass, Purpose::Control);
+        match (0..2).all(|side| read(side).is_ok_and(|bytes| is_zeros(&bytes))) {
+            true => Err(io::Error::other("the disk gives nothing but zeros")),
+            false => Ok(()),
+        }
     }
 
     /// Zero if it is missing. It goes by the name, whatever is open.
@@ -297,6 +317,10 @@ impl DataDir {
         open.insert(name, file.clone());
         Ok(file)
     }
+}
+
+fn is_zeros(bytes: &[u8]) -> bool {
+    !bytes.is_empty() && bytes.iter().all(|&byte| byte == 0)
 }
 
 fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -94,6 +94,8 @@ pub struct State {
     pub fails_writes: bool,
     /// Every read fails with this error.
     pub fails_reads: Option<Errno>,
+    /// Every read gives zeros.
+    pub reads_zeros: bool,
     /// No read can be served without waiting for the disk.
     pub is_cold: bool,
     /// For the next store that opens it.
@@ -190,6 +192,7 @@ impl MemoryDisk {
             bad_block: None,
             fails_writes: false,
             fails_reads: None,
+            reads_zeros: false,
             is_cold: false,
             limits: Limits::FLASH,
         })))
@@ -311,6 +314,9 @@ impl File for MemoryFile {
             state.direct_bytes += len;
         }
         let inode = &state.inodes[self.inode];
+        if state.reads_zeros {
+            return Ok(vec![0; len.min(inode.cache.size.saturating_sub(offset) as usize)].into());
+        }
         let mut bytes = Vec::new();
         for (number, range) in
             by_block(offset..(offset + len as u64).min(inode.cache.size).max(offset))

@@ -172,6 +172,39 @@ fn a_segment_whose_beginning_is_zeroed_keeps_the_rest() {
 }
 
 #[test]
+fn a_disk_that_gives_zeros_for_a_while_loses_nothing() {
+    for disk in KINDS.map(used) {
+        let store = Stepped::open(&disk);
+        disk.state().reads_zeros = true;
+        store.scrub(1 << 20);
+        let is_sound = store.check_reads();
+        store.finish_chores();
+        disk.state().reads_zeros = false;
+        assert_eq!((assert_truthful(&store, &all()), is_sound), (all().len(), false));
+    }
+}
+
+#[test]
+fn nor_does_one_that_begins_to_once_a_segment_has_been_found_blank() {
+    let (all, disk) = one_long_segment(12);
+    let store = Stepped::open(&disk);
+    let file = disk.open("log-00000001", false).unwrap();
+    file.write(0, &[&file.read(0, 1 << 30, Cache::Use).unwrap()]).unwrap();
+    file.sync().unwrap();
+    {
+        let writer = &mut *store.1.lock();
+        crate::audit::spot_check(&writer.shared).unwrap();
+        assert!(writer.audit.plan(&writer.shared, &writer.reclaimer));
+        disk.state().reads_zeros = true;
+        writer.audit_step().ok();
+        disk.state().reads_zeros = false;
+    }
+    store.check_reads();
+    store.finish_chores();
+    assert_eq!(assert_truthful(&store, &all), 12);
+}
+
+#[test]
 fn a_start_notices_that_the_only_segment_is_all_holes() {
     let (all, disk) = one_long_segment(0);
     harm(&disk, &("log-00000001".into(), Hollow));
