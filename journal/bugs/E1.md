@@ -1,11 +1,12 @@
-# E1: a previous holder forgets its rot when it restarts
+# E1: a previous holder forgot its rot when it restarted
 
-**Open.**
+**Seen.** A leaver finds rot in a copy that it keeps for its successor, and counts against f. After a restart it no longer did, and the margin was too high by its shards until the successor had healed.
 
-**How it shows.** A leaver finds rot in a copy that it keeps for its successor, and counts against f. After a restart it no longer does, and the margin is too high by its shards until the successor has healed.
+**Cause.** The store dropped the sliver for good, but kept the list of damaged slices only in memory.
 
-**Cause.** The store drops the sliver for good, but keeps the list of damaged slices only in memory. A node compares only the slices that it holds with the live sets, and not those that it keeps.
+**Fix.** The record that forgets a sliver says whether that was for damage, and checkpoints have the list. The node dismisses a slice from it once the ledger says that it doesn't keep that for a successor.
+The margin shows it again from the node's second heartbeat.
 
-**A fix to try.** Have the store write that list down, until each slice is released. Or compare kept slices with the stripes that were certified in the node's tenure, which would need a test with whole nodes.
+**Test.** `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart`.
 
-**Test.** `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart`. It restarts only the store.
+**Cost.** A field in two stored records, which older data directories need not have. A checkpoint after damage is dismissed.

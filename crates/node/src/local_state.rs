@@ -118,13 +118,15 @@ impl LocalState {
         self.unread.due = response.due.map(|due| asked + due.saturating_sub(response.now));
     }
 
-    /// Takes in the slices in which the store has found rot since the last response.
-    pub fn note_damaged(&mut self, slices: BTreeSet<Slice>) {
+    /// Takes in the slices in which the store has found rot since the last response. Gives all
+    /// that still count.
+    pub fn note_damaged(&mut self, slices: BTreeSet<Slice>) -> &BTreeSet<Slice> {
         if !slices.is_empty() {
             self.failed_in = Some(self.assignments.epoch);
         }
         self.damaged.extend(slices);
         self.damaged.retain(|slice| self.assignments.kept.binary_search(slice).is_ok());
+        &self.damaged
     }
 
     pub fn cursors(&self) -> BTreeMap<Volume, Cursor> {

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, io, mem, sync::Arc};
 
-use protocol::encoding;
+use protocol::{Slice, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -33,6 +33,8 @@ pub struct Checkpoint {
     /// `None` from a version that kept no such list.
     #[serde(default)]
     pub kept_segments: Option<Lengths>,
+    #[serde(default)]
+    pub damaged: Vec<Slice>,
 }
 
 /// The log since the last checkpoint.
@@ -182,8 +184,16 @@ impl Checkpoints {
         let expired = self.removal_records.partition_point(|&record| record < replay_from);
         to_reclaim.extend(self.file_records.iter().chain(&self.removal_records[..expired]));
         let kept_segments = Some(self.shared.segments.kept());
-        let checkpoint =
-            Checkpoint { replay_from, position, index, to_reclaim, to_salvage, kept_segments };
+        let damaged = self.shared.damaged.lock().all();
+        let checkpoint = Checkpoint {
+            replay_from,
+            position,
+            index,
+            to_reclaim,
+            to_salvage,
+            kept_segments,
+            damaged,
+        };
         let bytes = encoding::encode(&checkpoint);
         self.shared.data_dir.disk.sync_names()?;
         self.register.save(&bytes)?;

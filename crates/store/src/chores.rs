@@ -38,6 +38,9 @@ impl Writer {
         if self.reclaimer.is_done() {
             answer(mem::take(&mut self.removed), &Ok(()));
         }
+        if !self.checkpoints.has_work() && self.shared.damaged.lock().take_need_for_checkpoint() {
+            self.checkpoints.make_due();
+        }
         self.is_resting &= !self.audit.plan(&self.shared, &self.reclaimer);
         let outcome = if self.checkpoints.has_work() {
             self.checkpoint().map_err(Error::from)

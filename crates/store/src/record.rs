@@ -67,6 +67,9 @@ pub enum Change {
         records: Vec<Position>,
         /// Only their entries are lost, so they may be salvaged.
         is_entry_lost: bool,
+        /// Nobody asked for it.
+        #[serde(default)]
+        is_damage: bool,
     },
     /// A slice file has been written and synced.
     File(SliceFile),

@@ -86,7 +86,9 @@ impl Writer {
                     index.insert(key, item);
                 }
             }
-            Change::Forget { removals, records, is_entry_lost } => {
+            Change::Forget { removals, records, is_entry_lost, is_damage } => {
+                let slices = removals.iter().filter(|_| *is_damage).map(|it| it.partition.slice);
+                self.shared.damaged.lock().note(slices);
                 self.stop_holding(removals, *is_entry_lost);
                 self.reclaimer.examine(records.iter().copied());
             }
@@ -293,7 +295,7 @@ impl Writer {
             }
             replies.push(reply);
         }
-        match self.forget(&unwanted, false) {
+        match self.forget(&unwanted, false, false) {
             Ok(()) => self.removed.extend(replies),
             failed => answer(replies, &failed),
         }
@@ -323,23 +325,32 @@ impl Writer {
 
     /// Even if the log can't say so, it stops vouching for them.
     pub fn forget_damaged(&mut self, damaged: &Unwanted, is_entry_lost: bool) {
-        self.shared.damaged.lock().extend(damaged.keys().map(|partition| partition.slice));
-        if self.forget(damaged, is_entry_lost).is_err()
+        self.shared.damaged.lock().note(damaged.keys().map(|partition| partition.slice));
+        if self.forget(damaged, true, is_entry_lost).is_err()
             && let Ok((removals, _)) = locate(&self.shared, damaged)
         {
             self.stop_holding(&removals, is_entry_lost);
         }
     }
 
-    fn forget(&mut self, unwanted: &Unwanted, is_entry_lost: bool) -> Result<(), Error> {
+    fn forget(
+        &mut self,
+        unwanted: &Unwanted,
+        is_damage: bool,
+        is_entry_lost: bool,
+    ) -> Result<(), Error> {
         let (removals, mut records) = locate(&self.shared, unwanted)?;
         let is_short = Space::of(&self.shared)?.is_short(&self.shared.limits);
         // A segment that isn't kept will be used again, and is better without holes.
         records.retain(|record| !is_entry_lost && (record.segment.is_kept || is_short));
         // With nothing to forget we commit all the same, so that no failed put can come back.
         let records = Vec::from_iter(records);
-        let change =
-            (!removals.is_empty()).then_some(Change::Forget { removals, records, is_entry_lost });
+        let change = (!removals.is_empty()).then_some(Change::Forget {
+            removals,
+            records,
+            is_entry_lost,
+            is_damage,
+        });
         let mut needed = BLOCK;
         loop {
             let changes = change.iter().map(|change| (change.clone(), &[][..]));

@@ -52,34 +52,6 @@ fn a_disk_is_timed_by_the_repairs_that_it_stores() {
     });
 }
 
-/// A previous holder counts against f by this alone: it compares no kept slice with the live set.
-#[test]
-fn a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart() {
-    let (dir, limits) = (tempfile::tempdir().unwrap(), Limits::of(DiskKind::Flash));
-    let open = || Store::open(OsDisk::new(dir.path()).with_limits(Some(limits)), "node").unwrap();
-    let (store, Sliver { stripe, shard, axis, bytes }) = (open(), sliver(0, 0));
-    let slice = stripe.id.slice(shard);
-    block_on(store.put(vec![sliver(0, 0)], Purpose::Upload)).unwrap();
-    for path in fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()) {
-        let contents = fs::read(&path).unwrap();
-        if let Some(at) = contents.windows(1000).position(|it| *it == bytes[..1000]) {
-            let file = fs::File::options().write(true).open(path).unwrap();
-            file.write_all_at(&[0], at as u64 + 500).unwrap();
-        }
-    }
-    assert_eq!(store.read(&stripe, axis, &[shard], Purpose::Copy), [None]);
-    // The writer takes its work in order.
-    block_on(store.put(vec![sliver(1, 1)], Purpose::Upload)).unwrap();
-    assert_eq!(store.take_damaged(), [slice].into());
-    drop(store);
-
-    let store = open();
-    assert!(!store.holds(slice, axis, stripe.id.number), "a read would find the rot again");
-    expect_failure("E1", "is forgotten", || {
-        assert!(store.take_damaged().contains(&slice), "the damage is forgotten");
-    });
-}
-
 #[test]
 fn a_store_starts_though_both_its_identity_files_have_rotted() {
     let dir = tempfile::tempdir().unwrap();

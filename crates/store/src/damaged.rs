@@ -1,0 +1,42 @@
+//! The slices that have lost a sliver to damage. Nobody repairs one that is only kept for a
+//! successor, and nothing else shows that it is incomplete. So the log and checkpoints have them.
+
+use std::{collections::BTreeSet, mem};
+
+use protocol::Slice;
+
+#[derive(Default)]
+pub struct Damaged {
+    all: BTreeSet<Slice>,
+    /// Those that the node has yet to hear of.
+    new: BTreeSet<Slice>,
+    /// Some have been dismissed, and a restart would bring them back.
+    needs_checkpoint: bool,
+}
+
+impl Damaged {
+    pub fn note(&mut self, slices: impl IntoIterator<Item = Slice>) {
+        for slice in slices {
+            self.all.insert(slice);
+            self.new.insert(slice);
+        }
+    }
+
+    pub fn take_new(&mut self) -> BTreeSet<Slice> {
+        mem::take(&mut self.new)
+    }
+
+    pub fn dismiss_all_but(&mut self, kept: &BTreeSet<Slice>) {
+        let before = self.all.len();
+        self.all.retain(|slice| kept.contains(slice) || self.new.contains(slice));
+        self.needs_checkpoint |= self.all.len() < before;
+    }
+
+    pub fn take_need_for_checkpoint(&mut self) -> bool {
+        mem::take(&mut self.needs_checkpoint)
+    }
+
+    pub fn all(&self) -> Vec<Slice> {
+        self.all.iter().copied().collect()
+    }
+}
