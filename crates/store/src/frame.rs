@@ -21,7 +21,7 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-fn seeded_checksum(seed: Seed, bytes: &[u8]) -> u32 {
+pub fn seeded_checksum(seed: Seed, bytes: &[u8]) -> u32 {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     digest.update(&seed.to_le_bytes());
     digest.update(bytes);
@@ -77,6 +77,13 @@ pub fn is_whole(bytes: &[u8]) -> bool {
         let (first, second) = frame[8..].split_at(frame.len() / 2 - 4);
         frame.len() == bytes.len() && first == second
     })
+}
+
+/// The checksum and the body of the frame that `bytes` starts with, if both its copies are alike.
+pub fn unchecked(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let frame = plausible(bytes).filter(|frame| is_whole(frame))?;
+    let (sum, body) = frame[8..frame.len() / 2 + 4].split_first_chunk()?;
+    Some((u32::from_le_bytes(*sum), body))
 }
 
 /// The value in a frame of unknown length, and the frame's size. `read` gives so many bytes from

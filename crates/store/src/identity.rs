@@ -3,13 +3,14 @@
 use std::{io, sync::Arc};
 
 use parking_lot::Mutex;
-use protocol::{HighWaterMark, Marks, Memo, encoding};
+use protocol::{HighWaterMark, Marks, Memo, Purpose, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error,
+    BLOCK, Cache, Error,
     data_dir::{DataDir, Name},
     register::Register,
+    salt,
 };
 
 /// Of the whole data directory. Every version starts its identity with this number.
@@ -46,13 +47,19 @@ pub struct Identity {
 
 impl Identity {
     pub fn open(data_dir: &Arc<DataDir>, node: &str) -> Result<Identity, Error> {
-        let (mut register, found) = Register::open(data_dir.clone(), Name::Identity)?;
+        let open = || Register::open(data_dir.clone(), Name::Identity);
+        let (mut opened, mut salt) = (open()?, None);
+        if opened.1.is_none() {
+            salt = new_salt(data_dir)?;
+            // It may be the disk that was at fault, until just now.
+            opened = open()?;
+        }
+        let (mut register, found) = opened;
         let saved = match found {
             Some(bytes) => Saved::decode(&bytes)?,
-            None if data_dir.list()?.iter().all(|name| matches!(name, Name::Identity(_))) => {
+            None if let Some(salt) = salt => {
                 let (high_water_mark, memo, marks) = Default::default();
-                let saved =
-                    Saved { node: node.into(), salt: rand::random(), high_water_mark, memo, marks };
+                let saved = Saved { node: node.into(), salt, high_water_mark, memo, marks };
                 saved.save(&mut register)?;
                 saved
             }
@@ -129,6 +136,27 @@ impl Identity {
             memo,
             marks: self.marks(),
         }
+    }
+}
+
+/// For a directory that is new, or whose identity has rotted. The node then has no high-water mark,
+/// so it joins as one whose disk has gone back. One that has no identity files may be anybody's.
+fn new_salt(data_dir: &DataDir) -> io::Result<Option<u64>> {
+    let names = data_dir.list()?;
+    let is_identity = |name: &Name| matches!(name, Name::Identity(_));
+    if names.iter().all(is_identity) {
+        return Ok(Some(rand::random()));
+    }
+    if !names.iter().any(is_identity) {
+        return Ok(None);
+    }
+    tracing::warn!("both identity files are damaged, so the salt is sought in the other files");
+    match names.iter().any(|name| matches!(name, Name::Slice(..) | Name::Segment(_))) {
+        true => salt::recover(data_dir, &names),
+        // The read fails on a disk that gives only zeros.
+        false => data_dir
+            .read(Name::Checkpoint(0), 0..BLOCK, Cache::Bypass, Purpose::Control)
+            .map(|_| Some(rand::random())),
     }
 }
 

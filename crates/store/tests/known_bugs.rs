@@ -1,6 +1,6 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
 
-use std::{fs, os::unix::fs::FileExt, time::Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, executor::block_on, future::try_join_all};
@@ -50,17 +50,4 @@ fn a_disk_is_timed_by_the_repairs_that_it_stores() {
     expect_failure("C4", "not timed", || {
         assert!(rate.is_some(), "550 MB of writes were not timed")
     });
-}
-
-#[test]
-fn a_store_starts_though_both_its_identity_files_have_rotted() {
-    let dir = tempfile::tempdir().unwrap();
-    let open = || Store::open(OsDisk::new(dir.path()), "node");
-    block_on(open().unwrap().put(vec![sliver(0, 0)], Purpose::Upload)).unwrap();
-    for path in ["identity-0", "identity-1"].map(|name| dir.path().join(name)) {
-        let rotten = Vec::from_iter(fs::read(&path).unwrap().iter().map(|byte| byte ^ 0x10));
-        fs::write(path, rotten).unwrap();
-    }
-    let refusal = open().err();
-    expect_failure("D9", "NoIdentity", || assert!(refusal.is_none(), "{refusal:?}"));
 }

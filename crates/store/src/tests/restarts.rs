@@ -33,3 +33,39 @@ fn a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart() {
         assert_eq!(Stepped::open(&disk).take_damaged(), [].into());
     }
 }
+
+#[test]
+fn a_store_starts_though_both_its_identity_files_have_rotted() {
+    let all = Vec::from_iter((0..24).map(|extent| long_sliver(extent as u16 % 2, extent)));
+    for (kind, in_files) in KINDS.into_iter().flat_map(|it| [(it, 0), (it, 20)]) {
+        let disk = saved(kind, all[..in_files].chunks(4));
+        make_lazy(&disk);
+        let store = Stepped::open(&disk);
+        store.put_now(&all[in_files..], Purpose::Upload);
+        store.record_high_water_mark(high_water_mark(1)).unwrap();
+        drop(store);
+        for name in names(&disk, "identity") {
+            disk.open(&name, false).unwrap().write(0, &[&[0x10; 1000]]).unwrap();
+        }
+
+        let store = Stepped::open(&disk);
+        assert_eq!((assert_truthful(&store, &all), store.high_water_mark()), (all.len(), None));
+        store.put_now(&[long_sliver(0, 99)], Purpose::Upload);
+        drop(store);
+        assert_eq!(assert_truthful(&Stepped::open(&disk), &all), all.len());
+    }
+}
+
+#[test]
+fn but_not_on_a_disk_that_gives_only_zeros() {
+    let (all, disk) = ([long_sliver(0, 0)], disk_of(Flash, 0));
+    let store = Stepped::open(&disk);
+    store.put_now(&all, Purpose::Upload);
+    store.record_high_water_mark(high_water_mark(1)).unwrap();
+    drop(store);
+    disk.state().reads_zeros = true;
+    assert!(Stepped::try_open(&disk).is_err());
+    disk.state().reads_zeros = false;
+    let store = Stepped::open(&disk);
+    assert!(assert_truthful(&store, &all) == 1 && store.high_water_mark().is_some());
+}
