@@ -1,9 +1,12 @@
-# store-10: a bad sector in a header costs all the slivers that it describes (open)
+# store-10: a bad sector in a header cost all the slivers that it describes
 
-**How it shows.** One bad sector costs a node one extent's part of a slice, up to 2 MB, or in the log's tail one put or append. The node stops claiming them, and they are healed.
+**Seen.** One bad sector cost a node one extent's part of a slice, up to 2 MB, or in the log's tail one put or append. They were healed.
 
-**Cause.** Both copies of a short header lie in one sector, and nothing else has its slivers' roots and checksums.
+**Cause.** Both copies of a short header lie in one sector, and nothing else had its slivers' roots and checksums.
 
-**Why it is open.** A second copy in another sector is a new format, costs a block for each header, and wouldn't help the files that exist. It hasn't been tried.
+**Fix.** A header that describes several slivers is written again after them: at the end of a piece, and in the padding of a log record. It is read only if the first is lost.
+In the log that takes an unreadable block, since zeros there mean a record that was torn or given back. What an earlier version wrote has no such copy until it is compacted or moves.
 
-**Test.** `a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector`, which is expected to fail.
+**Test.** `a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector`, which tries every block of every file.
+
+**Cost.** About 110 bytes a sliver in a hard disk's slice files and 12 in the log, and on a hard disk a second block of the log for each append of a large repair. Older data directories open as they are.

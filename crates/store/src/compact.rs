@@ -68,6 +68,7 @@ pub fn punch(shared: &Shared, file: &SliceFile) -> io::Result<SliceFile> {
     let pieces = file.cover(&reader.table(file)?, &file.held);
     let found: u64 = pieces.iter().map(|(_, places)| places.len() as u64).sum();
     for (piece, places) in pieces {
+        needed.push(piece.second_header());
         if places == piece.places() || !piece.has_slivers {
             needed.push(piece.range());
             continue;

@@ -5,7 +5,7 @@
 //! length | length | checksum, body | checksum, body
 //! ```
 
-use std::io;
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
@@ -79,10 +79,22 @@ pub fn is_whole(bytes: &[u8]) -> bool {
     })
 }
 
+/// Where a frame of this size has its first checksum and body.
+pub fn one_copy(size: usize) -> Range<usize> {
+    8..size / 2 + 4
+}
+
+/// The value in [one copy](one_copy), and the size of the frame that it is from.
+pub fn parse_copy<T: DeserializeOwned>(seed: Seed, copy: &[u8]) -> Option<(T, usize)> {
+    let (sum, body) = copy.split_first_chunk()?;
+    let is_sound = u32::from_le_bytes(*sum) == seeded_checksum(seed, body);
+    Some((is_sound.then(|| encoding::decode(body).ok())??, size(body.len())))
+}
+
 /// The checksum and the body of the frame that `bytes` starts with, if both its copies are alike.
 pub fn unchecked(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let frame = plausible(bytes).filter(|frame| is_whole(frame))?;
-    let (sum, body) = frame[8..frame.len() / 2 + 4].split_first_chunk()?;
+    let (sum, body) = frame[one_copy(frame.len())].split_first_chunk()?;
     Some((u32::from_le_bytes(*sum), body))
 }
 

@@ -153,18 +153,19 @@ impl Log {
         let mut position = self.end;
         let mut drafts = Vec::with_capacity(changes.len());
         for (change, slivers) in changes {
-            let header = Header { commit: self.end.block, change };
+            let has_footer = change.needs_footer(purpose);
+            let header = Header { commit: self.end.block, change, has_footer };
             let frame = frame::of(position.seed(self.shared.salt), &header);
             let record = Record::new(position, header, frame.len()).expect("puts are cut up");
             position.block = (record.range().end / BLOCK) as u32;
-            drafts.push((record, frame, slivers));
+            let ending = record.ending(&frame);
+            drafts.push((record, frame, slivers, ending));
         }
         let mut parts = Vec::new();
-        for (record, frame, slivers) in &drafts {
+        for (_, frame, slivers, ending) in &drafts {
             parts.push(&frame[..]);
             parts.extend(slivers.iter().map(|sliver| &sliver.bytes[..]));
-            let size = u64::from(record.size);
-            parts.push(&PADDING[..(size.next_multiple_of(BLOCK) - size) as usize]);
+            parts.push(ending);
         }
         let range = self.end.offset()..position.offset();
         self.shared.data_dir.gate.write(purpose, (range.end - range.start) as usize, || {

@@ -3,10 +3,13 @@
 //! ```text
 //! header, as a frame | sliver | sliver | … | zeros, up to the next block
 //! ```
+//!
+//! One whose header answers for slivers in other blocks ends with a footer, for when the header is on
+//! a bad sector: one more copy, its length, and the record's first block.
 
 use std::{io, ops::Range};
 
-use protocol::{Axis, Shard, Stripe, StripeSet};
+use protocol::{Axis, Purpose, Shard, Stripe, StripeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -17,6 +20,13 @@ use crate::{
     slice_file::SliceFile,
     window::Window,
 };
+
+/// What follows the copy in a footer.
+const FOOTER_TAIL: u64 = 8;
+
+/// How far a footer is looked for, and how much is read at once.
+const MAX_RECORD_BYTES: u64 = 64 << 20;
+const SEARCHED_AT_ONCE: u64 = 256 << 10;
 
 /// Several times what the queue's limits allow.
 const MAX_HEADER_BYTES: usize = 4 << 20;
@@ -55,6 +65,8 @@ pub struct Header {
     /// The first block of the records that were synced together with this one.
     pub commit: u32,
     pub change: Change,
+    #[serde(default)]
+    pub has_footer: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +123,12 @@ impl Change {
         }
     }
 
+    /// A large repair's slivers are only in their slice file. A flush's can be replayed without it.
+    pub fn needs_footer(&self, purpose: Purpose) -> bool {
+        let is_repair = !matches!(purpose, Purpose::Upload | Purpose::Control);
+        self.listed().nth(1).is_some() || matches!(self, Change::File(_)) && is_repair
+    }
+
     fn listed(&self) -> impl Iterator<Item = (&Stripe, &Listed)> {
         let runs = if let Change::Put(runs) = self { &runs[..] } else { &[] };
         runs.iter().flat_map(|(stripe, run)| run.iter().map(move |listed| (stripe, listed)))
@@ -141,14 +159,40 @@ impl Record {
     pub fn read(window: &Window, salt: u64, position: Position) -> io::Result<Option<Record>> {
         let (name, start) = (Name::Segment(position.segment), position.offset());
         let read = |len| window.read_frame(name, start..start + len);
-        let found = frame::read(position.seed(salt), MAX_HEADER_BYTES, read)?;
+        let had_met_one = window.has_met_bad_block.replace(false);
+        let found = frame::read(position.seed(salt), MAX_HEADER_BYTES, read);
+        let is_bad = window.has_met_bad_block.get();
+        window.has_met_bad_block.set(had_met_one || is_bad);
+        let found = match found? {
+            // Not for zeros: that record was torn, or has been given back.
+            None if is_bad => find_footer(window, salt, position)?,
+            found => found,
+        };
         Ok(found.and_then(|(header, size)| Record::new(position, header, size)))
     }
 
     /// Its blocks, as offsets in the segment.
     pub fn range(&self) -> Range<u64> {
-        let start = self.position.offset();
-        start..start + u64::from(self.size).next_multiple_of(BLOCK)
+        let (start, size) = (self.position.offset(), u64::from(self.size));
+        let header = u64::from(self.header_size);
+        let copy = frame::one_copy(header as usize).len() as u64;
+        let size = match self.header.has_footer {
+            // It shares no block with the header.
+            true => size.max(header.next_multiple_of(BLOCK)) + copy + FOOTER_TAIL,
+            false => size,
+        };
+        start..start + size.next_multiple_of(BLOCK)
+    }
+
+    /// All that follows its slivers, given its header.
+    pub fn ending(&self, frame: &[u8]) -> Vec<u8> {
+        let copy = &frame[frame::one_copy(frame.len())];
+        let tail = [copy.len() as u32, self.position.block].map(u32::to_le_bytes);
+        let footer = self.header.has_footer.then(|| [copy, tail.as_flattened()].concat());
+        let (footer, Range { start, end }) = (footer.unwrap_or_default(), self.range());
+        let mut ending = vec![0; (end - start) as usize - self.size as usize - footer.len()];
+        ending.extend(footer);
+        ending
     }
 
     /// Each sliver, with its offsets in the segment.
@@ -161,4 +205,29 @@ impl Record {
             (Key::new(stripe.id, shard, axis), entry, start..start + u64::from(len))
         })
     }
+}
+
+fn find_footer(
+    window: &Window,
+    salt: u64,
+    position: Position,
+) -> io::Result<Option<(Header, usize)>> {
+    let (name, first) = (Name::Segment(position.segment), position.offset() + BLOCK);
+    for start in (first..first + MAX_RECORD_BYTES).step_by(SEARCHED_AT_ONCE as usize) {
+        let bytes = window.read_frame(name, start..start + SEARCHED_AT_ONCE)?;
+        for (nth, block) in (1..).zip(bytes.chunks_exact(BLOCK as usize)) {
+            let [.., len, of] = *block.as_chunks().0 else { continue };
+            let (len, end) = (u32::from_le_bytes(len) as usize, start + nth * BLOCK - FOOTER_TAIL);
+            if u32::from_le_bytes(of) == position.block && (1..=MAX_HEADER_BYTES).contains(&len) {
+                let copy = window.read_frame(name, end.saturating_sub(len as u64)..end)?;
+                if let found @ Some(_) = frame::parse_copy(position.seed(salt), &copy) {
+                    return Ok(found);
+                }
+            }
+        }
+        if (bytes.len() as u64) < SEARCHED_AT_ONCE {
+            break;
+        }
+    }
+    Ok(None)
 }

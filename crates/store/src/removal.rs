@@ -54,7 +54,7 @@ fn weigh(
     let mut reader = Reader::new(shared, Purpose::Control);
     let (mut bytes, mut dead, mut unknown) = (0, 0, numbers.len());
     for (piece, places) in file.cover(&reader.table(file)?, numbers) {
-        let (count, range) = (places.len() as u64, piece.range());
+        let (count, range) = (places.len() as u64, piece.range().start..piece.second_header().end);
         dead += (range.end - range.start) * count / piece.places().len() as u64;
         if piece.has_slivers && places == piece.places() {
             bytes += u64::from(piece.bytes);

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! A piece is a run of one extent's stripes: a header with their entries, and then the slivers,
-//! unless those stay in the log. The trailer is a [`SliceFile`], and is read only if the index is
+//! unless those stay in the log. If it has several, a copy of the header follows them. The trailer is a [`SliceFile`], and is read only if the index is
 //! lost. Removing a sliver changes nothing here: an entry counts only while its stripe is `held`.
 
 use std::ops::Range;
@@ -90,6 +90,13 @@ impl Piece {
         self.offset..self.header().end.saturating_add(slivers.into())
     }
 
+    /// Where the header is repeated, in another sector unless all the slivers share one with it.
+    /// Older versions wrote something else there, which fails the checksum.
+    pub fn second_header(&self) -> Range<u64> {
+        let (end, is_repeated) = (self.range().end, self.has_slivers && self.first < self.last);
+        end..end.saturating_add(if is_repeated { self.header_len.into() } else { 0 })
+    }
+
     /// A stripe's entry, given the header, and where its sliver starts if that is here.
     pub fn find(&self, header: &[Entry], number: StripeNumber) -> Option<(Entry, u64)> {
         let place = header.iter().position(|entry| entry.stripe.id.number == number)?;
@@ -165,10 +172,12 @@ impl SliceFile {
                 Vec::from_iter(run.iter().map(|it| Entry { in_log: in_log(it), ..it.entry }));
             let header = frame::of(file.seed(salt, file.len), &entries);
             let piece = Piece::new(&entries, file.len, header.len()).expect("no run is empty");
-            parts.push(header.into());
+            let header = Bytes::from(header);
+            parts.push(header.clone());
             parts.extend(run.iter().filter_map(|item| item.bytes.clone()));
+            parts.extend((!piece.second_header().is_empty()).then_some(header));
             headers.push((piece.offset, entries));
-            file.len = piece.range().end;
+            file.len = piece.second_header().end;
             file.bytes = file.bytes.saturating_add(piece.bytes.into());
             file.held.extend([(piece.extent, piece.places())]);
             file.recent.push(piece);

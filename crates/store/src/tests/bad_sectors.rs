@@ -1,7 +1,5 @@
 //! One block that can't be read, wherever it falls.
 
-use testkit::known_bug::expect_failure;
-
 use super::*;
 use crate::BLOCK;
 
@@ -84,19 +82,35 @@ fn a_bad_sector_anywhere_stops_nothing_and_is_healed() {
     }
 }
 
-/// Both copies of a short header lie in one sector.
+/// Both copies in a short frame lie in one sector. The header may be that of a piece, or in the log's
+/// tail that of a put or an append.
 #[test]
 fn a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector() {
-    expect_failure("store-10", "slivers were lost", || {
-        let of = |key| Sliver { bytes: vec![7; 20_000].into(), ..sliver(key) };
-        let extent = Vec::from_iter((0..4).map(|number| of(keys(&[number])[0])));
-        let disk = saved(Hdd, [&extent[..]].into_iter());
-        disk.state().bad_block = Some((names(&disk, "slice").remove(0), 0));
-        let store = Stepped::open(&disk);
-        store.scrub(1 << 20);
-        let lost = extent.len() - assert_truthful(&store, &extent);
-        assert!(lost <= 1, "{lost} slivers were lost");
-    });
+    let of = |number| Sliver { bytes: vec![7; 20_000].into(), ..sliver(keys(&[number])[0]) };
+    let extent = Vec::from_iter((0..4).map(of));
+    for kind in KINDS {
+        let in_the_tail = [Purpose::Upload, Purpose::Copy].map(|purpose| {
+            let disk = disk_of(kind, 0);
+            let (tail_records, segment_bytes) = (1000, 1 << 30);
+            disk.state().limits = Limits { tail_records, segment_bytes, ..Limits::tiny(kind) };
+            Stepped::open(&disk).put_now(&extent, purpose);
+            disk
+        });
+        for sound in in_the_tail.into_iter().chain([saved(kind, [&extent[..]].into_iter())]) {
+            let blocks = sound.state().extents();
+            for (name, range) in blocks {
+                let disk = sound.copy();
+                disk.state().bad_block = Some((name.clone(), range.start / BLOCK));
+                let store = Stepped::open(&disk);
+                store.scrub(1 << 20);
+                store.finish_chores();
+                let lost = extent.len() - assert_truthful(&store, &extent);
+                // Any other block may have the end of one sliver and the start of the next.
+                let most = if range.start == 0 { 1 } else { 2 };
+                assert!(lost <= most, "{lost} slivers were lost with {range:?} of {name}");
+            }
+        }
+    }
 }
 
 #[test]
