@@ -119,6 +119,27 @@ impl DataDir {
         cache: Cache,
         purpose: Purpose,
     ) -> io::Result<Bytes> {
+        let bytes = self.read_unconfirmed(name, range.clone(), cache, purpose)?;
+        // A long read is made in parts, and the fault may have begun or ended between them.
+        let mut parts = bytes.chunks((self.gate.longest_request(purpose) / 2) as usize);
+        if !parts.any(is_zeros) || cache == Cache::Only || matches!(name, Name::Identity(_)) {
+            return Ok(bytes);
+        }
+        // Zeros have slivers forgotten and files cut, and a disk that gives them for everything may
+        // yet recover. So they count only between two reads that give something else.
+        self.check_for_zeros()?;
+        let bytes = self.read_unconfirmed(name, range, Cache::Bypass, purpose)?;
+        self.check_for_zeros().map(|()| bytes)
+    }
+
+    /// For a caller that will read again whatever is not as it expects.
+    pub fn read_unconfirmed(
+        &self,
+        name: Name,
+        range: Range<u64>,
+        cache: Cache,
+        purpose: Purpose,
+    ) -> io::Result<Bytes> {
         let len = range.end.saturating_sub(range.start);
         if len > LONGEST_READ || range.end > i64::MAX as u64 {
             return Ok(Bytes::new());
@@ -136,18 +157,7 @@ impl DataDir {
         if len > most {
             return self.read_in_parts(name, range, most, cache, purpose);
         }
-        let read = |cache| {
-            self.unless_lost(|| self.read_once(name, range.start, len as usize, cache, purpose))
-        };
-        let bytes = read(cache)?;
-        if !is_zeros(&bytes) || matches!(name, Name::Identity(_)) {
-            return Ok(bytes);
-        }
-        // Zeros have slivers forgotten and files cut, and a disk that gives them for everything may
-        // yet recover. So they count only between two reads that give something else.
-        self.check_for_zeros()?;
-        let bytes = read(Cache::Bypass)?;
-        self.check_for_zeros().map(|()| bytes)
+        self.unless_lost(|| self.read_once(name, range.start, len as usize, cache, purpose))
     }
 
     fn check_for_zeros(&self) -> io::Result<()> {
@@ -224,7 +234,7 @@ impl DataDir {
         // Unless a part has come short.
         while start < range.end && start == range.start + bytes.len() as u64 {
             let end = range.end.min((start + most) / BLOCK * BLOCK);
-            bytes.extend_from_slice(&self.read(name, start..end, cache, purpose)?);
+            bytes.extend_from_slice(&self.read_unconfirmed(name, start..end, cache, purpose)?);
             start = end;
         }
         Ok(bytes.into())

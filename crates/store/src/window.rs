@@ -35,6 +35,19 @@ impl<'a> Window<'a> {
         }
     }
 
+    /// The same for slivers, if each that fails its checksum is [read again](Window::read_again).
+    pub fn load_slivers(&mut self, name: Name, range: Range<u64>) {
+        if !self.has(name, &range) {
+            let bytes =
+                self.data_dir.read_unconfirmed(name, range.clone(), self.cache, self.purpose);
+            self.loaded = bytes.ok().map(|bytes| (name, range.start, bytes));
+        }
+    }
+
+    pub fn read_again(&self, name: Name, range: Range<u64>) -> io::Result<Bytes> {
+        self.data_dir.read(name, range, self.cache, self.purpose)
+    }
+
     pub fn read(&self, name: Name, range: Range<u64>) -> io::Result<Bytes> {
         match self.get(name, &range) {
             Some(bytes) => Ok(bytes),
