@@ -18,7 +18,7 @@ But no helper read anything until 13 s, though the crashes came at 2.
   surveys then went out one by one, and woke every helper again and again. A batch now looks, when its turn comes, whether its plan has
   failed or its source has gone, and if so pays nothing.
 - **Each rebuilder began with another volume,** so a helper was asked for everything at once, and nobody's first batch was whole until the
-  end. All now go in [one order](../crates/node/src/heal/scheduler.rs).
+  end. All now go in [one order](../crates/node/src/line.rs).
 - **Calls waited for the helper's rate,** and waiting costs beats. They come once in a period of the rota, so a helper may now save up that
   long's budget, at most 2 s, and answer at once.
 - **A helper extended one stripe at a time,** with symbols of 2 to 24 bytes in blocks of 64. It now extends all that it has just read.

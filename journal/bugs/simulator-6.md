@@ -1,12 +1,14 @@
-# simulator-6: on the grid, new holders can receive more than 1.15 times what they store
+# simulator-6: on the grid, new holders received 1.3 times what they stored
 
-**Open.**
+**How it showed.** When all 50 nodes were replaced and five of the leavers crashed, new holders received 1.29 to 1.37 times what they stored, where 1.15 is promised. It depended on which leavers
+crashed: where their loss takes decodes and not sums, leavers did the work already.
 
-**How it shows.** When all 50 nodes are replaced and five of the leavers crash, new holders received 1.29 to 1.37 times what they stored, in six seeds. It depends on which leavers crash:
-the `all-leave` storm draws five others, and passes.
+**Cause.** A sum is made by a node that has one of its terms. To spare the leavers, a stripe waits until its terms have been copied, and then only new holders were chosen. Each received the other three terms or more.
 
-**Cause.** Not traced. Leavers are spared, so new holders probably act as each other's survivors, and receive the terms of those sums too.
+**Fix.** If new holders have all the terms, one of their predecessors fetches them and adds them up. It reads nothing, so it is still spared. The same storm gives 1.09 to 1.10, in four seeds. At a very low rate [something is left](simulator-6b.md).
 
-**A fix to try.** Trace it first. If that is the cause, the cost is the price of sparing the leavers, and the two have to be weighed.
+**Tests.** `new_holders_receive_little_more_than_they_store_whichever_leavers_crash`, and three rows of `a_holder_plans_for_all_of_a_stripes_losses`.
 
-**Test.** `new_holders_receive_little_more_than_they_store_whichever_leavers_crash`.
+**Cost.** One more term of such a sum crosses the network. A predecessor that has just failed costs a try.
+
+Red Stuff's 1.29 and 1.83 bytes for each byte rebuilt, on [crowded machines](../real-machines.md#250-machines), have another cause: it has no sums.

@@ -120,6 +120,7 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
             targets,
             checksums_from: vec![],
             lost,
+            point: None,
         }]);
         assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0));
     }
@@ -134,6 +135,7 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
         targets: vec![],
         checksums_from: vec![],
         lost: Runs::default(),
+        point: None,
     };
     assert_invalid(rig.call(&rig.node, &Many(vec![absent; 2048])));
     rig.assert_sound();

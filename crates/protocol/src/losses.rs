@@ -35,11 +35,19 @@ impl Losses {
     }
 
     /// The order in which to heal stripes: those that have lost the most first. Those that have
-    /// lost more than `survivable` go last, so that they can't hold up the rest.
-    pub fn least_margin_first(&self, stripes: StripeSet, survivable: usize) -> Vec<StripeSet> {
+    /// lost more than `survivable` go last, so that they can't hold up the rest. Those that have
+    /// lost no more than is `tolerated` go together, so that all who heal them keep to one order.
+    pub fn least_margin_first(
+        &self,
+        stripes: StripeSet,
+        tolerated: usize,
+        survivable: usize,
+    ) -> Vec<StripeSet> {
         let mut tiers = self.tiers(stripes);
         let doubtful = tiers.split_off(&(survivable + 1));
-        tiers.into_values().rev().chain(doubtful.into_values()).collect()
+        let urgent = tiers.split_off(&(tolerated + 1));
+        let rest = tiers.into_values().reduce(|all, tier| all | tier);
+        urgent.into_values().rev().chain(rest).chain(doubtful.into_values()).collect()
     }
 }
 
@@ -53,7 +61,9 @@ mod tests {
         let lost: [&[u64]; 4] = [&[1, 2, 3, 4, 5], &[2, 4, 5], &[4, 5], &[5]];
         let set = |numbers: &[u64]| numbers.iter().copied().map(StripeNumber).collect();
         let losses = Losses((0..).map(Shard).zip(lost.map(set)).collect());
-        let tiers = losses.least_margin_first(set(lost[0]), 3);
+        let tiers = losses.least_margin_first(set(lost[0]), 1, 3);
         assert_eq!(tiers, [set(&[4]), set(&[2]), set(&[1, 3]), set(&[5])]);
+        let tiers = losses.least_margin_first(set(lost[0]), 2, 3);
+        assert_eq!(tiers, [set(&[4]), set(&[1, 2, 3]), set(&[5])]);
     }
 }

@@ -239,6 +239,20 @@ pub struct Symbols {
     pub checksums_from: Vec<Shard>,
     /// Shards that seem to be lost, whose rebuilders the same read can serve. The helper remembers.
     pub lost: Runs,
+    /// Given if a change is waiting for these. The helper reads first for whoever is furthest behind.
+    #[serde(default)]
+    pub point: Option<ScanPoint>,
+}
+
+/// How far through its volume a stripe is, from 0 to `u16::MAX`. Volumes are scanned side by side,
+/// and their stripes' numbers can't be compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ScanPoint(pub u16);
+
+impl ScanPoint {
+    pub fn of(number: StripeNumber, live: &StripeSet) -> ScanPoint {
+        ScanPoint((live.rank(number) * u64::from(u16::MAX) / live.len().max(1)) as u16)
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -51,7 +51,9 @@ fn run_one(seed: u64, flags: &[String]) -> Report {
     let mut command = Command::new("/proc/self/exe");
     let output = command.arg(seed.to_string()).arg("--job").args(flags).output();
     let output = output.expect("this program can be run");
-    serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
+    // A storm prints its figures first.
+    let printed = String::from_utf8_lossy(&output.stdout);
+    serde_json::from_str(printed.lines().last().unwrap_or_default()).unwrap_or_else(|_| {
         let detail = format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
         let failure = Some(Failure { check: "the simulator runs to its end".into(), detail });
         Report { seed, failure, ..Report::default() }

@@ -5,7 +5,6 @@ use std::process::Command;
 use testkit::known_bug::expect_failure;
 
 const GRID: &[&str] = &[];
-const RED_STUFF: &[&str] = &["--red-stuff"];
 
 /// Nearly every seed shows each bug, and the first that does ends the test.
 fn simulate(bug: &str, code: &[&str]) {
@@ -19,11 +18,6 @@ fn simulate(bug: &str, code: &[&str]) {
 }
 
 #[test]
-fn leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has() {
-    expect_failure("change-7", "scans by the helpers", || simulate("one-by-one", RED_STUFF));
-}
-
-#[test]
-fn new_holders_receive_little_more_than_they_store_whichever_leavers_crash() {
-    expect_failure("simulator-6", "bytes received", || simulate("all-leave", GRID));
+fn new_holders_receive_little_more_than_they_store_however_low_the_rate() {
+    expect_failure("simulator-6b", "bytes received", || simulate("all-leave-slowly", GRID));
 }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -20,6 +19,7 @@ use wire::Peer;
 use super::missing::MissingSet;
 use crate::{
     Node,
+    help::IDLE_AFTER,
     helper_schedule::HelperSchedule,
     volume::{Excused, Lost},
 };
@@ -55,7 +55,8 @@ pub struct Source {
     pub node: NodeId,
     pub role: Role,
     peer_health: Mutex<PeerHealth>,
-    told: AtomicBool,
+    /// When it was last asked, if it has been told of the lost shards.
+    told: Mutex<Option<Instant>>,
 }
 
 /// A source's part in the change. Work for others goes to the first of these that there is, so that
@@ -81,14 +82,19 @@ pub enum PeerHealth {
 
 impl Source {
     /// The list of lost shards to send it, only once: it remembers the list, which is half of a
-    /// request.
+    /// request. But it forgets while it is idle, and a pass can wait that long for other helpers.
     pub fn news_of(&self, lost: &Runs) -> Runs {
-        if self.told.swap(true, Relaxed) { Runs::default() } else { lost.clone() }
+        let asked = self.told.lock().replace(Instant::now());
+        if asked.is_some_and(|when| when.elapsed() < IDLE_AFTER / 2) {
+            Runs::default()
+        } else {
+            lost.clone()
+        }
     }
 
     pub fn leave_out(&self, why: PeerHealth) {
         *self.peer_health.lock() = why;
-        self.told.store(false, Relaxed);
+        *self.told.lock() = None;
     }
 }
 
@@ -124,6 +130,14 @@ impl AvailabilityMap {
     ) -> impl Iterator<Item = NodeId> {
         let assignments = shards.filter_map(|shard| self.roster.assignments.get(shard.index()));
         assignments.flat_map(|assignment| assignment.previous_holders.iter().copied())
+    }
+
+    /// Whether a shard has been handed to its holder, and has yet to arrive.
+    pub fn is_moving(&self, shard: Shard) -> bool {
+        self.roster.assignments.get(shard.index()).is_some_and(|it| {
+            it.contents != Contents::Complete
+                && (it.since == self.roster.epoch || !it.previous_holders.is_empty())
+        })
     }
 
     pub fn everyone(&self) -> BTreeSet<NodeId> {
@@ -219,7 +233,7 @@ impl AvailabilityMap {
         } else {
             Role::Moved
         };
-        let (peer, peer_health, told) = (peer.clone(), PeerHealth::Sound.into(), false.into());
+        let (peer, peer_health, told) = (peer.clone(), PeerHealth::Sound.into(), None.into());
         self.sources.push(Source { peer, holding, node, role, peer_health, told });
     }
 
@@ -277,7 +291,7 @@ impl AvailabilityMap {
     }
 
     /// # Panics
-    /// Unless the node is a source, or has answered.
+    /// Unless the node is a source or a stand-in, or has answered.
     pub fn address(&self, node: NodeId) -> &str {
         &self.roster.addresses[&node]
     }
@@ -308,6 +322,15 @@ impl AvailabilityMap {
                 && self.roster.addresses.contains_key(node)
                 && passed.insert(*node)
         })
+    }
+
+    /// The shard's last holder before this one, unless it is known to have failed.
+    pub fn stand_in(&self, shard: Shard) -> Option<NodeId> {
+        let node = *self.roster.assignments[shard.index()].previous_holders.last()?;
+        let is_silent = self.asked.contains(&node) && !self.has_answered(node);
+        let is_there =
+            self.roster.readable.contains(&node) && self.roster.addresses.contains_key(&node);
+        (is_there && !is_silent).then_some(node)
     }
 
     /// By shard, the first source that has this stripe's primary sliver and is not `left_out`.
@@ -513,7 +536,7 @@ mod tests {
                 lacks_secondary: lacks.iter().copied().map(StripeNumber).collect(),
             };
             let (peer, peer_health, told) =
-                (network.peer("nowhere"), PeerHealth::Sound.into(), false.into());
+                (network.peer("nowhere"), PeerHealth::Sound.into(), None.into());
             availability.sources.push(Source {
                 peer,
                 holding,
@@ -532,6 +555,20 @@ mod tests {
         let Excused { shards, stripes } =
             availability.excused(Code::red_stuff(4, 1).unwrap(), EPOCH);
         stripes.into_iter().filter(|_| shards.contains(Shard(0))).map(|it| it.0 as u32).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_helper_that_may_have_forgotten_the_lost_shards_is_told_again() {
+        let (availability, lost) = (availability(), Runs::from_iter([3]));
+        let is_told_after = async |time| {
+            sleep(time).await;
+            availability.sources[0].news_of(&lost).iter().next().is_some()
+        };
+        assert!(is_told_after(Duration::ZERO).await);
+        for _ in 0..8 {
+            assert!(!is_told_after(IDLE_AFTER / 4).await);
+        }
+        assert!(is_told_after(IDLE_AFTER).await);
     }
 
     #[tokio::test]

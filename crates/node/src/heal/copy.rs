@@ -11,8 +11,8 @@ use wire::Peer;
 use super::{
     missing::MissingSet,
     pass::{Pass, batches},
-    scheduler::Turn,
 };
+use crate::line::Turn;
 
 /// One batch can be waiting for the rate limit, one read, one sent and one synced, all at once.
 const PIPELINE: usize = 4;
@@ -39,7 +39,8 @@ impl Pass<'_> {
             stream::iter(fetches)
         });
         let copy = |fetch: Fetch| {
-            self.batch(fetch.portion.axis(), fetch.bytes(code), |turn| {
+            let point = self.point(fetch.wanted[0].0.id.number);
+            self.batch(fetch.portion.axis(), point, fetch.bytes(code), |turn| {
                 self.copy_batch(&peer, fetch, turn)
             })
         };

@@ -10,8 +10,9 @@ use std::{
 use futures::{Stream, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Epoch, NodeId, Purpose, RpcError, Scheme, Stripe, StripeSet, Volume,
+    Axis, Code, Epoch, NodeId, Purpose, RpcError, Scheme, Stripe, StripeNumber, StripeSet, Volume,
     to_coordinator::{Describe, GetRoster, Joined},
+    to_node::ScanPoint,
 };
 use store::Sliver;
 use tokio::time::{Instant, sleep};
@@ -22,12 +23,13 @@ use super::{
     availability::AvailabilityMap,
     log::Repair,
     missing::MissingSet,
-    scheduler::{Reservation, Turn},
+    scheduler::Reservation,
     strategy::{self, Actions, QUERIES_A_PASS, State},
 };
 use crate::{
     Node,
     helper_schedule::HelperSchedule,
+    line::Turn,
     volume::{Finding, Lost},
 };
 
@@ -49,6 +51,9 @@ pub struct Pass<'a> {
     /// How long earlier passes have made no progress on this volume, beyond what congestion
     /// explains.
     stalled: Duration,
+    is_for_missed: bool,
+    /// It is part of a change's one [scan](crate::line).
+    is_in_scan: AtomicBool,
     ends: Mutex<Instant>,
     /// Something has failed, so the plan may be wrong.
     upset: AtomicBool,
@@ -60,9 +65,15 @@ pub struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    pub fn new(node: &'a Node, joined: Joined, repair: &'a Repair, stalled: Duration) -> Self {
+    pub fn new(
+        node: &'a Node,
+        joined: Joined,
+        repair: &'a Repair,
+        stalled: Duration,
+        is_for_missed: bool,
+    ) -> Self {
         let (me, code, ends) = (joined.node, joined.code, Mutex::new(Instant::now() + PASS_FOR));
-        let (upset, misled, shunned, progressed) = Default::default();
+        let (is_in_scan, upset, misled, shunned, progressed) = Default::default();
         Pass {
             node,
             me,
@@ -70,6 +81,8 @@ impl<'a> Pass<'a> {
             repair,
             volume: repair.volume,
             stalled,
+            is_for_missed,
+            is_in_scan,
             ends,
             upset,
             misled,
@@ -96,6 +109,9 @@ impl<'a> Pass<'a> {
         let roster = self.node.coordinators.call(&GetRoster(self.volume)).await?;
         let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster)
             .for_pass(self.repair.epoch, self.stalled < HURRY_FOR);
+        let is_handoff =
+            !self.is_for_missed && missing.shards().any(|it| availability.is_moving(it));
+        self.is_in_scan.store(is_handoff && self.code.scheme() == Scheme::RedStuff, Relaxed);
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
         let previous_holders = availability
@@ -301,17 +317,32 @@ impl<'a> Pass<'a> {
         }
     }
 
+    /// Where a batch that begins with this stripe is in the change's scan, if it is part of that.
+    pub fn point(&self, first: StripeNumber) -> Option<ScanPoint> {
+        let state = self.node.state.lock();
+        let followed = state.volumes.get(&self.volume).filter(|_| self.is_in_scan.load(Relaxed))?;
+        Some(ScanPoint::of(first, followed.live_set().live()))
+    }
+
     /// Runs one batch, which must reserve its bytes from the repair rate while it has its turn. One
     /// whose plan has gone wrong by then reserves nothing.
-    pub async fn batch<F>(&self, axis: Axis, bytes: usize, work: impl FnOnce(Turn<'a>) -> F)
-    where
+    pub async fn batch<F>(
+        &self,
+        axis: Axis,
+        point: Option<ScanPoint>,
+        bytes: usize,
+        work: impl FnOnce(Turn<'a>) -> F,
+    ) where
         F: Future<Output = Result<(), RpcError>>,
     {
         let scheduler = &self.node.healing.scheduler;
-        let _permit = scheduler.memory_permit(bytes).await;
         if !self.is_over() {
-            let turn = scheduler.turn((self.volume, axis)).await;
-            if !self.is_void() {
+            // The turn comes first, since memory is given out in order of arrival.
+            let turn = scheduler.line.turn((self.volume, axis), point, 1).await;
+            let _permit = scheduler.memory_permit(bytes).await;
+            // One that is ahead of the scan may have waited until now, and had better wait on.
+            let is_late = point.is_some() && self.is_over() && self.progressed.load(Relaxed);
+            if !self.is_void() && !is_late {
                 self.note(work(turn).await);
             }
         }

@@ -1,16 +1,15 @@
-//! The order in which a node's batches spend its repair rate.
-//!
-//! They go in laps, with one batch for each volume and axis in a lap, and the lowest volume first.
-//! So every rebuilder asks for the same things at about the same time, helpers answer as they read,
-//! and batches finish one after another. If they went in order of arrival, each rebuilder would
-//! begin somewhere else, and none could finish a batch until its helpers had read them all.
+//! How much a node's batches may have in hand, and on the way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, time::Duration};
 
-use protocol::{Axis, Volume};
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use parking_lot::Mutex;
+use protocol::{Volume, to_node::ScanPoint};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::throttle::{LARGEST_BATCH, Throttle};
+use crate::{
+    line::{Lane, Line},
+    throttle::{LARGEST_BATCH, Throttle},
+};
 
 /// Slivers and symbols that are being fetched, decoded or written at any one time.
 const BYTES_IN_HAND: usize = 64 << 20;
@@ -20,28 +19,24 @@ const BYTES_IN_HAND: usize = 64 << 20;
 /// rate. With three batches, one can be reserved and one read while one is sent.
 pub const BYTES_RESERVED: usize = 3 * LARGEST_BATCH;
 
-pub type Lane = (Volume, Axis);
+/// Rebuilders cut their batches differently, so they share reads only if all that one has on the
+/// way fits in a helper's cache. A batch may ask a helper to read this part of that much.
+pub const BATCHES_A_CACHE: usize = 4;
+
+const PARTS_OF_A_CACHE: usize = 1024;
+
+/// A volume that is ahead of the others gets no turn for this long. With a share of the turns, a
+/// small one would run further and further ahead.
+const AHEAD_WAITS_FOR: Duration = Duration::from_secs(30);
 
 pub struct RepairScheduler {
+    in_scan: Semaphore,
+    /// Of the last batch of symbols that was asked for.
+    points: Mutex<BTreeMap<Lane, ScanPoint>>,
     in_hand: Semaphore,
     reserved: Semaphore,
-    line: watch::Sender<Line>,
-}
-
-#[derive(Default)]
-struct Line {
-    /// By lap, and then by lane.
-    waiting: BTreeSet<(u64, Lane)>,
-    paying: Option<(u64, Lane)>,
-    lap: u64,
-    next_laps: BTreeMap<Lane, u64>,
-}
-
-/// A place in the queue, and then the right to reserve bytes. The next batch waits until it is
-/// dropped.
-pub struct Turn<'a> {
-    line: &'a watch::Sender<Line>,
-    place: (u64, Lane),
+    /// For the right to reserve bytes.
+    pub line: Line,
 }
 
 impl Default for RepairScheduler {
@@ -49,7 +44,9 @@ impl Default for RepairScheduler {
         RepairScheduler {
             in_hand: Semaphore::new(BYTES_IN_HAND),
             reserved: Semaphore::new(BYTES_RESERVED),
-            line: watch::Sender::default(),
+            line: Line::with_patience(AHEAD_WAITS_FOR),
+            in_scan: Semaphore::new(PARTS_OF_A_CACHE),
+            points: Mutex::default(),
         }
     }
 }
@@ -71,6 +68,25 @@ impl RepairScheduler {
         permit.await.expect("it is never closed")
     }
 
+    /// For a batch of a change's scan, which has each helper `read` so many bytes.
+    pub async fn scan_permit(&self, read: usize, cache: usize) -> SemaphorePermit<'_> {
+        let parts = (read * PARTS_OF_A_CACHE / cache).min(PARTS_OF_A_CACHE / BATCHES_A_CACHE);
+        self.in_scan.acquire_many(parts as u32).await.expect("it is never closed")
+    }
+
+    /// Notes how far a lane has got, and gives the point to tell the helpers: that of the lane
+    /// which is furthest behind. Lanes share calls and permits, so to hold up one is to hold up all.
+    pub fn hindmost(&self, lane: Lane, point: ScanPoint) -> ScanPoint {
+        let mut points = self.points.lock();
+        points.insert(lane, point);
+        points.values().copied().fold(point, ScanPoint::min)
+    }
+
+    /// The volume is done, or stuck.
+    pub fn leave_scan(&self, volume: Volume) {
+        self.points.lock().retain(|lane, _| lane.0 != volume);
+    }
+
     /// Waits until these bytes may be asked for.
     pub async fn reserve(&self, bytes: usize, rate: &Throttle) -> Reservation<'_> {
         let permit = self.reserved.acquire_many(bytes.min(BYTES_RESERVED) as u32);
@@ -78,70 +94,14 @@ impl RepairScheduler {
         rate.take(bytes).await;
         Reservation(permit)
     }
-
-    pub async fn turn(&self, lane: Lane) -> Turn<'_> {
-        let (mut changes, mut place) = (self.line.subscribe(), (0, lane));
-        self.line.send_if_modified(|line| {
-            place.0 = line.lap.max(line.next_laps.get(&lane).copied().unwrap_or(0));
-            line.next_laps.insert(lane, place.0 + 1);
-            line.waiting.insert(place);
-            false
-        });
-        let turn = Turn { line: &self.line, place };
-        loop {
-            let mut is_next = false;
-            self.line.send_if_modified(|line| {
-                is_next = line.paying.is_none() && line.waiting.first() == Some(&place);
-                if is_next {
-                    (line.paying, line.lap) = (line.waiting.pop_first(), place.0);
-                }
-                false
-            });
-            if is_next {
-                return turn;
-            }
-            changes.changed().await.expect("the line outlives its turns");
-        }
-    }
-}
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        self.line.send_modify(|line| {
-            line.waiting.remove(&self.place);
-            line.paying.take_if(|place| *place == self.place);
-            if line.waiting.is_empty() && line.paying.is_none() {
-                *line = Line::default();
-            }
-        });
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::future::join_all;
-    use parking_lot::Mutex;
-    use tokio::time::{Instant, sleep, sleep_until, timeout};
+    use tokio::time::{Instant, sleep_until};
 
     use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn volumes_take_turns_from_the_lowest_and_a_batch_that_leaves_holds_up_nobody() {
-        let (scheduler, paid) = (RepairScheduler::default(), Mutex::new(vec![]));
-        let batch = async |volume| {
-            let time_limit = Duration::from_millis(if volume == 1 { 500 } else { 60_000 });
-            if let Ok(_turn) =
-                timeout(time_limit, scheduler.turn((Volume(volume), Axis::Primary))).await
-            {
-                sleep(Duration::from_secs(1)).await;
-                paid.lock().push(volume);
-            }
-        };
-        join_all([5, 5, 9, 2, 2, 2, 1, 7].map(batch)).await;
-        assert_eq!(*paid.lock(), [5, 2, 7, 9, 2, 5, 2]);
-    }
 
     #[tokio::test(start_paused = true)]
     async fn little_arrives_at_once_when_peers_that_have_stalled_go_on() {

@@ -2,7 +2,7 @@
 //!
 //! A symbol takes a read of the whole sliver that it comes from. So the first rebuilder to ask
 //! about a stripe has symbols computed for all the lost shards, and the others, who walk the
-//! volume in the same order, find theirs waiting.
+//! volume in the same order, find theirs waiting. The [line](crate::line) keeps them together.
 
 mod kept;
 mod scan;
@@ -15,20 +15,25 @@ use protocol::{
     to_node::{Gave, Symbols},
 };
 
-pub use self::kept::Scans;
+pub use self::kept::{IDLE_AFTER, Scans};
 use self::{
-    kept::Locked,
+    kept::Slot,
     scan::{Gift, Scan},
 };
 use crate::{
     Node,
     answer::{Answer, AnswerMany, distinct, each, fits_a_reply},
+    heal::BYTES_RESERVED,
     helper_schedule::HelperSchedule,
+    line::Turn,
     throttle::LARGEST_BATCH,
 };
 
-/// Stripes that one call locks at a time, so that small ones can share a trip to the disk.
+/// Stripes that one call waits for at a time, so that small ones can share a trip to the disk.
 const RUN: usize = 32;
+
+/// As many as a rebuilder has batches on the way, so that the one furthest behind can have them all.
+const READS_AT_ONCE: usize = BYTES_RESERVED / LARGEST_BATCH;
 
 impl Node {
     /// For a scale model, whose symbols would all fit in the real cache.
@@ -41,6 +46,12 @@ impl Node {
         calls: Many<Symbols>,
         _: Bytes,
     ) -> AnswerMany<Symbols> {
+        // The calls are answered in order, and others may read for the later ones meanwhile.
+        let first_runs = calls.0.iter().take(RUN).flat_map(|call| {
+            let key = |number| (StripeId { volume: call.volume, number }, call.axis);
+            call.stripes.iter().take(RUN).map(key)
+        });
+        let _awaited = self.scans.keep(first_runs.collect());
         each(calls, |call| self.give_symbols(call)).await
     }
 
@@ -62,49 +73,80 @@ impl Node {
         let mut gift = Gift::new(&call);
         let id = |number| StripeId { volume: call.volume, number };
         for run in Vec::from_iter(call.stripes.iter().map(id)).chunks(RUN) {
-            let mut slots = self.scans.lock(run, call.axis).await;
-            self.fill(code, &call, &mut slots).await?;
-            for (id, slot) in slots {
-                gift.add(id.number, slot.as_ref());
+            let mut slots = self.scans.slots(run, call.axis);
+            while let Some((id, slot)) = slots.front() {
+                // No slot is locked while its caller is in line, since it would hold up callers
+                // that go before it.
+                let turn = tokio::select! {
+                    biased;
+                    scan = self.scans.once_it_serves(slot, &call) => {
+                        gift.add(id.number, scan.as_ref());
+                        None
+                    }
+                    turn = self.turn_to_read(&call) => Some(turn),
+                };
+                let done = match turn {
+                    Some(_turn) => self.read_step(code, &call, &slots, &mut gift).await?,
+                    None => 1,
+                };
+                slots.drain(..done);
                 fits_a_reply(gift.bytes())?;
             }
         }
         Ok((gift.gave, vec![gift.body.into()]))
     }
 
-    /// Reads the stripes whose symbols are not waiting already.
-    async fn fill(
+    async fn turn_to_read(&self, call: &Symbols) -> Turn<'_> {
+        // At a low rate the main cost of a read is the wakeup, so reads are few and run one at a
+        // time.
+        let at_once = if self.reading.step_bytes() < LARGEST_BATCH { 1 } else { READS_AT_ONCE };
+        self.scans.line.turn((call.volume, call.axis), call.point, at_once).await
+    }
+
+    /// Reads the first of these stripes, and adds them to the gift. Says how many, which is none if
+    /// another caller got there first.
+    async fn read_step(
         &self,
         code: Code,
         call: &Symbols,
-        slots: &mut [(StripeId, Locked)],
-    ) -> Result<(), RpcError> {
-        let unread =
-            slots.iter_mut().filter(|(_, slot)| !slot.as_ref().is_some_and(|s| s.serves(call)));
-        let mut unread: VecDeque<_> = unread.collect();
-        while !unread.is_empty() {
-            let ids: Vec<_> = unread.iter().map(|(id, _)| *id).collect();
-            let (store, from, axis) = (self.store.clone(), call.from.clone(), call.axis);
-            // At a low rate the main cost of a read is the wakeup, so reads are few and run one at
-            // a time.
-            let enough = self.reading.step_bytes();
-            let _turn =
-                if enough < LARGEST_BATCH { Some(self.scans.unpaid.lock().await) } else { None };
-            let mut lost = self.scans.lost(call.volume);
-            lost.extend(call.targets.iter().copied());
-            let read = move || Scan::read(&store, code, &ids, axis, &from, lost, enough);
-            let (scans, bytes) = self.read_for_repair(read).await?;
-            for ((id, slot), scan) in unread.drain(..scans.len()).zip(scans) {
-                self.scans.charge(*id, axis, scan.as_ref().map_or(0, Scan::bytes));
-                **slot = scan;
+        slots: &VecDeque<(StripeId, Slot)>,
+        gift: &mut Gift<'_>,
+    ) -> Result<usize, RpcError> {
+        let mut lost = self.scans.lost(call.volume);
+        lost.extend(call.targets.iter().copied());
+        let (mut ids, mut locked, mut from) = (vec![], vec![], vec![]);
+        for (id, slot) in slots {
+            let scan = if ids.is_empty() { Some(slot.lock().await) } else { slot.try_lock().ok() };
+            let Some(scan) = scan.filter(|it| !Scan::serves(it.as_ref(), call)) else { break };
+            let unread = Scan::unread(scan.as_ref(), &call.from, &lost);
+            if !ids.is_empty() && unread != from {
+                break;
             }
-            // Charged to the repair rate afterwards, since only the disk knew the stripes' sizes.
-            // RPCs come once in a period, so a period's budget may be saved up, and they needn't
-            // wait.
-            let schedule =
-                HelperSchedule::new(code.shards() / call.from.len().max(1), self.reading.rate());
-            self.reading.take_saved(bytes, schedule.period()).await;
+            from = unread;
+            ids.push(*id);
+            locked.push((*id, scan));
         }
-        Ok(())
+        if ids.is_empty() {
+            return Ok(0);
+        }
+
+        let (store, axis, enough) = (self.store.clone(), call.axis, self.reading.step_bytes());
+        let read = move || Scan::read(&store, code, &ids, axis, &from, lost, enough);
+        let (scans, bytes) = self.read_for_repair(read).await?;
+        let count = scans.len();
+        for ((id, mut slot), scan) in locked.into_iter().zip(scans) {
+            if let Some(scan) = scan {
+                *slot = Some(scan.joined_to(slot.take()));
+            }
+            self.scans.charge(id, axis, slot.as_ref().map_or(0, Scan::bytes));
+            gift.add(id.number, slot.as_ref().filter(|it| it.is_for(&call.targets)));
+        }
+        self.scans.tell_of_read();
+        // Charged to the repair rate afterwards, since only the disk knew the stripes' sizes. RPCs
+        // come once in a period, so a period's budget may be saved up, and they needn't wait.
+        let schedule =
+            HelperSchedule::new(code.shards() / call.from.len().max(1), self.reading.rate());
+        self.reading.take_saved(bytes, schedule.period()).await;
+        Ok(count)
     }
 }

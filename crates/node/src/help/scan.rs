@@ -89,9 +89,32 @@ impl Scan {
         self.given.iter().map(|given| given.symbols.len() + given.checksums.len()).sum()
     }
 
-    pub fn serves(&self, call: &Symbols) -> bool {
-        call.targets.iter().all(|&target| self.lost.contains(target))
-            && call.from.iter().all(|&shard| self.given_by(shard).is_some())
+    pub fn serves(scan: Option<&Scan>, call: &Symbols) -> bool {
+        scan.is_some_and(|scan| {
+            scan.is_for(&call.targets) && call.from.iter().all(|&it| scan.given_by(it).is_some())
+        })
+    }
+
+    pub fn is_for(&self, targets: &[Shard]) -> bool {
+        targets.iter().all(|&target| self.lost.contains(target))
+    }
+
+    /// The shards of `from` that have yet to be read for these lost shards.
+    pub fn unread(scan: Option<&Scan>, from: &[Shard], lost: &ShardSet) -> Vec<Shard> {
+        let is_read =
+            |shard| scan.is_some_and(|it| *it.lost == *lost && it.given_by(shard).is_some());
+        from.iter().copied().filter(|&shard| !is_read(shard)).collect()
+    }
+
+    /// Keeps what other shards gave earlier. A helper that is itself being handed shards is asked
+    /// about those in calls of their own.
+    pub fn joined_to(mut self, earlier: Option<Scan>) -> Scan {
+        if let Some(earlier) = earlier.filter(|it| it.stripe == self.stripe && it.lost == self.lost)
+        {
+            self.given.extend(earlier.given);
+            self.given.sort_by_key(|given| given.shard);
+        }
+        self
     }
 
     fn given_by(&self, shard: Shard) -> Option<&Given> {

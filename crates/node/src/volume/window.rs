@@ -22,7 +22,8 @@ pub struct Window {
     spans: Vec<Extent>,
     /// There are further gaps, which did not fit.
     pub is_partial: bool,
-    is_for_missed: bool,
+    /// It is for missed uploads, and out of order.
+    pub is_for_missed: bool,
 }
 
 #[derive(Default)]

@@ -120,6 +120,14 @@ impl StripeSet {
         None
     }
 
+    /// How many of its stripes come before this one.
+    pub fn rank(&self, number: StripeNumber) -> u64 {
+        let (key, _) = locate(number.extent());
+        let earlier: u64 = self.chunks.range(..key).map(|(_, chunk)| chunk.len()).sum();
+        let beside = self.chunks.range(key..=key).flat_map(extents_of).flat_map(stripes_of);
+        earlier + beside.take_while(|&it| it < number).count() as u64
+    }
+
     pub fn is_subset(&self, other: &StripeSet) -> bool {
         self.chunks.iter().all(|(key, ours)| {
             let covers = |theirs| Arc::ptr_eq(ours, theirs) || ours.difference(theirs).is_empty();

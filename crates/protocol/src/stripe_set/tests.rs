@@ -39,6 +39,7 @@ fn assert_same(set: &StripeSet, plain: &Plain) {
     assert_eq!((set.len(), set.is_empty()), (plain.len() as u64, plain.is_empty()));
     assert_eq!((set.min(), set.max()), (plain.first().copied(), plain.last().copied()));
     assert_eq!(set.select(set.len() / 2), plain.iter().nth(plain.len() / 2).copied());
+    assert_eq!(set.select(set.len() / 2).map_or(0, |it| set.rank(it)), set.len() / 2);
 }
 
 /// Extents of up to 32 stripes each, less those that `gone` picks.

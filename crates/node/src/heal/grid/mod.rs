@@ -28,7 +28,12 @@ use self::{
     requests::Request,
     window::Window,
 };
-use super::{availability::AvailabilityMap, missing::MissingSet, pass::Pass, strategy};
+use super::{
+    availability::{AvailabilityMap, Source},
+    missing::MissingSet,
+    pass::Pass,
+    strategy,
+};
 use crate::{Node, answer::distinct};
 
 const AXIS: Axis = Axis::Primary;
@@ -262,9 +267,14 @@ impl Rebuild<'_> {
 
 fn state_of(availability: &AvailabilityMap, number: StripeNumber) -> State {
     let sources = availability.best_sources(number, &Default::default());
-    let givers = Vec::from_iter(
-        sources.into_iter().map(|source| source.map(|it| Giver { node: it.node, role: it.role })),
-    );
+    let giver = |(shard, source): (Shard, Option<&Source>)| {
+        source.map(|it| Giver {
+            node: it.node,
+            role: it.role,
+            stand_in: availability.stand_in(shard),
+        })
+    };
+    let givers = Vec::from_iter((0..).map(Shard).zip(sources).map(giver));
     let lost = (0..).map(Shard).zip(&givers).filter(|(_, giver)| giver.is_none());
     let wanted =
         lost.map(|it| it.0).filter(|&it| availability.has_answered(availability.holder(it)));

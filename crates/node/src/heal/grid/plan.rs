@@ -21,6 +21,8 @@ const SHARDS_A_TERM: usize = 4;
 pub struct Giver {
     pub node: NodeId,
     pub role: Role,
+    /// If it is a new holder, the node that had the shard before, and can add up in its place.
+    pub stand_in: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -127,6 +129,9 @@ impl State {
 
     /// The survivor is a node that has one of the terms, so one fewer crosses the network. Nodes
     /// rank alike throughout an extent, which keeps its sums in few calls.
+    ///
+    /// A new holder is to receive only what it stores. So if new holders have all the terms, a node
+    /// that one of them succeeds fetches them all. That costs it none of its repair rate.
     fn assign(
         &self,
         code: Code,
@@ -141,14 +146,19 @@ impl State {
             (stripe.id.volume, stripe.id.number.extent(), it.node).hash(&mut draw);
             (shunned.contains(&it.node), it.role, draw.finish())
         };
-        let survivor = sum.terms.iter().map(|&term| giver(term)).min_by_key(rank);
+        let givers = sum.terms.iter().map(|&term| giver(term));
+        let survivor = givers.clone().min_by_key(rank).expect("a sum has terms");
+        let stand_ins = givers.filter_map(|it| Some(Giver { node: it.stand_in?, ..it }));
+        let stand_in = stand_ins
+            .filter(|it| survivor.role == Role::Moved && !shunned.contains(&it.node))
+            .min_by_key(rank);
         let recipe = Recipe {
             stripe,
             target: stripe.shard_of(code, sum.target),
             terms: sum.terms.iter().map(|&term| input(term)).collect(),
             checksums_from: input(sum.checksums_from),
         };
-        (survivor.expect("a sum has terms").node, recipe)
+        (stand_in.unwrap_or(survivor).node, recipe)
     }
 }
 
@@ -177,6 +187,8 @@ mod tests {
         unwanted: Vec<u16>,
         leaving: Vec<u16>,
         moved: Vec<u16>,
+        /// Those of them whose previous holders are there. Each has the number 1,000 higher.
+        succeeding: Vec<u16>,
         shunned: Vec<u32>,
         ask_leavers: bool,
     }
@@ -202,7 +214,9 @@ mod tests {
                     (_, true) => Role::Moved,
                     _ => Role::Staying,
                 };
-                givers[shard(&place).index()] = Some(Giver { node: NodeId(place.into()), role });
+                let node = NodeId(place.into());
+                let stand_in = self.succeeding.contains(&place).then_some(NodeId(node.0 + 1000));
+                givers[shard(&place).index()] = Some(Giver { node, role, stand_in });
             }
             let state = State { givers, wanted: self.wanted.iter().map(shard).collect() };
             let (mine, shunned) =
@@ -233,10 +247,22 @@ mod tests {
             moved: vec![207, 407, 807],
             ..Case::wanting(&Vec::from_iter(7..7 + losses))
         };
+        let all_new = || Case {
+            moved: vec![207, 407, 607, 807],
+            succeeding: vec![807],
+            ..Case::wanting(&[7])
+        };
         let others = |but: u16| Vec::from_iter((0..1000).filter(|&it| it != but));
         let table = [
             ("a survivor that stays", lone(), Sum(4, 607)),
             ("then a leaver", Case { shunned: vec![607], ..lone() }, Sum(4, 207)),
+            ("before any stand-in", Case { succeeding: vec![807], ..lone() }, Sum(4, 607)),
+            ("then a new holder's stand-in", all_new(), Sum(4, 1807)),
+            (
+                "unless it has failed",
+                Case { shunned: vec![1807, 207, 607, 807], ..all_new() },
+                Sum(4, 407),
+            ),
             ("then a new holder", Case { shunned: vec![607, 207, 807], ..lone() }, Sum(4, 407)),
             (
                 "if all have failed, any",

@@ -9,7 +9,7 @@ use erasure::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     Axis, Code, RpcError, Runs, Shard, ShardSet, Stripe,
-    to_node::{Gave, Symbols},
+    to_node::{Gave, ScanPoint, Symbols},
 };
 use store::Sliver;
 
@@ -51,6 +51,7 @@ pub struct Batch<'a> {
     pub axis: Axis,
     pub shards: Vec<Shard>,
     pub lost: &'a Runs,
+    pub point: Option<ScanPoint>,
     /// In the order of their stripes.
     pub jobs: Vec<Job>,
 }
@@ -118,6 +119,7 @@ impl Batch<'_> {
                 targets: self.shards.clone(),
                 checksums_from: carriers.iter().copied().collect(),
                 lost: source.news_of(self.lost),
+                point: self.point,
             };
             let answer = node.healing.symbols.ask(source.node, &source.peer, schedule, call);
             answers.push(async move { (place, jobs, carriers, answer.await) });

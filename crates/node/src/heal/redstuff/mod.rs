@@ -17,19 +17,17 @@ use super::{
     availability::AvailabilityMap,
     missing::MissingSet,
     pass::{Pass, batches},
-    scheduler::Turn,
+    scheduler::BATCHES_A_CACHE,
 };
-use crate::helper_schedule::HelperSchedule;
+use crate::{helper_schedule::HelperSchedule, line::Turn};
 
-/// Batches in flight for each axis of each volume, so that helpers always have one waiting.
-const PIPELINE: usize = 3;
+/// Batches in flight for each axis of each volume, so that helpers always have one waiting. It is more than
+/// the scheduler lets out, so that a lane that is ahead can't slip in between two of them.
+const PIPELINE: usize = 6;
 
 /// An RPC's request and response cost about 150 bytes, which this many bytes of symbols make 4%.
 /// With more, a batch for a thousand helpers would be too large for three to be reserved at once.
 const BYTES_PER_HELPER: usize = 3600;
-
-/// The most that a batch asks any helper to read.
-const SCAN_BYTES: usize = 64 << 20;
 
 /// How often a batch that is short of helpers waits for silent ones, rather than waste the symbols
 /// that it has. A primary needs nearly every helper, and congestion silences a few each time.
@@ -42,11 +40,16 @@ impl Pass<'_> {
         missing: &MissingSet,
         axis: Axis,
     ) {
+        if let Some(point) = missing.stripes_on(axis).min().and_then(|first| self.point(first)) {
+            self.node.healing.scheduler.hindmost((self.volume, axis), point);
+        }
         // Margin goes by primaries, since those are what a read needs.
-        let survivable = 2 * self.code.tolerance();
-        let tiers = availability
-            .losses(Axis::Primary)
-            .least_margin_first(missing.stripes_on(axis), survivable);
+        let f = self.code.tolerance();
+        let tiers = availability.losses(Axis::Primary).least_margin_first(
+            missing.stripes_on(axis),
+            f,
+            2 * f,
+        );
         let lost = Axis::BOTH.map(|axis| availability.losses(axis).shards());
         let lost: ShardSet = lost.iter().flat_map(ShardSet::iter).collect();
         let lost: &Runs = &lost.iter().map(|shard| shard.0.into()).collect();
@@ -59,15 +62,22 @@ impl Pass<'_> {
                 let batches = self.cut(availability, stripes, shards.len());
                 batches.into_iter().map(move |batch| (shards.clone(), batch))
             });
-            stream::iter(cut.collect::<Vec<_>>())
+            let mut cut = Vec::from_iter(cut);
+            cut.sort_by_key(|(_, stripes)| stripes[0].id);
+            stream::iter(cut)
         });
         let rebuild = |(shards, stripes): (Vec<Shard>, Vec<Stripe>)| {
             let bytes =
                 stripes.iter().map(|stripe| stripe.bytes_on(self.code, axis, &shards)).sum();
-            let batch = Batch { pass: self, availability, axis, shards, lost, jobs: vec![] };
-            self.batch(axis, bytes, |turn| self.rebuild_batch(batch, stripes, turn))
+            let point = self.point(stripes[0].id.number);
+            let batch = Batch { pass: self, availability, axis, shards, lost, point, jobs: vec![] };
+            self.batch(axis, point, bytes, |turn| self.rebuild_batch(batch, stripes, turn))
         };
         batches.for_each_concurrent(PIPELINE, rebuild).await;
+    }
+
+    fn helpers_shards(&self, availability: &AvailabilityMap) -> usize {
+        self.code.shards().div_ceil(availability.peers().max(1))
     }
 
     fn cut(
@@ -77,9 +87,9 @@ impl Pass<'_> {
         targets: usize,
     ) -> Vec<Vec<Stripe>> {
         let n = self.code.shards();
-        let helpers_shards = n.div_ceil(availability.peers().max(1));
+        let most_read = self.node.scans.capacity() / BATCHES_A_CACHE;
         let least = self.node.receiving.batch_bytes().max(BYTES_PER_HELPER * availability.peers());
-        let least = least.min(SCAN_BYTES * targets / helpers_shards);
+        let least = least.min(most_read * targets / self.helpers_shards(availability)).max(1);
         batches(stripes, least, |stripe| stripe.layout(self.code).stored_len() * targets / (2 * n))
     }
 
@@ -90,6 +100,15 @@ impl Pass<'_> {
         turn: Turn<'_>,
     ) -> Result<(), RpcError> {
         let (code, axis, availability) = (self.code, batch.axis, batch.availability);
+        let scheduler = &self.node.healing.scheduler;
+        let each_shard = |it: &Stripe| it.layout(code).stored_len() / (2 * code.shards());
+        let read =
+            stripes.iter().map(each_shard).sum::<usize>() * self.helpers_shards(availability);
+        let _in_scan = match batch.point {
+            Some(_) => Some(scheduler.scan_permit(read, self.node.scans.capacity()).await),
+            None => None,
+        };
+        batch.point = batch.point.map(|it| scheduler.hindmost((self.volume, axis), it));
         batch
             .jobs
             .extend(stripes.into_iter().map(|it| Job::new(code, axis, it, batch.shards.clone())));
