@@ -75,6 +75,9 @@ async fn a_gateway_that_has_no_coordinator_hears_of_a_revocation_from_the_nodes(
         .await;
     let other = Client::new(network.clone(), &direct, 1 << 28);
     other.call(&ADVANCE).await.unwrap();
+    other.refresh_view().await.unwrap();
+    let running = other.clone();
+    tokio::spawn(async move { running.run().await });
     for name in ["kept", "leaked"] {
         let grant = Grant { name: name.into(), role: Role::Read };
         other.command(GrantToken::new(TokenHash::of(name), grant)).await.unwrap();
