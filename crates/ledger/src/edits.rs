@@ -106,7 +106,11 @@ impl Txn {
         Ok(())
     }
 
-    async fn add_row(&mut self, previous: RowId, outcomes: Vec<Outcome>) -> Result<RowId> {
+    pub(crate) async fn add_row(
+        &mut self,
+        previous: RowId,
+        outcomes: Vec<Outcome>,
+    ) -> Result<RowId> {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
         let row = Row { id: previous.next(host::now()), previous, outcomes };
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));

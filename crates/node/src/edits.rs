@@ -51,7 +51,7 @@ struct Copy {
     read: Instant,
     switches: u64,
     spans: Spans,
-    /// The newest row in each file.
+    /// The newest row in each file, when it was read.
     files: BTreeMap<u32, RowId>,
 }
 
@@ -131,7 +131,7 @@ impl Node {
             let CopiedEdits { page, oldest, newest } = self.coordinators.call(&call).await?;
             for (file, _) in Vec::from_iter(copy.files.extract_if(.., |_, last| *last < oldest)) {
                 let store = self.store.clone();
-                unblock(move || store.forget_edits(file)).await?.ok();
+                unblock(move || store.forget_edits(file, oldest)).await?.ok();
             }
             goal = goal.min(newest);
             let Some(page) = page.filter(|_| is_holder) else { break };

@@ -22,8 +22,9 @@ pub struct Record {
     /// The keys of the backup and of the join secrets. A node could name any other.
     trusted: Vec<PublicKey>,
     vouched: RowId,
-    /// With the row before each. The ledger's own have none, since it has had what came before them.
-    rows: BTreeMap<RowId, Option<RowId>>,
+    /// With the row before each. The ledger's own are among them, since it may have passed a gap.
+    rows: BTreeMap<RowId, RowId>,
+    is_on_the_nodes: bool,
     /// Rows that no trusted key has signed, and the name of a node that has each.
     unsigned: BTreeMap<RowId, String>,
 }
@@ -44,7 +45,8 @@ impl Record {
     ) -> Result<Record> {
         let (cluster, vouched) = (nodes.high_water_mark.cluster, remains.edits_vouched().await?);
         let (rows, unsigned) = Default::default();
-        let mut record = Record { cluster, trusted, vouched, rows, unsigned };
+        let mut record =
+            Record { cluster, trusted, vouched, rows, is_on_the_nodes: false, unsigned };
         let mut places = Vec::from_iter(nodes.all.iter().map(|node| (node, Place::default())));
         while !places.is_empty() {
             let asked = places.split_off(places.len().saturating_sub(NODES_AT_ONCE));
@@ -60,7 +62,12 @@ impl Record {
                 remains.collect_edits(new, progress).await?;
             }
         }
-        record.rows.extend(remains.edits_after(vouched).await?.into_iter().map(|id| (id, None)));
+        record.is_on_the_nodes = !record.rows.is_empty();
+        let mut after = vouched;
+        while let own @ [.., last] = &remains.edits_after(after).await?[..] {
+            record.rows.extend(own.iter().map(|row| (row.id, row.previous)));
+            after = last.id;
+        }
         Ok(record)
     }
 
@@ -74,7 +81,7 @@ impl Record {
             self.unsigned.extend(new.iter().map(|(row, _)| (row.id, node.to_owned())));
             return vec![];
         }
-        self.rows.extend(new.iter().map(|(row, _)| (row.id, Some(row.previous))));
+        self.rows.extend(new.iter().map(|(row, _)| (row.id, row.previous)));
         new
     }
 
@@ -82,10 +89,8 @@ impl Record {
         let last_before = |id| self.rows.range(..id).next_back().map_or(self.vouched, |it| *it.0);
         let is_missing = |id: &RowId| *id > self.vouched && !self.rows.contains_key(id);
         let mut gaps = vec![];
-        for (&before, previous) in &self.rows {
-            if let Some(missing) = previous.filter(is_missing) {
-                gaps.push(Gap { after: last_before(missing), before, why: String::new() });
-            }
+        for (&before, &missing) in self.rows.iter().filter(|(_, previous)| is_missing(previous)) {
+            gaps.push(Gap { after: last_before(missing), before, why: String::new() });
         }
         let mut unsigned = self.unsigned.iter().filter(|(id, _)| is_missing(id));
         if let Some(first) = unsigned.next() {
@@ -98,8 +103,7 @@ impl Record {
             gaps.push(Gap { after: last_before(*first.0), before: later, why });
         }
         // The ledger is from before any was kept, and the nodes don't show that it is as new as they.
-        let is_on_the_nodes = self.rows.values().any(Option::is_some);
-        if self.vouched.is_origin() && self.vouched != RowId::default() && !is_on_the_nodes {
+        if self.vouched.is_origin() && self.vouched != RowId::default() && !self.is_on_the_nodes {
             let why = " (the nodes have kept no record)".into();
             gaps.push(Gap { after: self.vouched, before: RowId::MAX, why });
         }
@@ -110,7 +114,7 @@ impl Record {
     pub fn check(&self, has_backup: bool, consent: &Consent) -> Result<Option<RowId>> {
         let gaps = self.gaps();
         let Some(end) = gaps.iter().map(|gap| gap.before).max() else {
-            if !has_backup && self.rows.values().all(Option::is_none) {
+            if !has_backup && !self.is_on_the_nodes {
                 (consent.tell)(
                     "With no backup and no record, no name, hold or token is left".into(),
                 );

@@ -9,7 +9,7 @@ use std::{io, sync::Arc};
 use parking_lot::Mutex;
 use protocol::{
     Purpose,
-    edits::{ListedEdits, Place, RowPage},
+    edits::{ListedEdits, Place, RowId, RowPage},
 };
 
 use crate::{
@@ -101,11 +101,13 @@ impl Edits {
         Ok(ListedEdits { pages, next })
     }
 
-    /// Unless it is still written to.
-    pub fn forget(&self, file: u32) -> io::Result<()> {
-        let ends = self.ends.lock();
-        let last = ends.as_ref().map(|ends| ends.packed.file).or(self.files()?.max());
-        if file != INTAKE && Some(file) < last {
+    /// Unless it is still written to, or has any row from the oldest on.
+    pub fn forget(&self, file: u32, oldest: RowId) -> io::Result<()> {
+        let last = self.ends.lock().as_ref().map(|ends| ends.packed.file);
+        if file != INTAKE
+            && Some(file) < last.or(self.files()?.max())
+            && self.whole(file)?.1.iter().all(|page| page.through < oldest)
+        {
             self.data_dir.delete(Name::Edits(file))?;
         }
         Ok(())
@@ -116,18 +118,20 @@ impl Edits {
         Ok(self.data_dir.list()?.into_iter().filter_map(number))
     }
 
+    /// A file's end, and its pages.
+    fn whole(&self, file: u32) -> io::Result<(Place, Vec<RowPage>)> {
+        let (mut place, mut pages, mut from) = (Place { file, offset: 0 }, vec![], Some(0));
+        while let Some(offset) = from {
+            let stretch = self.read(Place { file, offset }, Purpose::Control)?;
+            pages.extend(stretch.pages);
+            (place.offset, from) = (stretch.end.unwrap_or(place.offset), stretch.next);
+        }
+        Ok((place, pages))
+    }
+
     fn find_ends(&self) -> io::Result<Ends> {
-        let whole = |file| {
-            let (mut place, mut pages, mut from) = (Place { file, offset: 0 }, vec![], Some(0));
-            while let Some(offset) = from {
-                let stretch = self.read(Place { file, offset }, Purpose::Control)?;
-                pages.extend(stretch.pages);
-                (place.offset, from) = (stretch.end.unwrap_or(place.offset), stretch.next);
-            }
-            io::Result::Ok((place, pages))
-        };
-        let (intake, unpacked) = whole(INTAKE)?;
-        let (packed, _) = whole(self.files()?.fold(INTAKE + 1, u32::max))?;
+        let (intake, unpacked) = self.whole(INTAKE)?;
+        let (packed, _) = self.whole(self.files()?.fold(INTAKE + 1, u32::max))?;
         // The last run may have made either, and been killed.
         self.data_dir.disk.sync_names()?;
         Ok(Ends { intake, unpacked, packed })

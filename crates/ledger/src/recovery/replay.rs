@@ -11,7 +11,7 @@ use protocol::{
     edits::{Outcome, Row, RowId},
 };
 use serde::Serialize;
-use sqlx::{query, query_as, query_scalar};
+use sqlx::{query, query_as};
 
 use super::{Remains, replace::HOLDER};
 use crate::{
@@ -28,11 +28,11 @@ impl Remains {
         Ok(id_or_first(vouched)?.max(RowId::origin(CommitNumber(began as u64))))
     }
 
-    /// The IDs of the ledger's own rows after that one.
-    pub async fn edits_after(&mut self, after: RowId) -> Result<Vec<RowId>> {
-        let select = query_scalar("SELECT id FROM edits WHERE id > $1").bind(after.0.to_vec());
-        let ids: Vec<Vec<u8>> = select.fetch_all(self.db()).await?;
-        ids.iter().map(|id| decode(id)).collect()
+    /// The next of the ledger's own rows.
+    pub async fn edits_after(&mut self, after: RowId) -> Result<Vec<Row>> {
+        let select = query_as(page_of!("edits")).bind(after.0.to_vec());
+        let rows: Vec<(Vec<u8>, Vec<u8>)> = select.fetch_all(self.db()).await?;
+        rows.iter().map(|(_, body)| decode(body)).collect()
     }
 
     /// Takes in rows that the nodes have, each with its bytes.
@@ -91,8 +91,13 @@ impl Remains {
             }
             txn.db.send_if_long().await?;
         }
-        if let Some(end) = end {
-            txn.adopt_rows(after, end);
+        match end {
+            Some(end) => txn.adopt_rows(after, end),
+            // No row shows this gap yet. One that follows none does, to any later rebuild.
+            None if gap == Some(RowId::MAX) => {
+                _ = txn.add_row(after.next(host::now()), vec![]).await?
+            }
+            None => {}
         }
         let progress = progress(&ids);
         self.commit(txn, &progress).await?;

@@ -17,6 +17,7 @@ ledger::on_both_databases!(
     a_backup_that_had_gone_back_is_merged_with_the_history_that_it_lost,
     a_second_rebuild_from_the_same_backup_loses_nothing_nor_does_a_killed_one,
     a_gap_stops_the_rebuild_and_then_costs_the_older_tokens,
+    a_rebuild_that_has_passed_a_gap_hides_it_from_no_later_one,
     a_name_for_a_blob_that_is_gone_is_pruned_and_listed,
     rows_that_a_node_has_made_up_are_never_replayed,
     a_backup_from_before_there_was_a_record_is_a_gap,
@@ -254,6 +255,21 @@ async fn a_gap_stops_the_rebuild_and_then_costs_the_older_tokens(db: &Scratch) {
     }
 }
 
+/// The second comes before the nodes have vouched for the first, and so replays the same rows.
+async fn a_rebuild_that_has_passed_a_gap_hides_it_from_no_later_one(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    rig.edit(&[Create("ada", "stolen")]).await;
+    rig.pages_of(&[Revoke("ada")], SECRET).await;
+    rig.edit(&[Put("a", 0)]).await;
+    db.restore();
+    for _ in 0..2 {
+        rig.rebuild(abandoning()).await.unwrap();
+        assert!(rig.tokens(&["stolen"]).await.is_empty());
+    }
+}
+
 async fn a_name_for_a_blob_that_is_gone_is_pruned_and_listed(db: &Scratch) {
     let rig = Rig::start(db).await;
     rig.edit(&[Put("a", 0)]).await;
@@ -292,7 +308,13 @@ async fn a_backup_from_before_there_was_a_record_is_a_gap(db: &Scratch) {
     db.back_up();
     let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
     assert!(refusal.contains("from the backup to now"), "{refusal}");
+    // The record that begins after such a rebuild doesn't pass for the backup's continuation.
+    rig.rebuild(abandoning()).await.unwrap();
+    rig.edit(&[]).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap_err();
 
+    let rig = Rig { db, archive: Archive::start().await };
     rig.pages_of(&[Revoke("ada")], SECRET).await;
     upgrade();
     rig.edit(&[]).await;

@@ -69,10 +69,12 @@ fn a_bad_sector_costs_only_its_own_page() {
 }
 
 #[test]
-fn an_expired_file_goes_but_never_one_that_is_written_to() {
+fn an_expired_file_goes_but_never_one_that_is_written_to_or_has_a_later_row() {
     let store = open(&disk_of(Flash, 0)).unwrap();
     (0..5).for_each(|number| store.add_edits(page(number, 1 << 20)).unwrap());
     store.add_edits(page(5, 100)).unwrap();
-    (0..3).for_each(|file| store.forget_edits(file).unwrap());
+    store.forget_edits(1, RowId([3; 16])).unwrap();
+    assert_eq!(listed(&store), (0..6).collect());
+    (0..3).for_each(|file| store.forget_edits(file, RowId::MAX).unwrap());
     assert_eq!(listed(&store), [4, 5].into());
 }
