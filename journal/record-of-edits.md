@@ -43,6 +43,12 @@ The rows join the ledger's record, and the holders fetch all of it anew.
 ## Cost
 
 An upload takes one more transaction, and one more sync on each mark replica. Any other edit takes three more transactions and a round to the nodes. Both are shared under load.
+One S3 client, 20 nodes and SQLite on five cores of a very busy machine, in one run of 100 each. The build before is f9ad484's release, and the one after is the tests'. It started on the other's ledger and disks.
+
+| p50 and p99, in ms | before | after |
+| --- | --- | --- |
+| a tiny put | 32, 66 | 45, 94 |
+| a deletion | 6, 16 | 26, 53 |
 
 By arithmetic, at 576,000 edits a day and 300 bytes each: 5 GB in the ledger. A holder of volume 0 has about 20 GB, since it gets most rows twice and writes each frame twice. It reads those after
 each switch and start, and a new holder fetches 5 GB from the ledger, which the bound doesn't count. A rebuild reads every holder's copy, receives 0.3 TB for each day of the backup's age,

@@ -9,7 +9,7 @@ token worked again. A backup that lacked only the last second of deletions or re
 If the record has a gap the rebuild gives the times and stops. With `--abandon-edits` it goes on, and drops the older tokens.
 
 **Tests.** `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` and the rest of the cluster's `lost_edits`, and `edits` in the tests of `recovery` and `store`.
-[recovery-6.patch](../patches/recovery-6.patch) makes the promise check judge names after a rebuild.
+[recovery-6.patch](../patches/recovery-6.patch) makes the promise check judge names after a rebuild. With it f9ad484 breaks D5, and the fix held it in nine scenarios.
 
 **Cost.** An upload takes one more transaction and one more sync on the mark replicas. Other edits now wait for those nodes too, and get 503 if too few can write.
 Migration 10, files `edits-N` on the nodes, four new calls, and a field each in `StoreMark` and `Attest`. A backup from before the upgrade needs `--abandon-edits`. The [journal](../record-of-edits.md#cost) has the figures.
