@@ -69,7 +69,7 @@ pub async fn with_stores(dir: &TempDir, stop: &CancellationToken) -> (Vec<Store>
     (stores, client)
 }
 
-async fn change(client: &Client) {
+pub async fn change(client: &Client) {
     client.call(&ADVANCE).await.unwrap();
     await_status(client, |status| !status.changing).await;
 }

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    known_bugs::with_stores,
+    known_bugs::{change, with_stores},
     rig::{await_status, save},
 };
 
@@ -69,6 +69,9 @@ async fn a_blob_that_only_the_nodes_report_as_lost_does_not_pass_for_saved() {
     let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
     let _running = stop.clone().drop_guard();
     let (stores, client) = with_stores(&dir, &stop).await;
+    // The first committee needs no reports, so the nodes may not have heard of it yet.
+    change(&client).await;
+    client.refresh_view().await.unwrap();
     let lost = save(&client, vec![7; 100_000]).await;
     await_status(&client, |_| stores.iter().all(|store| !store.slices().is_empty())).await;
     empty(&stores).await;
