@@ -57,8 +57,8 @@ stopped by the clock, and leave out the 96 to 184 seeds that were then running.
 Each of those runs had other code, and so other seeds. Up to one in a thousand met something new, so a clean run is no proof that the next commit's will be.
 
 **Seed 2009** was the judge's fault. A ledger recovery met stripes that were half deleted, one on 14 shards of 31. It can't tell those from blobs that need repair,
-so it keeps them, and a rollback six seconds later lost them. Their holders then rightly stay unready. The simulator now notes which stripes a recovery found on under
-n − f shards, and excuses only those. The case `fragile-stripes` fails for 3 seeds of 16 without that.
+so it keeps them, and a rollback six seconds later lost them. Their holders then rightly stay unready. The simulator excused such stripes until the rebuild came to
+[repair them](bugs/check-7.md). It now excuses none, checks a rebuilt ledger's certificates, and compares the ledger with the blobs and the disks after a restore too.
 
 ## The year
 

@@ -38,6 +38,12 @@ An edit that is denied is sent again under the same idempotency key. The ledger 
 
 Holding denials in the coordinator until the next heartbeats would need no new call. But it takes two or three seconds, and fills the links that uploads use.
 
+A flood of denials waits in the gateway, and in a lane that uploads don't use (`a_flood_of_denials_keeps_no_upload_waiting_and_takes_two_decisions_for_each`).
+
+## Names, tokens and uploads
+
+Those take a round too, which makes do with fewer nodes if it must: see [recovery-8b](bugs/recovery-8b.md).
+
 ## Deletion
 
 A heartbeat names the last commit that the node heard of, and all its marks. If the ledger has them, the node has vouched for that commit. A node deletes only
@@ -62,7 +68,4 @@ In the archive a round is up to 1,000 small calls with no disk, and a denial may
 
 ## What is left
 
-- **A 200 takes no round.** Until a node is heard, a ledger that has gone back can give a name's old value, or accept a revoked token. A round for each
-  S3 read would close the first, and would add its wait to every one. That is a choice, and no proof: n − 2f shards are enough both to read and to meet every mark. Only a token, whose revocation leaves no mark, is beyond it.
-- **Two copies can both confirm uploads** for a moment, since two sets of 2f + 1 shards need not meet. Neither denies the other's, and a rebuild recovers both.
 - **Parts leave no mark** before they are answered. Nodes note a commit within about a second. Deletions and tokens [now do](record-of-edits.md).

@@ -30,5 +30,5 @@ The rebuild also names the empty nodes that it skips, and each fragment, incompl
 - Nodes that were replaced while they were switched off still had memos that named themselves, so a stale list with them passed. A memo now has the last change that has finished, and a node that never heard of
   that one stands for no shard: `a_list_with_nodes_that_were_replaced_while_they_were_away_is_refused`, `nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards`. That costs each node two more syncs a change.
 
-A second check, by reading, found [recovery-2b](recovery-2b.md), which is open.
-It also found that a list which passed on the backup's word is refused if it resumes with one node fewer. That loses nothing, and the flag overrides it.
+A second check, by reading, found [recovery-2b](recovery-2b.md). It also found that a list which passed on the backup's word was refused if it resumed with one node fewer, since that committee is
+replaced by then. What the backup said is now saved with the rebuild's progress: `nor_is_it_without_a_node_that_has_died_meanwhile_unless_that_is_beyond_f`.

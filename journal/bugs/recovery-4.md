@@ -16,6 +16,6 @@ At 40 PB that is 900 million small calls: hours, by arithmetic. Protocol: `SumRo
 
 **An independent check** tried a tie, and a wrong root on more shards than the right one, which one lost disk allows if n ≤ 4f, and so do two histories with different committees.
 The loser counted as a fragment, so with `--abandon-fragments`, which a fleet always needs, a readable certified stripe was deleted at once. Now it is decoded and stored under a new number before
-anything is deleted, and manifests find it by its root: `two_stripes_that_can_be_read_under_one_number_are_both_kept`. What is left is [recovery-4b](recovery-4b.md).
+anything is deleted, and manifests find it by its root: `two_stripes_that_can_be_read_under_one_number_are_both_kept`. For disks that come back later, see [recovery-4b](recovery-4b.md).
 
 A second check, by reading, found that `--abandon-fragments` still gave that stripe up if its copy met a passing fault. Now that takes `--abandon-volumes`: `a_rival_that_can_not_be_copied_is_given_up_only_with_its_volume`.

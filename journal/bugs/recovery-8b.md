@@ -1,10 +1,29 @@
-# recovery-8b: a ledger that has gone back unannounced serves a name's old value (open)
+# recovery-8b: a ledger that had gone back unannounced served a name's old value
 
-**Seen.** The rows are put back under a coordinator that saw none of the loss, and no node is heard. A key that had been overwritten gets 200 with its old value.
-A revoked token is accepted likewise. It ends with the first heartbeat from a node that saw a lost commit, or the first denial or upload that reaches one.
+**Seen.** The rows are put back under a coordinator that saw none of the loss, and no node is heard. A key that had been overwritten got 200 with its old value. A revoked token was accepted likewise.
+And two copies of the ledger could both confirm uploads, since two sets of 2f + 1 shards need not meet.
 
-**Cause.** Only denials, listings and deletions [wait for the nodes](../vouching.md).
+**Cause.** Only denials, listings and deletions [waited for the nodes](../vouching.md).
 
-**Not fixed.** Every S3 read would need a round to the nodes, and would get 503 when over f shards have just failed, though its bytes can be read with 2f down.
+**Fix.** A denial's round takes all but f of the living shards, which a read with 2f just down can't have. So there is a [second kind](../../crates/client/src/testimony.rs), which waits a second for those, and then makes do
+with n − 2f shards. That is what a read needs anyway, and it meets every mark unless disks have been lost too. Within f the two kinds hear the same.
 
-**Test.** `a_name_does_not_show_its_old_value_before_any_node_is_heard`, which is expected to fail.
+- Every S3 question about a key or a bucket goes with the marks of such a round. The check that precedes a write takes none.
+- An upload or a new name hears the nodes after it has stored its mark, and `Attest` checks what they say. Of two copies that both do so, the later hears the other's mark, and stops for good.
+- A read by ID gives the right bytes on any ledger, so only its token is in question. A gateway that looks blobs up has the ledger checked once a second, which is about how long a revocation takes to reach it.
+
+What a gateway or a coordinator remembers is no help: one that has just started remembers nothing. Marks on the answers to a read's fetches would do nothing for `HEAD`, or for an empty object.
+
+**Tests.** `a_name_does_not_show_its_old_value_before_any_node_is_heard`, `a_second_copy_of_the_ledger_confirms_no_upload`, `nor_is_an_older_blob_read_by_its_id`,
+`a_name_is_read_with_2f_shards_just_down_and_a_write_begins_without_any_round`.
+
+**Cost.** An S3 read and an upload each wait for a shared round, which needs no disk, and may wait up to 100 ms for it to begin: 5 ms on 20 nodes. So does one lookup by ID a second.
+While over f shards are down and don't count as dead yet, a round takes a second. With over 2f shards of volume 0 down, S3 reads get 503, `HEAD` too.
+
+## What no design could avoid
+
+Take a process that hears no node and no other ledger. To it, a ledger that has lost a revocation is the same, bit for bit, as one on which the token was never revoked. So it answers both alike.
+
+- `status` and an operator's commands must work with every node down, since that is when they are needed. So they take the token in both cases.
+- A gateway must go on serving the blobs that it has looked up while the ledger is away. So one that has missed the revocation, and [whose nodes have too](F4.md), serves them in both cases.
+- A hold must succeed with only 2f + 1 shards up, since a blob whose nodes are away needs it most. Two copies can each have so many, so both may confirm a hold.

@@ -12,19 +12,25 @@ use protocol::{
     to_coordinator::{Certify, GetCertificate},
 };
 
-use crate::{Client, Error, Result, as_requested, deliver::Delivery, session::Claim, with_retries};
+use crate::{
+    Client, Error, Result, as_requested, deliver::Delivery, lanes::Lane, session::Claim,
+    testimony::Need, with_retries,
+};
 
 fn is_absence<T>(answer: &Answer<T>) -> bool {
     answer.as_ref().is_err_and(|denial| denial.is_absence())
 }
 
 impl Client {
-    /// Asks for an editor. An answer that denies anything comes from a ledger that the nodes have
-    /// vouched for since this call (rule 6).
+    /// Asks for an editor. An answer that denies anything, or says what a name is, comes from a
+    /// ledger that the nodes have vouched for since this call (rule 6).
     pub async fn ask<T, Q: Question<Reply = Answer<T>>>(&self, question: &Q) -> Result<T> {
         if !Q::IS_LISTING {
-            let answer = self.call(question).await?;
-            if !is_absence(&answer) {
+            let (answer, may_deny) = match Q::IS_BY_NAME {
+                true => self.call_after_hearing(Need::Read, Lane::of::<Q>(), question).await?,
+                false => (self.call(question).await?, false),
+            };
+            if may_deny || !is_absence(&answer) {
                 return Ok(answer?);
             }
         }
@@ -114,9 +120,16 @@ impl Client {
     /// Gives a blob a hold or a name, on which the editor can rely from then on.
     pub async fn commit_blob(&self, commit_blob: CommitBlob) -> Result<CommittedBlob> {
         let id = commit_blob.id;
+        let is_only_a_hold =
+            matches!(commit_blob, CommitBlob { source: None, reference: Reference::Hold(_), .. });
         let committed = self.edit(commit_blob).await?;
         self.found.forget(id);
-        self.replicate_mark(committed.moment.commit_number).await?;
+        let commit_number = committed.moment.commit_number;
+        match is_only_a_hold {
+            // A blob whose nodes are away needs that most.
+            true => self.replicate_mark(commit_number).await?,
+            false => self.replicate_mark_of_the_only_ledger(commit_number).await?,
+        }
         Ok(committed)
     }
 

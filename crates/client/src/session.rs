@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use protocol::{
-    Cause, Code, Epoch, Lease, MultipartId, UploadId,
+    Cause, Code, Epoch, Lease, Moment, MultipartId, UploadId,
     catalog::CatalogError,
     fleet::{Fleet, Settings},
     to_coordinator::Renew,
@@ -47,6 +47,11 @@ struct State {
     /// Those of them that have had a stripe certified, and those that have lost it since.
     with_stripes: BTreeSet<u64>,
     expired: BTreeSet<u64>,
+    /// How many renewals have brought new leases, and how many of those the nodes have a mark for.
+    grants: u64,
+    grants_marked: u64,
+    /// That of the last renewal.
+    moment: Option<Moment>,
     /// Why the last renewal failed, if it did.
     rpc_error: Option<Error>,
 }
@@ -172,8 +177,7 @@ impl Session {
         self.state.lock().numbering.end(Writer::Multipart(id));
     }
 
-    /// Numbers the writer's next stripe, which has so much data.
-    pub async fn ticket(&self, writer: Writer, len: usize, code: Code) -> Result<Ticket> {
+    async fn ticket(&self, writer: Writer, len: usize, code: Code) -> Result<Ticket> {
         let wait = async {
             loop {
                 let renewed = self.renewed.notified();
@@ -238,6 +242,23 @@ fn exhausted() -> Error {
 }
 
 impl Client {
+    /// Numbers the writer's next stripe, which has so much data. The nodes get a mark for the lease
+    /// first. A ledger could otherwise lose it unnoticed, and give the number to another stripe, for
+    /// which these slivers would pass.
+    pub(crate) async fn ticket(&self, writer: Writer, len: usize) -> Result<Ticket> {
+        let ticket = self.session.ticket(writer, len, self.view()?.fleet.code).await?;
+        let unmarked = {
+            let State { grants, grants_marked, moment, .. } = *self.session.state.lock();
+            moment.filter(|_| grants > grants_marked).map(|moment| (moment, grants))
+        };
+        if let Some((moment, grants)) = unmarked {
+            self.replicate_mark(moment.commit_number).await?;
+            let marked = &mut self.session.state.lock().grants_marked;
+            *marked = grants.max(*marked);
+        }
+        Ok(ticket)
+    }
+
     pub(crate) async fn keep_session(&self) {
         let session = &self.session;
         self.epoch_reaches(Epoch(0)).await; // Any view will do.
@@ -262,6 +283,9 @@ impl Client {
                     let lost = had_stripes.difference(with_stripes);
                     expired.extend(lost.filter(|serial| uploads.contains_key(serial)));
                 }
+                let is_new = |lease| renew.leases.iter().all(|(kept, _)| kept != lease);
+                state.grants += u64::from(renewed.leases.iter().any(is_new));
+                state.moment = renewed.moment;
                 state.numbering.adopt(&renew.leases, renewed.leases, renewed.volume_bytes);
                 state.numbering.has_extents() || state.exhausted
             };

@@ -212,6 +212,7 @@ impl Coordinator {
             vouched,
             start_over,
             due: view.fleet.change().map(|change| change.due),
+            rebuilt: view.fleet.history.rebuilt(),
         })
     }
 

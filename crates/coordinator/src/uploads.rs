@@ -126,12 +126,17 @@ async fn renew(txn: &mut Txn, call: Renew) -> ledger::Result<Renewed> {
             None => txn.close_lease(lease).await?,
         }
     }
-    let mut exhausted = false;
+    let (mut exhausted, mut has_granted) = (false, false);
     for volume in txn.fleet().volumes().filter(|volume| wanted.contains(volume)) {
-        exhausted |= txn.grant_lease(session, volume).await?.is_none();
+        match txn.grant_lease(session, volume).await? {
+            Some(_) => has_granted = true,
+            None => exhausted = true,
+        }
     }
     let leases = txn.leases_of(session).into_iter().collect();
+    let commit_number = if has_granted { txn.changes() } else { txn.commit_number() };
     Ok(Renewed {
+        moment: Some(Moment { commit_number, epoch: txn.fleet().epoch }),
         leases,
         exhausted,
         with_stripes: Some(with_stripes),

@@ -174,11 +174,16 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         ),
         spell(
             b'n',
+            NoteRootsChecked { name: "node-0".into(), high_water_mark, rebuilt: CommitNumber(1) },
+        ),
+        spell(
+            b'n',
             StoreMark {
                 node: "node-0".into(),
                 mark: high_water_mark,
                 one_history: marks(),
                 edits: page.map(Into::into),
+                successors: Some(Default::default()),
             },
         ),
         spell(b'n', GetMarks { cluster, node: "node-0".into() }),

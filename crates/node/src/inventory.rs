@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::{
-    Axis, Extent, Memo, Purpose, RpcError, Slice, Stripe, StripeSet, check_stripe_count,
+    Axis, Extent, HighWaterMark, Memo, Purpose, RpcError, Slice, Stripe, check_stripe_count,
     to_node::{
-        DropStrays, HeldPage, Identify, Inventory, ListHeld, Mend, SliceSummary, SumRoots,
-        TakeInventory,
+        DropStrays, HeldPage, Identify, Inventory, ListHeld, Mend, NoteRootsChecked, SliceSummary,
+        SumRoots, TakeInventory,
     },
 };
 use tokio::task::JoinHandle;
@@ -52,6 +52,7 @@ impl Node {
             high_water_mark: self.store.high_water_mark(),
             slices: self.store.slices().into_iter().map(summary).collect(),
             memo: self.store.memo(),
+            successors: self.store.successors(),
         })
     }
 
@@ -59,15 +60,7 @@ impl Node {
         self: Arc<Self>,
         call: ListHeld,
     ) -> Result<Vec<HeldPage>, RpcError> {
-        self.check_unchanging()?;
-        // The address may have passed to another node, or the node have lost its disk.
-        if (&call.name, Some(call.high_water_mark))
-            != (&self.profile.name, self.store.high_water_mark())
-        {
-            return Err(RpcError::invalid(
-                "it is not the node or the disk that gave the inventory",
-            ));
-        }
+        self.check_same_disk(&call.name, call.high_water_mark)?;
         check_stripe_count(call.stripes.into())?;
         let page = |slice| self.held_page(slice, call.from, call.stripes as usize);
         Ok(self.slices_of(call.volume).into_iter().map(page).collect())
@@ -106,21 +99,37 @@ impl Node {
         check_stripe_count(call.stripes.len() as u64)?;
         for right in call.stripes.chunk_by(|a, b| a.id.volume == b.id.volume) {
             for slice in self.slices_of(right[0].id.volume) {
-                let stripes = right.iter().map(|it| it.id.number).collect();
-                let held = self.clone().identify(Identify { slice, stripes }).await?;
-                let strays = held.iter().filter(|it| !right.contains(it)).map(|it| it.id.number);
-                let (store, strays) = (self.store.clone(), StripeSet::from_iter(strays));
-                let remove = async move { store.remove(slice, strays).await };
-                self.disk.writes.watch(remove).await?.map_err(RpcError::unavailable)?;
+                self.remove_strays(slice, self.strays_among(slice, right).await?).await?;
             }
         }
         Ok(())
+    }
+
+    pub(crate) async fn note_roots_checked(
+        self: Arc<Self>,
+        call: NoteRootsChecked,
+    ) -> Result<(), RpcError> {
+        self.check_same_disk(&call.name, call.high_water_mark)?;
+        let store = self.store.clone();
+        let record = unblock(move || store.record_roots_checked(call.rebuilt));
+        self.disk.writes.watch(record).await??.map_err(RpcError::unavailable)
     }
 
     pub(crate) async fn mend(self: Arc<Self>, call: Mend, body: Bytes) -> Answer<()> {
         self.check_unchanging()?;
         self.write(unpack(self.code()?, call.stripe, &call.shards, body)?, Purpose::Upload).await?;
         Ok(((), vec![]))
+    }
+
+    /// The address may have passed to another node, or the node have lost its disk.
+    fn check_same_disk(&self, name: &str, mark: HighWaterMark) -> Result<(), RpcError> {
+        self.check_unchanging()?;
+        match name == self.profile.name && Some(mark) == self.store.high_water_mark() {
+            true => Ok(()),
+            false => {
+                Err(RpcError::invalid("it is not the node or the disk that gave the inventory"))
+            }
+        }
     }
 
     /// Until it joins, a node stores and deletes only what a rebuild tells it to.

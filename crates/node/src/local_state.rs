@@ -63,6 +63,8 @@ pub struct LocalState {
     pub revocations: Revocations,
     /// For [`Condition::failed_in`](protocol::fleet::Condition::failed_in).
     pub failed_in: Option<Epoch>,
+    /// Slices that may have [strays](crate::strays), and so count against f.
+    pub unchecked: BTreeSet<Slice>,
 }
 
 impl LocalState {
@@ -198,12 +200,12 @@ impl LocalState {
         for volume in self.volumes.values() {
             let Some(gaps) = volume.gaps() else { return Default::default() };
             for (slice, count) in gaps.slivers() {
-                let dropping = self.dropping.contains(&slice);
-                if count > 0 || dropping {
+                let in_doubt = self.dropping.contains(&slice) || self.unchecked.contains(&slice);
+                if count > 0 || in_doubt {
                     readiness.unready.push(slice);
                     slivers.push(count);
                 }
-                if count > 0 && !dropping {
+                if count > 0 && !in_doubt {
                     readiness.lost.extend(gaps.loss(slice, self.returns));
                 }
             }
@@ -216,7 +218,12 @@ impl LocalState {
 
     pub fn behind(&self) -> Vec<Volume> {
         let lagging = self.volumes.iter().filter(|(_, it)| it.is_behind()).map(|(&it, _)| it);
-        let damaged = self.damaged.iter().map(|slice| slice.volume);
+        let is_kept = |slice: &&Slice| self.assignments.kept.binary_search(slice).is_ok();
+        let damaged = self
+            .damaged
+            .iter()
+            .chain(self.unchecked.iter().filter(is_kept))
+            .map(|slice| slice.volume);
         BTreeSet::from_iter(lagging.chain(damaged)).into_iter().collect()
     }
 
@@ -298,6 +305,7 @@ mod tests {
             vouched: CommitNumber(0),
             start_over: false,
             due: None,
+            rebuilt: None,
         }
     }
 
@@ -390,6 +398,14 @@ mod tests {
         state.end_dropping();
         assert_eq!(report(&state), None);
         respond(&mut state, &SLICES, [WHOLE; 2], &SLICES[1..]);
+        assert_eq!(report(&state), Some(vec![SLICES[0]]));
+    }
+
+    #[test]
+    fn a_slice_whose_roots_are_unchecked_is_not_ready() {
+        let mut state = LocalState::default();
+        state.unchecked.insert(SLICES[0]);
+        respond(&mut state, &SLICES, [WHOLE; 2], &SLICES);
         assert_eq!(report(&state), Some(vec![SLICES[0]]));
     }
 

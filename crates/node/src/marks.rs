@@ -25,6 +25,11 @@ impl Node {
         if let Some(page) = call.edits {
             self.store_edits(Arc::unwrap_or_clone(page)).await?;
         }
+        if let Some(successors) = call.successors {
+            // A full disk has room only for the mark.
+            let store = self.store.clone();
+            unblock(move || _ = store.record_successors(&successors)).await?;
+        }
         Ok(self.all_seen())
     }
 

@@ -74,11 +74,19 @@ pub struct History {
     recovered: CommitNumber,
     /// The nodes below this one are those that it was recovered from.
     first_uncounted: NodeId,
+    /// That rebuild has noted on the disks that it had checked their roots.
+    #[serde(default)]
+    has_noted_disks: bool,
 }
 
 impl History {
     pub fn recovered(commit_number: CommitNumber, nodes: usize) -> History {
-        History { gaps: vec![], recovered: commit_number, first_uncounted: NodeId(nodes as u32) }
+        History {
+            gaps: vec![],
+            recovered: commit_number,
+            first_uncounted: NodeId(nodes as u32),
+            has_noted_disks: true,
+        }
     }
 
     pub fn skip(&mut self, commit_numbers: Range<CommitNumber>) {
@@ -102,6 +110,12 @@ impl History {
     /// Zero if there has been none.
     pub fn last_rebuild(&self) -> CommitNumber {
         self.recovered
+    }
+
+    /// Names the last rebuild. A disk on which that is not noted may have another upload's slivers
+    /// under a live stripe's number.
+    pub fn rebuilt(&self) -> Option<CommitNumber> {
+        self.has_noted_disks.then_some(self.recovered)
     }
 
     pub fn was_recovered_after(&self, commit_number: CommitNumber) -> bool {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitNumber, Epoch, NodeId, PublicKey, Slice,
+    CommitNumber, Epoch, NodeId, PublicKey, Shard, Slice,
     fleet::{Contents, Fleet, NodeAssignments},
 };
 
@@ -45,6 +45,41 @@ impl Memo {
         let has_news =
             (&self.keys, &self.slices, self.finished) != (&old.keys, &old.slices, old.finished);
         self.epoch > old.epoch || self.epoch == old.epoch && has_news
+    }
+}
+
+/// Who has been given slices by a change. A node that was off at the switch has a memo that names
+/// itself, and its successor may be the only other node to know better. So gateways hand this to
+/// the mark replicas before they confirm anything in a new epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successors {
+    pub epoch: Epoch,
+    /// By the node's name.
+    pub slices: BTreeMap<String, Vec<Slice>>,
+}
+
+impl Successors {
+    /// Those of the latest change, and of any that it has superseded.
+    pub fn new(fleet: &Fleet) -> Successors {
+        let earlier = fleet.changes.iter().rev().skip(1);
+        let finished = earlier.clone().find(|it| it.finished.is_some());
+        let finished = finished.map_or(Epoch(0), |it| it.epoch);
+        // Otherwise the previous holders' memos name them.
+        let has_superseded = earlier.take(1).any(|it| it.finished.is_none());
+        let mut slices = BTreeMap::<_, Vec<_>>::new();
+        for volume in fleet.volumes() {
+            let assignments = (0..).map(Shard).zip(fleet.assignments(volume));
+            for (shard, assignment) in assignments.filter(|(_, it)| it.since > finished) {
+                let is_needed = |&node: &NodeId| {
+                    node == assignment.holder || has_superseded && !assignment.is_ready()
+                };
+                for node in assignment.nodes().filter(is_needed) {
+                    let name = fleet.member(node).profile.name.clone();
+                    slices.entry(name).or_default().push(Slice { volume, shard });
+                }
+            }
+        }
+        Successors { epoch: fleet.epoch, slices }
     }
 }
 

@@ -183,6 +183,9 @@ pub struct HeartbeatResponse {
     pub watched: Vec<Watched>,
     /// Unless the node has them.
     pub revocations: Option<Revocations>,
+    /// [`History::rebuilt`](crate::History::rebuilt).
+    #[serde(default)]
+    pub rebuilt: Option<CommitNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -300,6 +303,9 @@ pub struct Renewed {
     /// Some living node reports a stripe as lost.
     #[serde(default)]
     pub has_losses: bool,
+    /// Any ledger that has this commit has those leases.
+    #[serde(default)]
+    pub moment: Option<Moment>,
 }
 
 /// Makes a stripe live, on a quorum of acknowledgements.

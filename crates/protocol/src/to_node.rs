@@ -3,16 +3,15 @@
 //! An address may pass to another node. So a call whose answer is believed, and not verified, names
 //! the node that it is for, and any other refuses it.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Ack, Axis, ClusterId, Code, CommitNumber, Epoch, Extent, HighWaterMark, Marks, Memo, NodeId,
-    Revocations, RpcError, Runs, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet, Volume,
-    call::calls, edits::RowPage, fleet::Profile,
+    Revocations, RpcError, Runs, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet,
+    Successors, Volume, call::calls, edits::RowPage, fleet::Profile,
 };
 
 calls! {
@@ -40,6 +39,7 @@ calls! {
     40: SumRoots => u64, Control;
     41: DropStrays => (), Control;
     42: Mend => (), Rebuild;
+    47: NoteRootsChecked => (), Control;
 }
 
 /// Stores a high-water mark, unless the node has a higher one. It answers after the fsync, with all
@@ -54,6 +54,9 @@ pub struct StoreMark {
     /// Rows of the record of edits, which are stored too.
     #[serde(default)]
     pub edits: Option<Arc<RowPage>>,
+    /// Only in a gateway's first round of an epoch.
+    #[serde(default)]
+    pub successors: Option<Arc<Successors>>,
 }
 
 /// Asks what a node has seen of the ledger.
@@ -320,6 +323,8 @@ pub struct Inventory {
     pub high_water_mark: Option<HighWaterMark>,
     pub slices: Vec<SliceSummary>,
     pub memo: Memo,
+    #[serde(default)]
+    pub successors: Successors,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -376,6 +381,15 @@ impl SumRoots {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DropStrays {
     pub stripes: Vec<Stripe>,
+}
+
+/// Tells a node that follows no ledger that this rebuild has left no stray on its disk. It is refused
+/// as [`ListHeld`] is.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteRootsChecked {
+    pub name: String,
+    pub high_water_mark: HighWaterMark,
+    pub rebuilt: CommitNumber,
 }
 
 /// Stores slivers on a node that follows no ledger. The body is as that of a [`Put`].

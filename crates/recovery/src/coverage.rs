@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use ledger::Remains;
-use protocol::{Memo, Shard, Slice, Volume};
+use protocol::{Memo, Shard, Slice, Successors, Volume};
 
 use crate::nodes::{Node, Nodes};
 
@@ -22,15 +22,45 @@ struct Absent {
     nodes: BTreeSet<String>,
 }
 
+/// By a listed node's name, the slices that it holds though it hasn't heard of them.
+pub type Presumed = BTreeMap<String, Vec<Slice>>;
+
+/// Such a node may have nothing of them yet. A backup knows, if no switch has followed it.
+pub fn presume(nodes: &Nodes, remains: &Remains) -> Presumed {
+    let memos = nodes.all.iter().map(|node| node.memo.epoch);
+    let (epoch, mut presumed) =
+        (memos.fold(nodes.high_water_mark.epoch, Ord::max), Presumed::new());
+    let Some(backup) = remains.fleet.as_ref().filter(|backup| backup.epoch == epoch) else {
+        return presumed;
+    };
+    let (by_name, blank) = (BTreeMap::from_iter(nodes.names().zip(&nodes.all)), nodes.blank());
+    for volume in backup.volumes() {
+        for (shard, assignment) in (0..).map(Shard).zip(backup.assignments(volume)) {
+            let (slice, name) =
+                (Slice { volume, shard }, &backup.member(assignment.holder).profile.name);
+            // A holder that has had time to hear of it, and has nothing at all, is not on its own disk.
+            let is_new = assignment.since == epoch && backup.change().is_some();
+            if (is_new || !blank.contains(name))
+                && assignment.previous_holders.is_empty()
+                && by_name.get(name).is_some_and(|holder| !mentions(&holder.memo, slice))
+            {
+                presumed.entry(name.clone()).or_default().push(slice);
+            }
+        }
+    }
+    presumed
+}
+
 /// Refuses if a certified stripe may be unreadable for want of nodes: it had n − f shards, so that
 /// takes more than f. Otherwise gives a line for each volume that lacks any.
 pub fn check(
     nodes: &Nodes,
     remains: &Remains,
+    presumed: &Presumed,
     is_waived: impl Fn(Volume) -> bool,
 ) -> Result<Vec<String>> {
     let blank = nodes.blank();
-    let absent = absent(nodes, remains, &blank);
+    let absent = absent(nodes, remains, presumed);
     let code = nodes.high_water_mark.code;
     let mut short = Vec::from_iter(absent.iter().filter(|(_, it)| it.shards > code.tolerance()));
     short.retain(|(volume, _)| !is_waived(**volume));
@@ -62,7 +92,7 @@ pub fn check(
 }
 
 /// For each volume that may have data and lacks anything.
-fn absent(nodes: &Nodes, remains: &Remains, blank: &BTreeSet<&String>) -> BTreeMap<Volume, Absent> {
+fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Volume, Absent> {
     // A node that has missed a whole change may have been replaced in it, and can't know.
     let finished = nodes.all.iter().map(|node| node.memo.finished).max().unwrap_or_default();
     let is_informed = |node: &Node| node.memo.epoch.max(node.high_water_mark.epoch) >= finished;
@@ -71,16 +101,29 @@ fn absent(nodes: &Nodes, remains: &Remains, blank: &BTreeSet<&String>) -> BTreeM
     memos.sort_by_key(|memo| (memo.epoch, memo.commit_number));
     // The newest word on each slice stays.
     let mut custodians = BTreeMap::new();
-    for (names, slices) in memos.iter().flat_map(|memo| &memo.slices) {
-        custodians.extend(slices.iter().filter(|_| !names.is_empty()).map(|&it| (it, names)));
+    for memo in &memos {
+        for (names, slices) in memo.slices.iter().filter(|(names, _)| !names.is_empty()) {
+            custodians.extend(slices.iter().map(|&it| (it, (memo.epoch, names))));
+        }
     }
     let listed = BTreeSet::from_iter(nodes.names());
     let unlisted = |names: &[String]| {
         Vec::from_iter(names.iter().filter(|name| !listed.contains(name)).cloned())
     };
+    let mut away = BTreeMap::from_iter(custodians.iter().map(|(&it, word)| (it, unlisted(word.1))));
+    // A word from before a switch doesn't name the successor.
+    let Successors { epoch: switched, slices: successors } = &nodes.successors;
+    let is_behind = |slice: &&Slice| custodians.get(slice).is_none_or(|word| word.0 < *switched);
+    for (name, slices) in
+        successors.iter().filter(|it| *switched > finished && !listed.contains(it.0))
+    {
+        for &slice in slices.iter().filter(is_behind) {
+            away.entry(slice).or_default().push(name.clone());
+        }
+    }
     let mut volumes = nodes.volumes();
     volumes.extend(&remains.volumes_in_use);
-    volumes.extend(custodians.iter().filter(|it| !unlisted(it.1).is_empty()).map(|it| it.0.volume));
+    volumes.extend(away.iter().filter(|it| !it.1.is_empty()).map(|it| it.0.volume));
 
     // A node takes uploads for a slice before it hears that it has it, and older ones wrote no memo.
     let has_a_copy = |slice| {
@@ -88,25 +131,14 @@ fn absent(nodes: &Nodes, remains: &Remains, blank: &BTreeSet<&String>) -> BTreeM
         let mut having = copies.map(|copy| &nodes.all[copy.node.index()]);
         having.any(|node| is_informed(node) && !mentions(&node.memo, slice))
     };
-    // Such a node may have nothing of it either. A backup knows, if no switch has followed it.
-    let epoch = memos.iter().map(|memo| memo.epoch).fold(nodes.high_water_mark.epoch, Ord::max);
-    let backup = remains.fleet.as_ref().filter(|backup| backup.epoch == epoch);
-    let by_name = BTreeMap::from_iter(nodes.names().zip(&nodes.all));
-    let has_its_holder = |slice: Slice| {
-        let assignment = backup?.committee.get(slice.volume.index())?.get(slice.shard.index())?;
-        let holder = by_name.get(&backup?.member(assignment.holder).profile.name)?;
-        // A holder that has had time to hear of it, and has nothing at all, is not on its own disk.
-        let is_new = assignment.since == epoch && backup?.change().is_some();
-        let has_its_disk = is_new || !blank.contains(&holder.profile.name);
-        let is_alone = assignment.previous_holders.is_empty();
-        (has_its_disk && is_alone && !mentions(&holder.memo, slice)).then_some(())
-    };
-    let is_there = |slice| has_a_copy(slice) || has_its_holder(slice).is_some();
+    let presumed = presumed.iter().filter(|(name, _)| listed.contains(name));
+    let presumed = BTreeSet::from_iter(presumed.flat_map(|(_, slices)| slices));
+    let is_there = |slice| has_a_copy(slice) || presumed.contains(&slice);
     let mut absent = BTreeMap::<_, Absent>::new();
     for volume in volumes {
         for shard in (0..nodes.high_water_mark.code.shards() as u16).map(Shard) {
             let slice = Slice { volume, shard };
-            let away = custodians.get(&slice).map(|names| unlisted(names));
+            let away = away.remove(&slice);
             if away.as_ref().map_or_else(|| !is_there(slice), |away| !away.is_empty()) {
                 let absent = absent.entry(volume).or_default();
                 absent.shards += 1;

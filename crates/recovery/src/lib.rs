@@ -136,8 +136,10 @@ struct Rebuild {
     remains: Remains,
     nodes: Nodes,
     client: Arc<Client>,
-    /// The new fleet and the commit number with which its history begins, until the ledger has them.
-    founding: Option<(Fleet, CommitNumber)>,
+    /// The new fleet, until the ledger has it.
+    founding: Option<Fleet>,
+    /// With which its history begins.
+    commit_number: CommitNumber,
     progress: Progress,
     /// About how many stripes a page has.
     page: usize,
@@ -151,19 +153,21 @@ impl Rebuild {
         let mut remains = Remains::open(&config.ledger).await?;
         let mut nodes = Nodes::at(&network, &config.nodes).await?;
         let earlier = remains.progress::<Progress>()?;
-        // The backup's committee, by which they may have passed, is gone once the ledger is taken over.
+        // What was given up for this very list needs no leave again.
         let have_passed = earlier
             .as_ref()
             .is_some_and(|it| it.stage.follows_the_scan() && it.nodes == nodes.fingerprints());
         let earlier = earlier.and_then(|it| it.resume(nodes.fingerprints()));
-        let (resumed, mut progress) =
-            (earlier.is_some(), earlier.unwrap_or_else(|| Progress::new(&nodes)));
+        let (resumed, mut progress) = (
+            earlier.is_some(),
+            earlier.unwrap_or_else(|| Progress::new(&nodes, coverage::presume(&nodes, &remains))),
+        );
         nodes.high_water_mark = progress.high_water_mark;
 
         let (fleet, commit_number) =
             fleet::recover(&nodes, progress.volumes, &remains, config.settings, secrets)?;
         let is_waived = |volume| have_passed || config.consent.volumes.contains(&volume);
-        let absent = coverage::check(&nodes, &remains, is_waived)?;
+        let absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
         empty.chain(absent).for_each(&config.consent.tell);
         if !resumed {
@@ -188,7 +192,8 @@ impl Rebuild {
             nodes,
             client,
             page: 2 * fleet.settings.page_size.extents(),
-            founding: Some((fleet, commit_number)),
+            founding: Some(fleet),
+            commit_number,
             progress,
             consent: config.consent,
             resumed,
@@ -277,8 +282,8 @@ impl Rebuild {
     }
 
     async fn take_over(&mut self) -> Result<()> {
-        if let Some((fleet, commit_number)) = self.founding.take() {
-            self.remains.take_over(fleet, commit_number, &self.progress).await?;
+        if let Some(fleet) = self.founding.take() {
+            self.remains.take_over(fleet, self.commit_number, &self.progress).await?;
         }
         Ok(())
     }
@@ -422,6 +427,7 @@ impl Rebuild {
 
     async fn finish(mut self) -> Result<Report> {
         self.take_over().await?;
+        mend::note_roots_checked(&self.nodes, self.commit_number).await;
         self.remains.finish().await?;
         let Progress { blobs, bytes, spare_stripes, fragments, abandoned, .. } = self.progress;
         Ok(Report {

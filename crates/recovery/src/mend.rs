@@ -8,11 +8,21 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use client::Client;
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use ledger::{Flawed, Found};
-use protocol::{CertifiedStripe, Quorum, Stripe, StripeId, to_node::DropStrays};
+use protocol::{
+    CertifiedStripe, CommitNumber, Quorum, Stripe, StripeId,
+    to_node::{DropStrays, NoteRootsChecked},
+};
 
-use crate::{nodes::Nodes, scan::manifest};
+use crate::{
+    nodes::{Node, Nodes},
+    scan::manifest,
+};
 
 /// Each is in memory about four times over.
 const STRIPES_AT_ONCE: usize = 8;
@@ -44,6 +54,15 @@ pub async fn drop_strays(nodes: &Nodes, stripes: &[Stripe]) -> Result<()> {
         try_join_all(nodes.having(stripes[0].id.volume).map(|node| node.call(&call))).await?;
     }
     Ok(())
+}
+
+/// A node that this misses checks its disk by itself, as one with an older disk does.
+pub async fn note_roots_checked(nodes: &Nodes, rebuilt: CommitNumber) {
+    let note = async |node: &Node| {
+        let (name, high_water_mark) = (node.profile.name.clone(), node.high_water_mark);
+        node.call(&NoteRootsChecked { name, high_water_mark, rebuilt }).await
+    };
+    join_all(nodes.all.iter().map(note)).await;
 }
 
 /// Gives them with the shards that they are on now. One that fails stays as it was found.

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use protocol::{
-    Call, HighWaterMark, Memo, NodeId, Shard, Slice, Volume,
+    Call, HighWaterMark, Memo, NodeId, Shard, Slice, Successors, Volume,
     fleet::Profile,
     to_node::{Inventory, TakeInventory},
 };
@@ -28,6 +28,8 @@ pub struct Nodes {
     pub all: Vec<Node>,
     /// The names of the others. Their disks may only be unmounted.
     pub empty: Vec<String>,
+    /// The newest that any of them has.
+    pub successors: Successors,
     /// The fullest copy of each slice first.
     pub copies: BTreeMap<Slice, Vec<SliceCopy>>,
 }
@@ -87,8 +89,8 @@ impl Nodes {
         let marks = inventories.values().filter_map(|(inventory, _)| inventory.high_water_mark);
         let newest = marks.max_by_key(|high_water_mark| high_water_mark.commit_number);
         let high_water_mark = newest.context("none of these nodes has ever joined a cluster")?;
-        let (all, empty, copies) = Default::default();
-        let mut nodes = Nodes { high_water_mark, all, empty, copies };
+        let (all, empty, successors, copies) = Default::default();
+        let mut nodes = Nodes { high_water_mark, all, empty, successors, copies };
         for (inventory, peer) in inventories.into_values() {
             nodes.add(inventory, peer)?;
         }
@@ -100,7 +102,7 @@ impl Nodes {
 
     fn add(
         &mut self,
-        Inventory { profile, high_water_mark, slices, memo }: Inventory,
+        Inventory { profile, high_water_mark, slices, memo, successors }: Inventory,
         peer: Peer,
     ) -> Result<()> {
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
@@ -110,6 +112,9 @@ impl Nodes {
         let (name, others) = (&profile.name, self.high_water_mark.cluster);
         ensure!(cluster == others, "{name} is of cluster {cluster}, and others are of {others}");
         self.high_water_mark.epoch = self.high_water_mark.epoch.max(epoch);
+        if successors.epoch > self.successors.epoch {
+            self.successors = successors;
+        }
         let node = NodeId(self.all.len() as u32);
         for it in slices {
             let copy = SliceCopy { node, primaries: it.primaries, bytes: it.bytes };

@@ -8,7 +8,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::nodes::Nodes;
+use crate::{coverage::Presumed, nodes::Nodes};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Progress {
@@ -44,6 +44,9 @@ pub struct Progress {
     /// The end of the last gap in it.
     #[serde(default)]
     pub gap: Option<RowId>,
+    /// By the backup's committee, which is gone once the ledger has been taken over.
+    #[serde(default)]
+    pub presumed: Presumed,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -90,7 +93,7 @@ impl Stage {
 }
 
 impl Progress {
-    pub fn new(nodes: &Nodes) -> Progress {
+    pub fn new(nodes: &Nodes, presumed: Presumed) -> Progress {
         Progress {
             nodes: nodes.fingerprints(),
             high_water_mark: nodes.high_water_mark,
@@ -111,6 +114,7 @@ impl Progress {
             has_rivals: false,
             has_edits: false,
             gap: None,
+            presumed,
         }
     }
 

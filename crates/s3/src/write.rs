@@ -48,15 +48,19 @@ impl Archive {
 
     /// Refuses a write that would be refused at its end, before the work is done.
     pub async fn precheck(&self, name: &Name, expect: &Expect) -> Result<()> {
+        // The nodes needn't vouch for an answer on which the write goes on.
         if let Expect::Anything = expect {
-            return Ok(self.client.ask_with_retries(&GetBucket(name.bucket.clone())).await?);
+            let get = GetBucket(name.bucket.clone());
+            if self.client.call_with_retries(&get).await?.is_err() {
+                self.client.call_vouched_with_retries(&get).await??;
+            }
+            return Ok(());
         }
         let get = GetObject(name.clone());
         let check = |found: Answer<(catalog::Object, _)>| match found {
             Err(CatalogError::NoSuchKey) => expect.check(None),
             found => expect.check(Some(&found?.0)),
         };
-        // The nodes needn't vouch for an answer on which the write goes on.
         if check(self.client.call_with_retries(&get).await?).is_err() {
             check(self.client.call_vouched_with_retries(&get).await?)?;
         }

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use parking_lot::Mutex;
-use protocol::{HighWaterMark, Marks, Memo, Purpose, encoding};
+use protocol::{CommitNumber, HighWaterMark, Marks, Memo, Purpose, Successors, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -22,7 +22,7 @@ const MOST_MARKS: usize = 128;
 /// What so many can take. The files keep room for that, so that a full disk still stores them.
 const MARKS_BYTES: usize = 16 + 9 * MOST_MARKS;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Saved {
     node: String,
     salt: u64,
@@ -31,6 +31,10 @@ struct Saved {
     memo: Memo,
     #[serde(default)]
     marks: Marks,
+    #[serde(default)]
+    successors: Successors,
+    #[serde(default)]
+    roots_checked: CommitNumber,
 }
 
 pub struct Identity {
@@ -43,6 +47,9 @@ pub struct Identity {
     memo: Mutex<Memo>,
     /// The high-water mark's commit number, and the earlier ones that may be of another history.
     marks: Mutex<Marks>,
+    /// Only until the memo says that their change has finished, since each mark rewrites them.
+    successors: Mutex<Successors>,
+    roots_checked: Mutex<CommitNumber>,
 }
 
 impl Identity {
@@ -58,8 +65,7 @@ impl Identity {
         let saved = match found {
             Some(bytes) => Saved::decode(&bytes)?,
             None if let Some(salt) = salt => {
-                let (high_water_mark, memo, marks) = Default::default();
-                let saved = Saved { node: node.into(), salt, high_water_mark, memo, marks };
+                let saved = Saved { node: node.into(), salt, ..Saved::default() };
                 saved.save(&mut register)?;
                 saved
             }
@@ -68,7 +74,8 @@ impl Identity {
         if saved.node != node {
             return Err(Error::OtherNode(saved.node));
         }
-        let Saved { node, salt, high_water_mark, memo, mut marks } = saved;
+        let Saved { node, salt, high_water_mark, memo, mut marks, successors, roots_checked } =
+            saved;
         marks.extend(high_water_mark.map(|it| it.commit_number));
         Ok(Identity {
             node,
@@ -77,6 +84,8 @@ impl Identity {
             high_water_mark: Mutex::new(high_water_mark),
             memo: Mutex::new(memo),
             marks: Mutex::new(marks),
+            successors: Mutex::new(successors),
+            roots_checked: Mutex::new(roots_checked),
         })
     }
 
@@ -121,9 +130,38 @@ impl Identity {
 
     pub fn record_memo(&self, memo: Memo) -> Result<(), Error> {
         let mut register = self.register.lock();
-        let saved = Saved { memo, ..self.saved() };
+        let mut saved = Saved { memo, ..self.saved() };
+        if saved.successors.epoch <= saved.memo.finished {
+            saved.successors = Successors::default();
+        }
         saved.save(&mut register)?;
         *self.memo.lock() = saved.memo;
+        *self.successors.lock() = saved.successors;
+        Ok(())
+    }
+
+    pub fn successors(&self) -> Successors {
+        self.successors.lock().clone()
+    }
+
+    pub fn record_successors(&self, successors: &Successors) -> Result<(), Error> {
+        let (mut register, mut saved) = (self.register.lock(), self.saved());
+        if successors.epoch > saved.successors.epoch.max(saved.memo.finished) {
+            saved.successors = successors.clone();
+            saved.save(&mut register)?;
+            *self.successors.lock() = saved.successors;
+        }
+        Ok(())
+    }
+
+    pub fn roots_checked(&self) -> CommitNumber {
+        *self.roots_checked.lock()
+    }
+
+    pub fn record_roots_checked(&self, roots_checked: CommitNumber) -> Result<(), Error> {
+        let mut register = self.register.lock();
+        Saved { roots_checked, ..self.saved() }.save(&mut register)?;
+        *self.roots_checked.lock() = roots_checked;
         Ok(())
     }
 
@@ -135,6 +173,8 @@ impl Identity {
             high_water_mark,
             memo,
             marks: self.marks(),
+            successors: self.successors(),
+            roots_checked: self.roots_checked(),
         }
     }
 }

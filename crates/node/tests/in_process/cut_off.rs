@@ -112,7 +112,7 @@ async fn reads_without_the_ledger_leave_no_backlog_of_lookups() {
     while timeout(Duration::from_secs(1), gateway.find(KNOWN)).await.is_err() {}
     try_join_all((0..1000).map(|_| gateway.find(KNOWN))).await.unwrap();
     sleep(Duration::from_millis(200)).await;
-    gateway.ask(&GetBucket("reels".into())).await.unwrap();
+    gateway.relay(&GetBucket("reels".into())).await.unwrap();
 }
 
 const KNOWN: ContentId = ContentId([7; 32]);

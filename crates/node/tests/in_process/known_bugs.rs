@@ -9,15 +9,13 @@ use std::{
 };
 
 use client::Client;
-use erasure::WorkerPool;
 use futures::future::join_all;
 use node::Node;
 use protocol::{
-    Axis, Code, Purpose, Sealed,
     edits::CopyEdits,
     to_coordinator::{Describe, GetRoster, Heartbeat, Join, PlanEpoch, Retire},
 };
-use store::{Sliver, Store};
+use store::Store;
 use tempfile::TempDir;
 use testkit::known_bug::expect_failure;
 use tokio::time::sleep;
@@ -114,32 +112,6 @@ async fn the_disks_have_been_timed_before_a_change_with_data_is_planned() {
     let plan = client.call(&PlanEpoch).await.unwrap();
     expect_failure("storm-2", "no disk", || {
         assert!(plan.disk_rate.is_some(), "the bound goes by no disk's speed");
-    });
-}
-
-/// As on a disk from before a rebuild, which had had the stray deleted.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_has_healed() {
-    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
-    let _running = stop.clone().drop_guard();
-    let (stores, client) = with_stores(&dir, &stop).await;
-    let right = client.find(save(&client, vec![7; 1000]).await).await.unwrap().stripes[0].stripe;
-    change(&client).await;
-
-    let (store, slice, code) = (&stores[0], stores[0].slices()[0], Code::red_stuff(4, 1).unwrap());
-    let sealed = Sealed::new(vec![8; 1000], None);
-    let (stripe, shard) = (sealed.named(right.id), slice.shard);
-    let lists = Axis::BOTH.map(|axis| vec![(axis, stripe.sliver_on(code, shard))]);
-    let pool = WorkerPool::hurrying(0);
-    let bodies = stripe.layout(code).encode(&stripe.root.0, sealed.payload(), &lists, pool);
-    let stray = |(axis, body): (_, Vec<u8>)| Sliver { stripe, shard, axis, bytes: body.into() };
-    let strays = Axis::BOTH.into_iter().zip(bodies).map(stray).collect();
-    store.remove(slice, [right.id.number].into()).await.unwrap();
-    store.put(strays, Purpose::Upload).await.unwrap();
-
-    change(&client).await;
-    expect_failure("recovery-4b", "it still has the stray", || {
-        assert!(store.describe(slice, right.id.number) == Some(right), "it still has the stray");
     });
 }
 

@@ -3,12 +3,14 @@
 mod abandoned;
 mod cut_off;
 mod duplicates;
+mod flood;
 mod hung_disk;
 mod known_bugs;
 mod many_sums;
 mod rig;
 mod stale_view;
 mod stalled;
+mod strays;
 mod taken_address;
 mod unannounced;
 mod uncallable;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use protocol::{
     Call, Code, Many, RpcError,
     to_coordinator::Retire,
-    to_node::{FetchForDecode, Fetched, InventoryQuery, Probe, Put, StoreMark},
+    to_node::{FetchForDecode, Fetched, GetMarks, InventoryQuery, Probe, Put, StoreMark},
     to_survivor::AddUp,
 };
 use tokio::{
@@ -57,6 +57,7 @@ async fn serve(proxy: Arc<Proxy>) -> String {
         .exchange(pass_on::<Put>)
         .exchange(pass_on::<Probe>)
         .exchange(pass_on::<StoreMark>)
+        .exchange(pass_on::<GetMarks>)
         .exchange(pass_on::<FetchForDecode>)
         .exchange(pass_on::<Many<InventoryQuery>>);
     tokio::spawn(async { network().serve(listener, router.build()).await });

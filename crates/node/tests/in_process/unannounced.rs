@@ -3,19 +3,22 @@
 use std::{sync::Arc, time::Duration};
 
 use client::{Client, Error};
+use futures::future::join_all;
 use ledger::testing::Scratch;
 use node::Node;
 use protocol::{
-    Code, ContentId, RESTORED, RpcError,
+    Code, CommitNumber, ContentId, HighWaterMark, RESTORED, RpcError,
     catalog::{CatalogError, GetReferences, ListBlobs},
     fleet::Settings,
+    to_coordinator::Retire,
     to_node::GetMarks,
 };
+use store::{Store, memory::MemoryDisk};
 use tokio::{net::TcpListener, time::sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::Network;
 
-use crate::rig::{ADVANCE, SECRET, place_node};
+use crate::rig::{ADVANCE, SECRET, await_status, place_node};
 
 fn network() -> Network {
     Network::new(&SECRET.into())
@@ -25,6 +28,10 @@ struct Coordinator(Arc<coordinator::Coordinator>);
 
 impl Coordinator {
     async fn open(db: &Scratch) -> Coordinator {
+        Coordinator::open_with(db, Code::red_stuff(4, 1).unwrap()).await
+    }
+
+    async fn open_with(db: &Scratch, code: Code) -> Coordinator {
         let settings = Settings {
             repair_rate: Some(1 << 30),
             dead_after: Duration::from_secs(3600),
@@ -32,7 +39,6 @@ impl Coordinator {
             auto_epoch: None,
             page_size: Default::default(),
         };
-        let code = Code::red_stuff(4, 1).unwrap();
         let config = coordinator::Config { ledger: db.url(), code, settings };
         Coordinator(
             coordinator::Coordinator::open(config, &SECRET.into(), network()).await.unwrap(),
@@ -73,6 +79,11 @@ async fn save(coordinators: &[String], byte: u8) -> client::Result<ContentId> {
 
 /// Has `then` use a coordinator that slept while the ledger lost this blob.
 async fn lose_a_blob(then: impl AsyncFnOnce(&[String], ContentId)) {
+    go_back(async |coordinators| save(coordinators, 1).await.unwrap(), then).await
+}
+
+/// The nodes hear of what `lose` does only from its gateway.
+async fn go_back<T>(lose: impl AsyncFnOnce(&[String]) -> T, then: impl AsyncFnOnce(&[String], T)) {
     let (db, dir, stop) =
         (Scratch::sqlite(), tempfile::tempdir().unwrap(), CancellationToken::new());
     let _nodes = stop.clone().drop_guard();
@@ -90,9 +101,13 @@ async fn lose_a_blob(then: impl AsyncFnOnce(&[String], ContentId)) {
     let absent = client.ask_with_retries(&GetReferences(ContentId([0; 32]))).await;
     assert!(matches!(absent, Err(Error::Denied(CatalogError::NoSuchBlob))), "{absent:?}");
 
+    save(&others, 0).await.unwrap();
+
     pause(awake).await;
+    pause(running).await;
+    let (others, running) = other.run().await;
     db.save_rows();
-    let lost = save(&others, 1).await.unwrap();
+    let lost = lose(&others).await;
     pause(running).await;
     db.put_rows_back();
     let (sleepers, _awake) = sleeper.run().await;
@@ -144,6 +159,114 @@ async fn a_node_does_not_vouch_for_another_whose_address_it_has() {
         peer.call(&ask(&first.name)).await.unwrap();
         let answer = peer.call(&ask(&second.name)).await.map_err(RpcError::from);
         assert!(matches!(answer, Err(RpcError::Invalid(_))), "{answer:?}");
+    })
+    .await;
+}
+
+/// The bytes would be right, but the token may have been revoked in what the ledger has lost.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_is_an_older_blob_read_by_its_id() {
+    lose_a_blob(async |coordinators, _| {
+        let older = ContentId(blake3::hash(&[0; 1000]).into());
+        assert_noticed(Client::new(network(), coordinators, 1 << 28).find(older).await);
+    })
+    .await;
+}
+
+/// Another copy has stored its mark on 2f + 1 shards of 24, of which f have lost their disks. Three
+/// times in four the 2f + 1 that store this copy's mark are others.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_second_copy_of_the_ledger_confirms_no_upload() {
+    for _ in 0..3 {
+        let (db, dir, stop) =
+            (Scratch::sqlite(), tempfile::tempdir().unwrap(), CancellationToken::new());
+        let _nodes = stop.clone().drop_guard();
+        let coordinator = Coordinator::open_with(&db, Code::red_stuff(24, 1).unwrap()).await;
+        let (first, running) = coordinator.run().await;
+        let start = async |nth| {
+            let (config, listener) =
+                place_node(dir.path(), format!("node-{nth}"), first.clone()).await;
+            let node = Node::open_on(
+                MemoryDisk::new(0),
+                node::Config { capacity: Some(1 << 40), ..config },
+                &SECRET.into(),
+                network(),
+            )
+            .unwrap();
+            tokio::spawn(node.clone().run(listener, stop.clone()));
+            node.wait_until_joined().await;
+            node
+        };
+        let nodes = join_all((0..24).map(start)).await;
+        Client::new(network(), &first, 1 << 28).call(&ADVANCE).await.unwrap();
+        save(&first, 0).await.unwrap();
+        pause(running).await;
+
+        let (second, _running) = coordinator.run().await;
+        let client = Client::new(network(), &second, 1 << 28);
+        let confirm = async {
+            client.refresh_view().await.unwrap();
+            let mut upload = client.upload().await.unwrap();
+            upload.write(vec![1; 1000].into()).await.unwrap();
+            let staged = upload.stage(None).await.unwrap();
+            for store in nodes[..2].iter().map(|node| node.store()) {
+                let (mark, commit_number) =
+                    (store.high_water_mark().unwrap(), CommitNumber(1 << 60));
+                store.record_high_water_mark(HighWaterMark { commit_number, ..mark }).unwrap();
+            }
+            assert_noticed(staged.hold("editor".into()).await);
+        };
+        tokio::select! { () = confirm => {}, () = client.run() => unreachable!() }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn successors_are_on_the_nodes_before_an_upload_is_confirmed_in_their_epoch() {
+    let (db, dir, stop) =
+        (Scratch::sqlite(), tempfile::tempdir().unwrap(), CancellationToken::new());
+    let (_nodes, coordinator) = (stop.clone().drop_guard(), Coordinator::open(&db).await);
+    let (first, running) = coordinator.run().await;
+    let mut stores = vec![];
+    for nth in 0..5 {
+        let (config, listener) = place_node(dir.path(), format!("node-{nth}"), first.clone()).await;
+        let node = Node::open(config, &SECRET.into(), network()).unwrap();
+        tokio::spawn(node.clone().run(listener, stop.clone()));
+        node.wait_until_joined().await;
+        stores.push(node.store().clone());
+        if nth == 3 {
+            let client = Client::new(network(), &first, 1 << 28);
+            client.call(&ADVANCE).await.unwrap();
+            await_status(&client, |status| !status.changing).await;
+        }
+    }
+    // No node hears of the switch from the ledger.
+    pause(running).await;
+    let (second, _running) = coordinator.run().await;
+    let client = Client::new(network(), &second, 1 << 28);
+    client.command(Retire { names: vec!["node-0".into()], undo: false }).await.unwrap();
+    client.call(&ADVANCE).await.unwrap();
+    save(&second, 0).await.unwrap();
+
+    let names = |store: &Store| Vec::from_iter(store.successors().slices.into_keys());
+    assert!(stores.iter().filter(|store| names(store) == ["node-4"]).count() >= 3);
+}
+
+/// Its slivers would pass for those of the next stripe with their number.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_lease_is_not_lost_unnoticed_once_an_upload_has_used_it() {
+    let abandon_an_upload = async |coordinators: &[String]| {
+        let client = Client::new(network(), coordinators, 1 << 28);
+        let stage = async {
+            client.refresh_view().await.unwrap();
+            let mut upload = client.upload().await.unwrap();
+            upload.write(vec![1; 1000].into()).await.unwrap();
+            upload.stage(None).await.unwrap();
+        };
+        tokio::select! { () = stage => {}, () = client.run() => unreachable!() }
+    };
+    go_back(abandon_an_upload, async |coordinators, ()| {
+        let client = Client::new(network(), coordinators, 1 << 28);
+        assert_noticed(client.ask(&ListBlobs { holder: None, after: None }).await);
     })
     .await;
 }

@@ -170,14 +170,22 @@ calls! {
 pub trait Question: Call + Clone {
     /// Every answer then denies something: all that it leaves out.
     const IS_LISTING: bool = false;
+    /// A ledger that has gone back would answer with what a name used to be.
+    const IS_BY_NAME: bool = false;
 }
 
 impl Question for GetReferences {}
-impl Question for GetBucket {}
-impl Question for GetObject {}
 impl Question for GetMultipart {}
 impl Question for PeekMultipart {}
 impl Question for GetFixity {}
+
+impl Question for GetBucket {
+    const IS_BY_NAME: bool = true;
+}
+
+impl Question for GetObject {
+    const IS_BY_NAME: bool = true;
+}
 
 macro_rules! listings {
     ($($listing:ty),*) => {$(

@@ -1,13 +1,11 @@
 //! Rebuilds that lack nodes, and what they give up.
 
 use ledger::testing::Scratch;
-use protocol::{Axis, Epoch, Memo, PublicKey, Sealed, Shard, Volume};
-use recovery::Consent;
-use store::Store;
-use testkit::known_bug::expect_failure;
+use protocol::{Axis, Epoch, Memo, PublicKey, Sealed, Shard, Slice, Successors, Volume};
+use recovery::{Consent, Status};
 
 use crate::{
-    archive::{Archive, blob_id, distinct, encoded, made_up, stripe_id},
+    archive::{Archive, SECRET, blob_id, distinct, encoded, made_up, settings, stripe_id},
     assert_has, content, open, rebuild, rebuild_with, remove,
 };
 
@@ -64,25 +62,33 @@ async fn nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards() {
     assert!(why.contains("lack 2 of the 4 shards"), "{why}");
 }
 
-/// Node 0 was off at the switch, and may have a successor that is as new as node 1's.
+/// Node 0 was off at the switch. Its memo names itself, and only a gateway's word to another node
+/// names its successor, which is as new as node 1's.
 #[tokio::test(flavor = "multi_thread")]
 async fn in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_for_its_shards() {
     let archive = Archive::start().await;
     archive.add(0..1, content).await;
-    archive.remember(0, &["node-0"]);
     archive.remember(1, &["successor", "node-1"]);
-    let rebuild_once_heard_by = async |stores: &[Store]| {
-        for store in stores {
-            store.record_memo(Memo { epoch: Epoch(2), ..store.memo() }).unwrap();
-        }
-        rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await
+    let hear_of_the_switch = |node: usize| {
+        let store = &archive.stores[node];
+        store.record_memo(Memo { epoch: Epoch(2), ..store.memo() }).unwrap();
     };
-    let outcome = rebuild_once_heard_by(&archive.stores[1..]).await;
-    expect_failure("recovery-2b", "it went on", || {
-        let why = outcome.expect_err("it went on");
-        assert!(why.contains("lack 2 of the 4 shards"), "{why}");
-    });
-    rebuild_once_heard_by(&archive.stores).await.unwrap();
+    let rebuild = async || rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
+    (1..4).for_each(hear_of_the_switch);
+    // Nothing has been confirmed since, so no successor has anything that node 0 lacks.
+    rebuild().await.unwrap();
+
+    let slices_of = |shard| [0, 1].map(|it| Slice { volume: Volume(it), shard: Shard(shard) });
+    let slices =
+        [("unheard-of".into(), slices_of(0).into()), ("node-3".into(), slices_of(2).into())];
+    let successors = Successors { epoch: Epoch(2), slices: slices.into() };
+    archive.stores[2].record_successors(&successors).unwrap();
+    let why = rebuild().await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards") && why.contains("unheard-of"), "{why}");
+
+    // Its own word is newer, and says that it has its slices back.
+    hear_of_the_switch(0);
+    rebuild().await.unwrap();
 }
 
 /// They were stopped just after the switch, and the volume has only an upload that failed.
@@ -132,6 +138,36 @@ async fn a_list_that_has_passed_is_not_refused_when_the_rebuild_resumes() {
     archive.put(made_up(stripe_id(1, 0), 0, 0..2)).await;
     while rebuild(&db, &archive.addresses, 1).await.unwrap_err() < 4 {}
     assert!(rebuild_with(&db, &archive.addresses, fragments()).await.unwrap().0.resumed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_it_without_a_node_that_has_died_meanwhile_unless_that_is_beyond_f() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(0..2, content).await;
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    let epoch = open(&db).await.cache().view().fleet.epoch;
+    for (shard, store) in (0..).map(Shard).zip(&archive.stores) {
+        store.record_memo(Memo { epoch, ..Memo::default() }).unwrap();
+        // Only the backup says that nobody else has more of volume 2 than these fragments.
+        let slice = Slice { volume: Volume(2), shard };
+        if shard > Shard(0) {
+            store.remove(slice, store.held(slice, Axis::Primary)).await.unwrap();
+        }
+    }
+    let stop_once_taken_over = |status: Status| assert!(status.stage < 4, "killed");
+    let config = recovery::Config {
+        ledger: db.url(),
+        nodes: archive.addresses.clone(),
+        settings: settings(Default::default()),
+        consent: fragments(),
+    };
+    let first =
+        async move { recovery::recover(config, &SECRET.into(), stop_once_taken_over).await };
+    assert!(tokio::spawn(first).await.unwrap_err().is_panic());
+
+    let why = rebuild_with(&db, &archive.addresses[..2], fragments()).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+    assert!(rebuild_with(&db, &archive.addresses[..3], fragments()).await.unwrap().0.resumed);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,6 @@ use ledger::testing::Scratch;
 use protocol::report::NodeState;
 use reqwest::Method;
 use serde_json::json;
-use testkit::known_bug::expect_failure;
 
 use crate::harness::{
     Blob, Cluster, DEAD_AFTER, SMALL, SmallDisk, assert_try_later, cut_upload, eventually,
@@ -79,13 +78,14 @@ fn a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob() {
     cluster.await_healed(&blobs);
 }
 
+const S3: &str = "--aws-sigv4 aws:amz:us-east-1:s3 -u $AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY \
+                  -H x-amz-content-sha256:UNSIGNED-PAYLOAD $AWS_ENDPOINT_URL";
+
 /// Gives the status of each request, which is curl's arguments. `$S3` and `$API` are the endpoints.
 fn statuses(cluster: &Cluster, requests: &[String]) -> Vec<String> {
-    let s3 = "--aws-sigv4 aws:amz:us-east-1:s3 -u $AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY \
-              -H x-amz-content-sha256:UNSIGNED-PAYLOAD $AWS_ENDPOINT_URL";
     let api = "--oauth2-bearer $SHARDTIDE_TOKEN $SHARDTIDE_ENDPOINT/v1";
     let curl = |request: &String| {
-        let expanded = request.replace("$S3", s3).replace("$API", api);
+        let expanded = request.replace("$S3", S3).replace("$API", api);
         let status = shell(cluster, &format!("curl -so /dev/null -w '%{{http_code}}' {expanded}"));
         format!("{status} {request}")
     };
@@ -152,7 +152,6 @@ fn nothing_that_it_has_lost_is_denied_or_left_out_while_no_node_can_say_so() {
     expect("503", &Vec::from_iter(requests.iter().map(String::as_str).chain(others)));
 }
 
-/// Only denials wait for the nodes to vouch.
 #[test]
 fn a_name_does_not_show_its_old_value_before_any_node_is_heard() {
     let db = Scratch::postgres();
@@ -166,7 +165,38 @@ fn a_name_does_not_show_its_old_value_before_any_node_is_heard() {
         nodes(0..4)
     });
     let head = status("-I $S3/reels/key");
-    expect_failure("recovery-8b", "200 -I", || assert!(head.starts_with("503"), "{head}"));
+    assert!(head.starts_with("503"), "{head}");
+}
+
+/// The nodes that are down don't count as dead yet, so too few are left for a denial.
+#[test]
+fn a_name_is_read_with_2f_shards_just_down_and_a_write_begins_without_any_round() {
+    let cluster = Cluster::up(&format!("{SMALL} --dead-after 1h"));
+    let expect = |status: &str, request: &str| {
+        let answer = statuses(&cluster, &[request.into()]).remove(0);
+        assert!(answer.starts_with(status), "{answer}");
+    };
+    expect("200", "-X PUT $S3/reels");
+    let blob = Blob::random(1000);
+    cluster.put(&blob);
+    expect("200", "-X PUT -d take $S3/reels/key");
+    // After that every shard has both.
+    cluster.change();
+    cluster.kill(&nodes(0..1));
+    cluster.freeze(&nodes(1..2));
+    expect("200", "$S3/reels/key");
+    assert_eq!(cluster.get(&blob).status(), 200);
+    expect("503", "$S3/reels/absent");
+
+    // The body is asked for only once the bucket and the condition have been checked.
+    cluster.kill(&nodes(1..4));
+    for condition in ["", "-H 'If-None-Match: *'"] {
+        let put = format!(
+            "-v -X PUT -d take -H 'Expect: 100-continue' --expect100-timeout 60 {condition}"
+        );
+        let said = shell(&cluster, &format!("curl -s {put} {S3}/reels/new 2>&1"));
+        assert!(said.contains("100 Continue"), "{said}");
+    }
 }
 
 /// Of four shards one may fail, and it takes two to vouch for the ledger.

@@ -90,15 +90,12 @@ impl Cluster {
         let ledger = postgres.as_ref().map_or(String::new(), |p| format!("--ledger {}", p.url()));
         let mut cluster = Cluster::unstarted();
         (cluster._postgres, cluster._turn) = (postgres, Some(turn));
-        let dead_after = DEAD_AFTER.as_secs();
+        let dead_after = format!("--dead-after {}s", DEAD_AFTER.as_secs());
+        let dead_after = if flags.contains("--dead-after") { "" } else { &dead_after };
         // A delay would hide a wrong deletion from a test that looks for one.
         let delay = if flags.contains("--delete-after") { "" } else { "--delete-after 0s" };
         let code = codes::flags_beside(flags);
-        cluster
-            .local(&format!(
-                "up --detach --dead-after {dead_after}s {delay} {ledger} {code} {flags}"
-            ))
-            .ok();
+        cluster.local(&format!("up --detach {dead_after} {delay} {ledger} {code} {flags}")).ok();
         cluster
     }
 

@@ -1,0 +1,100 @@
+//! Slivers of another upload under a live stripe's number, which a ledger that has gone back leaves.
+//!
+//! A live set has only numbers, so they would pass for the stripe. A rebuild deletes them, and notes
+//! that on each disk. One that comes back without the note asks the ledger for every root.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use protocol::{
+    Axis, CommitNumber, RpcError, Slice, Stripe, StripeSet, to_coordinator::Describe,
+    to_node::Identify,
+};
+use tokio::time::sleep;
+
+use crate::{Node, serve::unblock};
+
+/// Few enough that one call keeps no other waiting at the ledger.
+const STRIPES_A_CALL: usize = 1024;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// To be called before each heartbeat response is adopted.
+    pub(crate) fn doubt_roots(&self, rebuilt: Option<CommitNumber>) {
+        if let Some(rebuilt) = rebuilt.filter(|&it| it != self.store.roots_checked())
+            && !self.unchecked_rebuild.initialized()
+        {
+            self.state.lock().unchecked = BTreeSet::from_iter(self.store.slices());
+            self.unchecked_rebuild.set(rebuilt).ok();
+        }
+    }
+
+    /// Never returns.
+    pub(crate) async fn check_roots(self: &Arc<Self>) {
+        let rebuilt = *self.unchecked_rebuild.wait().await;
+        let slices = self.state.lock().unchecked.clone();
+        for slice in slices {
+            let [primaries, secondaries] = Axis::BOTH.map(|axis| self.store.held(slice, axis));
+            let mut left = primaries | secondaries;
+            while !left.is_empty() {
+                let page = StripeSet::from_iter(left.iter().take(STRIPES_A_CALL));
+                match self.check_page(slice, &page).await {
+                    Ok(()) => left -= &page,
+                    Err(why) => {
+                        tracing::debug!("the check of roots has to wait: {why}");
+                        sleep(RETRY_PAUSE).await;
+                    }
+                }
+            }
+            self.state.lock().unchecked.remove(&slice);
+        }
+        self.news.notify_one();
+        // If that fails, the next run checks again.
+        let store = self.store.clone();
+        unblock(move || store.record_roots_checked(rebuilt)).await.ok();
+        std::future::pending().await
+    }
+
+    async fn check_page(self: &Arc<Self>, slice: Slice, page: &StripeSet) -> Result<(), RpcError> {
+        let right = self.coordinators.call(&Describe(slice.volume, page.clone())).await?;
+        let strays = self.strays_among(slice, &right).await?;
+        // An entry that can't be read is left out, and so would pass.
+        if self.disk.condition().reads_fail {
+            return Err(RpcError::unavailable("the disk fails reads"));
+        }
+        if strays.is_empty() {
+            return Ok(());
+        }
+        if !self.state.lock().may_delete() {
+            return Err(RpcError::unavailable("the nodes have yet to vouch for the ledger"));
+        }
+        tracing::warn!(?slice, stripes = strays.len(), "deleting other uploads' slivers");
+        self.remove_strays(slice, strays.clone()).await?;
+        if let Some(followed) = self.state.lock().volumes.get_mut(&slice.volume) {
+            followed.look_again(&strays, &self.lacking());
+        }
+        self.work_found.notify_one();
+        Ok(())
+    }
+
+    /// The numbers of these stripes under which the slice has another.
+    pub(crate) async fn strays_among(
+        self: &Arc<Self>,
+        slice: Slice,
+        right: &[Stripe],
+    ) -> Result<StripeSet, RpcError> {
+        let stripes = right.iter().map(|it| it.id.number).collect();
+        let held = self.clone().identify(Identify { slice, stripes }).await?;
+        Ok(held.iter().filter(|it| !right.contains(it)).map(|it| it.id.number).collect())
+    }
+
+    pub(crate) async fn remove_strays(
+        &self,
+        slice: Slice,
+        strays: StripeSet,
+    ) -> Result<(), RpcError> {
+        let store = self.store.clone();
+        let remove = async move { store.remove(slice, strays).await };
+        self.disk.writes.watch(remove).await?.map(drop).map_err(RpcError::unavailable)
+    }
+}
