@@ -35,6 +35,10 @@ Also `a_successor_that_was_dead_and_is_back_is_waited_for_only_until_the_bound`,
 **The judges** no longer excuse a partial partition, a hung disk, a slow disk that no repair waited for, over f faults that came one after another, a disk that has been full,
 or rot that a change has since read back.
 
+**Runs without those excuses,** just before 92cc210. Seeds 9100000..9100100 and 9200000..9200271: of those 371, one failed, and not on time ([simulator-7](simulator-7.md)).
+The aim was 2,000, for which the machine was too busy. Seeds 0..100 of `--case long-faults` passed, as did the six drills. So did the nine scenarios of the promise check
+with partial partitions, hung and failing newcomers, rotten stayers and a slow disk, on seed 11. The repro of a partial partition takes 10.8 s, of a bound of 11.6.
+
 **Cost.** A field in `Member` and one in the heartbeat, both with defaults. One more rewrite of the fleet for each node that fails in a change. The store times each write.
 A holder that had one blip and is also slow is given up on at the bound, and counts against f from then.
 
