@@ -22,7 +22,7 @@ Order alone left changes of up to 6 T. Each of these came from a trace of one. T
 | `one-by-one` | 12 | 1.3 to 1.9 | 1.2 to 1.7 | 1.1 to 2.1 |
 | `one-by-one-wide`, the shape of the first repro | 2 | 1.2 | 1.1 to 1.2 | 1.1 to 1.2 |
 
-The bound is unchanged, and has 2.8 T for this.
+The bound is unchanged, and has 2.8 T for this. The first of these has one volume. With several small ones [something is left](change-7b.md).
 
 **Tests.** `leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has`, `rebuilders_keep_together_with_next_to_no_cache`, and those of `line.rs`.
 

@@ -5,6 +5,7 @@ use std::process::Command;
 use testkit::known_bug::expect_failure;
 
 const GRID: &[&str] = &[];
+const RED_STUFF: &[&str] = &["--red-stuff"];
 
 /// Nearly every seed shows each bug, and the first that does ends the test.
 fn simulate(bug: &str, code: &[&str]) {
@@ -20,4 +21,9 @@ fn simulate(bug: &str, code: &[&str]) {
 #[test]
 fn new_holders_receive_little_more_than_they_store_however_low_the_rate() {
     expect_failure("simulator-6b", "bytes received", || simulate("all-leave-slowly", GRID));
+}
+
+#[test]
+fn leavers_that_crash_one_by_one_cost_no_more_scans_with_several_volumes() {
+    expect_failure("change-7b", "busiest helper", || simulate("one-by-one-in-volumes", RED_STUFF));
 }

@@ -20,8 +20,8 @@ const MOST_SCANS: f64 = 2.0;
 
 /// `most_by_all` limits the helpers' reads over what they store, all taken together.
 pub async fn one_by_one(shape: Shape, scheme: Scheme, most_by_all: f64) -> Option<Failure> {
-    // One volume and few helpers, so that a scan has many batches, and room in f for many crashes.
-    let code = code(480, 150, scheme);
+    // There is room in f for many crashes.
+    let code = code(shape.shards, shape.shards * 5 / 16, scheme);
     let mut scenario = Scenario { code, ..shape.scenario(scheme) };
     scenario.settings.repair_rate = Some(shape.rate(code));
     let change = Change::prepare(&shape, scenario).await;
