@@ -106,6 +106,14 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', IsGarbage { stripe: stripe().id }),
         spell(b'n', Probe("node-0".into())),
         spell(b'n', HasJoined("node-0".into())),
+        spell(
+            b'n',
+            DescribeHeld {
+                node: NodeId(0),
+                slice: stripe().id.slice(Shard(0)),
+                stripes: numbers(),
+            },
+        ),
         spell(b'n', TakeInventory {}),
         spell(b'n', Identify { slice: stripe().id.slice(Shard(0)), stripes: numbers() }),
         spell(

@@ -1,13 +1,13 @@
 //! Inventory queries: telling a healing peer or a gateway which slivers are here. They are answered
-//! from memory.
+//! from memory, but for the stripes' roots and lengths.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
 use protocol::{
-    Axis, Many, RpcError, Slice, StripeSet, Volume,
-    to_node::{Audit, Holding, InventoryQuery, IsGarbage},
+    Axis, Many, RpcError, Slice, Stripe, StripeSet, Volume, check_stripe_count,
+    to_node::{Audit, DescribeHeld, Holding, InventoryQuery, IsGarbage},
 };
 
 use crate::{
@@ -60,6 +60,17 @@ impl Node {
     /// An editor's request may fail without this answer, so a node gives it even when it is busy.
     pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, RpcError> {
         if self.disk.reads_hang() { Err(hung()) } else { self.holdings(call.0) }
+    }
+
+    pub(crate) async fn describe_held(
+        self: Arc<Self>,
+        DescribeHeld { node, slice, stripes }: DescribeHeld,
+    ) -> Result<Vec<Stripe>, RpcError> {
+        self.joined_as(node)?;
+        check_stripe_count(stripes.len())?;
+        let store = self.store.clone();
+        let read = move || stripes.iter().filter_map(|it| store.describe(slice, it)).collect();
+        self.read_for_repair(read).await
     }
 
     pub(crate) async fn is_garbage(self: Arc<Self>, call: IsGarbage) -> Result<bool, RpcError> {

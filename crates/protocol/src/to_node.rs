@@ -29,6 +29,7 @@ calls! {
     12: HasJoined => bool, Control;
     13: Recheck => (), Download;
     14: FetchAhead => Fetched, Download;
+    58: DescribeHeld => Vec<Stripe>, Control;
     33: IsGarbage => bool, Control;
     37: GetRevocations => Option<Revocations>, Control;
     19: Check => Vec<SliceCheck>, Scrub;
@@ -170,6 +171,14 @@ pub struct DegradedRead {
 pub struct Recheck {
     pub stripe: Stripe,
     pub shards: Vec<Shard>,
+}
+
+/// Asks, in place of the ledger, for those of these stripes that a node has in a slice, in order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DescribeHeld {
+    pub node: NodeId,
+    pub slice: Slice,
+    pub stripes: StripeSet,
 }
 
 /// Reads slivers for their new holder, at the repair rate.

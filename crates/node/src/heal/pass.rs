@@ -7,24 +7,24 @@ use std::{
     time::Duration,
 };
 
-use futures::{Stream, StreamExt, future::join_all, stream};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, Epoch, NodeId, Purpose, RpcError, Scheme, Stripe, StripeNumber, StripeSet, Volume,
-    to_coordinator::{Describe, GetRoster, Joined},
+    Axis, Code, Epoch, NodeId, Purpose, RpcError, Scheme, StripeNumber, Volume,
+    to_coordinator::{GetRoster, Joined},
     to_node::ScanPoint,
 };
 use store::Sliver;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use wire::Peer;
 
 use super::{
-    PAUSES,
     availability::AvailabilityMap,
+    describe::{Describer, describers},
     log::Repair,
     missing::MissingSet,
     scheduler::Reservation,
-    strategy::{self, Actions, QUERIES_A_PASS, State},
+    strategy::{self, Actions, COPY_TIMEOUT, QUERIES_A_PASS, State},
 };
 use crate::{
     Node,
@@ -38,9 +38,6 @@ const PASS_FOR: Duration = Duration::from_secs(30);
 
 /// Once repair has got nowhere for this long, it waits even for nodes that are known to have failed.
 const HURRY_FOR: Duration = Duration::from_secs(3);
-
-/// Stripes looked up in the ledger at a time.
-const PAGE: usize = 2048;
 
 pub struct Pass<'a> {
     pub node: &'a Node,
@@ -62,6 +59,7 @@ pub struct Pass<'a> {
     /// Survivors that have failed to give a sum.
     shunned: Mutex<BTreeSet<NodeId>>,
     progressed: AtomicBool,
+    pub(super) describers: Mutex<Vec<Describer>>,
 }
 
 impl<'a> Pass<'a> {
@@ -88,6 +86,7 @@ impl<'a> Pass<'a> {
             misled,
             shunned,
             progressed,
+            describers: Mutex::default(),
         }
     }
 
@@ -107,6 +106,13 @@ impl<'a> Pass<'a> {
     /// Returns whether it presumed what some nodes have.
     async fn fetch(&self, mut missing: MissingSet) -> Result<bool, RpcError> {
         let roster = self.node.coordinators.call(&GetRoster(self.volume)).await?;
+        let describer = |(node, shard)| Describer {
+            node,
+            shard,
+            peer: self.node.network.peer(&roster.addresses[&node]),
+        };
+        *self.describers.lock() =
+            describers(&roster, missing.shards()).into_iter().map(describer).collect();
         let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster)
             .for_pass(self.repair.epoch, self.stalled < HURRY_FOR);
         let is_handoff =
@@ -291,30 +297,8 @@ impl<'a> Pass<'a> {
         self.is_void() || Instant::now() >= *self.ends.lock()
     }
 
-    /// Looks stripes up in the ledger, a page at a time, until the pass is over. One that has
-    /// been dropped meanwhile is left out.
-    pub fn pages(&self, tiers: Vec<StripeSet>) -> impl Stream<Item = Vec<Stripe>> {
-        let pages = stream::iter(tiers).flat_map(|tier| stream::iter(tier).chunks(PAGE));
-        pages.take_while(|_| std::future::ready(!self.is_over())).then(async |numbers| {
-            let describe = Describe(self.volume, numbers.into_iter().collect());
-            self.describe(&describe).await.unwrap_or_else(|why| {
-                self.note(Err(why));
-                vec![]
-            })
-        })
-    }
-
-    /// Congestion can silence the coordinators too, and starting over would only add to it.
-    async fn describe(&self, call: &Describe) -> Result<Vec<Stripe>, RpcError> {
-        let began = Instant::now();
-        loop {
-            match self.node.coordinators.call(call).await {
-                Err(_) if began.elapsed() < self.node.network.timeout_allowance() => {
-                    sleep(PAUSES.0).await
-                }
-                outcome => return outcome,
-            }
-        }
+    pub fn is_stuck(&self) -> bool {
+        self.stalled > COPY_TIMEOUT
     }
 
     /// Where a batch that begins with this stripe is in the change's scan, if it is part of that.

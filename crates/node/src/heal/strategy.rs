@@ -13,7 +13,7 @@ pub const QUERIES_A_PASS: u32 = 8;
 const SPARE_LEAVERS_FOR: Duration = Duration::from_secs(2);
 
 /// A peer that says it has slivers, and doesn't deliver them for this long, is no longer relied on.
-const COPY_TIMEOUT: Duration = Duration::from_secs(3);
+pub const COPY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How long to wait for helpers if too few shards have a live holder for there ever to be enough.
 const HOPELESS_AFTER: Duration = Duration::from_secs(4);

@@ -1,34 +1,19 @@
 //! Bugs that are still open. Each test asserts the right behaviour, and is expected to fail.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use client::Client;
 use futures::future::join_all;
 use node::Node;
-use protocol::{
-    edits::CopyEdits,
-    to_coordinator::{Describe, GetRoster, Heartbeat, Join, PlanEpoch, Retire},
-};
+use protocol::to_coordinator::PlanEpoch;
 use store::Store;
 use tempfile::TempDir;
 use testkit::known_bug::expect_failure;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use wire::{Network, Router};
+use wire::Network;
 
-use crate::{
-    rig::{
-        ADVANCE, SECRET, await_retirement, await_status, place_node, save, serve,
-        start_coordinator, start_node,
-    },
-    stalled::pass_on,
-};
+use crate::rig::{ADVANCE, SECRET, await_status, place_node, save, start_coordinator, start_node};
 
 /// Four nodes with a blob. Gives their coordinator, and a gateway.
 async fn filled(dir: &TempDir, stop: &CancellationToken) -> (Vec<String>, Arc<Client>) {
@@ -70,34 +55,6 @@ pub async fn with_stores(dir: &TempDir, stop: &CancellationToken) -> (Vec<Store>
 pub async fn change(client: &Client) {
     client.call(&ADVANCE).await.unwrap();
     await_status(client, |status| !status.changing).await;
-}
-
-/// The bound has no time for lookups, and in the archive a change would make 5 × 10¹¹.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_successor_that_copies_looks_no_stripe_up_in_the_ledger() {
-    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
-    let _running = stop.clone().drop_guard();
-    let (direct, client) = filled(&dir, &stop).await;
-
-    let looked_up = Arc::new(AtomicU64::new(0));
-    let count = looked_up.clone();
-    let proxy = Router::new(Arc::new(Network::new(&SECRET.into()).peer(&direct[0])));
-    let proxy = proxy
-        .call(pass_on::<Join>)
-        .call(pass_on::<Heartbeat>)
-        .call(pass_on::<CopyEdits>)
-        .call(pass_on::<GetRoster>);
-    let proxy = proxy.call(move |coordinator, call: Describe| {
-        count.fetch_add(call.1.len(), Relaxed);
-        pass_on(coordinator, call)
-    });
-    start_node("successor".into(), &dir, &serve(proxy.build()).await, stop.clone()).await;
-    client.command(Retire { names: vec!["node-0".into()], undo: false }).await.unwrap();
-    client.call(&ADVANCE).await.unwrap();
-    await_retirement(&client, 1).await;
-
-    let stripes = looked_up.load(Relaxed);
-    expect_failure("ledger-5", "looked up", || assert!(stripes == 0, "it looked up {stripes}"));
 }
 
 /// A disk that hasn't been timed counts as fast, however slow it is.

@@ -6,6 +6,7 @@ mod duplicates;
 mod flood;
 mod hung_disk;
 mod known_bugs;
+mod lookups;
 mod many_sums;
 mod rig;
 mod stale_view;
