@@ -41,7 +41,7 @@ use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 use crate::{
     cases::Case,
     scenario::Scenario,
-    storm::{FailedHolder, KnownBug, Storm},
+    storm::{Crowd, FailedHolder, KnownBug, Storm},
     world::trace,
 };
 
@@ -82,6 +82,9 @@ struct Options {
     /// In place of a drawn scenario, one change in which leavers fail. Prints what repair cost
     #[arg(long, conflicts_with_all = ["weeks", "case"])]
     storm: Option<Storm>,
+    /// In place of a drawn scenario, nodes that share a saturated machine. It takes one seed
+    #[arg(long, conflicts_with_all = ["weeks", "case", "storm"])]
+    crowd: Option<Crowd>,
     /// In place of the drawn faults and load, f shards rot or crash in every epoch, and nobody reads
     #[arg(long, conflicts_with_all = ["weeks", "case", "storm"])]
     rot: bool,
@@ -114,6 +117,10 @@ fn main() -> ExitCode {
     match options.seeds.clone() {
         Seeds::Many(_) if options.known_bug.is_some() || options.failed_holder.is_some() => {
             eprintln!("--known-bug and --failed-holder take one seed");
+            ExitCode::from(2)
+        }
+        Seeds::Many(_) if options.crowd.is_some() => {
+            eprintln!("--crowd takes one seed");
             ExitCode::from(2)
         }
         Seeds::One(seed) => simulate(seed, options),
@@ -171,6 +178,7 @@ fn simulate(seed: u64, options: Options) -> ! {
     let run = async move || match storm {
         _ if let Some(bug) = options.known_bug => bug.run(scheme).await,
         _ if let Some(how) = options.failed_holder => how.run(scheme).await,
+        _ if let Some(crowd) = options.crowd => crowd.run(scheme).await,
         Some(storm) => storm.run(scheme).await,
         None if rot => rot::run(draw()).await,
         None => run::run(draw()).await,

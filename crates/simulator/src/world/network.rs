@@ -1,7 +1,7 @@
 //! TCP, as far as a program can tell: bytes arrive in order, late, or not until a cut has healed.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     pin::Pin,
     sync::Arc,
@@ -38,6 +38,14 @@ struct State {
     cuts_made: u64,
     /// Readers whose next packet is held up by a cut.
     held_up: Vec<Waker>,
+    shared: Option<SharedMachine>,
+}
+
+/// A processor or a link that takes one packet at a time, for all of these processes.
+struct SharedMachine {
+    names: BTreeSet<String>,
+    each_packet: Duration,
+    free_at: Instant,
 }
 
 #[derive(Clone)]
@@ -73,6 +81,12 @@ impl Network {
         state.cuts_made += 1;
         state.cuts.entry(machine.into()).or_default().insert(state.cuts_made, Box::new(blocks));
         Cut { network: self.clone(), machine: machine.into(), number: state.cuts_made }
+    }
+
+    /// From now on every packet to or from these waits its turn in one queue.
+    pub fn share_machine(&self, names: BTreeSet<String>, each_packet: Duration) {
+        self.state.lock().shared =
+            Some(SharedMachine { names, each_packet, free_at: Instant::now() });
     }
 
     pub fn listen(&self, machine: &Arc<Machine>, address: &str) -> wire::Listener {
@@ -115,6 +129,17 @@ impl Network {
 }
 
 impl State {
+    /// When a packet that is sent now between these two gets on its way.
+    fn departure(&mut self, ends: &[String; 2]) -> Instant {
+        match &mut self.shared {
+            Some(shared) if ends.iter().any(|end| shared.names.contains(end)) => {
+                shared.free_at = shared.free_at.max(Instant::now()) + shared.each_packet;
+                shared.free_at
+            }
+            _ => Instant::now(),
+        }
+    }
+
     fn is_cut(&self, route: &Route) -> bool {
         let ends = [route.from, route.to].into_iter().filter_map(|end| self.cuts.get(end));
         ends.flat_map(BTreeMap::values).any(|blocks| blocks(route))
@@ -155,10 +180,11 @@ struct End {
 
 impl End {
     fn send(&self, bytes: Bytes) {
-        let delay = self.connection.network.latency.draw();
+        let Connection { network, names, .. } = &*self.connection;
+        let arrives = network.state.lock().departure(names) + network.latency.draw();
         trace::note(bytes.len() as u64);
         let mut pipe = self.connection.pipes[1 - self.side].lock();
-        pipe.packets.push_back((Instant::now() + delay, bytes));
+        pipe.packets.push_back((arrives, bytes));
         pipe.reader.take().into_iter().for_each(Waker::wake);
     }
 

@@ -1,0 +1,87 @@
+//! Nodes that share a saturated machine, where every packet waits its turn. These show bugs that are
+//! still open.
+
+use std::rc::Rc;
+
+use clap::ValueEnum;
+use protocol::{Scheme, fleet::Fleet, to_coordinator::Retire};
+use testkit::fault::Role;
+use tokio::time::sleep;
+
+use super::{Shape, Storm, advance_once, await_status, judge};
+use crate::{cluster::Cluster, report::Failure, server::Server, world::seconds};
+
+const NODES: usize = 50;
+
+/// What the machine can take for each of its nodes. Heartbeats and probes need about a quarter.
+const PACKETS_A_SECOND: f64 = 30.0;
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Crowd {
+    /// C6: the whole fleet shares a machine, and each node lacks one stripe
+    MissedWrites,
+    /// C5: the successors share a machine, and their leavers crash
+    Rebuilders,
+}
+
+impl Crowd {
+    pub async fn run(self, scheme: Scheme) -> Option<Failure> {
+        let (nodes, shards) = (NODES, NODES);
+        let shape = Shape { nodes, shards, blobs: 10, blob_bytes: 10_000, ..Storm::AtOnce.shape() };
+        let mut scenario = shape.scenario(scheme);
+        scenario.settings.repair_rate = Some(1 << 20);
+        let cluster = Cluster::start(scenario);
+        let stripes = shape.fill(&cluster).await;
+        let (nodes, f) = (cluster.all(Role::Node), cluster.scenario.code.tolerance());
+        match self {
+            Crowd::MissedWrites => {
+                crowd(&cluster, &nodes);
+                for (stripe, nodes) in stripes.iter().zip(nodes.chunks(f)) {
+                    for store in nodes.iter().filter_map(|node| node.store()) {
+                        for slice in store.slices() {
+                            if slice.volume == stripe.id.volume {
+                                let lose = store.remove(slice, [stripe.id.number].into());
+                                lose.await.expect("its disk is sound");
+                            }
+                        }
+                    }
+                }
+                let failed = most_failed(&cluster, 20.0).await;
+                judge(&[("healthy nodes that counted as failed", failed, 0.0)])
+            }
+            Crowd::Rebuilders => rebuilders(&cluster, &nodes[..f]).await,
+        }
+    }
+}
+
+fn crowd(cluster: &Cluster, nodes: &[Rc<Server>]) {
+    let names = nodes.iter().map(|it| it.name().to_owned()).collect();
+    let each_packet = seconds(1.0 / (PACKETS_A_SECOND * nodes.len() as f64));
+    cluster.world.network.share_machine(names, each_packet);
+}
+
+/// The most nodes that have failed at once, by the ledger, in the next so many seconds.
+async fn most_failed(cluster: &Cluster, within: f64) -> f64 {
+    let failed = |fleet: &Fleet| fleet.members.iter().filter(|it| it.has_failed()).count();
+    let mut most = 0;
+    for _ in 0..100 {
+        sleep(seconds(within / 100.0)).await;
+        most = most.max(failed(&cluster.fleet().expect("it has uploaded")));
+    }
+    most as f64
+}
+
+async fn rebuilders(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Option<Failure> {
+    let newcomers = Vec::from_iter(leavers.iter().map(|_| cluster.add_node()));
+    await_status(cluster, |it| it.nodes.len() == NODES + newcomers.len()).await;
+    let retire = Retire { names: leavers.iter().map(|it| it.name().into()).collect(), undo: false };
+    cluster.ask(async |client| client.command(retire).await).await.expect("all is well");
+    crowd(cluster, &newcomers);
+    leavers.iter().for_each(|leaver| leaver.stop());
+    advance_once(cluster, &mut None).await;
+    let status = await_status(cluster, |it| it.changes.len() > 1).await;
+    sleep(seconds(status.changes[1].bound_seconds)).await;
+    let status = await_status(cluster, |_| true).await;
+    let unready = status.nodes[NODES..].iter().filter(|it| it.unready_slices > 0).count();
+    judge(&[("successors that were not ready at the bound", unready as f64, 0.0)])
+}
