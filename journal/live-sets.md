@@ -23,7 +23,7 @@ An archive that stays that size and takes 400 uploads a minute has, in its third
 | A repair pass asks 1,000 nodes about its whole missing set | 1 to 3 GB/s from one node | windows |
 | Windows in plain order leave a missed upload to the last, and stop at a lost stripe | up to 40 shards of margin for a whole change | missed uploads get every other window, and a stuck one is passed over |
 | What was live at the switch is a second copy of the set, once deletions have touched it | twice the memory | only the open leases are copied |
-| New nodes look up every extent in the ledger, even to copy it | 11,000 to 50,000 random reads a second for four days | **not cured** |
+| New nodes look up every extent in the ledger, even to copy it | 11,000 to 50,000 random reads a second for four days | [their peers now describe them](bugs/ledger-5.md) |
 
 ## Options
 

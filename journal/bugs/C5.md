@@ -3,10 +3,21 @@
 **Open.**
 
 **How it shows.** With 167 of 2,000 nodes rebuilding on one machine, the change gave up at 215 s with a tenth rebuilt, and uploads stalled for 14.6 s: see [the trial](../real-machines.md#the-crowded-machine-again).
-It has not been run since. With 14 on a machine every bar was kept.
+With 14 on a machine every bar was kept. With 400 nodes on two cores that editors had saturated, 32 successors were ready after 123 s, for a bound of 25.
 
 **Cause.** Under Red Stuff each of them needs its own connection to some 1,800 helpers. The bound counts only bytes, and nothing limits a machine's packets.
+The first burst of dials also queues ahead of the heartbeats, so that the successors count as dead. That is what [congestion.md](../congestion.md#left) left.
+
+**What failed.** A slower start for the pace of dialling. In the simulator, with 6 of 60 nodes on one machine and a bound of 14.6 s:
+
+| the pace's start and floor, a second | 100 packets a second for each node | 40 |
+| --- | --- | --- |
+| 256 and 8, as shipped | ready in 15.6 s; all 6 counted as failed | 75 s; 6 |
+| 16 and 8 | 11.9 s; none | 83 s; 6 |
+| 4 and 1 | 15.6 s; none | 56 s; none |
+
+No setting keeps the bound on the narrower machine. And only answers raise the pace, so at 16 a second a frozen rack of 200 would hold every rebuild up for 12 s. It was not kept.
 
 **A fix to try.** Links that a machine's nodes share.
 
-**Test.** None. It takes thousands of processes and a saturated processor. The simulator charges nothing for computing, and gives each node a machine of its own.
+**Test.** `successors_on_a_crowded_machine_are_ready_within_the_bound`, or `scripts/simulate 1 --red-stuff --crowd rebuilders`.
