@@ -17,7 +17,7 @@ missed uploads, and the pages of a repair that has got nowhere for 3 s.
 | **the holders that stay** | Each extent costs one of about 950 a seek, or at worst one for each of the volume's 50 newcomers: 0.05 for each extent that it holds. |
 
 A node gives slivers only under the root that it is asked for. So a wrong root ([recovery-4b](recovery-4b.md)) is taken only if the describer and the source have the same one.
-If only one has, nothing comes, and after 3 s the ledger settles it.
+If only one has, nothing comes, and after 3 s the ledger settles it. A node whose roots are unchecked since a rebuild describes nothing.
 
 **Tests.** `a_successor_that_copies_needs_no_lookup_in_the_ledger` and `a_successor_that_rebuilds_needs_no_lookup_in_the_ledger`, which fail without the fix. `the_ledger_is_asked_only_about_what_peers_leave`,
 `no_node_describes_what_is_copied_from_it` and `a_successor_takes_no_wrong_root_from_its_source_or_from_any_other_node` guard it. It has not been run at the archive's size.

@@ -68,6 +68,9 @@ impl Node {
     ) -> Result<Vec<Stripe>, RpcError> {
         self.joined_as(node)?;
         check_stripe_count(stripes.len())?;
+        if self.state.lock().unchecked.contains(&slice) {
+            return Err(RpcError::unavailable("the node has yet to check its roots"));
+        }
         let store = self.store.clone();
         let read = move || stripes.iter().filter_map(|it| store.describe(slice, it)).collect();
         self.read_for_repair(read).await
