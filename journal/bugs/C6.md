@@ -3,10 +3,22 @@
 **Open.**
 
 **How it shows.** With 2,000 nodes on a host that withheld half of its processors, a change took 79 s of 74, four requests outlasted 60 s, and nodes were called dead 1,030 times: see
-[the runs](../rebuild-order.md#left). No byte was wrong.
+[the runs](../rebuild-order.md#left). It takes less: with 400 nodes on two cores, 300 uploads a minute and 32 leavers that crash, no upload succeeded for 55 s, and 418 requests
+outlasted 60 s. No byte was wrong, and it recovered once the load stopped.
 
-**Cause.** By our reading, a node that has missed one write calls 900 helpers for it, and those handshakes make more nodes miss writes.
+**Causes.** Three things feed themselves.
 
-**A fix to try.** Let missed writes wait while the processors are saturated, since their stripes have a quorum.
+- **A gateway bounds its work in bytes, and not in time.** It takes on over 30 s of uploads. Their editors give up and send them again, and the nodes store and then delete what was
+  delivered. A delivery that outlasts its 20 s is sent again too, which may be why [a gateway on a full network](../real-machines.md#2000-nodes-with-whole-machines-replaced) sent 3.3 bytes for 2.4.
+- **A coordinator that is starved refuses heartbeats,** and each node then calls every coordinator about three times a second. Uploads fail meanwhile with "the ledger is unreachable".
+- **A node that has missed one write calls 900 helpers for it,** and when many do, the handshakes queue ahead of heartbeats. On 400 real nodes each such repair cost about 0.3 s of
+  processor time, but 121 of them were healed with no false death. In the simulator, where nothing has priority, all 50 nodes count as failed.
 
-**Test.** None. It takes thousands of processes and saturated processors, for which the simulator charges nothing. On a fleet that isn't saturated the 900 calls are right, so a count of them would show nothing.
+**What failed.** Once a stripe had taken 5 s, a gateway took on only as many as it had got done in the last 10 s. In a model of a shared bottleneck that raised what was saved from nothing to over
+nine tenths of the capacity. But 200 real nodes on one core, offered 480 uploads a minute, still missed their limits in every run, and not clearly by less: the longest stall was 21 s against 54
+in one pair and 9 against 28 in another, and a third showed no gain. The machine was busy with other work. Fewer than 32 clients may not be refused, and that many at each of two gateways
+were already 20 s of work. It was not kept.
+
+**Fixes to try.** That bound, with a lower floor. Heartbeats that back off from a slow coordinator. Turns for the repair of missed writes, given by the coordinators.
+
+**Test.** `missed_writes_on_a_crowded_machine_get_no_node_called_dead`, or `scripts/simulate 1 --red-stuff --crowd missed-writes`. It shows only the third cause.
