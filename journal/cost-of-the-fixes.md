@@ -48,7 +48,7 @@ The referee's `hard-disks`, 40 emulated disks under Red Stuff, ran once, on f8b5
 Upload p50 and p99 were 263 and 836 ms when calm, and 570 and 2,256 ms during the change.
 
 The referee warned that uploads stopped early, at its limit on bytes, so the end of the change had less load than was meant. The cores waited about 400 s in all for their host.
-6b9345b was not run here. [change-4](bugs/change-4.md#measured) has a run without reading back, which was late too, and the bug is open as [storm-1](bugs/storm-1.md).
+6b9345b was not run here. [change-4](bugs/change-4.md#measured) has a run without reading back, which was late too, and the bug is [storm-1](bugs/storm-1.md).
 
 ## A far ledger
 

@@ -15,12 +15,38 @@ The rate is what makes the bound three quarters of the epoch, and at least 50 MB
 53 MB/s on the grid, and 99 under Red Stuff.
 
 A bound at a rate that the disks can't deliver would be false. So each node times its long background reads, with their waits for
-editors, and reports the rate once it has seen 500 MB. The scrub keeps that figure fresh between changes. The plan goes by the disk
-that is slowest after those of f shards, since a change can finish without those. Going by the very slowest would let one sick disk
+editors, and [tests its speed](#timing-a-disk) besides. The plan goes by the disk
+that is slowest after those of f shards, in either committee, since a change can finish without those. Going by the very slowest would let one sick disk
 stretch the bound for everybody.
 
-Limits: writes are not timed, so a new disk that fills slowly isn't foreseen. The first version left the fixed part of the bound
+The first version left the fixed part of the bound
 out of the division, which an independent check found with an epoch of 19 s.
+
+## Timing a disk
+
+A node reports the least of three figures. *Left* is the part of the time in which no editor's request was outstanding, or the scheduler's quarter if that is more.
+
+| figure | known from | arithmetic |
+| --- | --- | --- |
+| background reads | 500 MB of them | bytes over time, with the waits for editors |
+| repair's writes of 1 MB or more | 500 MB of them | bytes over time, times *left* |
+| a speed test | the node's start | the slower of writing and reading, in the best of the last three tests, times *left* |
+
+A test writes and syncs a block (b) and then a piece (w) beyond the end of the log, reads the piece around the cache (r), and cuts them off again. A piece is 256 KB, or 2 MB on a hard disk.
+Repair syncs once for a step of k pieces, which takes b + k (w − b). It reads a piece in r, or on a hard disk in r + 2 b, since a piece's worth of extents lie in two or three places.
+On the emulated hard disk that is 2.1 MB in 18 + 2 × 8 ms, or 61 MB/s, of which editors left 55%. The helpers really read 26 MB/s.
+
+Tests come at doubling intervals of up to ten minutes, and after each 64 pieces that editors move, so they add at most 1.6% to what a disk writes. *Left* is a mean over as long as it takes to read what the node holds,
+from 10 s to an hour. The figure changes only when it is off by a fifth, so that a change usually gets the bound that its plan told.
+
+| not done | why |
+| --- | --- |
+| Time a read of stored slivers | A successor has none, and a few small blobs would time the processor. |
+| Time a piece with its wait for editors | One request meets a whole burst or none, where a long run uses the pauses. |
+| A scratch file | It would come and go under whatever copies the directory. |
+| Time the simulator's disks | Their requests take no time. |
+
+Limits: the bound doesn't foresee editors who get busier, or a disk that slows, after the plan. Slow disks with up to f shards still make a change late. A disk that compresses, or has a write cache, looks faster in a test than it is.
 
 ## The scheduler
 
@@ -30,7 +56,7 @@ about 10 ms, and wait while an editor's request is outstanding.
 That alone would starve repair on a saturated disk. The obvious guarantee, to wait at most three times as long as the last piece
 took, breaks into every burst of a disk that is only half busy. So the share is kept as an account: service in the pauses counts
 towards it, and a piece goes ahead of editors only when repair has had under a quarter of the last second or so. Both cases are table
-tests. Only the second rule was built.
+tests. Only the second rule was built. Since [storm-1](bugs/storm-1.md), repair and scrubbing have an account each, and repair's also runs while it is idle.
 
 One run each on an idle machine, on the grid, at 773f80b:
 

@@ -1,11 +1,11 @@
-# C4: the bound goes by no disk's writes, and by no successor's disk
+# C4: the bound went by no disk's writes, and by no successor's disk
 
-**Open.**
+**How it showed.** As [storm-2](storm-2.md) did: a change was late, or gave up on sound successors, if their disks couldn't store at the repair rate.
 
-**How it shows.** As [storm-2](storm-2.md) does: a change is late, or gives up on sound successors, if their disks can't store at the repair rate.
+**Cause.** Repair's writes go round the store's scheduler, which was what timed a disk. And the plan looked at the present committee only.
 
-**Cause.** Repair's writes go round the store's scheduler, which is what times a disk. And `Fleet::disk_rate` looks at the present committee, and not at the planned one.
+**Fix.** [Writes are timed](../repair-rate.md#timing-a-disk), both repair's and a speed test's, so an empty disk has a figure within a second. The plan goes by the slower of the two committees.
 
-**A fix to try.** Time writes too, and take the rate from both committees.
+**Tests.** `a_disk_is_timed_by_the_repairs_that_it_stores`, `the_bound_goes_by_the_disks_of_successors_too`.
 
-**Test.** One for each cause: `a_disk_is_timed_by_the_repairs_that_it_stores`, `the_bound_goes_by_the_disks_of_successors_too`.
+**Cost.** A disk has one figure, so one that is slow only to write lengthens all of T, and not just the filling.

@@ -17,6 +17,4 @@ On a hard disk a step is up to 16 MB, still in requests of 2 MB, and a scrub's s
 
 **Cost.** Up to 16 MB of a node's memory for a step, and more for what it passes over. A disk that repair never leaves idle is read back only afterwards.
 
-**What is left.** The bound's T for reading back is at the repair rate until the disks have been timed ([storm-2](storm-2.md)). Beside the editors these gave the pass 45 MB/s, where the rate was 60.
-So a change that [storm-1](storm-1.md) makes late is later than it was, and when it ends it may give up on stayers with up to f shards, which count against f until they have read the rest.
-[change-4](change-4.md#measured) has the figures.
+**What was left** is in [storm-1](storm-1.md) and [storm-2](storm-2.md). [change-4](change-4.md#measured) has the figures.

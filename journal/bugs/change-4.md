@@ -32,4 +32,4 @@ The simulator's case `checked-rot` keeps the workload that the ordinary seeds ha
 A successor that restarts while it is rebuilding reads again all that it had rebuilt. Healing could leave no time for reading: [change-19](change-19.md).
 
 In the first three the crashed leaver had a twentieth of the shards, and the helpers' disks were the limit: 83% busy now, and 66% without reading back. On 40 disks the rebuild alone took 90 s, and the nodes that didn't help had read back in 50.
-Both late changes with this fix gave up on a sound stayer or two. That is open, under [storm-1](storm-1.md).
+Both late changes with this fix gave up on a sound stayer or two. That was [storm-1](storm-1.md).

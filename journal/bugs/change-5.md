@@ -14,4 +14,4 @@ What they wait for is answered by one node alone, as are all of Red Stuff's call
 **What is left.** On four busy cores the repair of those 4,000 blobs took about 30 s, of a bound of 15 s. The bound counts only bytes, and each small blob takes a call to each survivor.
 Joining such calls, up to 64 sums, was tried. It showed no gain on a machine that was busier still, where some survivors failed their sums, and was left out.
 
-**An independent check** traced each call that a handler makes, and found no other cycle: `Deliver` and `FetchForDecode` are answered by one node alone. What is left is [change-5b](change-5b.md).
+**An independent check** traced each call that a handler makes, and found no other cycle: `Deliver` and `FetchForDecode` are answered by one node alone. What was left is [change-5b](change-5b.md).

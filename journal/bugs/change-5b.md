@@ -1,11 +1,16 @@
-# change-5b: the bound has no time for each stripe
+# change-5b: the bound had no time for each blob
 
-**Open.**
+**How it showed.** On the grid, on four busy cores, rebuilding 4,000 small blobs took about 30 s, of a bound of 15 s.
 
-**How it shows.** On the grid, on four busy cores, rebuilding 4,000 small blobs took about 30 s, of a bound of 15 s.
+**Cause.** The bound counted only bytes. Calls for sums are made for an extent at a time, and each blob begins an extent, however small it is. [change-5](change-5.md) has what was tried.
 
-**Cause.** The bound counts only bytes, and each small blob takes a call to each survivor. [change-5](change-5.md) has what was tried.
+**Fix.** The bound has 3 ms for each blob of which a node is to have slivers, on the node with the most. No repair rate shortens that, and a derived rate leaves room for it in the epoch.
 
-**A fix to try.** Give `Usage` each volume's count of stripes, and `Fleet::pace` a time for each.
+That is the work which was measured: 30 s of four cores, over ten nodes and 4,000 blobs, is 3 ms. Another run, on a busy machine, had used 109 s of processor, or 2.7 ms, when it was cut short.
+Time for each *stripe* would be slack, since a long blob's stripes share their calls: it would add 12 days for a node of 20 TB.
 
-**Test.** `the_bound_has_a_millisecond_for_each_stripe`. It shows the cause, since the late change takes a busy processor.
+**Tests.** `the_bound_has_a_millisecond_for_each_stripe`, whose blobs have one each, and `the_time_for_blobs_is_in_the_epoch_and_no_rate_shortens_it`.
+
+**Cost.** 40 PB in blobs of 1 GB, with each node in half of the volumes, adds 17 hours, so a derived rate is 15% higher. A change's record in the ledger has one more field.
+
+**What it takes** is a core for each node. That second run had ten nodes on about two, and gave up at 50 s, twice the bound that it then had.

@@ -1,11 +1,13 @@
-# store-9: on hard disks, deletions make a change late
+# store-9: on hard disks, deletions made a change late
 
-**Open.**
+**How it showed.** With `--disk-kind hdd` and editors who delete, a change with two crashed leavers took 69 s, of a bound of 38, on disks as fast as memory.
 
-**How it shows.** With `--disk-kind hdd` and editors who delete, a change with two crashed leavers took 69 s, of a bound of 38, on disks as fast as memory.
+**Cause.** Repairs and removals kept their order in one lane. A turn of the writer took one kind only, and at most four removals, and turns are 100 ms apart.
+On flash too, a repair waited for every removal before it, and for the space of each to be given back.
 
-**Cause.** A turn of the writer takes repairs or removals, never both (`take_slow`), and turns are 100 ms apart. So each removal between two repairs costs two pauses.
+**Fix.** A repair passes every removal but one of its own stripe, as an upload does, and doesn't wait for the reclaimer. A turn has a step of each kind.
+Taking both in order would not have done: 400 removals would still have been 10 s.
 
-**A fix to try.** Let a turn take both, in order. Not pausing while a removal waits gave 17 s, but would spend a real disk's seeks.
+**Tests.** `repairs_wait_neither_for_removals_of_other_slivers_nor_for_their_space`, which counts turns where the earlier test timed them, and `a_removal_passes_no_put`. [storm-1](storm-1.md#runs) has the runs.
 
-**Test.** `removals_between_repairs_do_not_each_cost_a_hard_disks_pause`: 50 repairs take 100 pauses.
+**Cost.** An upload can wait behind a step of repairs and a step of removals, where it was one or the other. On a disk that is all but full, a repair can be refused just before a removal would have made room, and is tried again.

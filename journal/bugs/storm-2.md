@@ -1,11 +1,15 @@
-# storm-2: the bound takes a disk that hasn't been timed for fast
+# storm-2: the bound took a disk that hadn't been timed for fast
 
-**Open.**
+**How it showed.** On emulated disks of half the repair rate, Red Stuff ended a change at 74.5 s, twice its bound, without a sound successor. The grid took 23 to 26 s, of 23.
 
-**How it shows.** On emulated disks of half the repair rate, Red Stuff ended a change at 74.5 s, twice its bound, without a sound successor. The grid took 23 to 26 s, of 23.
+**Cause.** A disk was timed only once it had given 500 MB to background reads, and the plan left out those that hadn't been. And a read-ahead counted in full each time, though the page cache had it, so a disk that had helped a rebuild seemed fast.
 
-**Cause.** A disk is timed only once it has given 500 MB to background reads, and `Fleet::disk_rate` leaves out those that haven't been. The run itself was not traced. [C4](C4.md) is the rest of this.
+**Fix.** A node [tests its disk's speed](../repair-rate.md#timing-a-disk) from its start on, and scales that by the time that editors leave. A read-ahead is not timed. [C4](C4.md) is the rest of this.
 
-**A fix to try.** Time each disk when its node starts, and keep the figure up to date.
+The formula is the same, and T is now true. Those disks do 25 MB/s, and editors keep them 58% busy, which leaves at most 10.5. So to read the 420 MB of one node takes at least 40 s, where the bound had 8.4.
 
-**Test.** `the_disks_have_been_timed_before_a_change_with_data_is_planned`. It shows the cause, since the late change takes emulated disks.
+**Tests.** `the_disks_have_been_timed_before_a_change_with_data_is_planned`, `an_empty_disk_is_timed_by_a_speed_test_that_leaves_nothing_behind`, `a_speed_test_that_is_cut_short_or_fails_at_any_step_harms_nothing`,
+and those in `store/src/speed.rs`. [storm-1](storm-1.md#runs) has the runs.
+
+**Cost.** Up to 1.6% more written and read, and uploads wait behind each test: three syncs, or about 60 ms of a hard disk. Where the disks are slower than the repair rate the bound is longer, and so is the wait for a holder that has failed.
+A machine whose processors are overloaded makes its disks look busier than they are.

@@ -19,6 +19,7 @@ pub fn usage(cache: &LedgerCache, liveness: &Liveness) -> Usage {
         slice_bytes: cache.volume_bytes().iter().map(|bytes| bytes / shards).collect(),
         disks: liveness.vitals.iter().map(|vitals| vitals.space).collect(),
         disk_rates: liveness.vitals.iter().map(|vitals| vitals.disk_rate).collect(),
+        blobs: cache.volume_blobs(),
     }
 }
 

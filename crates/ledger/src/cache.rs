@@ -95,6 +95,13 @@ impl LedgerCache {
         self.view.fleet.volumes().map(|volume| self.live_sets.bytes(volume)).collect()
     }
 
+    /// The blobs, shared out as the stripes are.
+    pub fn volume_blobs(&self) -> Vec<u64> {
+        let per_stripe = self.head.blobs as f64 / self.live_stripes().max(1) as f64;
+        let blobs = |volume| (self.live_sets.stripes_of(volume) as f64 * per_stripe).round() as u64;
+        self.view.fleet.volumes().map(blobs).collect()
+    }
+
     pub fn live_stripes(&self) -> u64 {
         self.live_sets.stripes()
     }

@@ -141,6 +141,16 @@ impl DiskHealth {
         }
     }
 
+    /// Keeps the disk's speed known, for a change's bound. A failure is for the spot checks to find.
+    pub async fn run_speed_tests(&self) {
+        // A simulated disk's requests take no time.
+        while host::simulated().is_none() {
+            _ = self.store.test_speed_if_due().await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        std::future::pending().await
+    }
+
     pub async fn run_spot_checks(&self, threads: &Arc<Threads>) {
         loop {
             let (every, reads, writes) = {

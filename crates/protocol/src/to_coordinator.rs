@@ -128,8 +128,7 @@ impl Heartbeat {
 pub struct Vitals {
     pub stored_bytes: u64,
     pub space: Option<Space>,
-    /// Bytes a second that its disk has lately delivered to repair and the scrub, when they waited
-    /// only for the disk.
+    /// Bytes a second that its disk can give to repair, beside the editors.
     pub disk_rate: Option<u64>,
     /// Stripes that it saw live, and that the ledger has neither kept nor remembers dropping.
     pub forgotten_stripes: u64,

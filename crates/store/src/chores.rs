@@ -27,7 +27,7 @@ impl Writer {
     }
 
     pub fn do_chores(&mut self) {
-        // Repairs wait for the reclaimer, so it works through the pause between two turns.
+        // Removals wait for the reclaimer, so it works through the pause between two turns.
         loop {
             self.reclaimer.step(&self.shared, self.log.end(), &self.salvage);
             if self.reclaimer.is_done() || self.shared.queue.paused_until().is_none() {
@@ -107,7 +107,7 @@ impl Writer {
         }
         self.write(&puts, false, Purpose::Control)?;
         self.salvage.pass(end);
-        // At once, or the walk would keep the reclaimer busy, and repairs waiting, until its end.
+        // At once, or the walk would keep the reclaimer busy, and removals waiting, until its end.
         let steps = to_reclaim.len().div_ceil(reclaim::RECORDS_PER_STEP);
         self.reclaimer.examine(to_reclaim);
         (0..steps).for_each(|_| self.reclaimer.step(&self.shared, self.log.end(), &self.salvage));

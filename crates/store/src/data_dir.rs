@@ -205,8 +205,9 @@ impl DataDir {
 
     /// Pulls it into the page cache, and waits for that.
     pub fn read_ahead(&self, name: Name, range: Range<u64>, purpose: Purpose) {
-        let (bytes, last) = (range.end.saturating_sub(range.start), range.end.saturating_sub(1));
-        _ = self.gate.read(purpose, bytes as usize, || {
+        let last = range.end.saturating_sub(1);
+        // It counts as no bytes, since it is often there already, and the disk would seem fast.
+        _ = self.gate.read(purpose, 0, || {
             let file = self.get(name, false)?;
             file.advise(range, Advice::WillRead);
             file.read(last, 1, Cache::Use)

@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use protocol::Purpose;
+use tokio::time::Instant;
 
 use crate::{DiskKind, scheduler::Scheduler, timed::Calls};
+
+/// A smaller one is of a repair that is in no hurry, and would time little but its sync.
+const LEAST_TIMED_WRITE: usize = 1 << 20;
 
 /// The work that passes has finished with the disk when it returns, and never passes again.
 pub struct Gate {
@@ -39,6 +43,11 @@ impl Gate {
     pub fn write<T>(&self, purpose: Purpose, bytes: usize, write: impl FnOnce() -> T) -> T {
         match purpose {
             Purpose::Upload => self.scheduler.run(purpose, bytes, write),
+            Purpose::Copy | Purpose::Rebuild if bytes >= LEAST_TIMED_WRITE => {
+                let (began, outcome) = (Instant::now(), write());
+                self.scheduler.speed().note_write(bytes, began.elapsed());
+                outcome
+            }
             _ => write(),
         }
     }

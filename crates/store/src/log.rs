@@ -3,15 +3,17 @@
 //! Only a segment's last commit can be torn. A restart begins a new segment, and a commit that
 //! fails is cut off before the next is written.
 
-use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+use std::{collections::VecDeque, io, ops::Range, sync::Arc, time::Duration};
 
 use protocol::Purpose;
+use tokio::time::Instant;
 
 use crate::{
-    Advice, BLOCK, DiskKind, File, Shared, Sliver,
+    Advice, BLOCK, Cache, DiskKind, File, Shared, Sliver,
     data_dir::Name,
     frame,
     record::{Change, Header, Position, Record, Segment},
+    speed::SpeedTest,
 };
 
 static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
@@ -19,6 +21,9 @@ static PADDING: [u8; BLOCK as usize] = [0; BLOCK as usize];
 /// Writing over an old segment changes nothing that the file system must sync, and so saves a
 /// seek in each commit. Checkpoints free about one for each that is begun.
 const SPARE_SEGMENTS: usize = 2;
+
+/// Uploads wait behind a speed test, so it goes no further on a disk that takes this long for a block.
+const SLOWEST_TESTED: Duration = Duration::from_millis(500);
 
 pub struct Log {
     shared: Arc<Shared>,
@@ -93,6 +98,39 @@ impl Log {
             file.sync()
         })?;
         self.trim()
+    }
+
+    /// Times the disk in the same way, with a block and then a piece, and reads the piece back.
+    pub fn test_speed(&mut self) -> io::Result<SpeedTest> {
+        self.trim()?;
+        let (file, shared) = (self.segment()?, self.shared.clone());
+        let (gate, start) = (&shared.data_dir.gate, self.end.offset());
+        let bytes = gate.scheduler.piece_bytes();
+        let timed = |io: &dyn Fn() -> io::Result<()>| {
+            let began = Instant::now();
+            io().map(|()| began.elapsed())
+        };
+        let write = |offset, bytes| {
+            let parts = vec![&PADDING[..]; bytes / PADDING.len()];
+            let write = || file.write(offset, &parts).and_then(|()| file.sync());
+            timed(&|| gate.write(Purpose::Control, bytes, write))
+        };
+        let read = || file.read(start + BLOCK, bytes, Cache::Bypass).map(drop);
+        // Cutting a spare segment short would cost each of its commits a seek.
+        let is_spare = file.size()? >= start + BLOCK + bytes as u64;
+        let test = write(start, PADDING.len()).and_then(|block| {
+            if block > SLOWEST_TESTED {
+                return Ok(SpeedTest { block, write: block, read: Duration::ZERO });
+            }
+            let write = write(start + BLOCK, bytes)?;
+            Ok(SpeedTest {
+                block,
+                write,
+                read: timed(&|| gate.read(Purpose::Control, bytes, read))?,
+            })
+        });
+        self.ragged = !is_spare || test.is_err();
+        self.trim().and(test)
     }
 
     /// No replay will begin before this segment.

@@ -2,16 +2,18 @@
 //!
 //! A disk ignores priorities, so the only way to go behind an editor is not to ask. Background
 //! requests are small, go one at a time, and wait while any editor's is outstanding. An editor
-//! therefore waits for one of them at most.
+//! therefore waits for one of them at most. Scrubbing goes behind repair in the same way.
 
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard};
 use protocol::Purpose;
 use tokio::time::Instant;
 
-/// The part of the disk's time that background work gets, however much editors want it.
-const SHARE: f64 = 0.25;
+use crate::speed::Speed;
+
+/// The part of the disk's time that repair gets, and so does scrubbing, however much editors want it.
+pub const SHARE: f64 = 0.25;
 
 /// Background work that has lately had more than its share waits this long for a pause in the
 /// editors' requests. So on a disk that has time to spare, it doesn't break into their bursts.
@@ -20,32 +22,37 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// What a background request costs the disk, at most. Any longer was spent behind editors.
 const MOST_CHARGED: Duration = Duration::from_millis(20);
 
-/// The measured rate is of about the last so many bytes, and unknown until there have been as many.
-const RATE_OVER_BYTES: f64 = 500e6;
-
 pub struct Scheduler {
     piece_bytes: usize,
-    /// Held by the background request whose turn it is.
-    turn: Mutex<()>,
+    /// Each is held by the request of its kind whose turn it is.
+    repair: Mutex<Account>,
+    scrub: Mutex<Account>,
+    /// Held by the background request that is at the disk.
+    disk: Mutex<()>,
     state: Mutex<State>,
-    no_editors: Condvar,
+    quieter: Condvar,
 }
 
 struct State {
     editors: usize,
-    account: Account,
-    rate: Rate,
+    /// Those that wait too.
+    repairs: usize,
+    last_repair: Instant,
+    speed: Speed,
 }
 
 impl Scheduler {
     pub fn new(disk_seeks: bool) -> Scheduler {
-        let state = State { editors: 0, account: Account::new(), rate: Rate::default() };
+        let state =
+            State { editors: 0, repairs: 0, last_repair: Instant::now(), speed: Speed::new() };
         Scheduler {
             // About 10 ms of a hard disk, or of the slowest flash.
             piece_bytes: if disk_seeks { 2 << 20 } else { 256 << 10 },
-            turn: Mutex::new(()),
+            repair: Mutex::new(Account::new()),
+            scrub: Mutex::new(Account::new()),
+            disk: Mutex::new(()),
             state: Mutex::new(state),
-            no_editors: Condvar::new(),
+            quieter: Condvar::new(),
         }
     }
 
@@ -59,44 +66,73 @@ impl Scheduler {
     pub fn run<T>(&self, purpose: Purpose, bytes: usize, io: impl FnOnce() -> T) -> T {
         match purpose {
             Purpose::Upload | Purpose::Download => self.for_editor(io),
-            _ => self.in_background(bytes, io),
+            Purpose::Copy | Purpose::Rebuild => self.for_repair(bytes, io),
+            _ => self.in_turn(self.scrub.lock(), true, bytes, io),
         }
     }
 
-    /// Bytes a second that long runs of background work have lately had, beside the editors.
-    pub fn background_rate(&self) -> Option<u64> {
-        self.state.lock().rate.get()
+    pub fn speed(&self) -> MappedMutexGuard<'_, Speed> {
+        MutexGuard::map(self.state.lock(), |state| &mut state.speed)
     }
 
     fn for_editor<T>(&self, io: impl FnOnce() -> T) -> T {
-        self.state.lock().editors += 1;
-        let outcome = io();
         let mut state = self.state.lock();
+        state.editors += 1;
+        state.speed.set_busy(true);
+        let outcome = MutexGuard::unlocked(&mut state, io);
         state.editors -= 1;
         if state.editors == 0 {
-            self.no_editors.notify_one();
+            state.speed.set_busy(false);
+            self.quieter.notify_all();
         }
         outcome
     }
 
-    fn in_background<T>(&self, bytes: usize, io: impl FnOnce() -> T) -> T {
-        let turn = self.turn.lock();
-        let asked = Instant::now();
+    /// Repair's share is of all the time, whether it was asking or not. A rebuild goes at the pace
+    /// of its slowest helper, and leaves the others idle. If each then sat out a burst of its
+    /// editors, there would always be one that did.
+    fn for_repair<T>(&self, bytes: usize, io: impl FnOnce() -> T) -> T {
         let mut state = self.state.lock();
-        let longest = state.account.longest_wait;
-        self.no_editors.wait_while_for(&mut state, |state| state.editors > 0, longest);
+        let idle = if state.repairs == 0 { state.last_repair.elapsed() } else { Duration::ZERO };
+        state.repairs += 1;
         drop(state);
 
-        let began = Instant::now();
-        let outcome = io();
+        let mut account = self.repair.lock();
+        account.longest_wait = account.longest_wait.saturating_sub(idle);
+        let outcome = self.in_turn(account, false, bytes, io);
+
         let mut state = self.state.lock();
-        state.account.charge(asked.elapsed(), began.elapsed());
-        if 2 * bytes >= self.piece_bytes {
-            state.rate.add(bytes, asked.elapsed());
+        (state.repairs, state.last_repair) = (state.repairs - 1, Instant::now());
+        if state.repairs == 0 {
+            self.quieter.notify_all();
         }
-        drop(state);
+        outcome
+    }
+
+    fn in_turn<T>(
+        &self,
+        mut account: MutexGuard<Account>,
+        yields_to_repair: bool,
+        bytes: usize,
+        io: impl FnOnce() -> T,
+    ) -> T {
+        let (asked, mut met_repair) = (Instant::now(), false);
+        let must_wait = |state: &mut State| {
+            let behind_repair = yields_to_repair && state.repairs > 0;
+            met_repair |= behind_repair;
+            state.editors > 0 || behind_repair
+        };
+        self.quieter.wait_while_for(&mut self.state.lock(), must_wait, account.longest_wait);
+
+        let (disk, began) = (self.disk.lock(), Instant::now());
+        let outcome = io();
+        MutexGuard::unlock_fair(disk);
+        account.charge(asked.elapsed(), began.elapsed());
+        if 2 * bytes >= self.piece_bytes && !met_repair {
+            self.speed().note_read(bytes, asked.elapsed());
+        }
         // In the order asked, or a long scan would keep the disk from a short repair.
-        parking_lot::MutexGuard::unlock_fair(turn);
+        MutexGuard::unlock_fair(account);
         outcome
     }
 }
@@ -116,24 +152,6 @@ impl Account {
     fn charge(&mut self, elapsed: Duration, served: Duration) {
         let earned = served.min(MOST_CHARGED).div_f64(SHARE);
         self.longest_wait = (self.longest_wait + earned).saturating_sub(elapsed).min(LONGEST_WAIT);
-    }
-}
-
-#[derive(Default)]
-struct Rate {
-    bytes: f64,
-    seconds: f64,
-}
-
-impl Rate {
-    fn add(&mut self, bytes: usize, took: Duration) {
-        let kept = (RATE_OVER_BYTES / self.bytes).min(1.0);
-        self.bytes = self.bytes * kept + bytes as f64;
-        self.seconds = self.seconds * kept + took.as_secs_f64();
-    }
-
-    fn get(&self) -> Option<u64> {
-        (self.bytes >= RATE_OVER_BYTES).then(|| (self.bytes / self.seconds) as u64)
     }
 }
 
@@ -173,12 +191,12 @@ mod tests {
     #[test]
     fn repair_waits_for_an_editor_and_an_editor_for_nobody() {
         let scheduler = &Scheduler::new(true);
-        scheduler.state.lock().account.longest_wait = 3_600_000 * MS;
+        scheduler.repair.lock().longest_wait = 3_600_000 * MS;
         let (done, order) = mpsc::channel();
         thread::scope(|scope| {
             scheduler.run(Purpose::Upload, 1, || {
                 scope.spawn(|| scheduler.run(Purpose::Copy, 1, || done.send("repair")));
-                while !scheduler.turn.is_locked() {
+                while !scheduler.repair.is_locked() {
                     thread::yield_now();
                 }
                 let read = || scheduler.run(Purpose::Download, 1, || done.send("read"));
@@ -189,15 +207,45 @@ mod tests {
         assert_eq!(Vec::from_iter(order.try_iter()), ["read", "upload", "repair"]);
     }
 
+    /// Makes a request for repair while `meanwhile` keeps something else outstanding.
+    fn repair_gets_through(scheduler: &Scheduler, meanwhile: impl FnOnce(&dyn Fn())) -> bool {
+        let (done, finished) = mpsc::channel();
+        let got_through = std::cell::Cell::new(false);
+        thread::scope(|scope| {
+            meanwhile(&|| {
+                let done = done.clone();
+                scope.spawn(move || scheduler.run(Purpose::Rebuild, 1, || done.send(())));
+                got_through.set(finished.recv_timeout(10_000 * MS).is_ok());
+            })
+        });
+        got_through.get()
+    }
+
     #[test]
-    fn the_rate_is_unknown_at_first_and_then_follows_the_disk() {
-        let mut rate = Rate::default();
-        let mut after = |requests, took| {
-            (0..requests).for_each(|_| rate.add(2_000_000, took));
-            rate.get().map(|rate| (rate as f64 / 1e6).round())
-        };
-        assert_eq!(after(100, 10 * MS), None);
-        assert_eq!(after(200, 10 * MS), Some(200.0));
-        assert_eq!(after(2000, 40 * MS), Some(50.0));
+    fn repair_that_has_been_idle_does_not_sit_out_the_editors_burst() {
+        let scheduler = &Scheduler::new(true);
+        scheduler.repair.lock().longest_wait = 20_000 * MS;
+        scheduler.state.lock().last_repair -= 20_000 * MS;
+        assert!(repair_gets_through(scheduler, |ask| scheduler.run(Purpose::Upload, 1, ask)));
+    }
+
+    #[test]
+    fn repair_does_not_wait_behind_a_scrub_that_waits_for_editors() {
+        let scheduler = &Scheduler::new(true);
+        scheduler.repair.lock().longest_wait = Duration::ZERO;
+        scheduler.scrub.lock().longest_wait = 3_600_000 * MS;
+        thread::scope(|scope| {
+            assert!(repair_gets_through(scheduler, |ask| scheduler.run(
+                Purpose::Upload,
+                1,
+                || {
+                    scope.spawn(|| scheduler.run(Purpose::Scrub, 1, || ()));
+                    while !scheduler.scrub.is_locked() {
+                        thread::yield_now();
+                    }
+                    ask();
+                }
+            )));
+        });
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use protocol::{Axis, Purpose, Root};
 
 use crate::{
-    BLOCK, Error, Shared, Sliver,
+    BLOCK, Error, Limits, Shared, Sliver,
     append::append,
     audit::{self, Audit, Depth},
     checkpoint::Checkpoints,
@@ -67,8 +67,19 @@ impl Writer {
         if !turn.checks.is_empty() {
             answer(turn.checks, &self.log.check().map_err(Error::from));
         }
+        if !turn.speed_tests.is_empty() {
+            answer(turn.speed_tests, &self.test_speed().map_err(Error::from));
+        }
         self.do_chores();
         true
+    }
+
+    fn test_speed(&mut self) -> io::Result<()> {
+        let (speed_test, scheduler) =
+            (self.log.test_speed()?, &self.shared.data_dir.gate.scheduler);
+        let Limits { kind, step_bytes, .. } = self.shared.limits;
+        scheduler.speed().note_test(speed_test.rate(kind, scheduler.piece_bytes(), step_bytes));
+        Ok(())
     }
 
     /// Takes in a record that is durable, with those of its slivers that count.

@@ -16,7 +16,8 @@ fn sliver(shard: u16, nth: u64) -> Sliver {
     Sliver { stripe, shard: Shard(shard), axis: Axis::Primary, bytes: vec![7; 5000].into() }
 }
 
-/// How long one repaired sliver waits to be stored, just after a slice was released.
+/// How long one repaired sliver waits to be stored, just after a slice was released, and the
+/// release to end.
 fn wait_of_a_repair(filled_as: DiskKind, opened_as: DiskKind) -> Duration {
     let dir = tempfile::tempdir().unwrap();
     let open = |kind| {
@@ -30,9 +31,10 @@ fn wait_of_a_repair(filled_as: DiskKind, opened_as: DiskKind) -> Duration {
     let store = open(opened_as);
     let all = StripeSet::from_iter((0..STRIPES).map(|nth| sliver(0, nth).stripe.id.number));
     let mut release = Box::pin(store.remove(Slice { volume: Volume(0), shard: Shard(0) }, all));
-    _ = (&mut release).now_or_never();
+    let released = (&mut release).now_or_never();
     let began = Instant::now();
     block_on(store.put(vec![sliver(1, 0)], Purpose::Copy)).unwrap();
+    released.unwrap_or_else(|| block_on(release)).unwrap();
     began.elapsed()
 }
 

@@ -83,6 +83,10 @@ impl LiveSets {
         self.0.get(&volume).map_or(0, |volume| volume.bytes)
     }
 
+    pub fn stripes_of(&self, volume: Volume) -> u64 {
+        self.0.get(&volume).map_or(0, |volume| volume.stripes)
+    }
+
     pub fn stripes(&self) -> u64 {
         self.0.values().map(|volume| volume.stripes).sum()
     }

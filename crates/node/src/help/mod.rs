@@ -29,8 +29,9 @@ use crate::{
     throttle::LARGEST_BATCH,
 };
 
-/// Stripes that one call waits for at a time, so that small ones can share a trip to the disk.
-const RUN: usize = 32;
+/// Stripes that one call waits for at a time, so that they can share a trip to the disk. That is
+/// a batch of the usual slivers, since a hard disk fetches an extent whole, and twice if it is cut.
+const RUN: usize = 128;
 
 /// As many as a rebuilder has batches on the way, so that the one furthest behind can have them all.
 const READS_AT_ONCE: usize = BYTES_RESERVED / LARGEST_BATCH;

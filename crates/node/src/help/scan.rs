@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use erasure::redstuff::{self, Source};
 use protocol::{
     Axis, Code, Purpose, Shard, ShardSet, Stripe, StripeId, StripeNumber,
-    to_node::{Gave, Symbols},
+    to_node::{Fetch, Gave, Portion, Symbols},
 };
-use store::Store;
+use store::{DiskKind, Store};
 
-use crate::serve::read_verified;
+use crate::{long_reads, serve::read_verified};
 
 /// The symbols that one read of a stripe's slivers gave.
 pub struct Scan {
@@ -41,13 +42,10 @@ impl Scan {
         enough: usize,
     ) -> (Vec<Option<Scan>>, usize) {
         let (lost_shards, lost) = (Vec::from_iter(lost.iter()), Arc::new(lost));
-        let (mut scans, mut slivers, mut bytes) = (vec![], vec![], 0);
-        let mut scan = |id: StripeId, place| {
+        let (mut scans, mut bytes) = (vec![], 0);
+        let scan = |id: StripeId| {
             let stripe =
                 from.iter().find_map(|&shard| store.describe(id.slice(shard), id.number))?;
-            let read = read_verified(store, code, &stripe, axis.other(), from, Purpose::Rebuild);
-            let read = from.iter().zip(read);
-            slivers.extend(read.filter_map(|(&shard, sliver)| Some((place, shard, sliver?))));
             Some(Scan {
                 stripe,
                 symbol_len: stripe.layout(code).symbol_len(),
@@ -59,10 +57,16 @@ impl Scan {
         while bytes < enough
             && let Some(&id) = ids.get(scans.len())
         {
-            let scan = scan(id, scans.len());
+            let scan = scan(id);
             bytes += scan.as_ref().map_or(0, |s| s.stripe.bytes_on(code, axis.other(), from));
             scans.push(scan);
         }
+        let found =
+            || scans.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?.stripe)));
+        let read = read_slivers(store, code, found().map(|it| it.1), axis.other(), from);
+        let named = found().flat_map(|(place, _)| from.iter().map(move |&shard| (place, shard)));
+        let slivers = named.zip(read).filter_map(|((place, shard), it)| Some((place, shard, it?)));
+        let slivers = Vec::from_iter(slivers);
 
         // All stripes at once, since a symbol is far narrower than what the arithmetic works on.
         let wanted = |Scan { stripe, targets, .. }: &Scan| {
@@ -122,6 +126,22 @@ impl Scan {
     }
 }
 
+/// These shards of each stripe in turn, read as they lie on the disk.
+fn read_slivers(
+    store: &Store,
+    code: Code,
+    stripes: impl Iterator<Item = Stripe>,
+    axis: Axis,
+    shards: &[Shard],
+) -> Vec<Option<Bytes>> {
+    if store.kind() == DiskKind::Hdd {
+        let wanted = stripes.map(|stripe| (stripe, shards.to_vec())).collect();
+        let all = Fetch { portion: Portion::Whole(axis), wanted };
+        return long_reads::read(store, code, &all, Purpose::Rebuild);
+    }
+    stripes.flat_map(|it| read_verified(store, code, &it, axis, shards, Purpose::Rebuild)).collect()
+}
+
 /// The answer to a call, so far.
 pub struct Gift<'a> {
     call: &'a Symbols,
@@ -161,5 +181,42 @@ impl Gift<'_> {
 
     pub fn bytes(&self) -> usize {
         self.body.len() + size_of_val(&self.gave.absent[..])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use erasure::WorkerPool;
+    use protocol::{Extent, Sealed, Volume};
+    use store::{Limits, Sliver, memory::MemoryDisk};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents() {
+        let (code, axis, shard) = (Code::red_stuff(20, 2).unwrap(), Axis::Secondary, Shard(3));
+        let sealed = Sealed::new(vec![7; 400_000], None);
+        let sliver = |nth: u8| {
+            let number = Extent((nth / 8).into()).stripe(nth % 8);
+            let stripe = sealed.named(StripeId { volume: Volume(0), number });
+            let list = [vec![(axis, stripe.sliver_on(code, shard))]];
+            let (layout, root) = (stripe.layout(code), &stripe.root.0);
+            let made = layout.encode(root, sealed.payload(), &list, WorkerPool::ALONE);
+            Sliver { stripe, shard, axis, bytes: made.concat().into() }
+        };
+        let mut slivers = Vec::from_iter((0..32).map(sliver));
+        let ids = Vec::from_iter(slivers.iter().map(|it| it.stripe.id));
+        slivers.remove(5);
+        let disk = MemoryDisk::new(0);
+        disk.state().limits = Limits::HDD;
+        let store = Store::open(disk.clone(), "node").unwrap();
+        store.put(slivers, Purpose::Copy).await.unwrap();
+
+        let (before, lost) = (disk.state().direct_reads, ShardSet::from_iter([Shard(0)]));
+        let (scans, _) = Scan::read(&store, code, &ids, axis.other(), &[shard], lost, usize::MAX);
+        assert_eq!(disk.state().direct_reads - before, 1);
+        for (nth, scan) in scans.iter().enumerate() {
+            assert_eq!(scan.as_ref().is_some_and(|it| it.given_by(shard).is_some()), nth != 5);
+        }
     }
 }

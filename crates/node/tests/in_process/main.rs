@@ -1,11 +1,11 @@
 //! Real nodes and a real coordinator in one process, for faults that no signal can deal.
 
 mod abandoned;
+mod bound;
 mod cut_off;
 mod duplicates;
 mod flood;
 mod hung_disk;
-mod known_bugs;
 mod lookups;
 mod many_sums;
 mod rig;

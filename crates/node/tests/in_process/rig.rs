@@ -9,6 +9,7 @@ use std::{
 
 use client::Client;
 use coordinator::Coordinator;
+use futures::future::join_all;
 use node::Node;
 use protocol::{
     Code, ContentId, Secret,
@@ -16,6 +17,7 @@ use protocol::{
     report::{NodeState, NodeStatus, Status},
     to_coordinator::{Advance, GetStatus},
 };
+use store::Store;
 use tempfile::TempDir;
 use tokio::{
     net::TcpListener,
@@ -161,4 +163,45 @@ pub async fn await_status(client: &Client, is_due: impl Fn(&Status) -> bool) -> 
 async fn listen() -> (String, TcpListener) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     (listener.local_addr().unwrap().to_string(), listener)
+}
+
+/// Four nodes in their first epoch. Gives their coordinator, and a gateway.
+pub async fn formed(dir: &TempDir, stop: &CancellationToken) -> (Vec<String>, Arc<Client>) {
+    let network = Network::new(&SECRET.into());
+    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, stop).await;
+    let start = |nth| start_node(format!("node-{nth}"), dir, &direct, stop.clone());
+    start(0).await;
+    join_all((1..4).map(start)).await;
+    let client = Client::new(network, &direct, 1 << 28);
+    client.call(&ADVANCE).await.unwrap();
+    client.refresh_view().await.unwrap();
+    let running = client.clone();
+    tokio::spawn(async move { running.run().await });
+    (direct, client)
+}
+
+/// Four nodes with no blob. Gives their stores, and a gateway.
+pub async fn with_stores(dir: &TempDir, stop: &CancellationToken) -> (Vec<Store>, Arc<Client>) {
+    let network = Network::new(&SECRET.into());
+    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, stop).await;
+    let mut stores = vec![];
+    for nth in 0..4 {
+        let (config, listener) =
+            place_node(dir.path(), format!("node-{nth}"), direct.clone()).await;
+        let node = Node::open(config, &SECRET.into(), network.clone()).unwrap();
+        tokio::spawn(node.clone().run(listener, stop.clone()));
+        node.wait_until_joined().await;
+        stores.push(node.store().clone());
+    }
+    let client = Client::new(network, &direct, 1 << 28);
+    change(&client).await;
+    client.refresh_view().await.unwrap();
+    let running = client.clone();
+    tokio::spawn(async move { running.run().await });
+    (stores, client)
+}
+
+pub async fn change(client: &Client) {
+    client.call(&ADVANCE).await.unwrap();
+    await_status(client, |status| !status.changing).await;
 }

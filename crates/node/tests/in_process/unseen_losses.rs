@@ -8,10 +8,7 @@ use store::Store;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    known_bugs::{change, with_stores},
-    rig::{await_status, save},
-};
+use crate::rig::{await_status, change, save, with_stores};
 
 async fn empty(stores: &[Store]) {
     let removals = stores.iter().flat_map(|store| {

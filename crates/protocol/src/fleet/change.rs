@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Contents, Fault, Fleet, Member, Pace, Reading, Word};
+use super::{Assignment, Contents, Fault, Fleet, Member, Pace, Reading, Usage, Word};
 use crate::{
     Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -108,14 +108,14 @@ impl Fleet {
     /// Plans the next change, given what one slice of each volume stores.
     pub fn plan(&self, slice_bytes: &[u64], now: Duration) -> Result<Plan, Unplannable> {
         let capacity = |node| self.member(node).profile.capacity;
-        self.plan_from(&self.placements(slice_bytes), capacity, None, now)
+        self.plan_from(&self.placements(slice_bytes), capacity, &Usage::default(), now)
     }
 
     pub(super) fn plan_from(
         &self,
         placements: &[Placement],
         capacity: impl Fn(NodeId) -> u64,
-        disk_rate: Option<u64>,
+        usage: &Usage,
         now: Duration,
     ) -> Result<Plan, Unplannable> {
         let bytes = |volume: Volume| placements.get(volume.index()).map_or(0, |it| it.slice_bytes);
@@ -137,7 +137,7 @@ impl Fleet {
         let holders = without(&goes, 1.0)
             .or_else(|why| if is_a_repair { without(&goes, REPAIR_STRETCH) } else { Err(why) })
             .or_else(|why| without(&|it| it.leaving, 1.0).map_err(|_| why))?;
-        Ok(self.forecast(holders, bytes, disk_rate))
+        Ok(self.forecast(holders, bytes, usage))
     }
 
     pub(super) fn placements(&self, slice_bytes: &[u64]) -> Vec<Placement> {
@@ -161,7 +161,7 @@ impl Fleet {
         &self,
         holders: Vec<Vec<NodeId>>,
         bytes: impl Fn(Volume) -> u64,
-        disk_rate: Option<u64>,
+        usage: &Usage,
     ) -> Plan {
         let mut forecast = Forecast::default();
         // What each node stores before and after; `None` if it has no slice.
@@ -201,7 +201,8 @@ impl Fleet {
             names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
         }
         let fullest = before.iter().chain(&after).flatten().max().copied().unwrap_or(0);
-        let (pace, bound_seconds) = self.pace(fullest, disk_rate);
+        let disk_rate = self.disk_rate(usage, &holders);
+        let (pace, bound_seconds) = self.pace(fullest, most_blobs(usage, &holders), disk_rate);
         let forecast = Forecast {
             bound_seconds,
             warning: self.misfit(pace, bound_seconds),
@@ -450,6 +451,17 @@ impl Fleet {
         (change.finished, change.gave_up_on) = (Some(now), gave_up_on);
         change.confirming_since = None;
     }
+}
+
+/// The most blobs of which any node is to have slivers.
+fn most_blobs(usage: &Usage, holders: &[Vec<NodeId>]) -> u64 {
+    let mut of_node = BTreeMap::<NodeId, u64>::new();
+    for (holders, blobs) in holders.iter().zip(&usage.blobs) {
+        distinct(holders.clone())
+            .into_iter()
+            .for_each(|it| *of_node.entry(it).or_default() += blobs);
+    }
+    of_node.into_values().max().unwrap_or(0)
 }
 
 fn distinct(mut nodes: Vec<NodeId>) -> Vec<NodeId> {

@@ -13,6 +13,10 @@ const LEAST_DERIVED_RATE: u64 = 50_000_000;
 /// A derived rate gives the bound this share of the epoch. The rest is for a change that runs late.
 const SHARE_OF_EPOCH: f64 = 0.75;
 
+/// However small a blob is, rebuilding it takes calls of its own. `journal/bugs/change-5b.md` has
+/// the measurements.
+const TIME_PER_BLOB: Duration = Duration::from_millis(3);
+
 /// The epoch that is planned for where operators start every change.
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -21,8 +25,11 @@ const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 pub struct Pace {
     /// The repair rate at which the bound fits the epoch.
     needed: u64,
-    /// What the disks have been seen to deliver to repair, beside the editors' load.
+    /// What the disks can give to repair, beside the editors' load.
     disk_rate: Option<u64>,
+    /// The part of the bound that goes by the number of blobs, and that no rate shortens.
+    #[serde(default)]
+    for_blobs: Duration,
 }
 
 impl Pace {
@@ -48,13 +55,15 @@ impl Fleet {
         self.settings.auto_epoch.unwrap_or(WEEK)
     }
 
-    /// The pace of a change whose fullest node stores so much, and its bound in seconds.
-    pub(super) fn pace(&self, fullest: u64, disk_rate: Option<u64>) -> (Pace, f64) {
+    /// The pace of a change whose fullest node stores so much, and in which none has slivers of
+    /// more blobs than these. Also its bound in seconds.
+    pub(super) fn pace(&self, fullest: u64, blobs: u64, disk_rate: Option<u64>) -> (Pace, f64) {
         let work = self.scans() * fullest as f64;
-        let fixed = self.fixed_time().as_secs_f64();
+        let for_blobs = TIME_PER_BLOB.mul_f64(blobs as f64);
+        let fixed = (self.fixed_time() + for_blobs).as_secs_f64();
         // In an epoch too short for the fixed part, no rate would do.
         let time = (SHARE_OF_EPOCH * self.epoch_length().as_secs_f64() - fixed).max(0.5);
-        let pace = Pace { needed: (work / time) as u64, disk_rate };
+        let pace = Pace { needed: (work / time) as u64, disk_rate, for_blobs };
         (pace, fixed + work / pace.speed(self.settings.repair_rate))
     }
 
@@ -99,7 +108,9 @@ impl Fleet {
         let fixed = self.fixed_time();
         if let Some(change) = self.changes.last_mut().filter(|change| change.finished.is_none()) {
             let slower = change.pace.speed(before) / change.pace.speed(rate);
-            let left = change.due.saturating_sub(now).as_secs_f64() * slower;
+            let left = change.due.saturating_sub(now);
+            let for_blobs = change.pace.for_blobs.min(left);
+            let left = for_blobs.as_secs_f64() + (left - for_blobs).as_secs_f64() * slower;
             change.due = now + fixed + Duration::from_secs_f64(left.min(f64::from(u32::MAX)));
         }
     }
@@ -110,7 +121,7 @@ mod tests {
     use super::*;
     use crate::fleet::{
         Usage,
-        tests::{NOW, formed},
+        tests::{NOW, add, formed},
     };
 
     const MB: u64 = 1_000_000;
@@ -175,5 +186,36 @@ mod tests {
         let before = days(&fleet);
         fleet.set_repair_rate(Some(400 * MB), NOW);
         assert!((before / days(&fleet) - 2.0).abs() < 0.01);
+    }
+
+    /// They will hold over f shards, so the change can't finish without them.
+    #[test]
+    fn the_bound_goes_by_the_disks_of_successors_too() {
+        let mut fleet = formed();
+        (10..15).for_each(|nth| _ = add(&mut fleet, &format!("n{nth}")));
+        fleet.set_leaving(&Vec::from_iter((0..5).map(|nth| format!("n{nth}"))), true).unwrap();
+        let usage = Usage {
+            slice_bytes: vec![1000; fleet.committee.len()],
+            disk_rates: [[Some(1000); 5], [Some(1000); 5], [Some(10); 5]].concat(),
+            ..Usage::default()
+        };
+        let bound = fleet.plan_to_fit(&usage, NOW).unwrap().forecast.bound_seconds;
+        // Each has to store 16 slices.
+        let needed = 16.0 * 1000.0 / 10.0;
+        assert!(bound >= needed, "the successors need {needed} s, of a bound of {bound}");
+    }
+
+    #[test]
+    fn the_time_for_blobs_is_in_the_epoch_and_no_rate_shortens_it() {
+        let (mut fleet, mut usage) = archive(16, None);
+        // Each node is in every volume.
+        usage.blobs = vec![1_000_000; fleet.committee.len()];
+        let for_blobs = TIME_PER_BLOB * 1_000_000 * fleet.committee.len() as u32;
+        let plan = fleet.plan_to_fit(&usage, NOW).unwrap();
+        assert!((5.24..5.26).contains(&(plan.forecast.bound_seconds / DAY)));
+        fleet.switch(&plan, NOW);
+        fleet.set_repair_rate(Some(u64::MAX), NOW);
+        let left = fleet.change().unwrap().due - NOW;
+        assert_eq!(left.as_secs(), (fleet.fixed_time() + for_blobs).as_secs());
     }
 }

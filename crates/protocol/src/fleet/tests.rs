@@ -1,7 +1,5 @@
 //! Each case of a handoff, on a fleet of ten nodes that hold two of twenty shards each, with f = 4.
 
-mod known_bugs;
-
 use std::ops::Range;
 
 use super::{word::tests::in_touch, *};

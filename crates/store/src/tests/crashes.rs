@@ -298,3 +298,34 @@ fn a_disk_that_stays_full_can_be_emptied_a_stripe_at_a_time() {
         }
     }
 }
+
+/// It writes beyond the end of the log, which on a hard disk is often in a spare segment.
+#[test]
+fn a_speed_test_that_is_cut_short_or_fails_at_any_step_harms_nothing() {
+    for (kind, step, is_cut) in (0..48).map(|it| (KINDS[it % 2], it as u64 / 4, it % 4 < 2)) {
+        let (disk, mut model) = (disk_of(kind, step), Model::new(step));
+        let store = Stepped::open(&disk);
+        (0..ACTIONS).for_each(|_| model.act(&store).unwrap());
+        store.finish_chores();
+        if step % 2 == 1 {
+            // As long as a real spare.
+            let log = names(&disk, "wal").pop().map(|name| disk.open(&name, false).unwrap());
+            log.inspect(|file| file.allocate(4 << 20).unwrap());
+        }
+        let at = Some(disk.state().steps + step);
+        if is_cut {
+            disk.state().halt_at = at;
+        } else {
+            disk.state().fail_at = at;
+        }
+        _ = store.wait(store.test_speed_if_due());
+        disk.state().fail_at = None;
+        (0..3).for_each(|_| assert!(model.act(&store).is_ok() || is_cut));
+        drop(store);
+        disk.state().halt_at = None;
+        disk.state().cut_power();
+        let store = Stepped::open(&disk);
+        model.check(&store);
+        assert!(store.take_damaged().is_empty(), "{kind:?}, step {step}");
+    }
+}

@@ -22,10 +22,31 @@ fn uploads_pass_repairs_and_removals_but_not_a_removal_of_their_own_sliver() {
             |puts: &[crate::queue::Put]| puts.first().map(|put| put.slivers[0].stripe.data_len);
         (first(&turn.uploads), first(&turn.repairs), turn.removals.len())
     };
-    assert_eq!(
-        [next(), next(), next()],
-        [(Some(2), Some(0), 0), (None, None, 1), (None, Some(1), 0)]
-    );
+    assert_eq!([next(), next()], [(Some(2), Some(0), 1), (None, Some(1), 0)]);
+}
+
+/// On a hard disk, turns are 100 ms apart.
+#[test]
+fn repairs_wait_neither_for_removals_of_other_slivers_nor_for_their_space() {
+    for chores in [Chores::Some, Chores::Pressing] {
+        let queue = Queue::new(Limits::HDD);
+        for extent in 0..50 {
+            queue.remove(slice(0), &[Extent(extent).stripe(0)].into());
+            queue.put(vec![long_sliver(1, extent)], Purpose::Copy);
+        }
+        queue.put(vec![long_sliver(0, 0)], Purpose::Copy);
+        let turn = queue.next_turn(chores).unwrap();
+        let removals = if chores == Chores::Some { Limits::HDD.step_partitions } else { 0 };
+        assert_eq!((turn.repairs.len(), turn.removals.len()), (50, removals));
+    }
+}
+
+#[test]
+fn a_removal_passes_no_put() {
+    let queue = Queue::new(Limits { step_bytes: 1, ..Limits::FLASH });
+    (0..2).for_each(|extent| _ = queue.put(vec![long_sliver(0, extent)], Purpose::Copy));
+    queue.remove(slice(0), &[Extent(1).stripe(0)].into());
+    assert_eq!([(); 2].map(|()| queue.next_turn(Chores::Some).unwrap().removals.len()), [0, 1]);
 }
 
 #[test]
@@ -52,7 +73,8 @@ fn calls_take_effect_in_order(kind: DiskKind) {
             }
         }
         drop(stall);
-        block_on(store.put(slivers(&keys(&[1])), Purpose::Copy)).unwrap();
+        // A removal passes nothing.
+        block_on(store.remove(slice(1), [numbered(1)].into())).unwrap();
         assert_eq!(reads(&store, key, Purpose::Download), is_held);
     }
 }

@@ -113,8 +113,10 @@ impl Cluster {
             let file = fs::File::options().read(true).write(true).open(path).unwrap();
             for at in (5_000..file.metadata().unwrap().len()).step_by(100_000) {
                 let mut byte = [0];
-                file.read_exact_at(&mut byte, at).unwrap();
-                file.write_all_at(&[byte[0] ^ 0x10], at).unwrap();
+                // A speed test lengthens the log for a moment.
+                if file.read_at(&mut byte, at).unwrap() == 1 {
+                    file.write_all_at(&[byte[0] ^ 0x10], at).unwrap();
+                }
             }
         }
     }
