@@ -1,14 +1,42 @@
-# storm-1: on hard disks Red Stuff misses its bound when leavers with f shards crash
+# storm-1: on hard disks Red Stuff missed its bound when leavers with f shards crashed
 
-**Open.**
+**How it showed.** On emulated hard disks the change took 62 s, of a bound of 55.5, and 91 s of 79 once every slice was [read back](change-4.md). The grid took 12.8 s of 29.1.
 
-**How it shows.** On emulated hard disks the change took 62 s, of a bound of 55.5, in three runs of three. Survivors read 14.9 GB to rebuild 1.7. The grid took 12.8 s of 29.1.
-That was before the fix of [simulator-1](simulator-1.md), and it has not been run since.
-With one leaver of 20 crashed, on a busy machine, a change took 54 s of 49 before [reading back](change-4.md#measured), and 75 s of 60 with it. It then gave up on two sound stayers that had yet to read the last of their slices.
+**Causes,** from the disks' counters and a trace of one helper.
 
-**Cause.** Not traced. Probably the bound takes the disks for as fast as the repair rate, though editors have a part of them, as in [storm-2](storm-2.md).
-Helpers gave 12 MB/s. Each sliver that they read waits for a turn at the disk's scheduler, even if it is in the page cache.
+1. A helper read a sliver at a time, through the page cache, and each read waited for a turn at the scheduler. Its disk made about 45 seeks a second for 16 MB/s.
+2. A batch needs every helper, and a helper that had been idle sat out its editors' burst, or waited behind a scrub that did. Mending only this took the rebuild from 92 s to 87, which may be noise.
+3. The bound took the disks for as fast as the repair rate, 60 MB/s. Editors keep them 43% busy, and then they give repair about 26: [storm-2](storm-2.md).
 
-**A fix to try.** Fix storm-2, and run it again.
+**Fix.** On a hard disk a helper reads a batch's slivers in long requests, which took the rebuild from 87 s to 60. Repair's quarter of the disk is of all the time, idle or not, and scrubbing has its own turn and account, behind repair.
+The disks are then 89% busy, so the rest is real work: a helper reads its 880 MB twice, which at 26 MB/s is 68 s. The bound now goes by the disks: 14.5 + 3.8 × 880 / 30 is 126 s. It allows for a second wave of crashes, as it did.
 
-**Test.** None of its own. It takes disks that seek, which neither the simulator nor the test suite has, and its cause isn't known well enough to test that.
+**Tests.** `a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents`, `repair_that_has_been_idle_does_not_sit_out_the_editors_burst`, `repair_does_not_wait_behind_a_scrub_that_waits_for_editors`.
+
+**Cost.** An editor's request waits behind one of repair's more often. On a disk that editors saturate, repair and scrubbing can have a quarter each.
+
+**What is left** is speed. A helper's scan checks the very bytes that it then reads back, and could count for that. As it is, the change outlasts what two workloads allow for, though not its bound:
+hard-storm's uploads reach their cap after 70 s, and slow-disks gives a change 120 s.
+
+## Runs
+
+Every run of the referee for this, [storm-2](storm-2.md) and [store-9](store-9.md). All were on five cores, shared with other work, of a machine with a load of 160 to 550. No run lost a blob.
+Only the first was of a release build. *Quarter* is slow-disks without its grace, and with a quarter of its disks' speed, repair rate and load, which those cores could carry.
+
+| workload | code | with | the change, of its bound, in s | the referee |
+| --- | --- | --- | --- | --- |
+| hard-storm | Red Stuff | no fix | **109 of 70** | overdue; uploads reached their cap |
+| hard-storm | Red Stuff | the scheduler, and speed tests that left out seeks | **105 of 80** | the same |
+| hard-storm | Red Stuff | and long reads | **86 of 78** | the same |
+| hard-storm | Red Stuff | all | 89 of 126 | no violation; uploads reached their cap |
+| hard-storm | grid | all | 34 of 59 | nothing |
+| hard-disks | Red Stuff | all | 105 of 261 | **241 uploads failed, and they stalled for 5.7 s.** Those that it lists were in the fill, with the processors saturated. Uploads reached their cap |
+| deleting-in-a-change | grid | all but the seeks | 50 of 61 | nothing |
+| deleting-in-a-change | Red Stuff | all but the seeks | 58 of 111 | nothing |
+| slow-disks | Red Stuff | all but long reads and seeks | **unfinished at 120,** of 326 | **uploads failed:** the processors were saturated, and the disks 60% busy |
+| slow-disks | grid | all | **unfinished at 120, of 75** | the same, and the referee itself lagged by 7 s |
+| quarter | grid | all | 56 of 80 | nothing |
+| quarter | Red Stuff | all | **unfinished at 120,** of 276 | ended there. The successors were ready, and the stayers' disks 96% busy |
+
+All but hard-storm on the grid and hard-disks had 2 ms for each blob, where the bound now has 3. hard-disks on the grid was begun, and stopped in its fill to free the cores.
+**slow-disks and hard-disks have yet to pass at full size:** they need a quiet machine.
