@@ -21,7 +21,7 @@ hard-storm's uploads reach their cap after 70 s, and slow-disks gives a change 1
 ## Runs
 
 Every run of the referee for this, [storm-2](storm-2.md) and [store-9](store-9.md). All were on five cores, shared with other work, of a machine with a load of 160 to 550. No run lost a blob.
-Only the first was of a release build. *Quarter* is slow-disks without its grace, and with a quarter of its disks' speed, repair rate and load, which those cores could carry.
+Only the first was of a release build, and none had the fix of [change-7](change-7.md). *Quarter* is slow-disks without its grace, and with a quarter of its disks' speed, repair rate and load, which those cores could carry.
 
 | workload | code | with | the change, of its bound, in s | the referee |
 | --- | --- | --- | --- | --- |

@@ -14,6 +14,7 @@ use protocol::{
     Code, Many, RpcError, Scheme, Shard, StripeId, check_stripe_count,
     to_node::{Gave, Symbols},
 };
+use store::DiskKind;
 
 pub use self::kept::{IDLE_AFTER, Scans};
 use self::{
@@ -29,9 +30,12 @@ use crate::{
     throttle::LARGEST_BATCH,
 };
 
-/// Stripes that one call waits for at a time, so that they can share a trip to the disk. That is
-/// a batch of the usual slivers, since a hard disk fetches an extent whole, and twice if it is cut.
-const RUN: usize = 128;
+/// Stripes that one call waits for at a time, so that small ones can share a trip to the disk.
+const RUN: usize = 32;
+
+/// The same where the rate lets a hard disk read a whole batch of the usual slivers. It fetches an
+/// extent whole, and so twice if a run ends within it.
+const HARD_DISK_RUN: usize = 128;
 
 /// As many as a rebuilder has batches on the way, so that the one furthest behind can have them all.
 const READS_AT_ONCE: usize = BYTES_RESERVED / LARGEST_BATCH;
@@ -73,7 +77,10 @@ impl Node {
 
         let mut gift = Gift::new(&call);
         let id = |number| StripeId { volume: call.volume, number };
-        for run in Vec::from_iter(call.stripes.iter().map(id)).chunks(RUN) {
+        let reads_long =
+            self.store.kind() == DiskKind::Hdd && self.reading.step_bytes() == LARGEST_BATCH;
+        let run_len = if reads_long { HARD_DISK_RUN } else { RUN };
+        for run in Vec::from_iter(call.stripes.iter().map(id)).chunks(run_len) {
             let mut slots = self.scans.slots(run, call.axis);
             while let Some((id, slot)) = slots.front() {
                 // No slot is locked while its caller is in line, since it would hold up callers
