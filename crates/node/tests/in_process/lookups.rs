@@ -93,8 +93,16 @@ async fn plant_another_root(store: &Store, right: Stripe) {
     let pool = WorkerPool::hurrying(0);
     let bodies = stripe.layout(code).encode(&stripe.root.0, sealed.payload(), &lists, pool);
     let stray = |(axis, body): (_, Vec<u8>)| Sliver { stripe, shard, axis, bytes: body.into() };
-    let strays = Axis::BOTH.into_iter().zip(bodies).map(stray).collect();
-    store.put(strays, Purpose::Upload).await.unwrap();
+    let strays = Vec::from_iter(Axis::BOTH.into_iter().zip(bodies).map(stray));
+    // The node may heal the gap before the stray fills it.
+    loop {
+        store.remove(slice, [right.id.number].into()).await.unwrap();
+        match store.put(strays.clone(), Purpose::Upload).await {
+            Err(store::Error::OtherRoot(_)) => {}
+            Err(why) => panic!("{why}"),
+            Ok(_) => break,
+        }
+    }
     assert_eq!(store.describe(slice, right.id.number), Some(stripe));
 }
 
