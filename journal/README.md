@@ -21,6 +21,7 @@ README's [known issues](../README.md#known-issues). [patches](patches) has the c
 - [sick-disks](sick-disks.md): a disk that fills with the logs on it, one that hangs on reads, and the space behind a lost index.
 - [full-disks](full-disks.md): where uploads stop, and how a full fleet always gets out.
 - [transport](transport.md): plain frames over TLS, and what a call, a byte and a connection cost.
+- [node-secrets](node-secrets.md): a secret for each node, how it ends, and why a node can't make up a mark.
 - [encoding](encoding.md): messages and records that neighbouring versions can both read.
 - [floods](floods.md): one rule for connections that never authenticate, and the memory of unfinished S3 requests.
 

@@ -1,11 +1,19 @@
-# F1: a node's files are a key to the archive, even after it has retired
+# F1: a node's files were a key to the archive, even after it had retired
 
-**Open.**
+**How it showed.** `shardtide token create NAME --role admin --config node.toml` worked. The same secret gave any S3 key, signed certificates, and stopped all uploads with one forged call.
 
-**How it shows.** `shardtide token create NAME --role admin --config node.toml` works. The same secret gives any S3 key, signs certificates, and stops all uploads with one forged call.
+**Cause.** Every process had the one join secret, and no call asked who made it.
 
-**Cause.** Every process has the one join secret, and no call asks what kind of process makes it.
+**Fix.** A node has [a secret of its own](../node-secrets.md). It opens only the calls that are listed for nodes, in that node's name, and ends when the node has retired.
 
-**A fix to try.** Give a node a secret that opens only a node's calls. Then make that secret its own, and end it when the node retires.
+**Tests.** [node_secrets.rs](../../crates/shardtide/tests/cluster/node_secrets.rs), which tries every kind of call on a coordinator and a node with a working node's files and a retired one's;
+[own_secrets.rs](../../crates/coordinator/tests/decisions/own_secrets.rs); [permissions.rs](../../crates/wire/tests/sockets/permissions.rs);
+`a_machine_with_only_nodes_gets_neither_the_join_secret_nor_the_ledgers_password`. Three in four of the simulator's nodes have their own secrets.
 
-**Test.** `the_files_of_a_node_make_no_token_whether_it_works_or_has_retired`. It tries only the token, and a fix needs a test of every call.
+**Cost.**
+
+- Each node needs a file made for it, and renewed three times when the join secret changes. A check that clones a node's settings under a new name must make one ([patch](../patches/change-3.patch)).
+- A node that has heard from no coordinator for dead-after (10 to 60 s) serves no repair to such nodes. It still serves gateways.
+- A handshake with a node checks one more signature, and gateways check acknowledgements. Neither was measured.
+- The fleet's record, joins, heartbeats, marks and nodes' identity files gain fields. An identity file takes two or three blocks, where it took one.
+- An older program can't talk to a node that has its own secret.

@@ -73,7 +73,7 @@ impl Client {
     ) -> Holdings {
         let assignments = fleet.assignments(volume);
         let ask = |node| async move {
-            let peer = self.reading.peer(&fleet.member(node).profile.address);
+            let peer = self.reading.member(fleet.member(node));
             let audit = Audit(InventoryQuery { node, volume, stripes: stripes.clone() });
             Some((node, timeout(time_limit, peer.call(&audit)).await.ok()?.ok()?))
         };

@@ -71,7 +71,7 @@ impl Client {
         }
         let mut unreachable = BTreeSet::new();
         for (node, member) in fleet.nodes().filter(|(node, _)| in_use[node.index()]) {
-            let peer = self.writing.peer(&member.profile.address);
+            let peer = self.writing.member(member);
             if peer.is_down() {
                 unreachable.insert(node);
             } else if node.index() % STEPS == step {

@@ -42,7 +42,7 @@ impl Client {
             stripe.layout(code).encode(&stripe.root.0, payload, &lists, pool)
         };
         let send = async |((node, shards), body): ((_, _), Vec<u8>)| {
-            let peer = self.writing.peer(&fleet.member(node).profile.address);
+            let peer = self.writing.member(fleet.member(node));
             let call = Mend { stripe, shards };
             let stored = timeout(Put::WITHIN, peer.exchange(&call, vec![body.into()])).await;
             if matches!(stored, Ok(Ok(_))) { call.shards.len() as u16 } else { 0 }

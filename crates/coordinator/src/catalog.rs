@@ -103,7 +103,9 @@ impl Coordinator {
         mut call: Idempotent<CommitBlob>,
     ) -> Reply<CommittedBlob> {
         let CommitBlob { id, source, reference } = &mut call.1;
-        source.iter_mut().for_each(|source| self.discard_forgeries(&mut source.last));
+        if let Some(source) = source {
+            self.discard_forgeries(&mut source.last).await?;
+        }
         let signed = (source.is_some() && matches!(reference, Reference::Hold(_))).then_some(*id);
         let decided = self.clone().consult(prefetches_of(&call), move |txn| {
             Box::pin(async move {

@@ -33,7 +33,7 @@ impl Coordinator {
         // answers there. But machines that were cloned share their host's name.
         let address = &fleet.member(node).profile.address;
         if *address == call.profile.address {
-            let (peer, ask) = (self.network.peer(address), HasJoined(name.clone()));
+            let (peer, ask) = (self.network.member(fleet.member(node)), HasJoined(name.clone()));
             if !matches!(timeout(ANSWER_WITHIN, peer.call(&ask)).await, Ok(Ok(true))) {
                 return Ok(());
             }

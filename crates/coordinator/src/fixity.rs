@@ -8,7 +8,7 @@ use std::{
 use futures::FutureExt;
 use ledger::{DatedBlob, Prefetch, Reader};
 use protocol::{
-    ContentId, RpcError, Volume,
+    ContentId, Party, RpcError, Volume,
     catalog::{ListObjects, Page},
     fixity::{Fixity, GetFixity, ListFixity, Stamp, SyncScrubs, SyncedScrubs, last_checked},
 };
@@ -42,11 +42,17 @@ impl FixityReader<'_> {
 impl Coordinator {
     pub(crate) async fn sync_scrubs(
         self: Arc<Self>,
-        SyncScrubs { save, load }: SyncScrubs,
+        SyncScrubs { mut save, load }: SyncScrubs,
+        caller: Party,
     ) -> Result<SyncedScrubs, RpcError> {
         if save.len().max(load.len()) > SyncScrubs::MOST_SLICES {
             return Err(RpcError::invalid("that is too many slices for one call"));
         }
+        let fleet = self.ledger.cache().view().fleet.clone();
+        save.retain(|(slice, _)| {
+            let assignment = fleet.assignments(slice.volume).get(slice.shard.index());
+            caller.may_act_as(assignment.and_then(|it| fleet.member(it.holder).serial))
+        });
         if !save.is_empty() {
             let saved = self.ledger.decide(move |txn| {
                 save.iter().for_each(|(slice, record)| txn.save_scrub(*slice, record));

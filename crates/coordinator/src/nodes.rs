@@ -5,16 +5,21 @@ use std::sync::Arc;
 use futures::FutureExt;
 use ledger::LedgerCache;
 use protocol::{
-    ClusterId, CommitNumber, Incarnation, LiveSetPage, Memo, NodeId, Revocations, RpcError, Stripe,
-    Volume, check_stripe_count,
-    fleet::{Assignment, NodeAssignments, Profile},
+    ClusterId, CommitNumber, HighWaterMark, Incarnation, LiveSetPage, Memo, NodeId, Party,
+    Revocations, RpcError, Stripe, Volume, check_stripe_count,
+    fleet::{Assignment, Fleet, NodeAssignments, Profile, Roll},
     to_coordinator::{
         Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster, Watched,
     },
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::{Coordinator, reconcile::lag_limit, rollback_check::RollbackCheck};
+use crate::{
+    Coordinator,
+    callers::{self, has_ended, unsealed},
+    reconcile::lag_limit,
+    rollback_check::RollbackCheck,
+};
 
 /// Joins that may be in the ledger's queue. Each walks the committee, so when the whole fleet
 /// restarts, editors would otherwise wait for seconds behind thousands of them.
@@ -39,11 +44,88 @@ fn same_cluster(nodes: ClusterId, ledgers: ClusterId) -> Result<(), RpcError> {
     )))
 }
 
+fn check_not_missed(fleet: &Fleet, name: &str, seen: HighWaterMark) -> Result<(), RpcError> {
+    same_cluster(seen.cluster, fleet.cluster)?;
+    if fleet.history.missed(fleet.find(name), seen.commit_number) {
+        return Err(RpcError::invalid(
+            "the ledger was rebuilt without this node's data directory, which may hold blobs that \
+             it lacks; rebuild it again with this node, or empty the directory",
+        ));
+    }
+    Ok(())
+}
+
+/// Refuses a secret that has ended, and gives the answer for one whose node has retired.
+fn join_as_retired(
+    caller: &Party,
+    fleet: &Fleet,
+    roll: &Roll,
+) -> Result<Option<(NodeId, Incarnation)>, RpcError> {
+    if has_ended(caller, fleet) {
+        return Err(RpcError::invalid(
+            "this node's secret has ended, or is too old to be taken as new; make it another, \
+             with `shardtide secret node`",
+        ));
+    }
+    Ok(callers::retired(caller, fleet, roll).map(|node| (node, Incarnation::RETIRED)))
+}
+
 impl Coordinator {
     pub(crate) async fn join(
         self: Arc<Self>,
         call: Join,
+        caller: Party,
     ) -> Result<Result<Joined, Incarnation>, RpcError> {
+        if !caller.may_be_called(&call.profile.name) {
+            return Err(RpcError::invalid("this node's secret was made for another name"));
+        }
+        let seen = call.high_water_mark;
+        let is_believed =
+            seen.is_some_and(|it| self.believes(&caller, it.cluster, it.commit_number, call.seal));
+        let admitted = match self.join_from_cache(&call, &caller, is_believed).await? {
+            Some(retired) => Ok(retired),
+            None => self.admit(call, caller, is_believed).await?,
+        };
+        self.with_cache(|cache| {
+            let (fleet, commit_number) = (&cache.view().fleet, cache.commit_number());
+            admitted.map(|(node, incarnation)| Joined {
+                node,
+                incarnation,
+                cluster: fleet.cluster,
+                code: fleet.code,
+                commit_number,
+                seal: Some(self.seal_keys.seal(fleet.cluster, commit_number)),
+            })
+        })
+    }
+
+    /// Deals with a secret that works no more. That takes no probe, and no transaction unless it has
+    /// a true mark to show.
+    async fn join_from_cache(
+        &self,
+        call: &Join,
+        caller: &Party,
+        is_believed: bool,
+    ) -> Result<Option<(NodeId, Incarnation)>, RpcError> {
+        let view = self.ledger.cache().view().clone();
+        let answer = join_as_retired(caller, &view.fleet, &self.roll(&view).roll);
+        if let Some(seen) = call.high_water_mark.filter(|_| answer != Ok(None)) {
+            check_not_missed(&view.fleet, &call.profile.name, seen)?;
+            self.require_commits(is_believed.then_some(seen.commit_number).into_iter().collect())
+                .await?;
+        }
+        if let Ok(Some((node, _))) = answer {
+            self.note_retired_restart(&view.fleet, node);
+        }
+        answer
+    }
+
+    async fn admit(
+        &self,
+        call: Join,
+        caller: Party,
+        is_believed: bool,
+    ) -> Result<Result<(NodeId, Incarnation), Incarnation>, RpcError> {
         // A node that has just started always names the first, and can be told from the cache.
         let next = self.with_cache(|it| it.view().fleet.next_incarnation(&call.profile.name));
         if let (Incarnation(0), Ok(next @ Incarnation(1..))) = (call.incarnation, next) {
@@ -53,20 +135,16 @@ impl Coordinator {
         let (fleet, liveness) = (self.ledger.cache().view().fleet.clone(), self.liveness());
         let known = fleet.find(&call.profile.name).map(|node| &fleet.member(node).profile);
         let is_unreachable = known.is_none_or(|known| known.address != call.profile.address)
-            && !self.prober.probe(&call.profile).await;
+            && !self.prober.probe(&call.profile, caller.serial()).await;
         let name_is_free = self.check_name(&call, &fleet, &liveness).await;
         let _turn = self.joins.acquire().await;
         sleep_until(self.rewrites.next(fleet.members.len(), Instant::now())).await;
         let admit = self.ledger.decide(move |txn| {
             if let Some(seen) = call.high_water_mark {
                 let fleet = txn.fleet();
-                same_cluster(seen.cluster, fleet.cluster)?;
-                if fleet.history.missed(fleet.find(&call.profile.name), seen.commit_number) {
-                    return Err(RpcError::invalid(
-                        "the ledger was rebuilt without this node's data directory, which may hold \
-                         blobs that it lacks; rebuild it again with this node, or empty the \
-                         directory",
-                    ));
+                check_not_missed(fleet, &call.profile.name, seen)?;
+                if !is_believed && txn.lacks(seen.commit_number) {
+                    return Err(unsealed());
                 }
                 let forgotten = fleet.has_forgotten(&call.profile.name, seen.commit_number);
                 txn.check_rollback(seen.commit_number);
@@ -76,6 +154,14 @@ impl Coordinator {
                          been forgotten; empty it, to join as a new node",
                     ));
                 }
+            }
+            // The cache may have been behind. Only for a leaver is the roll worth its cost here.
+            let fleet = txn.fleet();
+            let leaves = fleet.find(&call.profile.name).is_some_and(|it| fleet.member(it).leaving);
+            if (leaves || has_ended(&caller, fleet))
+                && let Some(retired) = join_as_retired(&caller, fleet, &fleet.roll())?
+            {
+                return Ok(Ok(retired));
             }
             let admitted =
                 txn.fleet().find(&call.profile.name).map(|it| (it, txn.fleet().member(it)));
@@ -93,6 +179,7 @@ impl Coordinator {
             name_is_free?;
             let (node, incarnation) = txn.fleet_mut().join(call.profile);
             txn.fleet_mut().members[node.index()].process = Some(call.process);
+            txn.fleet_mut().note_secret(node, caller.serial());
             if liveness
                 .evidence
                 .disk_went_back(node, call.high_water_mark.map(|seen| seen.commit_number))
@@ -104,26 +191,20 @@ impl Coordinator {
             }
             Ok(Ok((node, incarnation)))
         });
-        let admitted = admit.await?;
-        self.with_cache(|cache| {
-            let fleet = &cache.view().fleet;
-            admitted.map(|(node, incarnation)| Joined {
-                node,
-                incarnation,
-                cluster: fleet.cluster,
-                code: fleet.code,
-                commit_number: cache.commit_number(),
-            })
-        })
+        Ok(admit.await?)
     }
 
     pub(crate) async fn heartbeat(
         self: Arc<Self>,
         call: Heartbeat,
+        caller: Party,
     ) -> Result<Option<HeartbeatResponse>, RpcError> {
         // The others may refuse it too, and this coordinator be the first to get the lock.
-        let refuse = |call, why| {
-            self.reconciler.lock().hear_unchecked(call);
+        let refuse = |call: Heartbeat, why| {
+            let view = self.ledger.cache().view().clone();
+            if caller.may_act_as(self.roll(&view).roll.of(call.node)) {
+                self.reconciler.lock().hear_unchecked(call);
+            }
             Err(why)
         };
         let fleet = match self.with_cache(|cache| cache.view().fleet.clone()) {
@@ -137,7 +218,8 @@ impl Coordinator {
         // Told that, a node tries the next coordinator, and so is heard by one that can say so.
         let slow = || RpcError::unavailable("the ledger is slow");
         let is_lagging = self.reconciler.lock().is_lagging(fleet.settings.dead_after);
-        let checked = self.require_commits(call.all_seen().collect());
+        let believed = |&it: &_| self.believes(&caller, call.cluster, it, call.marks.seal_of(it));
+        let checked = self.require_commits(call.all_seen().filter(believed).collect());
         let checked = match is_lagging {
             true => checked.now_or_never(),
             // A node waits for the last coordinator that it tries, and is silent meanwhile.
@@ -149,11 +231,27 @@ impl Coordinator {
             let reconciler = self.reconciler.lock();
             (reconciler.rollback_check, reconciler.liveness.vouched)
         };
-        let (response, fleet) = self.with_cache(|cache| {
-            let response = self.heartbeat_response(cache, &call, rollback_check, vouched);
-            (response, cache.view().fleet.clone())
-        })?;
-        if response.is_some() {
+        let (mut response, fleet, is_retired) = self.with_cache(|cache| {
+            if call.all_seen().any(|it| cache.lacks(it)) {
+                return Err(unsealed());
+            }
+            let (fleet, roll) = (&cache.view().fleet, self.roll(cache.view()));
+            let is_retired = callers::retired(&caller, fleet, &roll.roll) == Some(call.node);
+            let is_current = fleet.members.get(call.node.index()).is_some_and(|member| {
+                caller.may_act_as(member.serial) && member.incarnation == call.incarnation
+            });
+            let response = (is_current || is_retired).then(|| HeartbeatResponse {
+                roll: (call.roll != roll.digest).then(|| roll.roll.clone()),
+                ..self.heartbeat_response(cache, &call, rollback_check, vouched)
+            });
+            Ok((response, fleet.clone(), is_retired))
+        })??;
+        if is_retired {
+            let node = call.node;
+            self.hear_retired(&fleet, call)?;
+            self.probe_if_due(&fleet, node);
+            response.iter_mut().for_each(|it| it.ask_again = false);
+        } else if response.is_some() {
             self.probe_if_due(&fleet, call.node);
             self.reconciler.lock().hear(call);
         }
@@ -166,9 +264,8 @@ impl Coordinator {
         call: &Heartbeat,
         rollback_check: RollbackCheck,
         vouched: CommitNumber,
-    ) -> Option<HeartbeatResponse> {
+    ) -> HeartbeatResponse {
         let view = cache.view();
-        view.fleet.members.get(call.node.index()).filter(|m| m.incarnation == call.incarnation)?;
         let (assignments, watched, revocations) = {
             let mut cached = self.assignments_cache.lock();
             if cached.view != view.commit_number {
@@ -193,7 +290,7 @@ impl Coordinator {
         };
         // Whoever made the skip holds its calls until the nodes have vouched for it.
         let ask_again = has_more || call.commit_number < view.fleet.history.last_skip();
-        Some(HeartbeatResponse {
+        HeartbeatResponse {
             commit_number: cache.commit_number(),
             live_sets,
             ask_again: ask_again || call.sent_after < view.fleet.word_counts_from(cache.now()),
@@ -213,7 +310,9 @@ impl Coordinator {
             start_over,
             due: view.fleet.change().map(|change| change.due),
             rebuilt: view.fleet.history.rebuilt(),
-        })
+            seal: Some(self.seal_keys.seal(view.fleet.cluster, cache.commit_number())),
+            roll: None,
+        }
     }
 
     /// Also says whether the node is to ask for more at once.

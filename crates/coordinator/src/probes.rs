@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use protocol::{
-    NodeId,
+    NodeId, Serial,
     fleet::{Fleet, Observation, Profile},
     to_node::Probe,
 };
@@ -31,8 +31,12 @@ impl Prober {
     }
 
     /// Whether the node of that name answers at that address.
-    pub async fn probe(&self, Profile { name, address, .. }: &Profile) -> bool {
-        let (peer, probe) = (self.network.peer(address), Probe(name.clone()));
+    pub async fn probe(
+        &self,
+        Profile { name, address, .. }: &Profile,
+        serial: Option<Serial>,
+    ) -> bool {
+        let (peer, probe) = (self.network.peer(address).expecting(serial), Probe(name.clone()));
         let answer = timeout(PROBE_WITHIN, peer.call(&probe)).await;
         let passed = matches!(answer, Ok(Ok(())));
         if !passed {
@@ -67,7 +71,8 @@ impl Coordinator {
         }
         let (this, fleet) = (self.clone(), fleet.clone());
         host::spawn(async move {
-            let seen = match this.prober.probe(&fleet.member(node).profile).await {
+            let member = fleet.member(node);
+            let seen = match this.prober.probe(&member.profile, member.serial).await {
                 true => Observation::ProbePassed(fleet.epoch),
                 false => Observation::ProbeFailed,
             };

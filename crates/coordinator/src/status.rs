@@ -156,6 +156,7 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
         bytes,
         fill: space::fill(cache, liveness),
         refuse_uploads_at: Fleet::REFUSE_UPLOADS_AT,
+        secret_warnings: warnings::secrets(fleet),
         cluster: fleet.cluster,
         public_keys: fleet.keys.clone(),
         repair_rate: fleet.repair_rate(),

@@ -6,9 +6,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::FutureExt;
 use ledger::{LedgerCache, Owner, Prefetch, Txn};
 use protocol::{
-    Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, StripeId, UploadId,
+    Ack, Blob, Certificate, CertifiedStripe, ContentId, Moment, RpcError, StripeId, UploadId,
     catalog::{CatalogError, Duplicate, Source},
-    fleet::NoQuorum,
+    fleet::{Fleet, NoQuorum},
     to_coordinator::{Certify, GetCertificate, Lookup, Renew, Renewed, RetryReason, View, Watch},
 };
 
@@ -50,7 +50,7 @@ impl Coordinator {
         self: Arc<Self>,
         mut call: Certify,
     ) -> Result<Result<(), RetryReason>, RpcError> {
-        self.discard_forgeries(&mut call);
+        self.discard_forgeries(&mut call).await?;
         // The call comes back, so that its 900 acknowledgements aren't freed under the lock.
         let certified = self.ledger.transact(vec![], |txn| {
             Box::pin(async move { Ok((certify(txn, &call).await?, call)) })
@@ -58,8 +58,18 @@ impl Coordinator {
         Ok(certified.await?.0)
     }
 
-    pub(crate) fn discard_forgeries(&self, Certify { acks, epoch, stripe, .. }: &mut Certify) {
-        acks.retain(|ack| self.ack_keys.iter().any(|key| key.made(ack, *epoch, stripe)));
+    pub(crate) async fn discard_forgeries(&self, call: &mut Certify) -> Result<(), RpcError> {
+        let Certify { acks, epoch, stripe, .. } = call;
+        let is_genuine = |fleet: &Fleet, ack: &Ack| {
+            ack.is_genuine(self.network.secrets(), fleet, *epoch, stripe)
+        };
+        let fleet = self.ledger.cache().view().fleet.clone();
+        if !acks.iter().all(|ack| is_genuine(&fleet, ack)) {
+            // A node may have joined with a new secret only this moment, at another coordinator.
+            let fleet = self.current(|cache| cache.view().fleet.clone()).await?;
+            acks.retain(|ack| is_genuine(&fleet, ack));
+        }
+        Ok(())
     }
 
     pub(crate) async fn lookup(

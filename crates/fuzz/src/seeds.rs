@@ -140,6 +140,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let profile = Profile { name: name(), address: name(), domain: name(), capacity: 1 << 40 };
     let slice = stripe().id.slice(Shard(0));
     let heartbeat = Heartbeat {
+        roll: 0,
         cluster,
         node: NodeId(4),
         incarnation,
@@ -178,6 +179,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 high_water_mark: Some(high_water_mark),
                 stored_bytes: 0,
                 process: 1,
+                seal: None,
             },
         ),
         spell(
@@ -192,6 +194,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 one_history: marks(),
                 edits: page.map(Into::into),
                 successors: Some(Default::default()),
+                seal: None,
             },
         ),
         spell(b'n', GetMarks { cluster, node: "node-0".into() }),

@@ -6,7 +6,7 @@ export function showAnswers(status) {
   const { epoch, blobs, bytes, shards, tolerate } = status;
   const code = `${number(shards)} shards, f = ${tolerate}, ${status.code}`;
   show("summary", `Epoch ${epoch} · ${count(blobs, "blob")}, ${size(bytes)} · ${code}`);
-  show("warnings", status.warnings.map((warning) => make("p.banner.warn", warning)));
+  show("warnings", [...status.warnings, ...status.secret_warnings].map((warning) => make("p.banner.warn", warning)));
   show("safety", make("h2", "Is the data safe?"), safety(status));
   show("change", make("h2", "When will this change finish?"), change(status));
   show("unplug", make("h2", "Which machines can be unplugged?"), unplug(status));

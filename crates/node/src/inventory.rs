@@ -31,6 +31,7 @@ impl Node {
         for slice in self.store.slices().into_iter().filter(|&it| self.state.lock().releases(it)) {
             memo.slices.entry(vec![]).or_default().push(slice);
         }
+        memo.ended = self.known.ended();
         if memo.supersedes(&self.store.memo()) {
             let store = self.store.clone();
             *writing = Some(host::spawn_blocking(move || _ = store.record_memo(memo)));

@@ -6,8 +6,8 @@ use std::{
 };
 
 use protocol::{
-    CommitNumber, Cursor, Epoch, LiveSetPage, PageSize, Revocations, Slice, StripeId, StripeSet,
-    Volume,
+    CommitNumber, Cursor, Epoch, LiveSetPage, PageSize, Revocations, Seal, Slice, StripeId,
+    StripeSet, Volume,
     fleet::{NodeAssignments, Readiness},
     to_coordinator::HeartbeatResponse,
 };
@@ -27,6 +27,9 @@ const LOST_NAMED: usize = 8;
 pub struct LocalState {
     /// That of the last heartbeat response. No live set has anything newer.
     pub commit_number: CommitNumber,
+    pub seal: Option<Seal>,
+    /// It had retired when this run began, and so hasn't really joined.
+    pub is_retired: bool,
     /// The ledger's time in that response.
     pub ledger_time: Duration,
     pub assignments: NodeAssignments,
@@ -113,7 +116,7 @@ impl LocalState {
         self.is_trusted_snapshot = response.rollback_checked && self.volumes_loading() == 0;
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
         (self.page_size, self.ledger_time) = (response.page_size, response.now);
-        self.vouched = response.vouched;
+        (self.vouched, self.seal) = (response.vouched, response.seal);
         if let Some(revocations) = response.revocations {
             self.revocations = revocations;
         }
@@ -283,6 +286,8 @@ mod tests {
 
     fn response(commit_number: CommitNumber, held: &[Slice]) -> HeartbeatResponse {
         HeartbeatResponse {
+            seal: None,
+            roll: None,
             commit_number,
             assignments: NodeAssignments {
                 epoch: Epoch(1),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use protocol::{
-    ClusterId, HighWaterMark, Marks, RpcError,
+    ClusterId, HighWaterMark, Marks, RpcError, Seal,
     to_node::{GetMarks, StoreMark},
 };
 use tokio::time::timeout;
@@ -21,7 +21,7 @@ impl Node {
         let _turn = turn.map_err(|_| RpcError::unavailable("the disk is slow"))?;
         self.store.merge_marks(&call.one_history);
         // The mark comes first, so that no ledger can lack the rows unnoticed.
-        self.note_mark(call.mark).await?;
+        self.note_mark(call.mark, call.seal).await?;
         if let Some(page) = call.edits {
             self.store_edits(Arc::unwrap_or_clone(page)).await?;
         }
@@ -40,16 +40,20 @@ impl Node {
     }
 
     /// Stores the high-water mark on the disk.
-    pub(crate) async fn note_mark(&self, seen: HighWaterMark) -> Result<(), RpcError> {
+    pub(crate) async fn note_mark(
+        &self,
+        seen: HighWaterMark,
+        seal: Option<Seal>,
+    ) -> Result<(), RpcError> {
         let store = self.store.clone();
-        unblock(move || store.record_high_water_mark(seen)).await?.map_err(RpcError::unavailable)
+        unblock(move || store.record_sealed_mark(seen, seal)).await?.map_err(RpcError::unavailable)
     }
 
     /// With the commit that this node has vouched for, so that a second copy of the ledger can't
     /// certify what the first is about to have deleted.
     fn all_seen(&self) -> Marks {
-        let mut marks = self.store.marks();
-        marks.extend([self.state.lock().commit_number]);
+        let (mut marks, state) = (self.store.marks(), self.state.lock());
+        marks.insert(state.commit_number, state.seal);
         marks
     }
 

@@ -8,9 +8,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use protocol::{NodeId, to_coordinator::Watched, to_node::Probe};
+use protocol::{NodeId, RpcError, to_coordinator::Watched, to_node::Probe};
 use tokio::time::{Instant, timeout};
-use wire::Network;
+use wire::{Error, Network};
+
+use crate::callers::KnownPeers;
 
 /// A connection times out sooner on a silent peer. This is for one that talks, and never answers.
 const PROBE_WITHIN: Duration = Duration::from_secs(10);
@@ -35,7 +37,7 @@ impl PeerWatch {
 
     /// To be called with each heartbeat response. A peer is probed once in `period`, and again at
     /// the next call if it fails.
-    pub fn watch(&self, watched: &[Watched], period: Duration) {
+    pub fn watch(&self, watched: &[Watched], known: &KnownPeers, period: Duration) {
         let mut all = self.probes.lock();
         all.retain(|peer, _| watched.contains(peer));
         for peer in watched {
@@ -46,10 +48,16 @@ impl PeerWatch {
             });
             if is_due {
                 let outcome = probes.latest.insert((Instant::now(), Arc::default())).1.clone();
-                let (link, probe) = (self.network.peer(&peer.address), Probe(peer.name.clone()));
+                let link = known.peer(&self.network, peer.node, &peer.address);
+                let probe = Probe(peer.name.clone());
                 host::spawn(async move {
                     let answer = timeout(PROBE_WITHIN, link.call(&probe)).await;
-                    outcome.get_or_init(|| matches!(answer, Ok(Ok(()))));
+                    // One that can't vouch for this node just now has been reached all the same.
+                    let passed = matches!(
+                        answer,
+                        Ok(Ok(()) | Err(Error::Refused(RpcError::Unavailable(_))))
+                    );
+                    outcome.get_or_init(|| passed);
                 });
             }
         }

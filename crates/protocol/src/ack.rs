@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NodeId, Secret, Shard, Stripe};
+use crate::{Epoch, NodeId, Secret, Secrets, Shard, Stripe, fleet::Fleet};
 
 /// "I held both slivers of these shards of the stripe, after this epoch had begun."
 ///
@@ -13,6 +13,16 @@ pub struct Ack {
     pub shards: Vec<Shard>,
     #[serde(with = "serde_bytes")]
     mac: [u8; 16],
+}
+
+impl Ack {
+    /// Whether it was made with the secret of the node that it names, or with one of these join
+    /// secrets.
+    pub fn is_genuine(&self, join: &Secrets, fleet: &Fleet, epoch: Epoch, stripe: &Stripe) -> bool {
+        let node = fleet.members.get(self.node.index()).and_then(|member| member.identity());
+        let made = |secret: &Secret| AckKey::new(secret).made(self, epoch, stripe);
+        join.accepted().iter().any(|it| node.iter().any(|node| made(&it.of_node(node))) || made(it))
+    }
 }
 
 /// Makes and checks acknowledgements.

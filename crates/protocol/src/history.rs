@@ -1,11 +1,14 @@
 //! Detecting a rollback: telling the ledger that the nodes have followed from one that has lost
 //! part of its history.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Code, CommitNumber, Epoch, NodeId};
+use crate::{ClusterId, Code, CommitNumber, Epoch, NodeId, Seal};
 
 /// Nodes forget an old commit number as soon as they see a newer one, so only recent gaps matter.
 const GAPS_REMEMBERED: usize = 1024;
@@ -29,6 +32,9 @@ pub struct HighWaterMark {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     numbers: BTreeSet<CommitNumber>,
+    /// Of those that a node shows. It has none for what it was told before there were seals.
+    #[serde(default)]
+    seals: BTreeMap<CommitNumber, Seal>,
 }
 
 impl Marks {
@@ -36,16 +42,26 @@ impl Marks {
         self.numbers.iter().copied()
     }
 
+    pub fn insert(&mut self, number: CommitNumber, seal: Option<Seal>) {
+        self.numbers.insert(number);
+        self.seals.extend(seal.map(|seal| (number, seal)));
+    }
+
+    pub fn seal_of(&self, number: CommitNumber) -> Option<Seal> {
+        self.seals.get(&number).copied()
+    }
+
     /// Of those that are among these commits of one ledger, keeps only the newest.
     pub fn merge(&mut self, one_history: &Marks) {
         let newest = self.numbers.intersection(&one_history.numbers).last().copied();
         self.numbers.retain(|it| Some(*it) == newest || !one_history.numbers.contains(it));
+        self.seals.retain(|it, _| self.numbers.contains(it));
     }
 }
 
 impl FromIterator<CommitNumber> for Marks {
     fn from_iter<I: IntoIterator<Item = CommitNumber>>(numbers: I) -> Marks {
-        Marks { numbers: numbers.into_iter().collect() }
+        Marks { numbers: numbers.into_iter().collect(), seals: BTreeMap::new() }
     }
 }
 

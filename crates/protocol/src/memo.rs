@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CommitNumber, Epoch, NodeId, PublicKey, Shard, Slice,
-    fleet::{Contents, Fleet, NodeAssignments},
+    fleet::{Contents, Ended, Fleet, NodeAssignments},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Memo {
     /// That of the last change that has finished.
     #[serde(default)]
     pub finished: Epoch,
+    /// The node adds this from its [`Roll`](crate::fleet::Roll).
+    #[serde(default)]
+    pub ended: Ended,
 }
 
 impl Memo {
@@ -37,13 +40,14 @@ impl Memo {
         let slices = slices.into_iter().map(named).collect();
         let finished = fleet.changes.iter().rfind(|it| it.finished.is_some());
         let finished = finished.map_or(Epoch(0), |it| it.epoch);
-        Memo { epoch: fleet.epoch, commit_number, keys: fleet.keys.clone(), slices, finished }
+        let (keys, ended) = (fleet.keys.clone(), Ended::default());
+        Memo { epoch: fleet.epoch, commit_number, keys, slices, finished, ended }
     }
 
     /// Whether to write it over that one. An earlier epoch is that of a ledger that has gone back.
     pub fn supersedes(&self, old: &Memo) -> bool {
-        let has_news =
-            (&self.keys, &self.slices, self.finished) != (&old.keys, &old.slices, old.finished);
+        let has_news = (&self.keys, &self.slices, self.finished, &self.ended)
+            != (&old.keys, &old.slices, old.finished, &old.ended);
         self.epoch > old.epoch || self.epoch == old.epoch && has_news
     }
 }

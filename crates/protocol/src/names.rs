@@ -50,6 +50,11 @@ numbers! {
     Session(u64);
 }
 
+impl Incarnation {
+    /// What a node is told that starts after it has retired. The ledger doesn't record that run.
+    pub const RETIRED: Incarnation = Incarnation(u32::MAX);
+}
+
 /// One shard of one volume: the unit that a committee assigns and a change moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Slice {

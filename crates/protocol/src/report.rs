@@ -50,6 +50,9 @@ pub struct Status {
     pub lost_blobs: Vec<ContentId>,
     /// What an operator should know, in whole sentences.
     pub warnings: Vec<String>,
+    /// Warnings about secrets: nodes that have the join secret, and dead ones whose own still work.
+    #[serde(default)]
+    pub secret_warnings: Vec<String>,
     /// The gateways, the coordinators and the ledger's standbys.
     pub processes: Vec<ProcessStatus>,
     pub nodes: Vec<NodeStatus>,

@@ -14,11 +14,11 @@ use utoipa::ToSchema;
 use crate::{
     Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, Epoch,
     Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Marks, Memo, Moment, NodeId,
-    PageSize, Purpose, Revocations, Session, Slice, Space, Stripe, StripeId, StripeSet, TokenHash,
-    UploadId, Volume,
+    PageSize, Purpose, Revocations, Seal, Session, Slice, Space, Stripe, StripeId, StripeSet,
+    TokenHash, UploadId, Volume,
     call::calls,
     edits::RowId,
-    fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness, Word},
+    fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness, Roll, Word},
     report::{Forecast, Status},
 };
 
@@ -55,6 +55,9 @@ pub struct Join {
     /// Drawn at random when the node starts. A join that is repeated, because its answer was lost,
     /// keeps its incarnation, and so doesn't pass for a restart.
     pub process: u64,
+    /// That of the high-water mark.
+    #[serde(default)]
+    pub seal: Option<Seal>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,6 +67,8 @@ pub struct Joined {
     pub cluster: ClusterId,
     pub code: Code,
     pub commit_number: CommitNumber,
+    #[serde(default)]
+    pub seal: Option<Seal>,
 }
 
 /// A node's whole state, over and over, so that a lost call loses nothing. The answer is `None`
@@ -91,6 +96,9 @@ pub struct Heartbeat {
     pub condemned_by: CommitNumber,
     /// The digest of the [`Revocations`] that it has.
     pub revocations: u64,
+    /// The [digest](Roll::digest) of the roll that it has.
+    #[serde(default)]
+    pub roll: u64,
 }
 
 impl Heartbeat {
@@ -110,6 +118,7 @@ impl Heartbeat {
             marks: Marks::default(),
             condemned_by: CommitNumber(0),
             revocations: 0,
+            roll: 0,
         }
     }
 
@@ -185,6 +194,12 @@ pub struct HeartbeatResponse {
     /// [`History::rebuilt`](crate::History::rebuilt).
     #[serde(default)]
     pub rebuilt: Option<CommitNumber>,
+    /// That of `commit_number`.
+    #[serde(default)]
+    pub seal: Option<Seal>,
+    /// Left out if the node has it.
+    #[serde(default)]
+    pub roll: Option<Arc<Roll>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

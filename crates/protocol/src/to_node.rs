@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Ack, Axis, ClusterId, Code, CommitNumber, Epoch, Extent, HighWaterMark, Marks, Memo, NodeId,
-    Revocations, RpcError, Runs, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet,
+    Revocations, RpcError, Runs, Seal, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet,
     Successors, Volume, call::calls, edits::RowPage, fleet::Profile,
 };
 
@@ -58,6 +58,8 @@ pub struct StoreMark {
     /// Only in a gateway's first round of an epoch.
     #[serde(default)]
     pub successors: Option<Arc<Successors>>,
+    #[serde(default)]
+    pub seal: Option<Seal>,
 }
 
 /// Asks what a node has seen of the ledger.

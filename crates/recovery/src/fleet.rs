@@ -38,9 +38,10 @@ pub fn recover(
     let mut fleet =
         Fleet::new(seen.cluster, seen.code, backup.map_or(settings, |old| old.settings));
     for node in &nodes.all {
-        fleet.join(node.profile.clone());
+        let (id, _) = fleet.join(node.profile.clone());
+        fleet.note_secret(id, node.serial);
     }
-    let remembered = nodes.all.iter().flat_map(|node| &node.memo.keys).copied();
+    let remembered = nodes.remembered(|memo| memo.keys.clone());
     let current = secrets.accepted().iter().map(|secret| Notary::new(secret).public_key());
     for key in backup.iter().flat_map(|old| old.keys.clone()).chain(remembered).chain(current) {
         if !fleet.keys.contains(&key) {
@@ -54,10 +55,14 @@ pub fn recover(
     fleet.history = History::recovered(commit_number, nodes.all.len());
     // Those that are unplugged or wiped too, or they could come back as new nodes.
     for old in backup.iter().flat_map(|old| &old.members).filter(|old| old.leaving) {
-        let node =
-            fleet.find(&old.profile.name).unwrap_or_else(|| fleet.join(old.profile.clone()).0);
+        let node = fleet.find(&old.profile.name).unwrap_or_else(|| {
+            let (node, _) = fleet.join(old.profile.clone());
+            fleet.note_secret(node, old.serial);
+            node
+        });
         fleet.members[node.index()].leaving = true;
     }
+    keep_secrets_ended(&mut fleet, nodes, backup);
 
     let volumes = volumes.max(backup.map_or(0, |old| old.committee.len()));
     let mut anybody = (0..nodes.all.len() as u32).map(NodeId).cycle();
@@ -91,4 +96,24 @@ pub fn recover(
     });
     fleet.switch(&plan, remains.now);
     Ok((fleet, commit_number))
+}
+
+/// The nodes remember the secrets that have ended since the backup was taken.
+fn keep_secrets_ended(fleet: &mut Fleet, nodes: &Nodes, backup: Option<&Fleet>) {
+    fleet.ended = backup.map(|old| old.ended.clone()).unwrap_or_default();
+    let up_to = nodes.remembered(|memo| memo.ended.up_to).into_iter().max();
+    fleet.ended.up_to = fleet.ended.up_to.max(up_to);
+    let ended = nodes.remembered(|memo| memo.ended.serials.clone());
+    for (profile, serial) in &nodes.empty_with_secrets {
+        if ended.contains(serial) && fleet.find(&profile.name).is_none() {
+            let (node, _) = fleet.join(profile.clone());
+            fleet.note_secret(node, Some(*serial));
+        }
+    }
+    for serial in ended {
+        match fleet.members.iter_mut().find(|member| member.serial == Some(serial)) {
+            Some(retired) => retired.leaving = true,
+            None => fleet.ended.insert(serial),
+        }
+    }
 }

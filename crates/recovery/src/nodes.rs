@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use protocol::{
-    Call, HighWaterMark, Memo, NodeId, Shard, Slice, Successors, Volume,
+    Call, HighWaterMark, Memo, NodeId, Serial, Shard, Slice, Successors, Volume,
     fleet::Profile,
     to_node::{Inventory, TakeInventory},
 };
@@ -30,6 +30,8 @@ pub struct Nodes {
     pub empty: Vec<String>,
     /// The newest that any of them has.
     pub successors: Successors,
+    /// Those of them that have secrets of their own.
+    pub empty_with_secrets: Vec<(Profile, Serial)>,
     /// The fullest copy of each slice first.
     pub copies: BTreeMap<Slice, Vec<SliceCopy>>,
 }
@@ -38,6 +40,8 @@ pub struct Node {
     pub profile: Profile,
     pub high_water_mark: HighWaterMark,
     pub memo: Memo,
+    /// Of its own secret, unless it has the join secret.
+    pub serial: Option<Serial>,
     peer: Peer,
 }
 
@@ -48,6 +52,14 @@ impl Node {
             .await
             .with_context(|| format!("{name} at {address} has failed; mend it, or leave it out"))
     }
+}
+
+/// Also gives the serial of the node's secret.
+async fn take_inventory(peer: &Peer) -> Result<(Inventory, Option<Serial>)> {
+    let answer = timeout(INVENTORY_WITHIN, peer.call_with_party(&TakeInventory {})).await;
+    let (inventory, party) = answer.context("it gave no answer")??;
+    ensure!(party.may_be_called(&inventory.profile.name), "its secret was made for another name");
+    Ok((inventory, party.serial()))
 }
 
 async fn call_within<C: Call>(peer: &Peer, call: &C, limit: Duration) -> Result<C::Reply> {
@@ -66,14 +78,14 @@ impl Nodes {
         let addresses: BTreeSet<_> = addresses.iter().collect();
         let answers = addresses.into_iter().map(async |address| {
             let peer = network.peer(address);
-            (address, call_within(&peer, &TakeInventory {}, INVENTORY_WITHIN).await, peer)
+            (address, take_inventory(&peer).await, peer)
         });
         let (mut inventories, mut silent) = (BTreeMap::new(), vec![]);
         for (address, answer, peer) in join_all(answers).await {
             match answer {
-                Ok(inventory) => {
+                Ok((inventory, serial)) => {
                     let name = inventory.profile.name.clone();
-                    let duplicate = inventories.insert(name.clone(), (inventory, peer));
+                    let duplicate = inventories.insert(name.clone(), (inventory, serial, peer));
                     ensure!(duplicate.is_none(), "two of the addresses have a node called {name}");
                 }
                 Err(why) => silent.push(format!("{address}: {why}")),
@@ -86,13 +98,14 @@ impl Nodes {
             silent[0]
         );
 
-        let marks = inventories.values().filter_map(|(inventory, _)| inventory.high_water_mark);
+        let marks = inventories.values().filter_map(|(inventory, ..)| inventory.high_water_mark);
         let newest = marks.max_by_key(|high_water_mark| high_water_mark.commit_number);
         let high_water_mark = newest.context("none of these nodes has ever joined a cluster")?;
-        let (all, empty, successors, copies) = Default::default();
-        let mut nodes = Nodes { high_water_mark, all, empty, successors, copies };
-        for (inventory, peer) in inventories.into_values() {
-            nodes.add(inventory, peer)?;
+        let (all, empty, empty_with_secrets, successors, copies) = Default::default();
+        let mut nodes =
+            Nodes { high_water_mark, all, empty, empty_with_secrets, successors, copies };
+        for (inventory, serial, peer) in inventories.into_values() {
+            nodes.add(inventory, serial, peer.expecting(serial))?;
         }
         for copies in nodes.copies.values_mut() {
             copies.sort_by_key(|copy| std::cmp::Reverse(copy.primaries));
@@ -103,10 +116,12 @@ impl Nodes {
     fn add(
         &mut self,
         Inventory { profile, high_water_mark, slices, memo, successors }: Inventory,
+        serial: Option<Serial>,
         peer: Peer,
     ) -> Result<()> {
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
-            self.empty.push(profile.name);
+            self.empty.push(profile.name.clone());
+            self.empty_with_secrets.extend(serial.map(|serial| (profile, serial)));
             return Ok(());
         };
         let (name, others) = (&profile.name, self.high_water_mark.cluster);
@@ -120,7 +135,7 @@ impl Nodes {
             let copy = SliceCopy { node, primaries: it.primaries, bytes: it.bytes };
             self.copies.entry(it.slice).or_default().push(copy);
         }
-        self.all.push(Node { profile, high_water_mark, memo, peer });
+        self.all.push(Node { profile, high_water_mark, memo, serial, peer });
         Ok(())
     }
 
@@ -136,6 +151,31 @@ impl Nodes {
             |(id, node): &(_, &Node)| !have_any.contains(id) && node.memo == Memo::default();
         let nodes = (0..).map(NodeId).zip(&self.all);
         nodes.filter(is_blank).map(|(_, node)| &node.profile.name).collect()
+    }
+
+    /// What is in the memos of over a third of the nodes that hold slivers, in the order found. So
+    /// no one node can add to it, and many may be out of date.
+    pub fn remembered<T: Copy + Ord, I: IntoIterator<Item = T>>(
+        &self,
+        of: impl Fn(&Memo) -> I,
+    ) -> Vec<T> {
+        let have_any = BTreeSet::from_iter(self.copies.values().flatten().map(|copy| copy.node));
+        let nodes = (0..).map(NodeId).zip(&self.all);
+        let holders = nodes.filter(|(node, _)| have_any.is_empty() || have_any.contains(node));
+        let memos =
+            Vec::from_iter(holders.map(|(_, it)| &it.memo).filter(|it| !it.keys.is_empty()));
+        let (mut counts, mut found) = (BTreeMap::<T, usize>::new(), vec![]);
+        for memo in &memos {
+            let mut counted = BTreeSet::new();
+            for item in of(memo).into_iter().filter(|&it| counted.insert(it)) {
+                let count = counts.entry(item).or_default();
+                *count += 1;
+                if *count == memos.len() / 3 + 1 {
+                    found.push(item);
+                }
+            }
+        }
+        found
     }
 
     /// Those of which any node has anything.

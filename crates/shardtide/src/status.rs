@@ -32,7 +32,8 @@ pub fn describe(status: &Status) -> String {
     ]);
     let facts: Vec<_> = facts.into_iter().map(|(label, fact)| [label.into(), fact]).collect();
     let mut parts = vec![table(&facts)];
-    parts.extend(status.warnings.iter().map(|warning| format!("Warning: {warning}\n")));
+    let warnings = status.warnings.iter().chain(&status.secret_warnings);
+    parts.extend(warnings.map(|warning| format!("Warning: {warning}\n")));
     parts.push(notable(&status.nodes));
     parts.join("\n")
 }

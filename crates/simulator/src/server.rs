@@ -14,7 +14,7 @@ use coordinator::Coordinator;
 use node::Node;
 use parking_lot::Mutex;
 use prometheus_client::{encoding::text, registry::Registry};
-use protocol::{Secret, Secrets};
+use protocol::{NodeIdentity, Secret, Secrets, Serial};
 use store::{Store, memory::MemoryDisk};
 use testkit::{
     fault::{Kind, Role},
@@ -37,6 +37,16 @@ const GATEWAY_MEMORY: usize = 256 << 20;
 
 pub fn secrets() -> Secrets {
     Secret([1; 32]).into()
+}
+
+/// One node in four has the join secret, as in a fleet that is moving over.
+fn secrets_of_node(name: &str) -> Secrets {
+    let number = name.trim_start_matches('n').parse().expect("nodes are numbered");
+    let serial = Serial { date: 0, random: number };
+    match number % 4 {
+        3 => secrets(),
+        _ => secrets().for_node(NodeIdentity { name: name.into(), serial }),
+    }
 }
 
 pub fn address_of(name: &str) -> String {
@@ -262,7 +272,9 @@ impl Server {
         let (ledger, coordinators) = (cluster.ledger.url(), cluster.coordinator_addresses());
         async move {
             let (name, address) = (machine.name.clone(), address_of(&machine.name));
-            let (network, never) = (Network::new(&secrets()), CancellationToken::new());
+            let is_node = matches!(program, Program::Node { .. });
+            let secrets = if is_node { secrets_of_node(&name) } else { secrets() };
+            let (network, never) = (Network::new(&secrets), CancellationToken::new());
             let listener = process.listen(&address);
             match program {
                 Program::Node { domain, capacity } => {
@@ -276,7 +288,7 @@ impl Server {
                         disk_kind: None,
                         coordinators,
                     };
-                    let node = Node::open_on(machine.disk.clone(), config, &secrets(), network)?;
+                    let node = Node::open_on(machine.disk.clone(), config, &secrets, network)?;
                     symbol_cache.inspect(|&bytes| node.scale_symbol_cache(bytes));
                     handles.lock().store = Some(node.store().clone());
                     node.register(&mut handles.lock().metrics);
@@ -284,7 +296,7 @@ impl Server {
                 }
                 Program::Coordinator => {
                     let config = coordinator::Config { ledger, code, settings };
-                    Coordinator::open(config, &secrets(), network).await?.run(listener, never).await
+                    Coordinator::open(config, &secrets, network).await?.run(listener, never).await
                 }
                 Program::Gateway => {
                     let client = Client::new(network, &coordinators, GATEWAY_MEMORY);

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use parking_lot::Mutex;
-use protocol::{CommitNumber, HighWaterMark, Marks, Memo, Purpose, Successors, encoding};
+use protocol::{CommitNumber, HighWaterMark, Marks, Memo, Purpose, Seal, Successors, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -20,7 +20,7 @@ const VERSION: u32 = 2;
 const MOST_MARKS: usize = 128;
 
 /// What so many can take. The files keep room for that, so that a full disk still stores them.
-const MARKS_BYTES: usize = 16 + 9 * MOST_MARKS;
+const MARKS_BYTES: usize = 32 + (9 + 9 + size_of::<Seal>()) * MOST_MARKS;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
@@ -101,8 +101,12 @@ impl Identity {
         self.marks.lock().merge(one_history);
     }
 
-    pub fn record_high_water_mark(&self, mut seen: HighWaterMark) -> Result<(), Error> {
-        let mut register = self.register.lock();
+    pub fn record_high_water_mark(
+        &self,
+        mut seen: HighWaterMark,
+        seal: Option<Seal>,
+    ) -> Result<(), Error> {
+        let (mut register, sealed) = (self.register.lock(), seen.commit_number);
         if let Some(ours) = self.high_water_mark() {
             if ours.cluster != seen.cluster {
                 return Err(Error::OtherCluster(ours.cluster));
@@ -114,12 +118,20 @@ impl Identity {
             }
         }
         let (high_water_mark, mut marks) = (Some(seen), self.marks());
-        marks.extend([seen.commit_number]);
+        let seal = seal.filter(|_| sealed == seen.commit_number);
+        marks.insert(seen.commit_number, seal);
         if marks.iter().len() > MOST_MARKS {
             return Err(Error::TooManyMarks);
         }
-        Saved { high_water_mark, marks, ..self.saved() }.save(&mut register)?;
-        self.marks.lock().extend([seen.commit_number]);
+        let saved = Saved { high_water_mark, marks, ..self.saved() };
+        match saved.save(&mut register) {
+            // It may have filled under a version that kept less room.
+            Err(full) if full.kind() == io::ErrorKind::StorageFull => {
+                register.save(&saved.encode())
+            }
+            outcome => outcome,
+        }?;
+        self.marks.lock().insert(seen.commit_number, seal);
         *self.high_water_mark.lock() = high_water_mark;
         Ok(())
     }
@@ -203,7 +215,11 @@ fn new_salt(data_dir: &DataDir) -> io::Result<Option<u64>> {
 impl Saved {
     fn save(&self, register: &mut Register) -> io::Result<()> {
         let room = MARKS_BYTES.saturating_sub(encoding::encode(&self.marks).len());
-        register.save_with_room(&encoding::encode(&(VERSION, self)), room)
+        register.save_with_room(&self.encode(), room)
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        encoding::encode(&(VERSION, self))
     }
 
     fn decode(bytes: &[u8]) -> Result<Saved, Error> {

@@ -94,6 +94,12 @@ impl Header {
         meter.received.add(self.label.purpose, tls::sealed_len(Self::LEN + self.payload_len()));
         Ok(Incoming { head, body })
     }
+
+    /// Reads past the payload, and takes no memory for it.
+    pub async fn skip_payload(&self, from: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+        let mut payload = from.take(self.payload_len() as u64);
+        tokio::io::copy(&mut payload, &mut tokio::io::sink()).await.map(drop)
+    }
 }
 
 fn check_lengths(head: usize, body: usize) -> Result<(), String> {

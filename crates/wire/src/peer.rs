@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use protocol::{Call, RpcError, encoding};
+use protocol::{Call, Party, Purpose, RpcError, Serial, encoding};
 
 use crate::{
     frame::Outgoing,
-    link::{Link, Place},
+    link::{Expected, Link, Place},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,9 +30,30 @@ impl From<Error> for RpcError {
 
 /// The process at one address.
 #[derive(Clone)]
-pub struct Peer(pub(crate) Arc<Link>);
+pub struct Peer {
+    link: Arc<Link>,
+    expected: Expected,
+}
 
 impl Peer {
+    pub(crate) fn new(link: Arc<Link>) -> Peer {
+        Peer { link, expected: Expected::Anybody }
+    }
+
+    /// Calls are sent only to a holder of the join secret, or of the node's secret with this serial.
+    pub fn expecting(self, serial: Option<Serial>) -> Peer {
+        Peer { expected: Expected::Holder(serial), ..self }
+    }
+
+    /// Also says who has answered.
+    pub async fn call_with_party<C: Call>(
+        &self,
+        call: &C,
+    ) -> Result<(C::Reply, Arc<Party>), Error> {
+        let (reply, _, party) = self.exchange_holding(call, Vec::new(), None).await?;
+        Ok((reply, party))
+    }
+
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply, Error> {
         Ok(self.exchange(call, Vec::new()).await?.0)
     }
@@ -45,7 +66,8 @@ impl Peer {
         call: &C,
         body: Vec<Bytes>,
     ) -> Result<(C::Reply, Bytes), Error> {
-        self.exchange_holding(call, body, None).await
+        let (reply, body, _) = self.exchange_holding(call, body, None).await?;
+        Ok((reply, body))
     }
 
     pub(crate) async fn exchange_holding<C: Call>(
@@ -53,29 +75,37 @@ impl Peer {
         call: &C,
         body: Vec<Bytes>,
         place: Place,
-    ) -> Result<(C::Reply, Bytes), Error> {
+    ) -> Result<(C::Reply, Bytes, Arc<Party>), Error> {
         let frame = Outgoing::new(call, body)?;
-        let answer = self.0.send(C::KIND, C::PURPOSE, frame, place).await;
-        let answer = answer.map_err(Error::Unreachable)?;
+        let answer = self.link.send(C::KIND, C::PURPOSE, self.expected, frame, place).await;
+        let (answer, party) = answer.map_err(Error::Unreachable)?;
         let reply: Result<C::Reply, RpcError> = encoding::decode(&answer.head)
             .map_err(|error| RpcError::Invalid(format!("the reply can't be read: {error}")))?;
-        Ok((reply?, answer.body))
+        Ok((reply?, answer.body, party))
+    }
+
+    /// Sends a call of this kind that has no fields, and gives the refusal if there is one. With this
+    /// a test can try every kind.
+    pub async fn knock(&self, kind: u8) -> Result<(), Error> {
+        let sent = self.link.send(kind, Purpose::Control, self.expected, Outgoing::default(), None);
+        let (answer, _) = sent.await.map_err(Error::Unreachable)?;
+        Ok(encoding::decode(&answer.head).unwrap_or(Ok::<(), RpcError>(()))?)
     }
 
     /// Whether the last connection or attempt failed, and none has succeeded since. A peer that is
     /// down is dialled in the background for as long as somebody keeps asking.
     pub fn is_down(&self) -> bool {
-        self.0.is_down()
+        self.link.is_down()
     }
 
     /// How long calls have waited without a byte from it; zero when none wait. A call that was
     /// sent waits until it is answered, even if its caller has lost interest.
     pub fn quiet_for(&self) -> Duration {
-        self.0.quiet_for()
+        self.link.quiet_for()
     }
 
     /// Connects in the background if need be, and counts as use.
     pub fn warm(&self) {
-        self.0.warm();
+        self.link.warm();
     }
 }

@@ -4,12 +4,15 @@ use std::{any::type_name, collections::HashMap, panic::AssertUnwindSafe, sync::A
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use protocol::{Call, RpcError, encoding};
+use protocol::{Call, Party, RpcError, encoding};
 
-use crate::frame::{Incoming, Outgoing};
+use crate::{
+    ForNodes,
+    frame::{Incoming, Outgoing},
+};
 
 type Handler =
-    Box<dyn Fn(Incoming) -> BoxFuture<'static, Result<Outgoing, RpcError>> + Send + Sync>;
+    Box<dyn Fn(Incoming, &Party) -> BoxFuture<'static, Result<Outgoing, RpcError>> + Send + Sync>;
 
 /// The calls that a process answers.
 #[derive(Clone)]
@@ -17,6 +20,7 @@ pub struct Router {
     handlers: Arc<HashMap<u8, Handler>>,
     pub(crate) background: Option<host::Runtime>,
     pub(crate) relayed: &'static [u8],
+    pub(crate) for_nodes: ForNodes,
 }
 
 /// A [`Router`] in the making, whose handlers share a state.
@@ -44,12 +48,23 @@ impl Router {
         Router { relayed: kinds, ..self }
     }
 
+    /// Without this, every call takes the join secret.
+    pub fn open_to(self, for_nodes: ForNodes) -> Router {
+        Router { for_nodes, ..self }
+    }
+
     /// Every call gets an answer, or its caller would wait for ever on a living server.
-    pub(crate) async fn answer(&self, kind: u8, call: Incoming) -> Outgoing {
+    pub(crate) async fn answer(
+        &self,
+        kind: u8,
+        call: Result<Incoming, RpcError>,
+        caller: &Party,
+    ) -> Outgoing {
         let handle = async {
+            let call = call?;
             let unknown =
                 || RpcError::Invalid(format!("this process serves no call of kind {kind}"));
-            self.handlers.get(&kind).ok_or_else(unknown)?(call).await
+            self.handlers.get(&kind).ok_or_else(unknown)?(call, caller).await
         };
         let panicked = |_| Err(RpcError::Unavailable("the call's handler panicked".into()));
         let outcome = AssertUnwindSafe(handle).catch_unwind().await.unwrap_or_else(panicked);
@@ -69,21 +84,46 @@ impl<S: Send + Sync + 'static> Routes<S> {
         self.exchange(move |state, call, _| handler(state, call).map_ok(|reply| (reply, vec![])))
     }
 
-    /// # Panics
-    ///
-    /// If another call has the same kind.
+    /// For a handler that has to know who is calling.
+    pub fn call_from<C, F>(
+        self,
+        handler: impl Fn(Arc<S>, C, Party) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
+    {
+        self.route(move |state, call, _, caller| {
+            handler(state, call, caller.clone()).map_ok(|reply| (reply, vec![]))
+        })
+    }
+
     pub fn exchange<C, F>(
-        mut self,
+        self,
         handler: impl Fn(Arc<S>, C, Bytes) -> F + Send + Sync + 'static,
     ) -> Self
     where
         C: Call,
         F: Future<Output = Result<(C::Reply, Vec<Bytes>), RpcError>> + Send + 'static,
     {
+        self.route(move |state, call, body, _| handler(state, call, body))
+    }
+
+    /// # Panics
+    ///
+    /// If another call has the same kind.
+    fn route<C, F>(
+        mut self,
+        handler: impl Fn(Arc<S>, C, Bytes, &Party) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        C: Call,
+        F: Future<Output = Result<(C::Reply, Vec<Bytes>), RpcError>> + Send + 'static,
+    {
         let state = self.state.clone();
-        let erased: Handler = Box::new(move |Incoming { head, body }| {
+        let erased: Handler = Box::new(move |Incoming { head, body }, caller| {
             let handling = encoding::decode(&head)
-                .map(|call| handler(state.clone(), call, body))
+                .map(|call| handler(state.clone(), call, body, caller))
                 .map_err(|error| RpcError::Invalid(format!("not a {}: {error}", type_name::<C>())));
             Box::pin(async {
                 let (reply, body) = handling?.await?;
@@ -96,6 +136,11 @@ impl<S: Send + Sync + 'static> Routes<S> {
     }
 
     pub fn build(self) -> Router {
-        Router { handlers: Arc::new(self.handlers), background: None, relayed: &[] }
+        Router {
+            handlers: Arc::new(self.handlers),
+            background: None,
+            relayed: &[],
+            for_nodes: ForNodes::default(),
+        }
     }
 }

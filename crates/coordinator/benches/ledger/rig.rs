@@ -101,6 +101,7 @@ impl Bench {
                 high_water_mark: None,
                 stored_bytes: 0,
                 process: 1,
+                seal: None,
             };
             let joined = loop {
                 match self.peer.call(&join).await? {

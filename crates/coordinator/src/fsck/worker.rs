@@ -264,7 +264,7 @@ impl Worker<'_> {
     ) -> Option<C::Reply> {
         let age = Date::from(host::now()).0.saturating_sub(self.row.job.started.0);
         let wait = (Duration::from_millis(age) / 8).min(fleet.settings.dead_after);
-        let peer = self.coordinator.network.peer(&fleet.member(node).profile.address);
+        let peer = self.coordinator.network.member(fleet.member(node));
         loop {
             if let Ok(Ok(reply)) = timeout(time_limit, peer.call(call)).await {
                 self.failing.lock().remove(&node);

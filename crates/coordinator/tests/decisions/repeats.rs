@@ -122,6 +122,7 @@ async fn a_join_whose_answer_was_lost_is_not_taken_for_a_restart(db: &Scratch) {
         high_water_mark: None,
         stored_bytes: 0,
         process: 7,
+        seal: None,
     };
     a.ask(&join).await.unwrap();
     let joined = loop {

@@ -26,7 +26,7 @@ use tokio::{
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::{Network, Peer, Router};
 
-const SECRET: Secret = Secret([1; 32]);
+pub const SECRET: Secret = Secret([1; 32]);
 pub const NODES: usize = 10;
 pub const VOLUME: Volume = Volume(0);
 pub const NEVER: Duration = Duration::from_secs(3600);
@@ -35,6 +35,7 @@ pub const NEVER: Duration = Duration::from_secs(3600);
 pub struct Desk {
     coordinator: Arc<Coordinator>,
     peer: Peer,
+    address: String,
     _running: DropGuard,
 }
 
@@ -127,7 +128,7 @@ impl Desk {
         let peer = Network::new(&Secrets::from(SECRET)).peer(&address);
         let stop = CancellationToken::new();
         tokio::spawn(coordinator.clone().run(listener, stop.clone()));
-        Desk { coordinator, peer, _running: stop.drop_guard() }
+        Desk { coordinator, peer, address, _running: stop.drop_guard() }
     }
 
     /// Stops its reconcile loop until it is run again. It keeps its memory and its connections.
@@ -136,6 +137,11 @@ impl Desk {
         // Its last pass may be under way.
         sleep(Duration::from_millis(500)).await;
         self.coordinator
+    }
+
+    /// A new connection, made with another secret than the join secret.
+    pub fn peer_for(&self, secrets: &Secrets) -> Peer {
+        Network::new(secrets).peer(&self.address)
     }
 
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply, RpcError> {
@@ -183,6 +189,7 @@ impl Desk {
             high_water_mark,
             stored_bytes: 0,
             process: rand::random(),
+            seal: None,
         };
         loop {
             match self.call(&join).await? {

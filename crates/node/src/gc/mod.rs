@@ -19,7 +19,9 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use protocol::{Axis, Extent, HighWaterMark, Slice, Space, StripeSet, to_coordinator::Joined};
+use protocol::{
+    Axis, Extent, HighWaterMark, Seal, Slice, Space, StripeSet, to_coordinator::Joined,
+};
 use store::Store;
 use tokio::{
     task::yield_now,
@@ -41,6 +43,8 @@ const STRIPES_SCANNED_A_SECOND: u64 = 10_000_000;
 
 /// Free space below this is of no use: a disk that refuses writes often has a few blocks left.
 const UNUSABLE_BYTES: u64 = 256 << 10;
+
+type SealedMark = (HighWaterMark, Option<Seal>);
 
 pub struct GarbageCollector {
     store: Store,
@@ -174,7 +178,7 @@ impl GarbageCollector {
         joined: Joined,
         queue: &mut Queue,
         deleted: &mut Deleted,
-    ) -> Option<(Slivers, HighWaterMark)> {
+    ) -> Option<(Slivers, SealedMark)> {
         let (since, view) = queue.oldest()?;
         let is_low = self.space().is_some_and(Space::is_low);
         let mut state = state.lock();
@@ -194,14 +198,15 @@ impl GarbageCollector {
                 deleted.garbage += numbers.len();
             }
         }
-        Some((slivers, high_water_mark(joined, state.assignments.epoch, state.commit_number)))
+        let mark = high_water_mark(joined, state.assignments.epoch, state.commit_number);
+        Some((slivers, (mark, state.seal)))
     }
 
-    async fn remove(&self, slivers: Slivers, seen: HighWaterMark) -> Result<(), store::Error> {
+    async fn remove(&self, slivers: Slivers, (seen, seal): SealedMark) -> Result<(), store::Error> {
         // So that no older ledger can later be believed about what is gone. A disk too full for
         // that is one that needs the space.
         let store = self.store.clone();
-        unblock(move || store.record_high_water_mark(seen)).await.ok();
+        unblock(move || store.record_sealed_mark(seen, seal)).await.ok();
         let removals =
             slivers.into_iter().map(|(slice, numbers)| self.store.remove(slice, numbers));
         join_all(removals).await.into_iter().collect()

@@ -158,7 +158,7 @@ impl AvailabilityMap {
             let Some(address) = self.roster.addresses.get(&node) else { continue };
             awaited
                 .extend((!self.is_hurried || self.roster.readable.contains(&node)).then_some(node));
-            let peer = me.network.peer(address);
+            let peer = me.peer(node, address);
             let query = InventoryQuery { node, volume: self.volume, stripes: self.stripes.clone() };
             answers.push(async move {
                 let answer = me.healing.inventory_queries.ask(node, &peer, schedule, query).await;
@@ -213,7 +213,7 @@ impl AvailabilityMap {
         presumed.retain(|node, _| !self.asked.contains(node));
         for (node, shards) in presumed {
             let (lacks_primary, lacks_secondary) = Default::default();
-            let peer = me.network.peer(self.address(node));
+            let peer = me.peer(node, self.address(node));
             self.add_source(node, &peer, Holding { shards, lacks_primary, lacks_secondary });
         }
         self.sort_sources();

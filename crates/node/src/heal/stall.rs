@@ -41,6 +41,7 @@ impl Stall {
 
 impl Node {
     pub(crate) async fn check_stalls(&self) {
+        self.known.await_first().await;
         loop {
             if self.healing.stall.is_set() && self.is_idle() && self.can_call_peers().await {
                 self.healing.stall.set(false);
@@ -60,8 +61,8 @@ impl Node {
             roster.readable.contains(node) && *address != self.profile.address
         });
         let tried = others.sample(&mut rand::rng(), PEERS_TRIED);
-        let calls = tried.iter().map(async |(_, address)| {
-            self.network.peer(address).call(&Many(Vec::<InventoryQuery>::new())).await
+        let calls = tried.iter().map(async |(node, address)| {
+            self.peer(**node, address).call(&Many(Vec::<InventoryQuery>::new())).await
         });
         2 * join_all(calls).await.iter().flatten().count() >= tried.len()
     }

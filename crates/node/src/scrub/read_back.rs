@@ -296,6 +296,7 @@ mod tests {
         };
         let node = Node::open_on(disk.clone(), config, &secrets, Network::new(&secrets)).unwrap();
         let joined = Joined {
+            seal: None,
             node: NodeId(0),
             incarnation: Incarnation(0),
             cluster: ClusterId([1; 16]),

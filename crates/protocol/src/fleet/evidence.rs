@@ -69,6 +69,8 @@ pub enum Observation {
     /// A probe that began in this epoch was answered.
     ProbePassed(Epoch),
     ProbeFailed,
+    /// It has started again after it retired, which gives it no new incarnation.
+    Restarted,
 }
 
 /// What all the coordinators have seen, in the ledger's time.
@@ -166,6 +168,10 @@ impl Evidence {
             Observation::ProbePassed(epoch) => {
                 (record.probed_in, record.failed_probes) =
                     (record.probed_in.max(Some(epoch)), None);
+            }
+            Observation::Restarted => {
+                Streak::extend(&mut record.restarts, at);
+                record.heard_at = record.heard_at.max(at);
             }
             Observation::ProbeFailed => Streak::extend(&mut record.failed_probes, at),
         }

@@ -24,6 +24,7 @@ impl Fleet {
         let mut members = self.shares().into_iter().zip(&mut self.members);
         let gone = members.find(|(share, m)| long_dead(m) && m.state(*share) == NodeState::Retired);
         if let Some((_, member)) = gone {
+            member.serial.take().into_iter().for_each(|it| self.ended.insert(it));
             let profile = profile.clone();
             *member = Member {
                 profile,

@@ -13,6 +13,7 @@ mod margin;
 mod mark_replicas;
 mod pace;
 mod packed;
+mod roll;
 mod schedule;
 mod space;
 mod watchers;
@@ -26,6 +27,7 @@ pub use health::{Diagnosis, Fault};
 pub use margin::Share;
 pub use mark_replicas::{Hearing, Outgoing, ReplicaSet};
 pub use pace::Pace;
+pub use roll::{Ended, Roll};
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use space::Usage;
@@ -33,7 +35,7 @@ pub use word::Word;
 
 use crate::{
     Ack, ClusterId, Code, CommitNumber, Epoch, History, Incarnation, NodeId, PageSize, PublicKey,
-    RpcError, Shard, ShardSet, Slice, Volume,
+    RpcError, Serial, Shard, ShardSet, Slice, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +66,9 @@ pub struct Fleet {
     /// Earlier committees that have yet to vouch for the ledger that replaced them.
     #[serde(default)]
     pub witnesses: Vec<Outgoing>,
+    /// Nodes' secrets that have been replaced, or whose nodes have been forgotten.
+    #[serde(default)]
+    pub ended: Ended,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,6 +125,12 @@ pub struct Member {
     /// how long the epoch's change [waits](Fleet::blocker) for it.
     #[serde(default)]
     pub failed_in: Option<Epoch>,
+    /// Of the last secret of its own that it joined with.
+    #[serde(default)]
+    pub serial: Option<Serial>,
+    /// If not, this incarnation has the join secret.
+    #[serde(default)]
+    pub uses_own_secret: bool,
 }
 
 /// Who has one slice.
@@ -271,6 +282,7 @@ impl Fleet {
             outgoing: vec![],
             returns: 0,
             witnesses: vec![],
+            ended: Ended::default(),
         }
     }
 
@@ -349,6 +361,8 @@ impl Fleet {
             report_version: 0,
             process: None,
             failed_in: earlier.and(self.change()).map(|change| change.epoch),
+            serial: earlier.and_then(|member| member.serial),
+            uses_own_secret: false,
         };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,

@@ -130,6 +130,7 @@ impl StandIns {
             high_water_mark: None,
             stored_bytes: 0,
             process: 0,
+            seal: None,
         };
         loop {
             let (ledger, run) = (self.connect(), self.restarts.load(Relaxed));

@@ -6,6 +6,7 @@
 //! secret, token     the join secret, and an admin's token
 //! ledger/           unless the ledger is PostgreSQL
 //! config/NAME.toml  written at each start, so that no password is on a command line
+//! config/NAME.secret  a node's own secret, renewed at each start
 //! data/NAME/
 //! logs/NAME.log
 //! ```
@@ -241,6 +242,7 @@ impl ClusterDir {
                 set("listen", &format!("127.0.0.1:{}", self.claim_port(index).await?));
             }
             Role::Node => {
+                set("secret-file", &self.make_node_secret(index)?.display());
                 set("coordinators", &self.coordinators().join(","));
                 let before = self.all(Role::Node).partition_point(|&other| other < index);
                 match self.shape().rack_size {
@@ -257,6 +259,17 @@ impl ClusterDir {
         fs::create_dir_all(self.data_dir(index))?;
         let path = self.dir.join(format!("config/{}.toml", self.process(index).name));
         self.draft(config.to_string().as_bytes())?.persist(&path)?;
+        Ok(path)
+    }
+
+    /// Makes a node's own secret, or brings it up to date with the join secret, and gives its path.
+    fn make_node_secret(&self, index: usize) -> Result<PathBuf> {
+        let (join, name) = (secret::read(&self.secret_file())?, &self.process(index).name);
+        let path = self.dir.join(format!("config/{name}.secret"));
+        match path.exists() {
+            true => secret::renew_for_node(&join, name, &path)?,
+            false => secret::create_for_node(&join, name, &path)?,
+        }
         Ok(path)
     }
 

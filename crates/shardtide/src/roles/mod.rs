@@ -23,8 +23,8 @@ const SPARE_DISK_THREADS: usize = 3;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a new cluster's join secret, which each of its processes needs
-    Secret { file: PathBuf },
+    /// Make a new cluster's join secret, which its coordinators and gateways need, or a node's own
+    Secret(secret::Command),
     /// Run a storage node, on one data directory
     Node(Node),
     /// Run a coordinator, which stands between the cluster and its ledger
@@ -36,7 +36,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
-            Command::Secret { file } => secret::create(&file),
+            Command::Secret(secret) => secret.run(),
             Command::Node(node) => node.run(),
             Command::Coordinator(coordinator) => coordinator.run(),
             Command::Gateway(gateway) => gateway.run(),
@@ -123,7 +123,7 @@ impl Node {
         let mut runtime = service.runtime();
         runtime.max_blocking_threads(service.threads() + SPARE_DISK_THREADS);
         runtime.build()?.block_on(async {
-            let (secrets, network) = service.network(listen)?;
+            let (secrets, network) = service.network(listen, secret::read_any)?;
             crate::privacy::hide(&config.data_dir);
             let node = node::Node::open(config, &secrets, network)?;
             let (listener, stop) = service.listen(listen, |to| node.register(to)).await?;
@@ -161,7 +161,7 @@ impl Coordinator {
         let Coordinator { ledger, name, listen, service, parameters, auto_epoch } = self;
         let (code, settings) = parameters.check(auto_epoch)?;
         service.runtime().build()?.block_on(async {
-            let (secrets, network) = service.network(listen)?;
+            let (secrets, network) = service.network(listen, secret::read)?;
             crate::privacy::hide_ledger(&ledger);
             ::ledger::start_writers_with(&["ledger", "writer"]);
             let config = coordinator::Config { ledger, code, settings };
@@ -250,7 +250,7 @@ impl Gateway {
         let mut runtime = service.runtime();
         // They only compute, and each keeps its own encoders and its own heap.
         runtime.max_blocking_threads(service.threads() + 1).build()?.block_on(async {
-            let (secrets, network) = service.network(listen)?;
+            let (secrets, network) = service.network(listen, secret::read)?;
             let gateway = gateway::Gateway::open(config, secrets, network)?;
             let (listener, stop) = service.listen(listen, |to| gateway.register(to)).await?;
             let s3_listener = bind(s3_listen).await?;

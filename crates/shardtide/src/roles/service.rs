@@ -4,7 +4,7 @@ use std::{
     io::{self, Write},
     net::SocketAddr,
     num::NonZero,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -18,7 +18,7 @@ use tokio::{net::TcpListener, runtime};
 use tokio_util::sync::CancellationToken;
 use wire::Network;
 
-use super::{log, secret};
+use super::log;
 use crate::{memory, process};
 
 /// Of a request for metrics. Prometheus sends about 400 bytes.
@@ -26,7 +26,7 @@ const MOST_HEAD: usize = 8 << 10;
 
 #[derive(clap::Args)]
 pub struct Service {
-    /// The cluster's join secret, as `shardtide secret` makes it
+    /// As `shardtide secret` makes it: a node's own, or for other roles the join secret
     #[arg(long, value_name = "FILE")]
     secret_file: PathBuf,
     /// Serve /metrics here, to anyone
@@ -63,8 +63,13 @@ impl Service {
         runtime
     }
 
-    pub fn network(&self, listen: SocketAddr) -> Result<(Secrets, Network)> {
-        let secrets = secret::read(&self.secret_file)?;
+    /// `read` says which secrets the role can run with.
+    pub fn network(
+        &self,
+        listen: SocketAddr,
+        read: fn(&Path) -> Result<Secrets>,
+    ) -> Result<(Secrets, Network)> {
+        let secrets = read(&self.secret_file)?;
         let network = Network::new(&secrets).from_address(listen.ip());
         Ok((secrets, network))
     }

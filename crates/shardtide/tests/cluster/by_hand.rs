@@ -26,7 +26,9 @@ fn a_fleet_started_by_hand_serves_https() {
         spawn(format!("gateway {join} --listen {ip}:7400 {https}")),
     ];
     fleet.extend((0..4).map(|disk| {
-        spawn(format!("node {join} --listen {ip}:742{disk} --name d{disk} --data-dir d{disk}"))
+        machine.run(&format!("secret node d{disk} d{disk}.secret --secret-file secret")).ok();
+        let own = format!("--secret-file d{disk}.secret --coordinators {ip}:7410");
+        spawn(format!("node {own} --listen {ip}:742{disk} --name d{disk} --data-dir d{disk}"))
     }));
 
     // It waits for the coordinator by itself.

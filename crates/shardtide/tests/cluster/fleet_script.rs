@@ -3,6 +3,7 @@
 use std::{
     fs,
     os::unix::fs::PermissionsExt,
+    path::Path,
     process::{Child, Command, Stdio},
 };
 
@@ -11,7 +12,9 @@ use nix::{
     unistd::Pid,
 };
 
-use crate::harness::{Cluster, eventually};
+use protocol::report::Status;
+
+use crate::harness::{Cluster, Ran, eventually, files};
 
 /// Killing the script would leave its processes behind.
 struct Machine(Child);
@@ -55,4 +58,47 @@ fn the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret()
     let _standby = up(2);
     eventually("the ledger commits with the new secret", commits);
     assert!(read("data-2/coordinator.toml").contains("sslmode=verify-full"));
+}
+
+#[test]
+fn a_machine_with_only_nodes_gets_neither_the_join_secret_nor_the_ledgers_password() {
+    let cluster = Cluster::unstarted();
+    let net = format!("127.253.{}", rand::random::<u8>());
+    fs::create_dir(cluster.path("fleet")).unwrap();
+    let write = |name, text: String| fs::write(cluster.path(name), text).unwrap();
+    write("fleet/hosts", format!("{net}.1 coordinator gateway\n{net}.2 node node\n"));
+    write("fleet/coordinator.toml", "ledger = 'sqlite://hunter2.db'\n".into());
+    for file in ["fleet/secret", "fleet/ledger-password"] {
+        cluster.run(&format!("secret {file}")).ok();
+    }
+    let script = |args: &str| {
+        let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
+        script.args(args.split(' ')).current_dir(cluster.path(""));
+        script.env("SHARDTIDE", env!("CARGO_BIN_EXE_shardtide"));
+        script
+    };
+    let read = |path: &Path| fs::read_to_string(path).unwrap();
+    let pack = || {
+        Ran::of(&mut script("pack fleet machines")).ok();
+        let mut paths = files(&cluster.path(&format!("machines/{net}.2")));
+        paths.sort();
+        String::from_iter(paths.iter().map(|path| read(path)))
+    };
+    let packed = pack();
+    assert_eq!(pack(), packed, "the nodes keep their secrets");
+    for file in ["secret", "ledger-password", "coordinator.toml"] {
+        assert!(!packed.contains(read(&cluster.path("fleet").join(file)).trim()));
+    }
+
+    let _machines = [1, 2].map(|number| {
+        let mut up = script(&format!("up machines/{net}.{number} data-{number} {net}.{number}"));
+        Machine(up.stdout(Stdio::null()).spawn().unwrap())
+    });
+    let flags = format!("--role admin --secret-file fleet/secret --coordinators {net}.1:7410");
+    let token = cluster.run(&format!("token create admin {flags}")).ok();
+    let status = format!("status --endpoint http://{net}.1:7400 --token {}", token.trim());
+    eventually("they have joined with their own secrets", || {
+        let status: Status = cluster.operate(&status).json();
+        status.nodes.len() == 2 && status.secret_warnings.is_empty()
+    });
 }

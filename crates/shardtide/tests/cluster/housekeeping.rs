@@ -133,7 +133,7 @@ fn three_rolling_restarts_change_the_secret_and_fail_no_request() {
     assert_ne!(cluster.put(&Blob::random(1)).certificate.key, saved.certificate.key);
 
     fs::write(cluster.path("cluster/secret"), old).unwrap();
-    cluster.run("token create intruder --config cluster/config/node-0.toml").fails(75, "secret");
+    cluster.run("token create intruder --config cluster/config/gateway-0.toml").fails(75, "secret");
 }
 
 #[test]
@@ -159,12 +159,16 @@ fn a_gateway_that_is_told_to_stop_finishes_its_uploads() {
 fn the_example_configurations_run_log_json_and_stop_cleanly() {
     let machine = Cluster::unstarted();
     machine.run("secret secret").ok();
+    machine.run("secret node disk disk.secret --secret-file secret").ok();
     machine.self_sign("localhost", "chain.pem", "key.pem");
     // No local cluster has addresses that begin 127.254.
     let ip = format!("127.254.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
     let running = [
         ("coordinator", "--ledger sqlite://ledger.db".into()),
-        ("node", format!("--data-dir disk --listen {ip}:7420")),
+        (
+            "node",
+            format!("--name disk --secret-file disk.secret --data-dir disk --listen {ip}:7420"),
+        ),
         ("gateway", String::new()),
     ]
     .map(|(role, flags)| {

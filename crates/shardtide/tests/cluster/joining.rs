@@ -23,6 +23,9 @@ fn the_unit_starts_no_node_whose_disk_is_not_mounted() {
         start.replace("/etc/shardtide/", "cluster/config/").replace("node.toml", "node-0.toml");
     let start = start.replace("/srv/shardtide/", "disk-").replace("%H", "host").replace("%i", "1");
     let start = start.replace("0.0.0.0", "127.0.0.1");
+    cluster
+        .run("secret node host-1 cluster/config/host-1.secret --secret-file cluster/secret")
+        .ok();
 
     let directory = cluster.path("disk-1");
     cluster.run(&start).fails(1, "whether a disk is mounted on disk-1");

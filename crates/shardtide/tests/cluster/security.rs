@@ -122,6 +122,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             high_water_mark: None,
             stored_bytes: 0,
             process: 1,
+            seal: None,
         };
         turned_away(outsider.peer(&coordinator).call(&join).await.err());
 

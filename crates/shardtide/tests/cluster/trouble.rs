@@ -22,7 +22,8 @@ fn a_sick_node_is_named_with_its_reason_even_if_it_holds_nothing() {
     let cluster = Cluster::up("--nodes 26 --shards 26 --tolerate 4");
     let browser = console(&cluster);
     browser.sees("#sick-count", "None");
-    let flags = r#"--config cluster/config/node-0.toml --name new"node --data-dir new
+    cluster.run(r#"secret node new"node own --secret-file cluster/secret"#).ok();
+    let flags = r#"--config cluster/config/node-0.toml --name new"node --secret-file own --data-dir new
         --listen 127.0.0.1:0 --metrics 127.0.0.1:0 --advertise 127.0.0.1:1"#;
     let _uncallable = Running::of(&mut cluster.command(&format!("node {flags}")));
     cluster.operate("maintenance node-2").ok();

@@ -12,7 +12,7 @@ use erasure::Plan;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, NodeId, RpcError, Stripe, StripeId, StripeSet, Volume,
+    Axis, Code, NodeId, Party, RpcError, Stripe, StripeId, StripeSet, Volume,
     to_coordinator::{GetRoster, Roster},
     to_survivor::{Decode, Decoded, Deliver},
 };
@@ -21,6 +21,7 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit, watch},
     time::{Instant, sleep, timeout},
 };
+use wire::Peer;
 
 use super::state_of;
 use crate::{Node, background, heal::availability::AvailabilityMap};
@@ -74,7 +75,14 @@ impl Survivor {
 
 impl Node {
     /// Callers who ask for a stripe that is in hand wait for that decode.
-    pub(crate) async fn decode(self: Arc<Self>, call: Decode) -> Result<Decoded, RpcError> {
+    pub(crate) async fn decode(
+        self: Arc<Self>,
+        call: Decode,
+        from: Party,
+    ) -> Result<Decoded, RpcError> {
+        if !from.may_act_as(self.known.serial_of(call.caller)) {
+            return Err(RpcError::invalid("the call is in another node's name"));
+        }
         let code = self.grid()?;
         super::check_shards(code, &call.wanted)?;
         let (id, caller) = (call.stripe.id, call.caller);
@@ -147,7 +155,7 @@ impl Node {
         };
         let mut deliveries =
             FuturesUnordered::from_iter(by_holder.into_iter().map(|(holder, slivers)| {
-                self.send(availability.address(holder), *stripe, slivers)
+                self.send(self.peer(holder, availability.address(holder)), *stripe, slivers)
             }));
         while deliveries.len() > served.sent_to.len() / 10 {
             deliveries.next().await;
@@ -159,9 +167,9 @@ impl Node {
     }
 
     /// A holder that doesn't get its slivers goes on lacking them, and asks again.
-    async fn send(&self, address: &str, stripe: Stripe, slivers: Vec<Sliver>) {
+    async fn send(&self, peer: Peer, stripe: Stripe, slivers: Vec<Sliver>) {
         let (shards, body) = slivers.into_iter().map(|it| (it.shard, it.bytes)).unzip();
-        let (peer, call) = (self.network.peer(address), Deliver { stripe, shards });
+        let call = Deliver { stripe, shards };
         timeout(DELIVER_WITHIN + self.network.timeout_allowance(), peer.exchange(&call, body))
             .await
             .ok();

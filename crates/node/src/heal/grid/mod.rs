@@ -201,7 +201,8 @@ impl Rebuild<'_> {
             Fetch { portion: Portion::Whole(AXIS), wanted: requests::targets(&recipes).collect() };
         let nodes = recipes.iter().flat_map(Recipe::inputs).map(|(_, node)| node);
         let addresses = nodes.map(|node| (node, availability.address(node).to_owned())).collect();
-        let peer = pass.node.survivors.peer(availability.address(survivor));
+        let peer =
+            pass.node.known.peer(&pass.node.survivors, survivor, availability.address(survivor));
         let (fetched, body) = peer.exchange(&AddUp { recipes, addresses }, vec![]).await?;
         let sliver = |(stripe, shard, bytes)| Sliver { stripe, shard, axis: AXIS, bytes };
         Ok(sums.unpack(pass.code, &fetched, body)?.into_iter().map(sliver).collect())
@@ -226,8 +227,8 @@ impl Rebuild<'_> {
             }
             outcome = pass
                 .node
-                .survivors
-                .peer(availability.address(decoder))
+                .known
+                .peer(&pass.node.survivors, decoder, availability.address(decoder))
                 .call(&call)
                 .await
                 .map_err(RpcError::from);

@@ -30,7 +30,7 @@ impl Node {
         let _memory = self.healing.survivor.memory(bytes).await?;
 
         let fetches = fetches(&recipes).into_iter().map(async |(node, fetch)| {
-            let peer = self.network.peer(addresses.get(&node)?);
+            let peer = self.peer(node, addresses.get(&node)?);
             self.fetch_to_rebuild(node, &peer, fetch).await.ok()
         });
         let slivers = join_all(fetches).await.into_iter().flatten().flatten();

@@ -1,0 +1,111 @@
+//! Which of the nodes' own secrets work, and which have ended.
+//!
+//! A secret works while its node is a member that hasn't retired. One that the fleet has never seen
+//! may join, so the fleet has to remember those that have ended.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Fleet, Member};
+use crate::{NodeId, NodeIdentity, Serial, encoding, report::NodeState};
+
+/// What nodes know of each other's secrets.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roll {
+    /// Those that work, by [`NodeId`].
+    pub working: Vec<Option<Serial>>,
+    /// With those of the retired members. Nodes keep it for the day that the ledger is rebuilt.
+    pub ended: Ended,
+}
+
+impl Roll {
+    pub fn of(&self, node: NodeId) -> Option<Serial> {
+        *self.working.get(node.index())?
+    }
+
+    /// So that it is sent only when it has changed. If two versions disagree, it is sent each time.
+    pub fn digest(&self) -> u64 {
+        let hash = blake3::hash(&encoding::encode(self));
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
+    }
+}
+
+/// Secrets that can't join any more.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ended {
+    /// The most recently made.
+    pub serials: BTreeSet<Serial>,
+    /// Stands for the rest. So a secret that has lain unused for that long ends too.
+    pub up_to: Option<Serial>,
+}
+
+impl Ended {
+    /// Each node writes them to its disk with every mark.
+    const LISTED: usize = 256;
+
+    pub fn insert(&mut self, serial: Serial) {
+        self.serials.insert(serial);
+        if self.serials.len() > Ended::LISTED {
+            self.up_to = self.up_to.max(self.serials.pop_first());
+        }
+    }
+
+    pub fn contains(&self, serial: Serial) -> bool {
+        self.serials.contains(&serial) || Some(serial) <= self.up_to
+    }
+}
+
+impl Member {
+    /// Whom its secret was made for, if it has had one of its own.
+    pub fn identity(&self) -> Option<NodeIdentity> {
+        Some(NodeIdentity { name: self.profile.name.clone(), serial: self.serial? })
+    }
+}
+
+impl Fleet {
+    pub fn roll(&self) -> Roll {
+        let mut roll = Roll { working: vec![], ended: self.ended.clone() };
+        for ((node, member), share) in self.nodes().zip(self.shares()) {
+            let has_retired =
+                member.state(share) == NodeState::Retired && !self.is_outgoing_replica(node);
+            roll.working.push(member.serial.filter(|_| !has_retired));
+            member.serial.filter(|_| has_retired).into_iter().for_each(|it| roll.ended.insert(it));
+        }
+        roll
+    }
+
+    /// The member whose secret this is, even if it has retired.
+    pub fn owner_of(&self, who: &NodeIdentity) -> Option<NodeId> {
+        self.find(&who.name).filter(|&node| self.member(node).serial == Some(who.serial))
+    }
+
+    /// Whether it has been replaced, or its node forgotten. Nothing revives such a secret.
+    pub fn has_ended(&self, who: &NodeIdentity) -> bool {
+        self.owner_of(who).is_none() && self.ended.contains(who.serial)
+    }
+
+    /// Records what a node has joined with: its own secret, which ends any earlier one, or else the
+    /// join secret.
+    pub fn note_secret(&mut self, node: NodeId, serial: Option<Serial>) {
+        let member = &mut self.members[node.index()];
+        member.uses_own_secret = serial.is_some();
+        let earlier = serial.and_then(|serial| member.serial.replace(serial));
+        earlier.filter(|&it| Some(it) != serial).into_iter().for_each(|it| self.ended.insert(it));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secret_stays_ended_however_many_end_after_it() {
+        let (mut ended, serial) = (Ended::default(), |date| Serial { date, random: 7 });
+        let dates = (0..1000).map(|it| 10 + it * 7 % 1000 * 2).chain([u64::MAX, 3]);
+        dates.clone().for_each(|date| ended.insert(serial(date)));
+        assert!(dates.map(serial).all(|it| ended.contains(it)));
+        assert_eq!(ended.serials.len(), Ended::LISTED);
+        assert!(!ended.contains(serial(1999)) && !ended.contains(serial(5000)));
+    }
+}

@@ -1,0 +1,267 @@
+//! What somebody gets who has all the files of a node, working or retired.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use futures::future::join_all;
+use protocol::{
+    AckKey, Call, CommitNumber, Epoch, Many, Marks, NodeId, RpcError, Secret, Secrets, Shard,
+    fixity::SyncScrubs,
+    report::NodeState,
+    to_coordinator::{Describe, GetRoster, Heartbeat, Join},
+    to_node::*,
+    to_survivor::{AddUp, Decode, Deliver},
+};
+use reqwest::Method;
+use tokio::{net::TcpListener, runtime::Runtime};
+use wire::{Error, Network, Router};
+
+use crate::harness::{Blob, Cluster, FOREVER, Running, SMALL, eventually, files, nodes, shell};
+
+fn config_of(cluster: &Cluster, name: &str) -> toml::Table {
+    let path = cluster.path(&format!("cluster/config/{name}.toml"));
+    fs::read_to_string(path).unwrap().parse().unwrap()
+}
+
+/// The file that the node's configuration names.
+fn secret_file_of(cluster: &Cluster, name: &str) -> String {
+    fs::read_to_string(config_of(cluster, name)["secret-file"].as_str().unwrap()).unwrap()
+}
+
+fn secret_of(cluster: &Cluster, name: &str) -> Secrets {
+    secret_file_of(cluster, name).parse().unwrap()
+}
+
+/// The kinds of call that get as far as the server's table of handlers. Each has a connection of its
+/// own, so that no refusal hides another.
+fn open_kinds(runtime: &Runtime, secrets: &Secrets, address: &str) -> BTreeSet<u8> {
+    let knock = async |kind| loop {
+        match Network::new(secrets).peer(address).knock(kind).await {
+            Err(Error::Unreachable(_)) => {}
+            Err(Error::Refused(why)) => {
+                let closed = ["doesn't open this call", "not known as a working node"];
+                break (!closed.iter().any(|it| why.to_string().contains(it))).then_some(kind);
+            }
+            Ok(()) => break Some(kind),
+        }
+    };
+    let all = async { tokio::time::timeout(FOREVER, join_all((0..=u8::MAX).map(knock))).await };
+    runtime.block_on(all).unwrap().into_iter().flatten().collect()
+}
+
+/// Whether this node gives a sliver of the stripe to the holder of that secret.
+fn gives(runtime: &Runtime, peer: &wire::Peer, stripe: protocol::Stripe) -> bool {
+    let wanted = vec![(stripe, (0..4).map(Shard).collect())];
+    let call = Handoff(Fetch { portion: Portion::Primary, wanted });
+    runtime.block_on(peer.exchange(&call, vec![])).is_ok_and(|(_, body)| !body.is_empty())
+}
+
+fn retire_node_0(cluster: &Cluster) {
+    cluster.replace(&nodes(0..1));
+    cluster.change();
+    cluster.await_state(&nodes(0..1), NodeState::Retired);
+}
+
+fn has_slivers(cluster: &Cluster, name: &str) -> bool {
+    cluster.node(name).stored_bytes > 0
+}
+
+#[test]
+fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() {
+    let (cluster, runtime) = (Cluster::up(SMALL), Runtime::new().unwrap());
+    let blob = Blob::random(100_000);
+    let stripe = cluster.put(&blob).certificate.stripes[0].stripe;
+    let (retired, working) = (secret_of(&cluster, "node-0"), secret_of(&cluster, "node-1"));
+    let victim = cluster.node("node-2").address;
+    let held_open = Network::new(&retired).peer(&victim);
+    eventually("a working node reads slivers", || gives(&runtime, &held_open, stripe));
+    retire_node_0(&cluster);
+    eventually("a retired one reads none", || !gives(&runtime, &held_open, stripe));
+
+    let (join, listing) = (cluster.secret(), cluster.listing());
+    for name in ["node-0", "node-1"] {
+        let data = files(&cluster.path(&format!("cluster/data/{name}")));
+        let mut all = Vec::from_iter(data.iter().filter_map(|path| fs::read(path).ok()));
+        all.push(fs::read(cluster.path(&format!("cluster/logs/{name}.log"))).unwrap());
+        all.push(config_of(&cluster, name).to_string().into());
+        all.push(secret_file_of(&cluster, name).into());
+        let raw = join.parse::<Secrets>().unwrap().current().0;
+        for secret in [join.as_bytes(), &raw, listing.token.as_bytes(), b"://"] {
+            assert!(!all.iter().any(|file| file.windows(secret.len()).any(|it| it == secret)));
+        }
+
+        let config = format!("--config cluster/config/{name}.toml");
+        for command in ["token create thief --role admin", "gateway", "secret node new new"] {
+            cluster.run(&format!("{command} {config}")).fails(1, "is a node's secret");
+        }
+        cluster.run(&format!("node {config} --name new --data-dir new")).fails(1, "the secret of");
+        for line in secret_file_of(&cluster, name).lines() {
+            let request = cluster.anonymous(Method::GET, &blob.path());
+            let answer = request.bearer_auth(line.split_once(' ').unwrap().1).send().unwrap();
+            assert_eq!(answer.status(), 401);
+        }
+    }
+
+    let farewell = BTreeSet::from([Join::KIND, Heartbeat::KIND]);
+    let healing = BTreeSet::from([GetRoster::KIND, Describe::KIND, SyncScrubs::KIND]);
+    assert_eq!(open_kinds(&runtime, &working, &cluster.coordinator()), &farewell | &healing);
+    assert_eq!(open_kinds(&runtime, &retired, &cluster.coordinator()), farewell);
+    let reads = [Handoff::KIND, FetchForDecode::KIND, Many::<Symbols>::KIND, AddUp::KIND];
+    let others = [Many::<InventoryQuery>::KIND, Decode::KIND, Deliver::KIND, Probe::KIND];
+    let repair = BTreeSet::from_iter(reads.into_iter().chain(others));
+    assert_eq!(open_kinds(&runtime, &working, &victim), repair);
+    // Also at a node that has restarted, and knows nothing.
+    for restarts in [false, true] {
+        if restarts {
+            cluster.kill(&nodes(2..3));
+            cluster.start(&nodes(2..3));
+        }
+        assert_eq!(open_kinds(&runtime, &retired, &victim), BTreeSet::new());
+    }
+
+    let (epoch, lost, silent) = (Epoch(2), Default::default(), Default::default());
+    let decode = Decode { epoch, stripe, caller: NodeId(99), wanted: vec![], lost, silent };
+    let refusal = runtime.block_on(Network::new(&working).peer(&victim).call(&decode));
+    assert!(refusal.unwrap_err().to_string().contains("another node's name"));
+    cluster.put(&Blob::random(1000));
+    cluster.read_back(&[blob]);
+}
+
+#[test]
+fn a_node_that_has_lost_the_coordinators_soon_serves_no_peer() {
+    let (cluster, runtime) = (Cluster::up(SMALL), Runtime::new().unwrap());
+    let stripe = cluster.put(&Blob::random(100_000)).certificate.stripes[0].stripe;
+    let peer = Network::new(&secret_of(&cluster, "node-0")).peer(&cluster.node("node-2").address);
+    eventually("it is served", || gives(&runtime, &peer, stripe));
+    let coordinator = ["coordinator-0".to_owned()];
+    cluster.kill(&coordinator);
+    eventually("it is refused", || !gives(&runtime, &peer, stripe));
+    cluster.start(&coordinator);
+    eventually("it is served again", || gives(&runtime, &peer, stripe));
+}
+
+#[test]
+fn a_node_that_forges_its_marks_and_acknowledgements_stops_no_upload_and_no_denial() {
+    let (cluster, runtime) = (Cluster::unstarted(), Runtime::new().unwrap());
+    cluster.local(&format!("up --detach --dead-after 10m {SMALL}")).ok();
+    let status = cluster.status();
+    let node = NodeId(status.nodes.iter().position(|it| it.name == "node-0").unwrap() as u32);
+    cluster.kill(&nodes(0..1));
+
+    let made_up = || async { Ok(Marks::from_iter([CommitNumber(u64::MAX / 4)])) };
+    let asked = Arc::new(AtomicUsize::new(0));
+    let router = Router::new(asked.clone())
+        .call(move |_, _: StoreMark| made_up())
+        .call(move |_, _: GetMarks| made_up())
+        .call(move |asked, put: Put| async move {
+            asked.fetch_add(1, Relaxed);
+            let key = AckKey::new(&Secret([7; 32]));
+            Ok::<_, RpcError>(key.vouch(node, put.epoch, &put.stripe, put.sent))
+        });
+    let network = Network::new(&secret_of(&cluster, "node-0"));
+    let listener = runtime.block_on(TcpListener::bind(cluster.node("node-0").address)).unwrap();
+    runtime.spawn(async move { network.serve(listener, router.build()).await });
+
+    eventually("it has been asked often", || {
+        assert_eq!(cluster.try_put(&Blob::random(1000)).unwrap().status(), 201);
+        assert_eq!(cluster.get(&Blob::random(1000)).status(), 404);
+        asked.load(Relaxed) >= 20
+    });
+}
+
+#[test]
+fn a_node_that_retires_while_it_is_off_cleans_up_and_can_be_taken_back() {
+    let cluster = Cluster::up(SMALL);
+    let blobs = cluster.fill();
+    eventually("it has slivers", || has_slivers(&cluster, "node-0"));
+    cluster.kill(&nodes(0..1));
+    cluster.add(1);
+    cluster.await_state(&nodes(0..1), NodeState::Dead);
+    eventually("it is replaced", || {
+        cluster.change();
+        cluster.run("status").ok().contains("Retire node-0")
+    });
+    cluster.operate("retire node-0").ok();
+    cluster.await_state(&nodes(0..1), NodeState::Retired);
+    assert_eq!(cluster.status().secret_warnings, [""; 0]);
+
+    cluster.start(&nodes(0..1));
+    eventually("it has cleaned up", || !has_slivers(&cluster, "node-0"));
+    cluster.operate("retire --undo node-0").ok();
+    cluster.operate("retire node-1").ok();
+    cluster.await_state(&nodes(0..1), NodeState::Joining);
+    cluster.change();
+    cluster.await_healed(&blobs);
+    eventually("it has slivers again", || has_slivers(&cluster, "node-0"));
+}
+
+#[test]
+fn a_rebuild_without_a_backup_revives_no_retired_nodes_secret() {
+    let cluster = Cluster::up(SMALL);
+    cluster.fill();
+    retire_node_0(&cluster);
+    let stay = nodes(1..5);
+    let addresses = Vec::from_iter(stay.iter().map(|it| cluster.node(it).address)).join(",");
+    let serial = secret_of(&cluster, "node-0").pass().unwrap().node.serial;
+    let written = protocol::encoding::encode(&serial);
+    eventually("the nodes have written it down", || {
+        stay.iter().all(|name| {
+            let identity = fs::read(cluster.path(&format!("cluster/data/{name}/identity-0")));
+            identity.unwrap().windows(written.len()).any(|it| it == written)
+        })
+    });
+    cluster.kill(&cluster.names());
+    shell(&cluster, "rm -r cluster/ledger/* cluster/data/node-0/*");
+
+    let start = |name| {
+        Running::of(&mut cluster.command(&format!("node --config cluster/config/{name}.toml")))
+    };
+    let _nodes = Vec::from_iter(stay.iter().map(start));
+    let flags = format!("--secret-file cluster/secret --nodes {addresses} --abandon-fragments");
+    eventually("it is rebuilt", || {
+        cluster
+            .run(&format!("ledger rebuild --ledger sqlite://cluster/ledger/ledger.db {flags}"))
+            .code
+            == 0
+    });
+    cluster.start(&["coordinator-0".into()]);
+    cluster.run("node --config cluster/config/node-0.toml").fails(1, "secret has ended");
+}
+
+#[test]
+fn a_fleet_whose_nodes_have_the_join_secret_is_told_so_and_moves_over_with_no_failed_request() {
+    let cluster = Cluster::up(&format!("{SMALL} --coordinators 2"));
+    let is_ready =
+        || cluster.status().nodes.iter().all(|it| it.unready_slices == 0 && it.fault.is_none());
+    cluster.terminate(&nodes(0..4));
+    let as_before = |name| {
+        let flags = format!("--config cluster/config/{name}.toml --secret-file cluster/secret");
+        let running = Running::of(&mut cluster.command(&format!("node {flags}")));
+        // So that the secret which it moves to is one that nobody has heard of.
+        fs::remove_file(cluster.path(&format!("cluster/config/{name}.secret"))).unwrap();
+        running
+    };
+    let running = nodes(0..4).into_iter().map(as_before).collect::<Vec<_>>();
+    let warned_of = |name: &str| cluster.status().secret_warnings.concat().contains(name);
+    eventually("they have joined", || nodes(0..4).iter().all(|it| warned_of(it)) && is_ready());
+    assert!(cluster.run("status").ok().contains("Warning: The join secret"));
+
+    let mut blobs = cluster.fill();
+    cluster.under_load(&mut blobs, |traffic| {
+        for (name, process) in nodes(0..4).into_iter().zip(running) {
+            drop(process);
+            traffic.go_on();
+            cluster.start(std::slice::from_ref(&name));
+            eventually("it has moved", || !warned_of(&name) && is_ready());
+            traffic.go_on();
+        }
+    });
+    assert_eq!(cluster.status().secret_warnings, [""; 0]);
+    cluster.await_healed(&blobs);
+}

@@ -1,0 +1,99 @@
+//! What a node's own secret opens, and whom a caller takes for whom.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
+
+use bytes::Bytes;
+use protocol::{
+    Call, NodeIdentity, RpcError, Secret, Secrets, Serial,
+    to_node::{HasJoined, Probe, TakeInventory},
+};
+use tokio::net::TcpListener;
+use wire::{AnyOf, Error, ForNodes, MAX_BODY, Network, Router};
+
+use crate::rig::{member, soon, zeros};
+
+fn serial(random: u64) -> Serial {
+    Serial { date: 0, random }
+}
+
+fn node(number: u64) -> Network {
+    let who = NodeIdentity { name: format!("node-{number}"), serial: serial(number) };
+    Network::new(&Secrets::from(Secret([1; 32])).for_node(who))
+}
+
+/// Serves `Probe` to working nodes and `HasJoined` to any. Gives its address, and the switch that
+/// says whether nodes work.
+async fn serve(network: Network, works: bool) -> (String, Arc<AtomicBool>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, works) = (listener.local_addr().unwrap().to_string(), Arc::new(works.into()));
+    let switch: Arc<AtomicBool> = Arc::clone(&works);
+    let router = Router::new(Arc::new(()))
+        .call(|_, _: Probe| async { Ok(()) })
+        .call_from(|_, HasJoined(name), from| async move { Ok(from.may_be_called(&name)) })
+        .call(|_, _: TakeInventory| async { Err(RpcError::invalid("it was let in")) })
+        .build()
+        .open_to(ForNodes {
+            working: &[Probe::KIND],
+            any: &[HasJoined::KIND],
+            is_working: Arc::new(move |_| switch.load(SeqCst)),
+        });
+    tokio::spawn(async move { network.serve(listener, router).await });
+    (address, works)
+}
+
+fn probe() -> Probe {
+    Probe(String::new())
+}
+
+#[tokio::test]
+async fn a_call_is_closed_to_nodes_unless_it_says_otherwise() {
+    let (address, _) = serve(member(), true).await;
+    let [node, member] = [node(1), member()].map(|it| it.peer(&address));
+    let refusal = node.exchange(&TakeInventory {}, vec![zeros(1 << 20)]).await.unwrap_err();
+    assert!(refusal.to_string().contains("doesn't open"), "{refusal}");
+    assert_eq!(member.call(&TakeInventory {}).await.unwrap_err().to_string(), "it was let in");
+    assert_eq!(node.call(&probe()).await, Ok(()));
+    assert_eq!(node.call(&HasJoined("node-1".into())).await, Ok(true));
+    assert_eq!(node.call(&HasJoined("node-2".into())).await, Ok(false));
+}
+
+#[tokio::test]
+async fn a_connection_does_not_outlast_its_nodes_secret() {
+    let (address, works) = serve(member(), true).await;
+    let peer = node(1).peer(&address);
+    assert_eq!(peer.call(&probe()).await, Ok(()));
+    works.store(false, SeqCst);
+    assert!(peer.call(&probe()).await.is_err());
+
+    let peer = node(1).peer(&address);
+    let ask = async |body| peer.exchange(&HasJoined("node-1".into()), vec![body]).await;
+    assert_eq!(ask(Bytes::new()).await, Ok((true, Bytes::new())));
+    assert!(ask(zeros(MAX_BODY / 8)).await.unwrap_err().to_string().contains("too long"));
+    assert!(matches!(peer.call(&probe()).await, Err(Error::Refused(RpcError::Unavailable(_)))));
+}
+
+#[tokio::test]
+async fn a_newcomers_call_waits_until_the_server_has_heard_of_it() {
+    let (address, works) = serve(member(), false).await;
+    let (peer, probe) = (node(1).peer(&address), probe());
+    let hear_of_it = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        works.store(true, SeqCst);
+    };
+    assert_eq!(soon(async { tokio::join!(peer.call(&probe), hear_of_it) }).await.0, Ok(()));
+}
+
+#[tokio::test]
+async fn a_node_passes_neither_for_a_coordinator_nor_for_another_node() {
+    let (address, _) = serve(node(1), true).await;
+    for caller in [member(), node(2)] {
+        let coordinators = AnyOf::new(&caller, std::slice::from_ref(&address));
+        assert!(coordinators.call(&probe()).await.is_err());
+        let expecting = |number| caller.peer(&address).expecting(Some(serial(number)));
+        assert!(matches!(expecting(3).call(&probe()).await, Err(Error::Unreachable(_))));
+        assert_eq!(expecting(1).call(&probe()).await, Ok(()));
+    }
+}
