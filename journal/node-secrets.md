@@ -27,8 +27,10 @@ A retired node that starts is answered from the cache, with an incarnation that 
 A commit number that the ledger lacks stops it. So coordinators and gateways seal each number that they tell a node of, with a MAC, and only a sealed one raises the alarm.
 Marks from before the upgrade have no seal, and one from before a rotation has a useless one. If the ledger has such a mark, no harm is done. If it doesn't, the node
 can neither join nor vouch, so a restored ledger is still not believed. A gateway doesn't count a node that shows it an unsealed mark, or a wrong acknowledgement.
+The list of revoked tokens that nodes pass on to gateways is sealed too.
 
 ## What is left
 
 A working node reads every sliver, lies about its own shards, and can flood its calls or hold a server's memory with half-sent frames.
+A retired node can't ask which of its edits have expired, so it keeps them.
 A rebuild takes a listed node's word for its high-water mark and its slices.

@@ -37,13 +37,15 @@ impl Client {
             };
             let call = &GetRevocations { known: access.revocations().digest() };
             // Those that were dead in the view may be back.
-            let peers = fleet.members.iter().map(|it| self.reading.peer(&it.profile.address));
+            let peers = fleet.members.iter().map(|it| self.reading.member(it));
             let peers = peers.filter(|peer| !peer.is_down()).sample(&mut rand::rng(), NODES_ASKED);
             let ask =
                 |peer: wire::Peer| async move { timeout(SILENT_AFTER, peer.call(call)).await };
             let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
             while let Some(answer) = answers.next().await {
-                if let Ok(Ok(Some(revocations))) = answer {
+                if let Ok(Ok(Some(revocations))) = answer
+                    && revocations.is_genuine(&self.seal_keys, fleet.cluster)
+                {
                     self.note_revocations(&revocations);
                 }
             }

@@ -8,6 +8,7 @@ use std::{
 
 use protocol::{
     Call, ClusterId, CommitNumber, NodeId, Party, RpcError, Seal, Serial,
+    edits::CopyEdits,
     fixity::SyncScrubs,
     fleet::{Condition, Fleet, Observation, Roll},
     to_coordinator::{Describe, GetRoster, Heartbeat, Join, Joined, View, Vitals},
@@ -56,7 +57,7 @@ impl Coordinator {
     pub(crate) fn for_nodes(self: &Arc<Self>) -> ForNodes {
         let this = self.clone();
         ForNodes {
-            working: &[GetRoster::KIND, Describe::KIND, SyncScrubs::KIND],
+            working: &[GetRoster::KIND, Describe::KIND, SyncScrubs::KIND, CopyEdits::KIND],
             any: &[Join::KIND, Heartbeat::KIND],
             is_working: Arc::new(move |serial| {
                 let view = this.ledger.cache().view().clone();

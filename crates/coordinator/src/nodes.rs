@@ -273,7 +273,10 @@ impl Coordinator {
                     view: view.commit_number,
                     by_node: view.fleet.node_assignments(),
                     watched: view.fleet.watched(),
-                    revocations: view.access.revocations(),
+                    revocations: view
+                        .access
+                        .revocations()
+                        .sealed(&self.seal_keys, view.fleet.cluster),
                 };
             }
             let watched = cached.watched[call.node.index()].iter().map(|&node| {

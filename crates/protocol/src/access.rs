@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{RpcError, edits::Outcome};
+use crate::{ClusterId, RpcError, Seal, SealKeys, edits::Outcome};
 
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -50,11 +50,25 @@ pub struct Revocations {
     tokens: Vec<TokenHash>,
     /// Tells one list from another, so that none is sent to whoever has it.
     digest: u64,
+    /// A node knows the tokens' hashes, and could otherwise have a gateway refuse them all.
+    seal: Option<Seal>,
 }
 
 impl Revocations {
     pub fn digest(&self) -> u64 {
         self.digest
+    }
+
+    pub fn sealed(self, keys: &SealKeys, cluster: ClusterId) -> Revocations {
+        Revocations { seal: Some(keys.seal_bytes(cluster, &self.canonical())), ..self }
+    }
+
+    pub fn is_genuine(&self, keys: &SealKeys, cluster: ClusterId) -> bool {
+        keys.made_of_bytes(self.seal, cluster, &self.canonical())
+    }
+
+    fn canonical(&self) -> Vec<u8> {
+        b"revocations".iter().chain(self.tokens.iter().flat_map(|it| &it.0)).copied().collect()
     }
 
     pub fn unless_known(&self, digest: u64) -> Option<Revocations> {
@@ -78,7 +92,7 @@ impl Access {
     pub fn revocations(&self) -> Revocations {
         let word = |it: &TokenHash| u64::from_le_bytes(*it.0.first_chunk().expect("32 bytes"));
         let digest = self.revoked.iter().map(word).fold(0, u64::wrapping_add);
-        Revocations { tokens: self.revoked.iter().copied().collect(), digest }
+        Revocations { tokens: self.revoked.iter().copied().collect(), digest, seal: None }
     }
 
     /// This without those tokens, if any of them is news.
@@ -163,6 +177,17 @@ mod tests {
         grant(&mut access, "ada").unwrap();
         access.revoke("ada").unwrap();
         assert!(grant(&mut access, "ada").is_err() && access.check("token").is_none());
+    }
+
+    #[test]
+    fn a_node_can_add_no_token_to_the_revocations() {
+        let (keys, cluster) = (SealKeys::new(&crate::Secret([1; 32]).into()), ClusterId([2; 16]));
+        let mut revocations = Access::default().revocations();
+        assert!(!revocations.is_genuine(&keys, cluster));
+        revocations = revocations.sealed(&keys, cluster);
+        assert!(revocations.is_genuine(&keys, cluster));
+        revocations.tokens.push(TokenHash::of("token"));
+        assert!(!revocations.is_genuine(&keys, cluster));
     }
 
     #[test]

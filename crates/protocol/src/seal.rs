@@ -21,16 +21,30 @@ impl SealKeys {
     }
 
     pub fn seal(&self, cluster: ClusterId, number: CommitNumber) -> Seal {
-        mac(&self.0[0], cluster, number)
+        self.seal_bytes(cluster, &number.0.to_le_bytes())
     }
 
     pub fn made(&self, seal: Option<Seal>, cluster: ClusterId, number: CommitNumber) -> bool {
+        self.made_of_bytes(seal, cluster, &number.0.to_le_bytes())
+    }
+
+    /// For anything else that nodes pass on. Its bytes must begin with a label longer than a number.
+    pub(crate) fn seal_bytes(&self, cluster: ClusterId, bytes: &[u8]) -> Seal {
+        mac(&self.0[0], cluster, bytes)
+    }
+
+    pub(crate) fn made_of_bytes(
+        &self,
+        seal: Option<Seal>,
+        cluster: ClusterId,
+        bytes: &[u8],
+    ) -> bool {
         let Some(seal) = seal else { return false };
-        self.0.iter().any(|key| mac(key, cluster, number).0.ct_eq(&seal.0).into())
+        self.0.iter().any(|key| mac(key, cluster, bytes).0.ct_eq(&seal.0).into())
     }
 }
 
-fn mac(key: &[u8; 32], cluster: ClusterId, number: CommitNumber) -> Seal {
-    let mac = blake3::keyed_hash(key, &[&cluster.0[..], &number.0.to_le_bytes()].concat());
+fn mac(key: &[u8; 32], cluster: ClusterId, bytes: &[u8]) -> Seal {
+    let mac = blake3::Hasher::new_keyed(key).update(&cluster.0).update(bytes).finalize();
     Seal(*mac.as_bytes().first_chunk().expect("32 bytes"))
 }

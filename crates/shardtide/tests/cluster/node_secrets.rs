@@ -12,6 +12,7 @@ use std::{
 use futures::future::join_all;
 use protocol::{
     AckKey, Call, CommitNumber, Epoch, Many, Marks, NodeId, RpcError, Secret, Secrets, Shard,
+    edits::CopyEdits,
     fixity::SyncScrubs,
     report::NodeState,
     to_coordinator::{Describe, GetRoster, Heartbeat, Join},
@@ -109,7 +110,8 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
     }
 
     let farewell = BTreeSet::from([Join::KIND, Heartbeat::KIND]);
-    let healing = BTreeSet::from([GetRoster::KIND, Describe::KIND, SyncScrubs::KIND]);
+    let healing =
+        BTreeSet::from([GetRoster::KIND, Describe::KIND, SyncScrubs::KIND, CopyEdits::KIND]);
     assert_eq!(open_kinds(&runtime, &working, &cluster.coordinator()), &farewell | &healing);
     assert_eq!(open_kinds(&runtime, &retired, &cluster.coordinator()), farewell);
     let reads = [Handoff::KIND, FetchForDecode::KIND, Many::<Symbols>::KIND, AddUp::KIND];
