@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use protocol::{
     Call, Many, NodeId, Serial,
     fleet::{Ended, Roll},
-    to_node::{FetchForDecode, Handoff, InventoryQuery, Probe, Symbols},
+    to_node::{DescribeHeld, FetchForDecode, Handoff, InventoryQuery, Probe, Symbols},
     to_survivor::{AddUp, Decode, Deliver},
 };
 use tokio::time::{Instant, sleep};
@@ -22,6 +22,7 @@ const FOR_PEERS: &[u8] = &[
     AddUp::KIND,
     Decode::KIND,
     Deliver::KIND,
+    DescribeHeld::KIND,
     Probe::KIND,
 ];
 

@@ -109,7 +109,7 @@ impl<'a> Pass<'a> {
         let describer = |(node, shard)| Describer {
             node,
             shard,
-            peer: self.node.network.peer(&roster.addresses[&node]),
+            peer: self.node.peer(node, &roster.addresses[&node]),
         };
         *self.describers.lock() =
             describers(&roster, missing.shards()).into_iter().map(describer).collect();
