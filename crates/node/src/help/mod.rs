@@ -111,8 +111,8 @@ impl Node {
         self.scans.line.turn((call.volume, call.axis), call.point, at_once).await
     }
 
-    /// Reads the first of these stripes, and adds them to the gift. Says how many, which is none if
-    /// another caller got there first.
+    /// Reads the first of these stripes, and adds them to the gift. Says how many. If another
+    /// caller has read the first meanwhile, it adds only that.
     async fn read_step(
         &self,
         code: Code,
@@ -125,6 +125,13 @@ impl Node {
         let (mut ids, mut locked, mut from) = (vec![], vec![], vec![]);
         for (id, slot) in slots {
             let scan = if ids.is_empty() { Some(slot.lock().await) } else { slot.try_lock().ok() };
+            // Two callers that both came back for it would hand its lock to and fro for ever.
+            if let Some(scan) = scan.as_ref().filter(|it| Scan::serves(it.as_ref(), call))
+                && ids.is_empty()
+            {
+                gift.add(id.number, scan.as_ref());
+                return Ok(1);
+            }
             let Some(scan) = scan.filter(|it| !Scan::serves(it.as_ref(), call)) else { break };
             let unread = Scan::unread(scan.as_ref(), &call.from, &lost);
             if !ids.is_empty() && unread != from {
@@ -133,9 +140,6 @@ impl Node {
             from = unread;
             ids.push(*id);
             locked.push((*id, scan));
-        }
-        if ids.is_empty() {
-            return Ok(0);
         }
 
         let (store, axis, enough) = (self.store.clone(), call.axis, self.reading.step_bytes());
