@@ -1,7 +1,5 @@
 //! The four lists of a bucket, which are one walk in different words.
 
-use std::time::UNIX_EPOCH;
-
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::catalog::{self, ListMultiparts, ListObjects, PAGE, Page, Walk};
 use s3s::{S3Request, S3Response, dto::*, s3_error};
@@ -107,14 +105,19 @@ fn object(key: Option<String>, object: catalog::Object, owner: Option<Owner>) ->
 }
 
 impl Archive {
-    /// A lost object is dated 1970, so that a tool which syncs by the listing sends it again. To
-    /// leave it out would be to deny it, and a refusal would hide all the others, maybe for good.
+    /// A page with a lost object is refused, since any answer would mislead a tool that syncs by it.
+    /// It would skip the object if that were listed, and delete its own copy if it were left out.
     async fn objects(&self, listing: &Listing) -> Result<Page<catalog::Object>> {
-        let mut page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
-        let blobs = page.entries.iter().filter_map(|(_, it)| Some(it.as_ref()?.blob)).collect();
-        let lost = self.client.lost_blobs(blobs).await?;
-        let objects = page.entries.iter_mut().filter_map(|(_, it)| it.as_mut());
-        objects.filter(|it| lost.contains(&it.blob)).for_each(|it| it.modified = UNIX_EPOCH);
+        let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
+        let blobs = || page.entries.iter().filter_map(|(key, it)| Some((key, it.as_ref()?.blob)));
+        let lost = self.client.lost_blobs(blobs().map(|(_, blob)| blob).collect()).await?;
+        if let Some((key, _)) = blobs().find(|(_, blob)| lost.contains(blob)) {
+            let why = format!(
+                "too few nodes have the bytes of {key:?}; unless they come back, upload it again \
+                 or delete it"
+            );
+            return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
+        }
         Ok(page)
     }
 

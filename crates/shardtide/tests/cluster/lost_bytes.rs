@@ -332,7 +332,14 @@ fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
     let head = "aws s3api head-object --bucket reels --key master";
     s3(&cluster, &format!("refused 503 {head}"));
 
-    assert!(s3(&cluster, &format!("{sync}; {head}")).contains("upload: tapes/master"));
+    // A sync neither skips it, nor puts an older file in the place of what may yet come back.
+    let older = "mkdir old; head -c 100000 /dev/zero >old/master; touch -d 'last year' old/master";
+    let said = s3(&cluster, &format!("{older}; aws s3 sync old s3://reels 2>&1 || echo failed"));
+    assert!(said.contains("ServiceUnavailable") && said.ends_with("failed\n"), "{said}");
+    assert!(said.contains("\"master\"") && !said.contains("upload:"), "{said}");
+    s3(&cluster, "aws s3api list-objects-v2 --bucket reels --start-after master");
+
+    s3(&cluster, &format!("aws s3 cp tapes/master s3://reels/master; {head}"));
     assert_eq!(statuses(&blob), [200; 3]);
     assert!(listed_as_lost().is_empty() && s3(&cluster, sync).is_empty());
     cluster.read_back(&[blob]);
