@@ -15,3 +15,8 @@ The answers come from the nodes' indexes, so rot that no node has met is still n
 
 **Cost.** An upload of more than one stripe makes one more small call to each holder of each volume that it has used, and waits for n − 2f shards' answers. So does each listing or completion of parts, and each S3 copy.
 A duplicate takes that, a lookup and two more transactions.
+
+**An independent check** found a refusal within f. Every switch puts the volumes in doubt, so during any change a finished upload got 503 if its question, which shares the links of reads, went unanswered for 5 s.
+For an upload's own stripes silence now counts only if the margin is negative, as before this fix
+(`a_change_is_no_reason_to_refuse_an_upload_whose_holders_are_slow_to_say_that_they_have_it`). By reading, dead nodes are not asked, and frozen ones are not waited for once n − 2f shards have every stripe.
+Only 256 nodes are asked at once, so more frozen ones than that can cost 5 s.

@@ -191,9 +191,11 @@ impl Staged {
         }
     }
 
-    /// A slow upload may have outlasted a loss.
+    /// A slow upload may have outlasted a loss. Nearly every upload passes here, so silence is judged
+    /// by the margin, and not by doubt, which any change raises.
     async fn check_earlier(&self) -> Result<()> {
-        let (_, lost) = self.client.lost_among(&self.earlier).await?;
+        let (_, lost) =
+            self.client.lost_or_suspect(&self.earlier, |fleet, _| fleet.margin() < 0).await?;
         if !lost.is_empty() {
             return Err(Error::unavailable(
                 Cause::Nodes,

@@ -80,9 +80,18 @@ impl Client {
         &self,
         stripes: &[StripeId],
     ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
+        self.lost_or_suspect(stripes, Fleet::is_in_doubt).await
+    }
+
+    /// The same, with another rule for the volumes in which silence is a reason to fail.
+    pub(crate) async fn lost_or_suspect(
+        &self,
+        stripes: &[StripeId],
+        is_suspect: fn(&Fleet, Volume) -> bool,
+    ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
         loop {
             let fleet = self.view()?.fleet;
-            let lost = self.lost_in(&fleet, stripes).await;
+            let lost = self.lost_in(&fleet, stripes, is_suspect).await;
             if lost.as_ref().is_ok_and(BTreeSet::is_empty)
                 || !self.has_switched_since(fleet.epoch).await
             {
@@ -91,11 +100,18 @@ impl Client {
         }
     }
 
-    async fn lost_in(&self, fleet: &Fleet, stripes: &[StripeId]) -> Result<BTreeSet<StripeId>> {
+    async fn lost_in(
+        &self,
+        fleet: &Fleet,
+        stripes: &[StripeId],
+        is_suspect: fn(&Fleet, Volume) -> bool,
+    ) -> Result<BTreeSet<StripeId>> {
         let findings = self.findings(fleet, stripes.into(), Until::Readable).await;
         let mut lost = BTreeSet::from_iter(findings.stripes.iter().copied());
         lost.retain(|&id| !findings.is_readable(id, Silent::HasNothing));
-        lost.retain(|&id| !findings.shows_no_harm(id));
+        let mut suspects = BTreeSet::from_iter(lost.iter().map(|id| id.volume));
+        suspects.retain(|&volume| is_suspect(fleet, volume));
+        lost.retain(|&id| suspects.contains(&id.volume) || !findings.shows_no_harm(id));
         if let Some(id) = lost.iter().find(|&&id| findings.is_readable(id, Silent::HasAll)) {
             let nodes = fleet.assignments(id.volume).iter().flat_map(Assignment::nodes);
             let silent = nodes.filter(|&node| !findings.holdings[&id.volume].has_answered(node));
@@ -139,8 +155,7 @@ impl Findings<'_> {
 
     /// Nodes that are only slow to answer are no reason to refuse anything, within f.
     fn shows_no_harm(&self, id: StripeId) -> bool {
-        !self.fleet.is_in_doubt(id.volume)
-            && self.primaries(id, Silent::HasAll).count() >= self.fleet.code.quorum().to_write()
+        self.primaries(id, Silent::HasAll).count() >= self.fleet.code.quorum().to_write()
     }
 
     fn health(&self, id: StripeId) -> StripeHealth {

@@ -1,14 +1,23 @@
 //! Losses beyond f that leave the ledger's margin whole.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
-use protocol::{Axis, Code, Stripe};
+use client::Client;
+use futures::future::{join_all, try_join_all};
+use protocol::{
+    Axis, Code, Grant, Role, Stripe, TokenHash, fleet::Contents, to_coordinator::GrantToken,
+};
 use store::Store;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    select,
+    time::{sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
+use wire::Network;
 
-use crate::rig::{await_status, change, save, with_stores};
+use crate::rig::{
+    ADVANCE, SECRET, await_status, change, save, start_coordinator, start_node, with_stores,
+};
 
 async fn empty(stores: &[Store]) {
     let removals = stores.iter().flat_map(|store| {
@@ -81,4 +90,50 @@ async fn a_blob_that_only_the_nodes_report_as_lost_does_not_pass_for_saved() {
     };
     timeout(Duration::from_secs(60), refused).await.expect("it is refused");
     client.check_not_lost(sound).await.unwrap();
+}
+
+/// The question goes by the links that reads use, so it can be late while no node has failed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_is_no_reason_to_refuse_an_upload_whose_holders_are_slow_to_say_that_they_have_it()
+{
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let network = Network::new(&SECRET.into());
+    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, &stop).await;
+    join_all((0..4).map(|nth| start_node(format!("node-{nth}"), &dir, &direct, stop.clone())))
+        .await;
+    let [client, operator] = [(); 2].map(|()| Client::new(network.clone(), &direct, 1 << 28));
+    operator.call(&ADVANCE).await.unwrap();
+    client.refresh_view().await.unwrap();
+    let stage = async {
+        let mut upload = client.upload().await.unwrap();
+        let capacity = Stripe::capacity(Code::red_stuff(4, 1).unwrap());
+        upload.write(vec![7; capacity + 1000].into()).await.unwrap();
+        upload.stage(None).await.unwrap()
+    };
+    let staged = select! { staged = stage => staged, _ = client.run() => unreachable!() };
+
+    // Two views that the gateway has yet to hear of.
+    let newer_view = async |name: &str| {
+        let grant = Grant { name: name.into(), role: Role::Read };
+        operator.refresh_view().await.unwrap();
+        operator.command(GrantToken::new(TokenHash::of(name), grant)).await.unwrap();
+        operator.refresh_view().await.unwrap()
+    };
+    let (mut unsure, sound) = (newer_view("first").await, newer_view("second").await);
+    // As just after a switch. Only the question is asked by this view, and it gets no answer.
+    let fleet = Arc::make_mut(&mut unsure.fleet);
+    fleet.committee.iter_mut().flatten().for_each(|it| it.contents = Contents::Unconfirmed);
+    fleet.members.iter_mut().for_each(|it| it.profile.address = "127.0.0.1:1".into());
+    assert!(fleet.margin() >= 0 && fleet.volumes().all(|it| fleet.is_in_doubt(it)));
+    client.assume(unsure);
+    let run = async {
+        client.assume(sound);
+        client.run().await
+    };
+    select! {
+        biased;
+        saved = staged.hold("editor".into()) => drop(saved.unwrap()),
+        _ = run => unreachable!(),
+    }
 }
