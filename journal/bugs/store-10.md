@@ -10,3 +10,7 @@ In the log that takes an unreadable block, since zeros there mean a record that 
 **Test.** `a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector`, which tries every block of every file.
 
 **Cost.** About 110 bytes a sliver in a hard disk's slice files and 12 in the log, and on a hard disk a second block of the log for each append of a large repair. Older data directories open as they are.
+
+**An independent check** found that each of a run of bad sectors in the log began a search that read all the rest again: 100 of them failed over 10,000 reads at a start, which is hours on a real disk.
+The search now ends at a second bad block (`a_start_meets_each_of_a_run_of_bad_sectors_only_a_few_times`). By reading, no copy revives a torn or failed commit, or passes in an older file: each is valid only at its own position,
+a failed commit is cut off, and the last is checked. On flash, giving back a part of a record's space can take its footer too.

@@ -90,6 +90,10 @@ pub struct State {
     pub room: usize,
     /// This block of this file can't be read, nor written in part, until all of it is written.
     pub bad_block: Option<(String, u64)>,
+    /// So many blocks after it are bad too.
+    pub more_bad_blocks: u64,
+    /// How many reads have met one.
+    pub bad_reads: u64,
     /// Every step fails.
     pub fails_writes: bool,
     /// Every read fails with this error.
@@ -147,7 +151,8 @@ impl State {
     }
 
     fn is_bad(&self, name: &str, block: u64) -> bool {
-        self.bad_block.as_ref().is_some_and(|bad| (&*bad.0, bad.1) == (name, block))
+        let is_in_run = |first| (first..=first + self.more_bad_blocks).contains(&block);
+        self.bad_block.as_ref().is_some_and(|bad| bad.0 == name && is_in_run(bad.1))
     }
 
     fn step(&mut self) -> io::Result<()> {
@@ -190,6 +195,8 @@ impl MemoryDisk {
             halt_at: None,
             room: usize::MAX,
             bad_block: None,
+            more_bad_blocks: 0,
+            bad_reads: 0,
             fails_writes: false,
             fails_reads: None,
             reads_zeros: false,
@@ -322,6 +329,7 @@ impl File for MemoryFile {
             by_block(offset..(offset + len as u64).min(inode.cache.size).max(offset))
         {
             if state.is_bad(&self.name, number) {
+                state.bad_reads += 1;
                 // Linux has its own error for this, which only the page cache turns into `EIO`.
                 return Err(if cache == Cache::Bypass { Errno::NODATA } else { Errno::IO }.into());
             }

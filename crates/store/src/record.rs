@@ -7,7 +7,7 @@
 //! One whose header answers for slivers in other blocks ends with a footer, for when the header is on
 //! a bad sector: one more copy, its length, and the record's first block.
 
-use std::{io, ops::Range};
+use std::{io, mem, ops::Range};
 
 use protocol::{Axis, Purpose, Shard, Stripe, StripeSet};
 use serde::{Deserialize, Serialize};
@@ -207,26 +207,35 @@ impl Record {
     }
 }
 
+/// It gives up at a second bad block, or each of a run of them would have all the rest read again.
 fn find_footer(
     window: &Window,
     salt: u64,
     position: Position,
 ) -> io::Result<Option<(Header, usize)>> {
     let (name, first) = (Name::Segment(position.segment), position.offset() + BLOCK);
+    let mut has_passed_one = false;
     for start in (first..first + MAX_RECORD_BYTES).step_by(SEARCHED_AT_ONCE as usize) {
-        let bytes = window.read_frame(name, start..start + SEARCHED_AT_ONCE)?;
-        for (nth, block) in (1..).zip(bytes.chunks_exact(BLOCK as usize)) {
-            let [.., len, of] = *block.as_chunks().0 else { continue };
-            let (len, end) = (u32::from_le_bytes(len) as usize, start + nth * BLOCK - FOOTER_TAIL);
+        let bytes = window.read(name, start..start + SEARCHED_AT_ONCE)?;
+        for at in (0..SEARCHED_AT_ONCE).step_by(BLOCK as usize) {
+            let end = start + at + BLOCK - FOOTER_TAIL;
+            let tail = match bytes.get((end - start) as usize..(at + BLOCK) as usize) {
+                Some(tail) => bytes.slice_ref(tail),
+                None => window.read(name, end..end + FOOTER_TAIL)?,
+            };
+            let [len, of] = *tail.as_chunks().0 else {
+                if mem::replace(&mut has_passed_one, true) {
+                    return Ok(None);
+                }
+                continue;
+            };
+            let len = u32::from_le_bytes(len) as usize;
             if u32::from_le_bytes(of) == position.block && (1..=MAX_HEADER_BYTES).contains(&len) {
                 let copy = window.read_frame(name, end.saturating_sub(len as u64)..end)?;
                 if let found @ Some(_) = frame::parse_copy(position.seed(salt), &copy) {
                     return Ok(found);
                 }
             }
-        }
-        if (bytes.len() as u64) < SEARCHED_AT_ONCE {
-            break;
         }
     }
     Ok(None)

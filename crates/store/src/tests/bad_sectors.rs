@@ -136,3 +136,24 @@ fn a_put_is_not_acknowledged_on_the_strength_of_a_rotten_copy() {
         assert_eq!(assert_truthful(&store, &all), 1);
     }
 }
+
+/// Each such read takes a real disk seconds, and a start waits for them all.
+#[test]
+fn a_start_meets_each_of_a_run_of_bad_sectors_only_a_few_times() {
+    for kind in KINDS {
+        let disk = disk_of(kind, 0);
+        make_lazy(&disk);
+        let all = Vec::from_iter((0..40).map(|extent| long_sliver(0, extent)));
+        let store = Stepped::open(&disk);
+        all.chunks(1).for_each(|one| store.put_now(one, Purpose::Upload));
+        drop(store);
+        let log =
+            names(&disk, "").into_iter().find(|it| it.starts_with("log") || it.starts_with("wal"));
+        disk.state().bad_block = Some((log.unwrap(), 10));
+        disk.state().more_bad_blocks = 99;
+        let store = Stepped::open(&disk);
+        let bad_reads = disk.state().bad_reads;
+        assert!((100..2000).contains(&bad_reads), "100 bad sectors failed {bad_reads} reads");
+        assert_eq!(assert_truthful(&store, &all), 20);
+    }
+}
