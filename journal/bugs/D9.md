@@ -2,13 +2,17 @@
 
 **Seen.** The node exited, and asked to be emptied, where other rot heals by itself.
 
-**Cause.** Those files have the salt of every checksum, the node's name and its marks.
+**Cause.** Only those files had the salt of every checksum, the node's name and its cluster.
 
-**Fix.** A CRC is linear, so the store [solves](../../crates/store/src/salt.rs) for the salt from the first frame of another file. That works on every existing directory, and keeps all its slivers.
-It takes the name that it is started with, and has no marks. So the ledger counts it as a disk that has gone back, until it has been read back.
+**Fix.** Each checkpoint has a copy of those three, from which the identity is written again. The node keeps all its slivers, and has no marks.
+So the ledger counts it as a disk that has gone back, until it has been read back.
 
-It still refuses if the files are missing, since then somebody has been at the directory, if neither can be read, or if no other file has a sound frame.
+It still refuses if the files are missing, since then somebody has been at the directory, if neither can be read, or if the checkpoint can't say whose it is.
 
 **Tests.** `a_store_starts_though_both_its_identity_files_have_rotted`, `but_not_on_a_disk_that_gives_only_zeros`.
 
-**Cost.** Such a directory can be started under another node's name, or in another cluster, without complaint.
+**Cost.** A field in checkpoints and one in the identity. One more checkpoint after a node's first write, and at this version's first start on an older directory, which has no such protection until then.
+
+**An independent check** broke the first fix, which solved for the salt from the CRC of one frame. That took any name and any cluster, so a disk in the wrong machine would have had its slivers
+deleted, or claimed for another cluster's stripes. One stale frame would also have given a wrong salt, and lost them all. The copy in the checkpoint has replaced it
+(`a_directory_whose_identity_has_rotted_is_still_no_other_nodes_or_clusters`).

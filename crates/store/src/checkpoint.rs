@@ -5,13 +5,14 @@
 
 use std::{collections::BTreeSet, io, mem, sync::Arc};
 
-use protocol::{Slice, encoding};
+use protocol::{ClusterId, Slice, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Shared,
-    data_dir::Name,
+    data_dir::{DataDir, Name},
     flush::Flush,
+    identity::Owner,
     index_file::IndexFile,
     key::Partition,
     record::{Change, Position, Record},
@@ -35,6 +36,17 @@ pub struct Checkpoint {
     pub kept_segments: Option<Lengths>,
     #[serde(default)]
     pub damaged: Vec<Slice>,
+    /// For when both identity files have rotted.
+    #[serde(default)]
+    pub owner: Option<Owner>,
+}
+
+impl Checkpoint {
+    /// Their register, and the newest.
+    pub fn open(data_dir: Arc<DataDir>) -> io::Result<(Register, Option<Checkpoint>)> {
+        let (register, saved) = Register::open(data_dir, Name::Checkpoint)?;
+        Ok((register, saved.and_then(|bytes| encoding::decode(&bytes).ok())))
+    }
 }
 
 /// The log since the last checkpoint.
@@ -66,18 +78,20 @@ pub struct Checkpoints {
     removal_records: Vec<Position>,
     /// After a failure, wait for a commit to show that the disk works.
     paused: bool,
+    /// The one that the last checkpoint named, or the one that is due will.
+    cluster: Option<ClusterId>,
 }
 
 impl Checkpoints {
     /// With the newest checkpoint, if there is one.
     pub fn open(shared: Arc<Shared>) -> io::Result<(Checkpoints, Option<Checkpoint>)> {
-        let (register, saved) = Register::open(shared.data_dir.clone(), Name::Checkpoint)?;
-        let newest: Option<Checkpoint> = saved.and_then(|bytes| encoding::decode(&bytes).ok());
+        let (register, newest) = Checkpoint::open(shared.data_dir.clone())?;
+        let owner = shared.owner.lock().clone();
         let (index, position) =
             newest.as_ref().map(|it| (it.index, it.position)).unwrap_or_default();
         let (changed, tail, underway, file_records, removal_records, paused) = Default::default();
         let saved_index = index.name();
-        let checkpoints = Checkpoints {
+        let mut checkpoints = Checkpoints {
             shared,
             register,
             index,
@@ -89,7 +103,11 @@ impl Checkpoints {
             file_records,
             removal_records,
             paused,
+            cluster: owner.cluster,
         };
+        if newest.as_ref().is_some_and(|it| it.owner != Some(owner)) {
+            checkpoints.make_due();
+        }
         Ok((checkpoints, newest))
     }
 
@@ -100,6 +118,10 @@ impl Checkpoints {
 
     pub fn note(&mut self, record: &Record) {
         self.paused = false;
+        let cluster = self.shared.owner.lock().cluster;
+        if mem::replace(&mut self.cluster, cluster) != cluster {
+            self.make_due();
+        }
         let Record { position, header, .. } = record;
         // A restart replays records that a checkpoint has seen already.
         if *position >= self.position {
@@ -193,6 +215,7 @@ impl Checkpoints {
             to_salvage,
             kept_segments,
             damaged,
+            owner: Some(self.shared.owner.lock().clone()),
         };
         let bytes = encoding::encode(&checkpoint);
         self.shared.data_dir.disk.sync_names()?;

@@ -21,7 +21,7 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-pub fn seeded_checksum(seed: Seed, bytes: &[u8]) -> u32 {
+fn seeded_checksum(seed: Seed, bytes: &[u8]) -> u32 {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     digest.update(&seed.to_le_bytes());
     digest.update(bytes);
@@ -89,13 +89,6 @@ pub fn parse_copy<T: DeserializeOwned>(seed: Seed, copy: &[u8]) -> Option<(T, us
     let (sum, body) = copy.split_first_chunk()?;
     let is_sound = u32::from_le_bytes(*sum) == seeded_checksum(seed, body);
     Some((is_sound.then(|| encoding::decode(body).ok())??, size(body.len())))
-}
-
-/// The checksum and the body of the frame that `bytes` starts with, if both its copies are alike.
-pub fn unchecked(bytes: &[u8]) -> Option<(u32, &[u8])> {
-    let frame = plausible(bytes).filter(|frame| is_whole(frame))?;
-    let (sum, body) = frame[one_copy(frame.len())].split_first_chunk()?;
-    Some((u32::from_le_bytes(*sum), body))
 }
 
 /// The value in a frame of unknown length, and the frame's size. `read` gives so many bytes from

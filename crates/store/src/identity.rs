@@ -3,14 +3,14 @@
 use std::{io, sync::Arc};
 
 use parking_lot::Mutex;
-use protocol::{CommitNumber, HighWaterMark, Marks, Memo, Purpose, Seal, Successors, encoding};
+use protocol::{ClusterId, CommitNumber, HighWaterMark, Marks, Memo, Seal, Successors, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BLOCK, Cache, Error,
+    Error,
+    checkpoint::Checkpoint,
     data_dir::{DataDir, Name},
     register::Register,
-    salt,
 };
 
 /// Of the whole data directory. Every version starts its identity with this number.
@@ -35,10 +35,23 @@ struct Saved {
     successors: Successors,
     #[serde(default)]
     roots_checked: CommitNumber,
+    /// For when the high-water mark has been lost.
+    #[serde(default)]
+    cluster: Option<ClusterId>,
+}
+
+/// The part of the identity that never changes once it is known. Each checkpoint has a copy.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Owner {
+    node: String,
+    pub salt: u64,
+    pub cluster: Option<ClusterId>,
 }
 
 pub struct Identity {
     node: String,
+    /// As it was at the start.
+    cluster: Option<ClusterId>,
     /// Drawn when the data directory is made. See [`crate::record::Position::seed`].
     pub salt: u64,
     register: Mutex<Register>,
@@ -55,17 +68,17 @@ pub struct Identity {
 impl Identity {
     pub fn open(data_dir: &Arc<DataDir>, node: &str) -> Result<Identity, Error> {
         let open = || Register::open(data_dir.clone(), Name::Identity);
-        let (mut opened, mut salt) = (open()?, None);
+        let (mut opened, mut owner) = (open()?, None);
         if opened.1.is_none() {
-            salt = new_salt(data_dir)?;
+            owner = find_owner(data_dir, node)?;
             // It may be the disk that was at fault, until just now.
             opened = open()?;
         }
         let (mut register, found) = opened;
         let saved = match found {
             Some(bytes) => Saved::decode(&bytes)?,
-            None if let Some(salt) = salt => {
-                let saved = Saved { node: node.into(), salt, ..Saved::default() };
+            None if let Some(Owner { node, salt, cluster }) = owner => {
+                let saved = Saved { node, salt, cluster, ..Saved::default() };
                 saved.save(&mut register)?;
                 saved
             }
@@ -74,11 +87,20 @@ impl Identity {
         if saved.node != node {
             return Err(Error::OtherNode(saved.node));
         }
-        let Saved { node, salt, high_water_mark, memo, mut marks, successors, roots_checked } =
-            saved;
+        let Saved {
+            node,
+            salt,
+            high_water_mark,
+            memo,
+            mut marks,
+            successors,
+            roots_checked,
+            cluster,
+        } = saved;
         marks.extend(high_water_mark.map(|it| it.commit_number));
         Ok(Identity {
             node,
+            cluster,
             salt,
             register: Mutex::new(register),
             high_water_mark: Mutex::new(high_water_mark),
@@ -87,6 +109,11 @@ impl Identity {
             successors: Mutex::new(successors),
             roots_checked: Mutex::new(roots_checked),
         })
+    }
+
+    pub fn owner(&self) -> Owner {
+        let cluster = self.high_water_mark().map(|it| it.cluster).or(self.cluster);
+        Owner { node: self.node.clone(), salt: self.salt, cluster }
     }
 
     pub fn high_water_mark(&self) -> Option<HighWaterMark> {
@@ -107,10 +134,10 @@ impl Identity {
         seal: Option<Seal>,
     ) -> Result<(), Error> {
         let (mut register, sealed) = (self.register.lock(), seen.commit_number);
+        if let Some(ours) = self.owner().cluster.filter(|&ours| ours != seen.cluster) {
+            return Err(Error::OtherCluster(ours));
+        }
         if let Some(ours) = self.high_water_mark() {
-            if ours.cluster != seen.cluster {
-                return Err(Error::OtherCluster(ours.cluster));
-            }
             (seen.epoch, seen.commit_number) =
                 (seen.epoch.max(ours.epoch), seen.commit_number.max(ours.commit_number));
             if seen == ours {
@@ -185,31 +212,26 @@ impl Identity {
             high_water_mark,
             memo,
             marks: self.marks(),
+            cluster: self.cluster,
             successors: self.successors(),
             roots_checked: self.roots_checked(),
         }
     }
 }
 
-/// For a directory that is new, or whose identity has rotted. The node then has no high-water mark,
-/// so it joins as one whose disk has gone back. One that has no identity files may be anybody's.
-fn new_salt(data_dir: &DataDir) -> io::Result<Option<u64>> {
+/// Of a directory that is new, or whose identity has rotted. The node then has no high-water mark,
+/// so it joins as one whose disk has gone back. If the files are missing, somebody has been at it.
+fn find_owner(data_dir: &Arc<DataDir>, node: &str) -> io::Result<Option<Owner>> {
     let names = data_dir.list()?;
     let is_identity = |name: &Name| matches!(name, Name::Identity(_));
     if names.iter().all(is_identity) {
-        return Ok(Some(rand::random()));
+        return Ok(Some(Owner { node: node.into(), salt: rand::random(), cluster: None }));
     }
     if !names.iter().any(is_identity) {
         return Ok(None);
     }
-    tracing::warn!("both identity files are damaged, so the salt is sought in the other files");
-    match names.iter().any(|name| matches!(name, Name::Slice(..) | Name::Segment(_))) {
-        true => salt::recover(data_dir, &names),
-        // The read fails on a disk that gives only zeros.
-        false => data_dir
-            .read(Name::Checkpoint(0), 0..BLOCK, Cache::Bypass, Purpose::Control)
-            .map(|_| Some(rand::random())),
-    }
+    tracing::warn!("both identity files are damaged, so the checkpoint is asked whose this is");
+    Ok(Checkpoint::open(data_dir.clone())?.1.and_then(|newest| newest.owner))
 }
 
 impl Saved {

@@ -43,8 +43,16 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
         None => checkpoints.save_first().map(|()| Loaded::Sound)?,
     };
     let (has_checkpoint, has_index) = (newest.is_some(), loaded != Loaded::Lost);
-    let Checkpoint { replay_from, position, index, to_reclaim, to_salvage, kept_segments, damaged } =
-        newest.unwrap_or_default();
+    let Checkpoint {
+        replay_from,
+        position,
+        index,
+        to_reclaim,
+        to_salvage,
+        kept_segments,
+        damaged,
+        ..
+    } = newest.unwrap_or_default();
     shared.damaged.lock().note(damaged);
     let segments = Vec::from_iter(names.iter().filter_map(|name| name.segment()));
     // Without a checkpoint every kept segment would be in the tail, and every entry in memory.

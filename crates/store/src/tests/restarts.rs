@@ -69,3 +69,31 @@ fn but_not_on_a_disk_that_gives_only_zeros() {
     let store = Stepped::open(&disk);
     assert!(assert_truthful(&store, &all) == 1 && store.high_water_mark().is_some());
 }
+
+/// Another node would delete its slivers, and one of another cluster would claim them as its own.
+#[test]
+fn a_directory_whose_identity_has_rotted_is_still_no_other_nodes_or_clusters() {
+    for kind in KINDS {
+        let (all, disk) = ([long_sliver(0, 0)], disk_of(kind, 0));
+        make_lazy(&disk);
+        let store = Stepped::open(&disk);
+        store.record_high_water_mark(high_water_mark(1)).unwrap();
+        store.put_now(&all, Purpose::Upload);
+        store.finish_chores();
+        drop(store);
+        for name in names(&disk, "identity") {
+            disk.open(&name, false).unwrap().write(0, &[&[0; 1000]]).unwrap();
+        }
+
+        let as_another = Open::recover(disk.clone(), "another").map(drop);
+        assert!(matches!(as_another, Err(Error::OtherNode(_))), "{as_another:?}");
+        let foreign = HighWaterMark { cluster: ClusterId([6; 16]), ..high_water_mark(2) };
+        for _ in 0..2 {
+            let joined = Stepped::open(&disk).record_high_water_mark(foreign);
+            assert!(matches!(joined, Err(Error::OtherCluster(_))), "{joined:?}");
+        }
+        let store = Stepped::open(&disk);
+        store.record_high_water_mark(high_water_mark(2)).unwrap();
+        assert_eq!(assert_truthful(&store, &all), 1);
+    }
+}
