@@ -21,3 +21,5 @@ again since the gateway last looked gets 503 there until the ledger is back.
 **An independent check** tried to get a live blob denied or refused. No node's word gives 404 or 410, and a node that lags or is loading finds too little garbage.
 But a node that had seen the ledger go back called the forgotten stripes garbage, so a certified blob got 503. It now says so only while it would delete by that ledger
 (`a_stripe_that_the_ledger_has_forgotten_is_not_called_garbage`). What is left above is within the promise as it stood, which excused any time for which the ledger fails.
+
+A second check read the memory of dropped stripes, and found no fault: a stripe that is live again leaves it, and so does one whose extent closes.

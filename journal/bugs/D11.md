@@ -12,3 +12,5 @@ Completing an upload, over S3 too, looks only at the parts that it names, so one
 **Test.** `put_sends_again_a_part_whose_holders_are_dead_and_replaced`.
 
 **Cost.** Beyond f, `put` may send again parts that would have come back.
+
+**An independent check** read it, and found no fault: parts that are sent again replace the old, and completing still checks the content ID and asks the nodes.

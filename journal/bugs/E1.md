@@ -10,3 +10,5 @@ The margin shows it again from the node's second heartbeat.
 **Test.** `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart`.
 
 **Cost.** A field in two stored records, which older data directories need not have. A checkpoint after damage is dismissed. A node that restarts before that reports the same damage once more.
+
+**An independent check** read the replay. Damage that a restart repeats makes the node count as failed only in the epoch of that restart, and is dismissed again. It found no fault.

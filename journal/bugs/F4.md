@@ -36,3 +36,6 @@ ledger with no revocation, and in that it must serve. Such a token can still cha
 
 **Cost.** One more request, which gets 503 while too few nodes can vouch for the ledger. A ledger that was rebuilt without a backup has forgotten its deletions,
 so an old secret's certificate for such a blob takes `--key`.
+
+**An independent check** read all three fixes, and found no way round them. A coordinator that has lost the ledger confirms no view, so its gateways ask the nodes too. A node keeps its list only in memory,
+so one that restarts during the outage has none to give.

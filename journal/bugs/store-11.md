@@ -18,3 +18,5 @@ which is a day for 20 TB, and the first blocks could be zeroed again meanwhile.
 What bounds it is that every holder [reads back](../reading-back.md) all that it has in each change, so such damage doesn't add up over the epochs. No zeros are ever served.
 
 **Test.** `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed`, which is expected to fail.
+
+**An independent check** agrees with the argument: no probe that reads less than the disk can find every run of zeros.
