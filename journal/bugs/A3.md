@@ -1,20 +1,32 @@
-# A3: a backup from before a switch was believed by the nodes that missed the switch
+# A3: a backup from before a switch is believed by the nodes that missed the switch
 
-**Seen.** By reading. A switch is made while the holders of n − 2f shards are away, and uploads go on. Then the ledger is restored from before the switch, and only those nodes return. They vouched for it, and the newer blobs got 404.
+**Open.** It takes far more than f. A fix was made and undone, since it broke another promise, and no design keeps both.
 
-**Cause.** An old committee was dismissed once too few of it were alive, or after dead-after, though it hadn't noted the switch. So none of the nodes that the backup asks for had a later mark.
+**How it shows.** A switch is made while the holders of n − 2f shards are away, and uploads go on. Then the ledger is restored from before the switch, and only those nodes return. They vouch for it, and the newer blobs get 404.
+Nodes that did hear of the switch, and return wiped, do the same. So during a restore start the newest nodes first: any one that has a later mark stops the backup, before anything is deleted.
 
-**Fix.** It stays until the holders of 2f + 1 of its shards have noted the switch. Until then an upload needs its mark stored there too, and the change doesn't finish. Only `epoch advance --trust-ledger` gives it up.
+**Cause.** Uploads don't wait for an old committee that is dead, so none of the nodes that the backup asks for has a later mark.
 
-**Tests.** `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads`, `uploads_wait_for_an_old_committee_that_is_lost_until_the_operator_gives_it_up`.
-`put_sends_again_a_part_whose_holders_are_dead_and_replaced` replaces three dead nodes of four, and now has to give the flag.
+**Test.** `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads`. It counts both quorums on a `Fleet`, and has no wiped nodes.
 
-**Cost.** With n − 2f shards gone for good, 800 of 1,000, uploads get 503 until the operator gives that flag. `status` says so. Where n ≤ 4f that can come to pass while blobs are still readable.
+## What was tried
 
-## What no design could avoid
+In af79e98 an old committee stayed until the holders of 2f + 1 of its shards had noted the switch. Until then no upload was confirmed and the change didn't finish, unless an operator ran
+`epoch advance --trust-ledger`. That passed the test.
 
-Let the whole old committee be away at the switch, and later let it return alone, with the backup. No process that runs then has seen anything since the backup. So they are, bit for bit, a sound cluster that was
-switched off for a while, and that must answer 404 for an ID that it has never had. A design can therefore only keep the blob from being confirmed. If it is ever to take uploads again after losing its
-old committee, it has to take somebody's word that those nodes won't be back, and the word can be wrong.
+**An independent check** found what it broke. The guarantees say that uploads are refused only until those nodes count as dead, that a lost blob holds up no change, and that it can be uploaded again.
+
+- With six nodes of ten killed and replaced, the change never finished, and every upload got 503. Before the fix neither was so.
+- Where n ≤ 4f, 2f shards are enough for that. So on four nodes, losing two stopped all uploads for good, though every blob was readable and had been healed.
+- Two tests of those promises had had to be changed: `uploads_do_not_wait_for_an_old_committee_that_is_lost` and `put_sends_again_a_part_whose_holders_are_dead_and_replaced`. They are back as they were.
+
+That takes only the loss of the nodes, and A3 takes a restore and their lone return as well. Nor did the flag close it: the same nodes could return after the operator had given it.
+Taking `retire` for the operator's word would still leave uploads waiting after a change that replaces dead nodes by itself.
+
+## Why both can't be had
+
+Let the holders of n − 2f shards be away at the switch, and later let them return alone, with the backup. No process that runs then has seen anything since the backup. So they are, bit for bit, a sound cluster that was
+switched off for a while and has lost 2f shards, and that must answer 404 for an ID that it has never had. Having it wait for more nodes doesn't help, since the whole old committee may be the ones away.
+A design can therefore only keep the blob from being confirmed. But while they are away, nothing tells nodes that will return from nodes that are gone for good, after which uploads must go on.
 
 The same holds if the nodes that had noted the switch return wiped. That can't be told from a cluster that made no switch and lost those disks, which must go on, so that what was lost can be uploaded again.

@@ -53,7 +53,7 @@ impl Coordinator {
                         None => {
                             let epoch = switch(txn, &plan, &snapshot.fleet).await?;
                             if epoch.is_some() && call.trust_ledger {
-                                txn.fleet_mut().give_up_mark_replicas();
+                                txn.fleet_mut().witnesses.clear();
                             }
                             Ok(epoch)
                         }

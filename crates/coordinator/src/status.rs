@@ -202,11 +202,6 @@ fn machines_with_retired(nodes: &[NodeStatus]) -> Vec<Machine> {
 fn waiting_for(fleet: &Fleet, blocker: Option<Blocker>) -> String {
     let uninformed = Vec::from_iter(fleet.uninformed());
     match blocker {
-        _ if fleet.has_lost_mark_replicas() => format!(
-            "enough of {} to hear of the change, and so are uploads; bring them back, or if they \
-             are gone for good, run `shardtide epoch advance --supersede --trust-ledger`",
-            names(fleet, &uninformed)
-        ),
         None if uninformed.is_empty() => "its holders to confirm that they are still ready".into(),
         None => format!("enough of {} to hear of the change", names(fleet, &uninformed)),
         Some(Blocker::Healing(nodes)) => format!("{} to report ready", names(fleet, &nodes)),

@@ -47,7 +47,7 @@ pub enum Command {
         /// Take the place of a change that can't finish
         #[arg(long)]
         supersede: bool,
-        /// Go ahead, and take uploads, though too few nodes are left to check the ledger. Never after a restore
+        /// Go ahead though too few nodes are left to check the ledger. Never after a restore
         #[arg(long)]
         trust_ledger: bool,
         #[command(flatten)]

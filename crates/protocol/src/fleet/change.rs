@@ -406,7 +406,7 @@ impl Fleet {
     /// Finishes the change if it can, and releases the old copies that may then go: those whose
     /// successor is ready, has not failed and has just said so, once no change is running (rule 4).
     pub fn settle(&mut self, now: Duration, word: impl Fn(NodeId) -> Option<Word>) {
-        self.dismiss_mark_replicas();
+        self.dismiss_mark_replicas(now);
         let is_blocked = self.blocker(now).is_some();
         if let Some(change) = self.changes.last_mut().filter(|it| it.finished.is_none()) {
             change.confirming_since = (!is_blocked).then(|| change.confirming_since.unwrap_or(now));

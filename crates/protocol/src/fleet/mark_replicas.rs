@@ -121,7 +121,7 @@ impl Fleet {
         let (replica_set, informed) = (self.replica_set(), BTreeSet::new());
         let outgoing = Outgoing { replica_set, switched, switched_at: now, informed };
         self.outgoing.push(outgoing.clone());
-        self.dismiss_mark_replicas();
+        self.dismiss_mark_replicas(now);
         self.witnesses.push(outgoing);
     }
 
@@ -145,26 +145,16 @@ impl Fleet {
         each.copied().collect()
     }
 
-    /// Whether uploads are waiting for an old committee of which too few are alive.
-    pub fn has_lost_mark_replicas(&self) -> bool {
-        self.outgoing.iter().any(|it| self.living(&it.replica_set) < self.mark_quorum())
-    }
-
-    /// On the operator's word, just after a switch. Only the committee that it has replaced stays,
-    /// if enough of that is alive.
-    pub fn give_up_mark_replicas(&mut self) {
-        let last = self.outgoing.pop();
-        let last = last.filter(|it| self.living(&it.replica_set) >= self.mark_quorum());
-        (self.outgoing, self.witnesses) = (Vec::from_iter(last), vec![]);
-    }
-
-    /// Drops each old committee once it would detect a backup from its own epoch. Until then it
-    /// would vouch for one, however long it has been away.
-    pub(super) fn dismiss_mark_replicas(&mut self) {
-        let needed = self.mark_quorum();
-        self.outgoing.retain(|Outgoing { replica_set, informed, .. }| {
-            !replica_set.is_empty() && shards_of(replica_set, |it| informed.contains(&it)) < needed
+    /// Drops each old committee once it would detect a backup from its own epoch. One that can't
+    /// has lost far more than f shards, and uploads must not wait for it.
+    pub(super) fn dismiss_mark_replicas(&mut self, now: Duration) {
+        let (needed, mut outgoing) = (self.mark_quorum(), std::mem::take(&mut self.outgoing));
+        outgoing.retain(|Outgoing { replica_set, switched_at, informed, .. }| {
+            shards_of(replica_set, |node| informed.contains(&node)) < needed
+                && self.living(replica_set) >= needed
+                && now.saturating_sub(*switched_at) <= self.settings.dead_after
         });
+        self.outgoing = outgoing;
         let unheard = self.witness_quotas().filter(|(_, (_, short))| *short > 0);
         self.witnesses = unheard.map(|(witnesses, _)| witnesses.clone()).collect();
     }

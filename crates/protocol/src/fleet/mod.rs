@@ -56,8 +56,7 @@ pub struct Fleet {
     pub committee: Vec<Vec<Assignment>>,
     /// The most recent changes, oldest first. Only the last can be running.
     pub changes: Vec<Change>,
-    /// Earlier committees that are still needed as mark replicas. Each stays for seconds,
-    /// unless nearly all of it is away.
+    /// Earlier committees that are still needed as mark replicas. Each stays for seconds.
     pub outgoing: Vec<Outgoing>,
     /// How many times a node has come back with what it stores. A verdict that stripes are lost
     /// holds only until the next time.

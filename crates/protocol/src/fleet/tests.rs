@@ -1,5 +1,7 @@
 //! Each case of a handoff, on a fleet of ten nodes that hold two of twenty shards each, with f = 4.
 
+mod known_bugs;
+
 use std::ops::Range;
 
 use super::{word::tests::in_touch, *};
@@ -574,7 +576,7 @@ fn a_new_committee_does_not_vouch_alone_until_the_old_has_been_heard() {
     replace(&mut fleet, 0..10, 50);
     let note = |fleet: &mut Fleet, nodes: Range<u32>| {
         fleet.note_marks(&nodes.map(|node| (NodeId(node), CommitNumber(50))).collect());
-        fleet.dismiss_mark_replicas();
+        fleet.dismiss_mark_replicas(NOW);
     };
     note(&mut fleet, 0..7);
     assert!(!is_enough(&fleet, |node| node.0 >= 10));
@@ -594,17 +596,12 @@ fn a_fleet_whose_old_committee_has_an_unknown_node_is_malformed() {
 }
 
 #[test]
-fn uploads_wait_for_an_old_committee_that_is_lost_until_the_operator_gives_it_up() {
+fn uploads_do_not_wait_for_an_old_committee_that_is_lost() {
     let (mut dead, mut mute) = (formed(), formed());
     kill(&mut dead, 0..6);
     replace(&mut dead, 0..10, 50);
     replace(&mut mute, 0..10, 50);
-    [&mut dead, &mut mute].into_iter().for_each(|fleet| fleet.settle(LATE, in_touch));
-    assert_eq!((dead.mark_replicas().len(), mute.mark_replicas().len()), (2, 2));
-    assert!(dead.has_lost_mark_replicas());
-
-    replace(&mut mute, 0..0, 60);
-    [&mut dead, &mut mute].into_iter().for_each(Fleet::give_up_mark_replicas);
+    mute.settle(LATE, in_touch);
     assert_eq!((dead.mark_replicas().len(), mute.mark_replicas().len()), (1, 1));
 }
 
@@ -612,21 +609,4 @@ fn is_enough(fleet: &Fleet, heard: impl Fn(NodeId) -> bool) -> bool {
     let mut hearing = fleet.hearing();
     hearing.replicas().into_iter().filter(|&node| heard(node)).for_each(|node| hearing.hear(node));
     hearing.is_enough()
-}
-/// Nodes 0 to 5 are away for the switch. After the restore they are back, and nobody else is.
-#[test]
-fn nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads() {
-    let (mut backup, mut fleet) = (formed(), formed());
-    kill(&mut fleet, 0..6);
-    replace(&mut fleet, 0..6, 50);
-    let stores_marks = |replicas: &mark_replicas::ReplicaSet| {
-        let present = replicas.iter().filter(|(node, _)| node.0 >= 6);
-        present.map(|(_, shards)| shards).sum::<usize>() >= fleet.mark_quorum()
-    };
-    let takes_uploads =
-        is_enough(&fleet, |node| node.0 >= 6) && fleet.mark_replicas().iter().all(stores_marks);
-
-    kill(&mut backup, 6..10);
-    let is_believed = is_enough(&backup, |node| node.0 < 6);
-    assert!(!(takes_uploads && is_believed), "a backup that lacks uploads is believed");
 }

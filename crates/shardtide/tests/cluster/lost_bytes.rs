@@ -289,10 +289,6 @@ fn put_sends_again_a_part_whose_holders_are_dead_and_replaced() {
     cluster.await_state(&dead, NodeState::Dead);
     cluster.replace(&dead);
     cluster.operate("epoch advance").ok();
-    // Too few of the old committee are left to hear of that, and the others might yet return.
-    eventually("it says so", || cluster.run("status").ok().contains("--trust-ledger"));
-    assert_try_later(cluster.try_put(&Blob::random(1000)).unwrap());
-    cluster.operate("epoch advance --supersede --trust-ledger").ok();
     eventually("the change has finished", || !cluster.status().changing);
     eventually("uploads work", || {
         cluster.try_put(&Blob::random(1000)).is_ok_and(|it| it.status() == 201)
