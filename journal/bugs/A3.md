@@ -3,7 +3,7 @@
 **Open.** It takes far more than f. A fix was made and undone, since it broke another promise, and no design keeps both.
 
 **How it shows.** A switch is made while the holders of n − 2f shards are away, and uploads go on. Then the ledger is restored from before the switch, and only those nodes return. They vouch for it, and the newer blobs get 404.
-Nodes that did hear of the switch, and return wiped, do the same. So during a restore start the newest nodes first: any one that has a later mark stops the backup, before anything is deleted.
+Nodes that did hear of the switch, and return wiped, do the same.
 
 **Cause.** Uploads don't wait for an old committee that is dead, so none of the nodes that the backup asks for has a later mark.
 
@@ -16,8 +16,8 @@ In af79e98 an old committee stayed until the holders of 2f + 1 of its shards had
 
 **An independent check** found what it broke. The guarantees say that uploads are refused only until those nodes count as dead, that a lost blob holds up no change, and that it can be uploaded again.
 
-- With six nodes of ten killed and replaced, the change never finished, and every upload got 503. Before the fix neither was so.
-- Where n ≤ 4f, 2f shards are enough for that. So on four nodes, losing two stopped all uploads for good, though every blob was readable and had been healed.
+- With six nodes of ten killed and replaced, the change didn't finish, and every upload got 503. Without the fix all was over in 9 s.
+- Where n ≤ 4f, 2f shards are enough for that. So on four nodes, losing two stopped all uploads, though every blob was readable.
 - Two tests of those promises had had to be changed: `uploads_do_not_wait_for_an_old_committee_that_is_lost` and `put_sends_again_a_part_whose_holders_are_dead_and_replaced`. They are back as they were.
 
 That takes only the loss of the nodes, and A3 takes a restore and their lone return as well. Nor did the flag close it: the same nodes could return after the operator had given it.

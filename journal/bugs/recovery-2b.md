@@ -17,3 +17,6 @@ with no sign of a successor, which only the first option gives.
 
 **Cost.** Protocol and format: a field in `StoreMark`, the inventory and the identity file. For a weekly change of 2,000 nodes it is some tens of KB, which each mark rewrites until the change has finished.
 A gateway's first upload of an epoch waits for two more syncs. A full disk may store the mark without them. A list that has none of those 2f + 1 shards is judged as before.
+
+**An independent check** read the fix for refusals within f, and for a full disk that could no longer store marks, and found neither: an unlisted successor costs only the shards that it would hold,
+and a save that fails leaves the successors out of the next. It agrees with the changed test, which still refuses the same list once a successor may have anything.

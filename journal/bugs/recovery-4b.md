@@ -16,3 +16,6 @@ The first used to write the stray into a running node's store, which nothing in 
 
 **Cost.** A round of marks and a transaction for each new lease, which a gateway's first upload waits for. An old disk costs a lookup for each of its slivers, as a successor does, and begins again if its node restarts.
 Protocol and format: `NoteRootsChecked`, and a field in `Renewed`, the heartbeat response, the ledger's history and the identity file. A rebuild by an earlier version left no notes, so it starts no check.
+
+**An independent check** looked, by reading, for a stray that passes the check because its number is leased only later, for a lease that is used before its mark after a lost reply, and for a root check that deletes
+on an unvouched ledger. It found none: a rebuild skips blocks, the next renewal counts the lease as new, and the check waits as other deletions do. It agrees with the changed test, which also checks that the rebuild has noted every disk.
