@@ -22,10 +22,10 @@ While over f shards are down and don't count as dead yet, a round takes a second
 With over 2f shards of volume 0 down, S3 reads get 503, `HEAD` too. So they do if those are newcomers, whose predecessors still have the data.
 
 **An independent check** froze nodes of ten in a slow change, before they counted as dead. With f shards frozen, S3 reads, reads by ID and uploads took 10 to 20 ms, as with none. With 2f, every read got 200.
-By reading, it found the documents too sure in three places, and corrected them:
+It found that a gateway which had had a blob's mark stored gave the certificate without hearing any node, and so to a revoked token. That now takes the same check as a read by ID (`nor_is_its_certificate_given`).
+By reading, it found the documents too sure in two places, and corrected them:
 
 - The check of tokens lets a read go on if it gets no answer in 4 s. Refusing would stop reads of the other volumes whenever over 2f shards of volume 0 are down.
-- A request for a certificate hears no more nodes than store its mark. What it gives is true on any ledger, but its token may have been revoked.
 - Two copies that have each made a switch have different committees, whose quorums need not meet. A rebuild recovers the uploads of both.
 
 ## What no design could avoid

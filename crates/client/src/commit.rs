@@ -134,7 +134,9 @@ impl Client {
     }
 
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
-        let Some((certificate, moment)) = self.call(&GetCertificate(id)).await? else {
+        let get = GetCertificate(id);
+        let (found, ()) = futures::try_join!(self.call(&get), self.check_tokens())?;
+        let Some((certificate, moment)) = found else {
             return Err(self.why_absent(id).await);
         };
         // The gateway that had it recorded may have stopped before it got this far.

@@ -173,6 +173,40 @@ async fn nor_is_an_older_blob_read_by_its_id() {
     .await;
 }
 
+/// The gateway has had the blob's mark stored already, so it has no other cause to call a node.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_is_its_certificate_given() {
+    let (db, dir, stop) =
+        (Scratch::sqlite(), tempfile::tempdir().unwrap(), CancellationToken::new());
+    let (_nodes, coordinator) = (stop.clone().drop_guard(), Coordinator::open(&db).await);
+    let (first, running) = coordinator.run().await;
+    let mut stores = vec![];
+    for nth in 0..4 {
+        let (config, listener) = place_node(dir.path(), format!("node-{nth}"), first.clone()).await;
+        let node = Node::open(config, &SECRET.into(), network()).unwrap();
+        tokio::spawn(node.clone().run(listener, stop.clone()));
+        node.wait_until_joined().await;
+        stores.push(node.store().clone());
+    }
+    let client = Client::new(network(), &first, 1 << 28);
+    client.call(&ADVANCE).await.unwrap();
+    await_status(&client, |status| !status.changing).await;
+    let id = save(&first, 0).await.unwrap();
+    pause(running).await;
+
+    let (second, _running) = coordinator.run().await;
+    let client = Client::new(network(), &second, 1 << 28);
+    client.refresh_view().await.unwrap();
+    client.certificate(id).await.unwrap();
+    for store in stores {
+        let (mark, commit_number) = (store.high_water_mark().unwrap(), CommitNumber(1 << 60));
+        store.record_high_water_mark(HighWaterMark { commit_number, ..mark }).unwrap();
+    }
+    // A check of the tokens is good for so long.
+    sleep(Duration::from_secs(1)).await;
+    assert_noticed(client.certificate(id).await);
+}
+
 /// Another copy has stored its mark on 2f + 1 shards of 24, of which f have lost their disks. Three
 /// times in four the 2f + 1 that store this copy's mark are others.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
