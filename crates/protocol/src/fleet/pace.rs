@@ -61,8 +61,10 @@ impl Fleet {
         let work = self.scans() * fullest as f64;
         let for_blobs = TIME_PER_BLOB.mul_f64(blobs as f64);
         let fixed = (self.fixed_time() + for_blobs).as_secs_f64();
-        // In an epoch too short for the fixed part, no rate would do.
-        let time = (SHARE_OF_EPOCH * self.epoch_length().as_secs_f64() - fixed).max(0.5);
+        let room = self.epoch_length().mul_f64(SHARE_OF_EPOCH).saturating_sub(self.fixed_time());
+        // Blobs take half of it at most, or enough of them would leave repair with no limit.
+        // And in an epoch too short for the fixed part, no rate would do.
+        let time = (room - for_blobs.min(room / 2)).as_secs_f64().max(0.5);
         let pace = Pace { needed: (work / time) as u64, disk_rate, for_blobs };
         (pace, fixed + work / pace.speed(self.settings.repair_rate))
     }
@@ -72,6 +74,9 @@ impl Fleet {
         let fixed = self.settings.repair_rate;
         let why = match pace.disk_rate {
             _ if bound_seconds <= self.epoch_length().as_secs_f64() => return None,
+            _ if pace.for_blobs.as_secs_f64() > bound_seconds / 2.0 => {
+                "each node has slivers of too many blobs. Change less often"
+            }
             Some(disks) if disks < pace.repair_rate(fixed) => {
                 "the disks are too slow for what they hold. Add disks, or change less often"
             }
@@ -217,5 +222,16 @@ mod tests {
         fleet.set_repair_rate(Some(u64::MAX), NOW);
         let left = fleet.change().unwrap().due - NOW;
         assert_eq!(left.as_secs(), (fleet.fixed_time() + for_blobs).as_secs());
+    }
+
+    /// The archive has so many if its blobs are of 130 MB.
+    #[test]
+    fn blobs_that_fill_the_epoch_do_not_lift_the_limit_on_repair() {
+        let (fleet, mut usage) = archive(16, None);
+        let usual = fleet.plan_to_fit(&usage, NOW).unwrap().forecast.repair_rate;
+        usage.blobs = vec![150_000_000 / fleet.committee.len() as u64; fleet.committee.len()];
+        let forecast = fleet.plan_to_fit(&usage, NOW).unwrap().forecast;
+        assert!(forecast.repair_rate <= 2 * usual + 1, "{} for {usual}", forecast.repair_rate);
+        assert!(forecast.warning.unwrap().contains("blobs"));
     }
 }
