@@ -23,3 +23,7 @@ If only one has, nothing comes, and after 3 s the ledger settles it. A node whos
 `no_node_describes_what_is_copied_from_it` and `a_successor_takes_no_wrong_root_from_its_source_or_from_any_other_node` guard it. It has not been run at the archive's size.
 
 **Cost.** A new call, `DescribeHeld`. A handoff now troubles the holders that stay, with about 50 bytes for each stripe. A frozen one delays a page by a second.
+
+**An independent check** found one gap, and closed it. A node learns of a rebuild from its first heartbeat's answer, and between joining and that it described unchecked roots.
+Now it refuses: `a_node_describes_nothing_until_it_knows_whether_its_roots_need_a_check`. The tests that refuse all lookups show that none is needed, and the unit test that none is made, so together they are as strict as the count was.
+By reading only: a describer's seeks go round its disk's scheduler, and where every blob is small a page has 64 calls, so one frozen describer delays nearly every page until the next pass after it counts as dead.

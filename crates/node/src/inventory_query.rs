@@ -68,7 +68,7 @@ impl Node {
     ) -> Result<Vec<Stripe>, RpcError> {
         self.joined_as(node)?;
         check_stripe_count(stripes.len())?;
-        if self.state.lock().unchecked.contains(&slice) {
+        if !self.state.lock().trusts_roots(slice) {
             return Err(RpcError::unavailable("the node has yet to check its roots"));
         }
         let store = self.store.clone();

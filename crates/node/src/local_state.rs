@@ -219,6 +219,11 @@ impl LocalState {
         (readiness, slivers)
     }
 
+    /// Until its first heartbeat is answered, a node doesn't know whether they need a check.
+    pub fn trusts_roots(&self, slice: Slice) -> bool {
+        self.asked.is_some() && !self.unchecked.contains(&slice)
+    }
+
     pub fn behind(&self) -> Vec<Volume> {
         let lagging = self.volumes.iter().filter(|(_, it)| it.is_behind()).map(|(&it, _)| it);
         let is_kept = |slice: &&Slice| self.assignments.kept.binary_search(slice).is_ok();

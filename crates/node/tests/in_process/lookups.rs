@@ -6,9 +6,10 @@ use client::Client;
 use erasure::WorkerPool;
 use node::Node;
 use protocol::{
-    Axis, Code, Purpose, Sealed, Stripe,
+    Axis, Code, NodeId, Purpose, RpcError, Sealed, Shard, Slice, Stripe, StripeSet, Volume,
     edits::CopyEdits,
     to_coordinator::{GetRoster, Heartbeat, Join, Retire},
+    to_node::DescribeHeld,
 };
 use store::{Sliver, Store};
 use tempfile::TempDir;
@@ -130,4 +131,24 @@ async fn a_successor_takes_no_wrong_root_from_its_source_or_from_any_other_node(
         cluster.await_stripe(4..5, stripe).await;
     };
     futures::future::join_all((0..4).map(with_a_stray_on)).await;
+}
+
+/// Only a heartbeat's answer tells a node that the ledger was rebuilt while it was away.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_describes_nothing_until_it_knows_whether_its_roots_need_a_check() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network(), &stop).await;
+    let proxy = Router::new(Arc::new(network().peer(&direct[0]))).call(pass_on::<Join>);
+    let only_joins = serve(proxy.build()).await;
+    let (config, listener) = place_node(dir.path(), "node-0".into(), only_joins).await;
+    let peer = network().peer(&listener.local_addr().unwrap().to_string());
+    let node = Node::open(config, &SECRET.into(), network()).unwrap();
+    tokio::spawn(node.clone().run(listener, stop));
+    node.wait_until_joined().await;
+
+    let slice = Slice { volume: Volume(0), shard: Shard(0) };
+    let call = DescribeHeld { node: NodeId(0), slice, stripes: StripeSet::new() };
+    let refusal = RpcError::unavailable("the node has yet to check its roots");
+    assert_eq!(peer.call(&call).await.map_err(RpcError::from), Err(refusal));
 }
