@@ -9,3 +9,5 @@
 **Tests.** `a_disk_is_timed_by_the_repairs_that_it_stores`, `the_bound_goes_by_the_disks_of_successors_too`.
 
 **Cost.** A disk has one figure, so one that is slow only to write lengthens all of T, and not just the filling.
+
+**An independent check** found the tests as strict as the expected failures that they were. The figure for repair's writes changes only with more of them, so a disk that was slow in one change keeps it until it next stores repairs, or its node restarts.

@@ -1,10 +1,12 @@
 # change-5b: the bound had no time for each blob
 
+**Partly fixed.** It is open where nodes share their cores.
+
 **How it showed.** On the grid, on four busy cores, rebuilding 4,000 small blobs took about 30 s, of a bound of 15 s.
 
 **Cause.** The bound counted only bytes. Calls for sums are made for an extent at a time, and each blob begins an extent, however small it is. [change-5](change-5.md) has what was tried.
 
-**Fix.** The bound has 3 ms for each blob of which a node is to have slivers, on the node with the most. No repair rate shortens that, and a derived rate leaves room for it in the epoch.
+**Fix.** The bound has 3 ms for each blob of which a node is to have slivers, on the node with the most. No repair rate shortens that, and a derived rate leaves room for it in the epoch, but doubles at most.
 
 That is the work which was measured: 30 s of four cores, over ten nodes and 4,000 blobs, is 3 ms. Another run, on a busy machine, had used 109 s of processor, or 2.7 ms, when it was cut short.
 Time for each *stripe* would be slack, since a long blob's stripes share their calls: it would add 12 days for a node of 20 TB.
@@ -14,3 +16,10 @@ Time for each *stripe* would be slack, since a long blob's stripes share their c
 **Cost.** 40 PB in blobs of 1 GB, with each node in half of the volumes, adds 17 hours, so a derived rate is 15% higher. A change's record in the ledger has one more field.
 
 **What it takes** is a core for each node. That second run had ten nodes on about two, and gave up at 50 s, twice the bound that it then had.
+
+**An independent check** ran the first case twice, with ten nodes on five cores of a busy machine, and a bound of 29 s. Once the change took 26.9 s, and 102 s of processor. Once, beside a build, it gave up on seven holders at 58 s, after 144.
+So the 3 ms is real work (2.5 and 3.6 ms) with no margin, and nothing measures the processors. `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` shows what is left, and is expected to fail. A fix to try is still to join the calls of several blobs.
+Under Red Stuff, and in a change that rebuilds nothing, the time is allowed without having been measured.
+
+It also found that the fix could lift the limit on repair. The derived rate had to fit what the blobs left of the epoch, which with 150 million on a node is next to nothing: 17 GB/s, for 134 MB/s.
+Now blobs take half of that time at most, and the plan says when they are why a change may not fit: `blobs_that_fill_the_epoch_do_not_lift_the_limit_on_repair`.

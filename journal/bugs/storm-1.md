@@ -30,7 +30,7 @@ Only the first was of a release build, and none had the fix of [change-7](change
 | hard-storm | Red Stuff | and long reads | **86 of 78** | the same |
 | hard-storm | Red Stuff | all | 89 of 126 | no violation; uploads reached their cap |
 | hard-storm | grid | all | 34 of 59 | nothing |
-| hard-disks | Red Stuff | all | 105 of 261 | **241 uploads failed, and they stalled for 5.7 s.** Those that it lists were in the fill, with the processors saturated. Uploads reached their cap |
+| hard-disks | Red Stuff | all | 105 of 261 | **241 uploads failed, and they stalled for 5.7 s.** The processors were saturated: 165 of them began before the change, and 76 in it, as did the stall. Uploads reached their cap |
 | deleting-in-a-change | grid | all but the seeks | 50 of 61 | nothing |
 | deleting-in-a-change | Red Stuff | all but the seeks | 58 of 111 | nothing |
 | slow-disks | Red Stuff | all but long reads and seeks | **unfinished at 120,** of 326 | **uploads failed:** the processors were saturated, and the disks 60% busy |
@@ -40,3 +40,7 @@ Only the first was of a release build, and none had the fix of [change-7](change
 
 All but hard-storm on the grid and hard-disks had 2 ms for each blob, where the bound now has 3. hard-disks on the grid was begun, and stopped in its fill to free the cores.
 **slow-disks and hard-disks have yet to pass at full size:** they need a quiet machine.
+
+**An independent check** read the scheduler and the long reads, and made no run of its own. An editor still waits behind one background read at most, and the locks are taken in one order.
+In the run of hard-disks, uploads failed nearly as often before the change (95 of 358, in a phase with no repair at all) as in it (76 of 229), so repair's new share is not what failed them.
+That doesn't clear it of the stall, nor the speed tests of anything: there is no run of the earlier build under the same load.

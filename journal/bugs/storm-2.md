@@ -13,3 +13,7 @@ and those in `store/src/speed.rs`. [storm-1](storm-1.md#runs) has the runs.
 
 **Cost.** Up to 1.6% more written and read, and uploads wait behind each test: three syncs, or about 60 ms of a hard disk. Where the disks are slower than the repair rate the bound is longer, and so is the wait for a holder that has failed.
 A machine whose processors are overloaded makes its disks look busier than they are.
+
+**An independent check** read the speed test against a crash, a full disk, a spare segment and the probe for zeroed files, and found no harm. It runs in the writer, beyond the log's end, and a replay takes its zeros for debris.
+Two limits stay. `epoch advance` plans anew, so if a disk's figure has moved by a fifth since `epoch plan`, or a new node has sent its first, the change has another bound than the one told. `status` shows it.
+And a disk whose reads hang now stops its writer too, at the next test.

@@ -6,10 +6,10 @@ mod known_bugs {
     use testkit::known_bug::expect_failure;
 
     /// Every seed that was tried shows each bug, and the first that does ends the test.
-    fn simulate(crowd: &str) {
+    fn simulate(args: &[&str]) {
         for seed in ["1", "2", "3"] {
             let mut simulator = Command::new(env!("CARGO_BIN_EXE_simulator"));
-            let output = simulator.args([seed, "--red-stuff", "--crowd", crowd]).output().unwrap();
+            let output = simulator.args([seed, "--crowd"]).args(args).output().unwrap();
             let printed = String::from_utf8_lossy(&output.stdout);
             let failure = printed.lines().find(|it| it.contains("FAILED"));
             assert!(output.status.success(), "{failure:?}");
@@ -18,11 +18,16 @@ mod known_bugs {
 
     #[test]
     fn missed_writes_on_a_crowded_machine_get_no_node_called_dead() {
-        expect_failure("C6", "counted as failed", || simulate("missed-writes"));
+        expect_failure("C6", "counted as failed", || simulate(&["missed-writes", "--red-stuff"]));
     }
 
     #[test]
     fn successors_on_a_crowded_machine_are_ready_within_the_bound() {
-        expect_failure("C5", "not ready at the bound", || simulate("rebuilders"));
+        expect_failure("C5", "not ready at the bound", || simulate(&["rebuilders", "--red-stuff"]));
+    }
+
+    #[test]
+    fn small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound() {
+        expect_failure("change-5b", "not ready at the bound", || simulate(&["small-blobs"]));
     }
 }

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use clap::ValueEnum;
-use protocol::{Scheme, fleet::Fleet, to_coordinator::Retire};
+use protocol::{Scheme, fleet::Fleet, report::NodeState, to_coordinator::Retire};
 use testkit::fault::Role;
 use tokio::time::sleep;
 
@@ -22,14 +22,19 @@ pub enum Crowd {
     MissedWrites,
     /// C5: the successors share a machine, and their leavers crash
     Rebuilders,
+    /// change-5b: a few nodes share a machine, and rebuild one's slivers of many small blobs
+    SmallBlobs,
 }
 
 impl Crowd {
     pub async fn run(self, scheme: Scheme) -> Option<Failure> {
-        let (nodes, shards) = (NODES, NODES);
-        let shape = Shape { nodes, shards, blobs: 10, blob_bytes: 10_000, ..Storm::AtOnce.shape() };
+        let (nodes, shards, blobs, rate) = match self {
+            Crowd::SmallBlobs => (11, 100, 400, 50 << 20),
+            _ => (NODES, NODES, 10, 1 << 20),
+        };
+        let shape = Shape { nodes, shards, blobs, blob_bytes: 10_000, ..Storm::AtOnce.shape() };
         let mut scenario = shape.scenario(scheme);
-        scenario.settings.repair_rate = Some(1 << 20);
+        scenario.settings.repair_rate = Some(rate);
         let cluster = Cluster::start(scenario);
         let stripes = shape.fill(&cluster).await;
         let (nodes, f) = (cluster.all(Role::Node), cluster.scenario.code.tolerance());
@@ -50,6 +55,7 @@ impl Crowd {
                 judge(&[("healthy nodes that counted as failed", failed, 0.0)])
             }
             Crowd::Rebuilders => rebuilders(&cluster, &nodes[..f]).await,
+            Crowd::SmallBlobs => small_blobs(&cluster, &nodes).await,
         }
     }
 }
@@ -84,4 +90,18 @@ async fn rebuilders(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Option<Fai
     let status = await_status(cluster, |_| true).await;
     let unready = status.nodes[NODES..].iter().filter(|it| it.unready_slices > 0).count();
     judge(&[("successors that were not ready at the bound", unready as f64, 0.0)])
+}
+
+async fn small_blobs(cluster: &Cluster, nodes: &[Rc<Server>]) -> Option<Failure> {
+    nodes[0].stop();
+    await_status(cluster, |it| it.nodes.iter().any(|it| it.state == NodeState::Dead)).await;
+    let names = nodes.iter().map(|it| it.name().to_owned()).collect();
+    // With ten blobs, this machine keeps the bound.
+    cluster.world.network.share_machine(names, seconds(0.0015));
+    advance_once(cluster, &mut None).await;
+    let status = await_status(cluster, |it| it.changes.len() > 1).await;
+    sleep(seconds(status.changes[1].bound_seconds)).await;
+    let status = await_status(cluster, |_| true).await;
+    let unready = status.nodes.iter().filter(|it| it.unready_slices > 0).count();
+    judge(&[("holders that were not ready at the bound", unready as f64, 0.0)])
 }
