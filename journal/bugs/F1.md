@@ -12,8 +12,13 @@
 
 **Cost.**
 
-- Each node needs a file made for it, and renewed three times when the join secret changes. A check that clones a node's settings under a new name must make one ([patch](../patches/change-3.patch)).
+- Each node needs a file made for it, and renewed three times when the join secret changes. A check that clones a node's settings under a new name must make one, or use the join secret ([patch](../patches/change-3.patch)).
 - A node that has heard from no coordinator for dead-after (10 to 60 s) serves no repair to such nodes. It still serves gateways.
 - A handshake with a node checks one more signature, and gateways check acknowledgements. Neither was measured.
 - The fleet's record, joins, heartbeats, marks and nodes' identity files gain fields. An identity file takes two or three blocks, where it took one.
 - An older program can't talk to a node that has its own secret.
+
+**An independent check** read which calls are open to nodes, and went through the ways to a token, an S3 key, a certificate, a mark, another's name and the ledger's password. It found none, and nothing that lets
+a retired node read a sliver or stop an upload. It found that a working node's secret can have blobs lost ([F1b](F1b.md), open). On running clusters it tried an upgrade from f9ad484, a wiped disk, a change of the join secret,
+and a name used again followed by a restore and a rebuild. No honest node was locked out, and the replaced secret stayed ended. It added tests of a forgotten node's secret and of another's scrub records.
+It changed the patch to change-3: a clone with its own secret is turned away before the call is sent, so the repro no longer reached the check that it is about. Floods and half-sent frames were not tried.

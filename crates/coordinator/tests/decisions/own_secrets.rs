@@ -1,11 +1,14 @@
 //! Nodes that have secrets of their own: what they can't claim, and how a secret ends.
 
+use std::time::Duration;
+
 use ledger::testing::Scratch;
 use protocol::{
     CommitNumber, ContentId, Epoch, HighWaterMark, Incarnation, Marks, NodeIdentity, RpcError,
-    Seal, Secrets, Serial,
+    Seal, Secrets, Serial, Shard, Slice,
     catalog::Idempotent,
-    fleet::Profile,
+    fixity::{ScrubRecord, SyncScrubs},
+    fleet::{Diagnosis, Fault, Profile},
     to_coordinator::{GetRoster, GetStatus, Heartbeat, Join, Joined, Lookup, Retire},
 };
 
@@ -197,4 +200,36 @@ async fn a_node_acknowledges_only_as_itself_and_at_once_at_any_coordinator() {
         maker.join(&other, None).await.unwrap();
         assert_eq!(desk.call(&certify).await.is_ok(), is_accepted);
     }
+}
+
+#[tokio::test]
+async fn a_node_saves_the_scrub_records_of_its_own_slices_only() {
+    let db = Scratch::sqlite();
+    let [desk, _] = cluster(&db, NEVER).await;
+    let (fleet, slice) = (desk.fleet().await, Slice { volume: VOLUME, shard: Shard(0) });
+    let holder = OwnSecret::new(&fleet.member(fleet.assignments(VOLUME)[0].holder).profile.name);
+    for (node, is_saved) in [(OwnSecret::new("own"), false), (holder, true)] {
+        let joined = node.join(&desk, None).await.unwrap();
+        let record = ScrubRecord { node: joined.node, ..ScrubRecord::default() };
+        let save = SyncScrubs { save: vec![(slice, record)], load: vec![] };
+        desk.peer_for(&node.secrets).call(&save).await.unwrap();
+        let loaded = desk.ask(&SyncScrubs { save: vec![], load: vec![slice] }).await.loaded;
+        assert_eq!(loaded.len(), usize::from(is_saved));
+    }
+}
+
+#[tokio::test]
+async fn a_forgotten_nodes_secret_has_ended() {
+    let db = Scratch::sqlite();
+    let ([desk, _], node) = (cluster(&db, NEVER).await, OwnSecret::new("own"));
+    let id = node.join(&desk, None).await.unwrap().node;
+    retire(&desk, "own", false).await;
+    let mut fleet = desk.fleet().await;
+    let who = fleet.member(id).identity().unwrap();
+    fleet.members[id.index()].diagnosis =
+        Some(Diagnosis { fault: Fault::Silent, since: Duration::ZERO });
+    let newcomer = Profile { name: "new".into(), ..fleet.member(id).profile.clone() };
+    fleet.make_room(&newcomer, Duration::MAX, CommitNumber(1));
+    assert_eq!(fleet.join(newcomer).0, id);
+    assert!(fleet.has_ended(&who) && fleet.roll().of(id).is_none());
 }
