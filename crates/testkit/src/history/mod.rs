@@ -65,7 +65,7 @@ pub enum Event {
         to: Moment,
         conditions: Conditions,
     },
-    /// The ledger was recovered, and may have forgotten the names and holds written since `backup`.
+    /// The ledger was recovered, from a backup. It may have forgotten what was never acknowledged.
     Recovered {
         backup: Moment,
         at: Moment,

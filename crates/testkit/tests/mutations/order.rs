@@ -105,16 +105,30 @@ fn overlapping_and_unanswered_writes_may_fall_either_way() {
 }
 
 #[test]
-fn a_recovery_may_forget_only_what_its_backup_lacked() {
-    let forgotten = |backup, at| {
-        broken_by_rows(
-            vec![(2, 3, wrote("x")), (8, 9, saw_none())],
-            &[Event::Recovered { backup, at }],
-        )
-    };
-    assert_eq!(forgotten(1.0, 5.0), []);
-    assert_eq!(forgotten(4.0, 5.0), [NamesAreLinearizable]);
-    assert_eq!(forgotten(1.0, 10.0), [NamesAreLinearizable]);
+fn a_recovery_may_forget_only_writes_that_were_never_acknowledged() {
+    let around = |rows, at| broken_by_rows(rows, &[Event::Recovered { backup: 0.5, at }]);
+    let (x, unsure) = (|| (0, 1, wrote("x")), || (2, 3, maybe(wrote("y"))));
+    for at in [5.5, 10.0] {
+        let unsound = [
+            vec![x(), (8, 9, saw_none())],
+            vec![x(), (2, 3, wrote("y")), (8, 9, saw("x"))],
+            vec![x(), (2, 3, deleted("n")), (8, 9, saw("x"))],
+            vec![x(), unsure(), (8, 9, saw_none())],
+            vec![x(), unsure(), (6, 7, saw("y")), (8, 9, saw("x"))],
+            vec![
+                x(),
+                unsure(),
+                (4, 5, wrote_if("z", Condition::Blob(blob("y")), Done)),
+                (8, 9, saw("y")),
+            ],
+        ];
+        unsound.into_iter().for_each(|rows| assert_eq!(around(rows, at), [NamesAreLinearizable]));
+    }
+    let undone = || vec![x(), unsure(), (4, 5, saw("y")), (8, 9, saw("x"))];
+    assert_eq!(
+        (around(undone(), 5.5), around(undone(), 10.0)),
+        (vec![], vec![NamesAreLinearizable])
+    );
 }
 
 fn held() -> (Request, Answer) {

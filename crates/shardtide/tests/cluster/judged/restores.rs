@@ -12,7 +12,7 @@ use drill::{
     now,
 };
 use ledger::testing::Scratch;
-use protocol::report::NodeState;
+use protocol::{catalog::BlobReferences, report::NodeState};
 use rand::seq::SliceRandom;
 use reqwest::Method;
 use testkit::{
@@ -237,7 +237,11 @@ fn a_name_is_forgotten(stopping: Stopping, before: fn(&Judged, &[String])) -> bo
         named = cluster.once(Request::CopyName { source, name: name.clone(), blob }).is_success();
         named
     };
-    restore.forget(stopping, copy, &|| _ = cluster.once(Request::ReadName { name: name.clone() }));
+    let ask = || cluster.once(Request::ReadName { name: name.clone() });
+    restore.forget(stopping, copy, &|| _ = ask());
+    eventually("the name is read after the rebuild", || {
+        matches!(ask().answer.outcome, Outcome::Done | Outcome::NotFound)
+    });
     cluster.judge();
     named
 }
@@ -265,6 +269,8 @@ fn the_backup_lacks_a_hold(stopping: Stopping) {
     let ask =
         || _ = [Request::References { blob: blob.clone() }, read(&blob)].map(|it| cluster.once(it));
     restore.forget(stopping, hold, &ask);
+    let found: BlobReferences = cluster.operate(&format!("stat {}", blob.id)).json();
+    assert!(found.holds.contains(&ADMIN.into()), "{found:?}");
     cluster.audit([read(&blob)]);
     cluster.judge();
 }

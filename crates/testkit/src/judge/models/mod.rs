@@ -5,7 +5,10 @@ mod blob;
 mod parts;
 mod register;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use self::{blob::BlobModel, parts::PartsModel, register::Register};
 use super::{
@@ -26,7 +29,10 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
     }
     let mut search = Search { run, verdict };
     for calls in run.names().values() {
-        search.run(Promise::NamesAreLinearizable, &Register, Some(None), calls, register::steps);
+        for life in lives_of_a_name(run, calls) {
+            let promise = Promise::NamesAreLinearizable;
+            search.within(life, promise, &Register, Some(None), calls, register::steps);
+        }
     }
     for calls in settings.values() {
         search.run(Promise::CommandsTakeEffectOnce, &Register, None, calls, register::steps);
@@ -48,6 +54,17 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
             search.run(Promise::OnlyUnkeptBlobsGo, &model, Default::default(), &calls, steps);
         }
     }
+}
+
+/// A rebuild keeps every acknowledged write. It may undo any other, even one that a reader saw, so
+/// the reads before it and after it are then judged apart.
+fn lives_of_a_name(run: &Run, calls: &[Call]) -> Vec<Range<Moment>> {
+    let unclear = calls.iter().filter(|it| it.request.is_write() && it.is_unclear());
+    let first = unclear.map(|it| it.attempt.began).fold(Moment::INFINITY, f64::min);
+    let mut ends = Vec::from_iter(run.recoveries().map(|(_, at)| at).filter(|&at| at >= first));
+    ends.extend([Moment::NEG_INFINITY, Moment::INFINITY]);
+    ends.sort_by(f64::total_cmp);
+    ends.windows(2).map(|it| it[0]..it[1]).collect()
 }
 
 fn is_about_parts(call: &Call) -> bool {
@@ -81,14 +98,29 @@ impl<'a> Search<'a, '_> {
         calls: &[Call<'a>],
         steps_of: impl Fn(Call<'a>) -> Vec<Step<M::Action>>,
     ) {
-        let forgotten = self.forgotten_at(calls);
+        let life = Moment::NEG_INFINITY..self.forgotten_at(calls);
+        self.within(life, promise, model, start, calls, steps_of);
+    }
+
+    /// Leaves out the reads before this time, and everything after it.
+    fn within<M: Model>(
+        &mut self,
+        life: Range<Moment>,
+        promise: Promise,
+        model: &M,
+        start: M::State,
+        calls: &[Call<'a>],
+        steps_of: impl Fn(Call<'a>) -> Vec<Step<M::Action>>,
+    ) {
         let (mut steps, mut sources) = (vec![], vec![]);
         // A refused signature never reached the ledger.
-        let judged =
-            |it: &&Call| it.attempt.began < forgotten && it.outcome() != Outcome::ClockSkew;
+        let judged = |it: &&Call| it.attempt.began < life.end && it.outcome() != Outcome::ClockSkew;
         for call in calls.iter().filter(judged) {
             for mut step in steps_of(*call) {
-                if step.ended > forgotten {
+                if step.began < life.start && model.only_reads(&step.action) {
+                    continue;
+                }
+                if step.ended > life.end {
                     step.ended = Moment::INFINITY;
                 }
                 steps.push(step);
@@ -101,7 +133,8 @@ impl<'a> Search<'a, '_> {
         });
     }
 
-    /// The first rebuild that may have lost one of these writes. Nothing after it can be judged.
+    /// The first rebuild whose backup may lack one of these writes. Nothing after it is judged: it
+    /// brings deleted blobs back with a hold of its own, and loses parts and most settings.
     fn forgotten_at(&self, calls: &[Call]) -> Moment {
         let writes = |call: &&Call| {
             call.request.is_write()
