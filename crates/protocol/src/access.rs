@@ -144,10 +144,11 @@ impl Access {
         revoked.chain(granted).collect()
     }
 
-    /// A revocation always wins. Of two histories' tokens with one name, the later stays.
+    /// A revocation always wins. Of two histories' tokens with one name, the earlier goes, even if
+    /// the later has been revoked.
     pub fn replay_grant(&mut self, token: TokenHash, grant: Grant) {
+        self.tokens.retain(|_, other| other.name != grant.name);
         if !self.revoked.contains(&token) {
-            self.tokens.retain(|_, other| other.name != grant.name);
             self.tokens.insert(token, grant);
         }
     }

@@ -16,6 +16,7 @@ ledger::on_both_databases!(
     the_later_of_two_edits_in_one_transaction_stands_and_so_does_all_else,
     a_backup_that_had_gone_back_is_merged_with_the_history_that_it_lost,
     a_second_rebuild_from_the_same_backup_loses_nothing_nor_does_a_killed_one,
+    a_name_that_was_revoked_last_has_no_token_of_a_lost_history,
     a_gap_stops_the_rebuild_and_then_costs_the_older_tokens,
     a_rebuild_that_has_passed_a_gap_hides_it_from_no_later_one,
     a_name_for_a_blob_that_is_gone_is_pruned_and_listed,
@@ -30,6 +31,8 @@ const CLUSTER: ClusterId = ClusterId([2; 16]);
 #[derive(Clone, Copy)]
 enum Edit {
     Put(&'static str, u64),
+    /// The same, in a row of its own. Many small ones would outlast a transaction on a busy machine.
+    Large(&'static str, u64),
     Delete(&'static str),
     Hold(u64, &'static str),
     Release(u64, &'static str),
@@ -46,10 +49,11 @@ fn name(key: &str) -> Name {
 
 async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
     match edit {
-        Put(key, blob) => {
+        Put(key, blob) | Large(key, blob) => {
+            let padding = if matches!(edit, Large(..)) { 64 << 10 } else { 2000 };
             let (blob, etag, modified) = (blob_id(blob), key.into(), SystemTime::UNIX_EPOCH);
             let object = Object { blob, size: 1, etag, checksum: None, modified, multipart: None };
-            let metadata = [("padding".into(), "x".repeat(2000))].into();
+            let metadata = [("padding".into(), "x".repeat(padding))].into();
             let attributes = Attributes { metadata, ..Attributes::default() };
             txn.put_object(&name(key), &object, &attributes).await?
         }
@@ -231,6 +235,19 @@ async fn a_second_rebuild_from_the_same_backup_loses_nothing_nor_does_a_killed_o
     rig.assert_names(&[("a", Some(1)), ("b", Some(0)), ("c", Some(2))]).await;
 }
 
+/// The backup already has the later token as revoked, when the replay comes to its grant.
+async fn a_name_that_was_revoked_last_has_no_token_of_a_lost_history(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    rig.edit(&[Create("bo", "earlier")]).await;
+    db.restore();
+    rig.edit(&[Create("bo", "later")]).await;
+    rig.edit(&[Revoke("bo")]).await;
+    rig.rebuild(Consent::default()).await.unwrap();
+    assert_eq!(rig.tokens(&["earlier", "later"]).await, [""; 0]);
+}
+
 async fn a_gap_stops_the_rebuild_and_then_costs_the_older_tokens(db: &Scratch) {
     let rig = Rig::start(db).await;
     rig.edit(&[Create("ada", "stolen"), Put("a", 0)]).await;
@@ -329,9 +346,12 @@ async fn a_record_of_many_pages_is_replayed_in_order(db: &Scratch) {
     let rig = Rig::start(db).await;
     rig.edit(&[]).await;
     rig.back_up().await;
-    rig.edit(&[vec![Put("a", 0), Put("b", 0)], vec![Put("a", 1); 700]].concat()).await;
+    let lost = [vec![Put("a", 0), Put("b", 0)], vec![Large("a", 1); 22]].concat();
+    let pages = rig.pages_of(&lost, SECRET).await;
+    assert_eq!(pages.len(), 3);
+    pages.into_iter().for_each(|page| rig.archive.stores[3].add_edits(page).unwrap());
     db.restore();
-    rig.edit(&[vec![Put("b", 1); 300], vec![Put("a", 2), Put("b", 2)]].concat()).await;
+    rig.edit(&[vec![Large("b", 1); 10], vec![Put("a", 2), Put("b", 2)]].concat()).await;
     rig.rebuild(Consent::default()).await.unwrap();
     rig.assert_names(&[("a", Some(2)), ("b", Some(2))]).await;
 }
