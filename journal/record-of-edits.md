@@ -51,7 +51,7 @@ One S3 client, 20 nodes and SQLite on five cores of a very busy machine, in one 
 | a deletion | 6, 16 | 26, 53 |
 
 By arithmetic, at 576,000 edits a day and 300 bytes each: 5 GB in the ledger. A holder of volume 0 has about 20 GB, since it gets most rows twice and writes each frame twice. It reads those after
-each switch and start, and a new holder fetches 5 GB from the ledger, which the bound doesn't count. A rebuild reads every holder's copy, receives 0.3 TB for each day of the backup's age,
+each switch and start, and a new holder fetches 5 GB from the ledger, for which the [bound](../docs/guarantees.md#changing-the-fleet) allows. Nodes report their copies' sizes. A rebuild reads every holder's copy, receives 0.3 TB for each day of the backup's age,
 and keeps 50 bytes in memory for each row since. None of that was run at size.
 
 Deleting, and changing buckets, tokens or retention, now get 503 unless the holders of 2f + 1 shards can write. They take effect all the same. Names and metadata are on the nodes' disks, for a month after a node has left too.
@@ -62,5 +62,7 @@ Deleting, and changing buckets, tokens or retention, now get 503 unless the hold
 - **`token create --secret-file` has no gateway.** Its row reaches the nodes with the next edit, or when they next fetch. So do edits before the first committee.
 - **With more than 2f shards of volume 0 given up,** the last rows may be missing with no gap to show it.
 - **Two histories are ordered by their coordinators' clocks,** and keys that both wrote aren't listed.
+- **The change that a rebuild begins has no time for the record in its bound,** though every holder fetches it anew.
+- **Pruning isn't recorded.** So a bucket that was deleted after a rebuild had pruned its lost blobs' names comes back, empty, in a second rebuild from the same backup.
 - **`status` doesn't show how far back the record reaches.**
 - Blobs come back with the hold `(rebuilt)`, which no replay drops. Unfinished multipart uploads are lost.

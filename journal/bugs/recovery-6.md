@@ -13,3 +13,16 @@ If the record has a gap the rebuild gives the times and stops. With `--abandon-e
 
 **Cost.** An upload takes one more transaction and one more sync on the mark replicas. Other edits now wait for those nodes too, and get 503 if too few can write.
 Migration 10, files `edits-N` on the nodes, four new calls, and a field each in `StoreMark` and `Attest`. A backup from before the upgrade needs `--abandon-edits`. The [journal](../record-of-edits.md#cost) has the figures.
+
+**An independent check** read the fix against each trap of its design, and ran the tests of restores on it together with the later changes to marks. It found no acknowledged name or hold that one rebuild loses.
+What it found and mended, each with a test that failed first:
+
+- **The bound had no time for the record.** With 100 MB of it and six new holders, a change that moved 732 bytes took 59 s, where the bound would have been 19.5. That was on five cores of a saturated machine.
+  Nodes now report their copies' sizes, and the bound allows for them: 74 s in that case. The rates rest on that one run. It costs a field each in `Vitals` and `Pace`. `the_bound_grows_with_the_record`.
+- **A lost history's token could outlast the revocation of its name,** if the backup already had the later token of that name as revoked. `a_name_that_was_revoked_last_has_no_token_of_a_lost_history`.
+- **The repository's judge excused any name that was written since the backup.** It now judges names through every rebuild, and lets one undo only a write that was never acknowledged.
+  It still judges no released blob after a rebuild, so the tests of restores look for the hold themselves.
+
+It added `an_answer_covers_all_that_a_killed_gateway_had_committed` and `each_of_a_hundred_edits_that_share_rounds_is_on_the_nodes_when_it_is_answered`, which found nothing.
+The patch excuses only names that the original did. `a_blob_of_900_mb_takes_at_most_4_kb` rightly leaves the record out, which doesn't grow with the archive, and now limits that separately.
+Two lesser things are [left](../record-of-edits.md#what-is-left): the bound of a rebuild's own change, and an empty bucket that a second rebuild can bring back. Full disks were only read about, and not tried.

@@ -89,7 +89,7 @@ impl Client {
             return outcome;
         }
         match self.call_with_retries(&FindEdit { key: edit.0 }).await? {
-            // There is nobody to ask. The first change hands the record to its committee.
+            // There is nobody to ask. The first committee fetches the record as soon as it is formed.
             Some(Moment { epoch: Epoch(0), .. }) => {}
             Some(moment) => self.replicate_mark(moment.commit_number).await?,
             None if outcome.is_ok() => {

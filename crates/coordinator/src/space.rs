@@ -20,6 +20,7 @@ pub fn usage(cache: &LedgerCache, liveness: &Liveness) -> Usage {
         disks: liveness.vitals.iter().map(|vitals| vitals.space).collect(),
         disk_rates: liveness.vitals.iter().map(|vitals| vitals.disk_rate).collect(),
         blobs: cache.volume_blobs(),
+        edits_bytes: liveness.vitals.iter().map(|vitals| vitals.edits_bytes).collect(),
     }
 }
 

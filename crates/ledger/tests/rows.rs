@@ -126,6 +126,9 @@ async fn a_blob_of_900_mb_takes_at_most_4_kb() {
     }
     let each = (bytes().await - before) / i64::from(BLOBS);
     assert!(each <= 4000, "{each} bytes");
+    let edits = query_scalar::<_, i64>("SELECT pg_total_relation_size('edits')");
+    let each = edits.fetch_one(&mut sql).await.unwrap() / i64::from(BLOBS);
+    assert!(each <= 500, "{each} bytes for a month");
 }
 
 async fn a_dead_gateways_uploads_are_dropped_a_page_at_a_time(db: &Scratch) {

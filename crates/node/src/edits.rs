@@ -46,6 +46,10 @@ fn keeps_the_record(slice: Slice) -> bool {
     slice.volume == Volume(0)
 }
 
+fn bytes_of(page: &RowPage) -> u64 {
+    page.rows.iter().map(|row| row.len() as u64).sum()
+}
+
 /// What was read from the disk, or has been written since.
 struct Copy {
     read: Instant,
@@ -158,9 +162,10 @@ impl Node {
     async fn read_copy(&self, switches: u64) -> Result<Copy, RpcError> {
         let (spans, files) = Default::default();
         let mut copy = Copy { read: Instant::now(), switches, spans, files };
-        let mut from = Some(Place::default());
+        let (mut from, mut bytes) = (Some(Place::default()), 0);
         while let Some(place) = from {
             let ListedEdits { pages, next } = self.read_edits(place, Purpose::Scrub).await?;
+            bytes += pages.iter().map(bytes_of).sum::<u64>();
             for RowPage { rebuilt, after, through, .. } in pages {
                 copy.spans.add(rebuilt, after, through);
                 let last = copy.files.entry(place.file).or_default();
@@ -168,6 +173,7 @@ impl Node {
             }
             from = next;
         }
+        self.state.lock().edits_bytes = bytes;
         Ok(copy)
     }
 
@@ -177,8 +183,10 @@ impl Node {
     }
 
     pub(crate) async fn store_edits(&self, page: RowPage) -> Result<(), RpcError> {
-        let store = self.store.clone();
-        unblock(move || store.add_edits(page)).await?.map_err(RpcError::unavailable)
+        let (store, bytes) = (self.store.clone(), bytes_of(&page));
+        unblock(move || store.add_edits(page)).await?.map_err(RpcError::unavailable)?;
+        self.state.lock().edits_bytes += bytes;
+        Ok(())
     }
 
     pub(crate) async fn list_edits(

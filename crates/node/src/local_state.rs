@@ -63,6 +63,8 @@ pub struct LocalState {
     damaged: BTreeSet<Slice>,
     pub unread: Unread,
     pub handover: Handover,
+    /// For [`Vitals::edits_bytes`](protocol::to_coordinator::Vitals::edits_bytes).
+    pub edits_bytes: u64,
     pub revocations: Revocations,
     /// For [`Condition::failed_in`](protocol::fleet::Condition::failed_in).
     pub failed_in: Option<Epoch>,

@@ -81,6 +81,7 @@ impl Node {
             copied_bytes: healed[0] - before.1[0],
             rebuilt_bytes: healed[1] - before.1[1],
             unread: state.unread.stripes() * self.axes().len() as u64,
+            edits_bytes: state.edits_bytes,
         }
     }
 

@@ -153,6 +153,9 @@ pub struct Vitals {
     /// The slivers that it has yet to read back.
     #[serde(default)]
     pub unread: u64,
+    /// Of the rows in its copy of the record of edits. It has many twice.
+    #[serde(default)]
+    pub edits_bytes: u64,
 }
 
 /// One snapshot of the ledger, as far as it concerns one node.

@@ -4,6 +4,7 @@ mod abandoned;
 mod bound;
 mod cut_off;
 mod duplicates;
+mod edits;
 mod flood;
 mod hung_disk;
 mod lookups;

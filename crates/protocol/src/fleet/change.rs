@@ -202,7 +202,9 @@ impl Fleet {
         }
         let fullest = before.iter().chain(&after).flatten().max().copied().unwrap_or(0);
         let disk_rate = self.disk_rate(usage, &holders);
-        let (pace, bound_seconds) = self.pace(fullest, most_blobs(usage, &holders), disk_rate);
+        let (blobs, for_edits) =
+            (most_blobs(usage, &holders), self.time_for_edits(usage, &holders));
+        let (pace, bound_seconds) = self.pace(fullest, blobs, for_edits, disk_rate);
         let forecast = Forecast {
             bound_seconds,
             warning: self.misfit(pace, bound_seconds),

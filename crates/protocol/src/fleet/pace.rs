@@ -1,11 +1,11 @@
 //! How fast a change runs, and so how long it may take.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::Fleet;
-use crate::Scheme;
+use super::{Fleet, Usage};
+use crate::{NodeId, Scheme};
 
 /// A derived rate is never less, so that a small fleet doesn't spread an hour's work over a week.
 const LEAST_DERIVED_RATE: u64 = 50_000_000;
@@ -16,6 +16,11 @@ const SHARE_OF_EPOCH: f64 = 0.75;
 /// However small a blob is, rebuilding it takes calls of its own. `journal/bugs/change-5b.md` has
 /// the measurements.
 const TIME_PER_BLOB: Duration = Duration::from_millis(3);
+
+/// Bytes a second of the record of edits that one holder can read back or fetch, and that the ledger
+/// can give to all together. `journal/bugs/recovery-6.md` has the one measurement.
+const EDITS_RATE: f64 = 5e6;
+const LEDGERS_EDITS_RATE: f64 = 50e6;
 
 /// The epoch that is planned for where operators start every change.
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -30,6 +35,9 @@ pub struct Pace {
     /// The part of the bound that goes by the number of blobs, and that no rate shortens.
     #[serde(default)]
     for_blobs: Duration,
+    /// The same for the record of edits, which is handed on beside all else.
+    #[serde(default)]
+    for_edits: Duration,
 }
 
 impl Pace {
@@ -57,7 +65,13 @@ impl Fleet {
 
     /// The pace of a change whose fullest node stores so much, and in which none has slivers of
     /// more blobs than these. Also its bound in seconds.
-    pub(super) fn pace(&self, fullest: u64, blobs: u64, disk_rate: Option<u64>) -> (Pace, f64) {
+    pub(super) fn pace(
+        &self,
+        fullest: u64,
+        blobs: u64,
+        for_edits: Duration,
+        disk_rate: Option<u64>,
+    ) -> (Pace, f64) {
         let work = self.scans() * fullest as f64;
         let for_blobs = TIME_PER_BLOB.mul_f64(blobs as f64);
         let fixed = (self.fixed_time() + for_blobs).as_secs_f64();
@@ -65,8 +79,20 @@ impl Fleet {
         // Blobs take half of it at most, or enough of them would leave repair with no limit.
         // And in an epoch too short for the fixed part, no rate would do.
         let time = (room - for_blobs.min(room / 2)).as_secs_f64().max(0.5);
-        let pace = Pace { needed: (work / time) as u64, disk_rate, for_blobs };
-        (pace, fixed + work / pace.speed(self.settings.repair_rate))
+        let pace = Pace { needed: (work / time) as u64, disk_rate, for_blobs, for_edits };
+        let for_bytes = work / pace.speed(self.settings.repair_rate);
+        (pace, fixed + for_bytes.max(for_edits.as_secs_f64()))
+    }
+
+    /// Each holder of the first volume reads its copy of the record back, and a new one fetches it.
+    pub(super) fn time_for_edits(&self, usage: &Usage, planned: &[Vec<NodeId>]) -> Duration {
+        let present =
+            BTreeSet::from_iter(self.committee.iter().take(1).flatten().map(|it| it.holder));
+        let planned = BTreeSet::from_iter(planned.iter().take(1).flatten().copied());
+        let copies = present.iter().filter_map(|holder| usage.edits_bytes.get(holder.index()));
+        let bytes = copies.max().map_or(0.0, |&it| it as f64);
+        let fetched = bytes * planned.difference(&present).count() as f64;
+        Duration::from_secs_f64((bytes / EDITS_RATE).max(fetched / LEDGERS_EDITS_RATE))
     }
 
     /// Why a change with this bound may not have finished when the next is due.
@@ -76,6 +102,9 @@ impl Fleet {
             _ if bound_seconds <= self.epoch_length().as_secs_f64() => return None,
             _ if pace.for_blobs.as_secs_f64() > bound_seconds / 2.0 => {
                 "each node has slivers of too many blobs. Change less often"
+            }
+            _ if pace.for_edits > self.epoch_length() => {
+                "the record of edits is too long to hand on. Replace fewer nodes, or change less often"
             }
             Some(disks) if disks < pace.repair_rate(fixed) => {
                 "the disks are too slow for what they hold. Add disks, or change less often"
@@ -115,7 +144,9 @@ impl Fleet {
             let slower = change.pace.speed(before) / change.pace.speed(rate);
             let left = change.due.saturating_sub(now);
             let for_blobs = change.pace.for_blobs.min(left);
-            let left = for_blobs.as_secs_f64() + (left - for_blobs).as_secs_f64() * slower;
+            let (left, for_edits) = (left - for_blobs, change.pace.for_edits.min(left - for_blobs));
+            let left = for_blobs.as_secs_f64()
+                + (left.as_secs_f64() * slower).max(for_edits.as_secs_f64());
             change.due = now + fixed + Duration::from_secs_f64(left.min(f64::from(u32::MAX)));
         }
     }
@@ -139,6 +170,23 @@ mod tests {
         fleet.members.iter_mut().for_each(|member| member.profile.capacity = 100 << 40);
         let slice_bytes = vec![terabytes * MB * MB / 16; fleet.committee.len()];
         (fleet, Usage { slice_bytes, ..Usage::default() })
+    }
+
+    #[test]
+    fn the_bound_has_time_for_the_record_of_edits_whatever_the_repair_rate() {
+        let (mut fleet, usage) = archive(0, Some(MB));
+        let bound =
+            |fleet: &Fleet, usage| fleet.plan_to_fit(usage, NOW).unwrap().forecast.bound_seconds;
+        let with_edits =
+            Usage { edits_bytes: vec![5000 * MB; fleet.members.len()], ..usage.clone() };
+        assert_eq!(bound(&fleet, &with_edits) - bound(&fleet, &usage), 1000.0);
+
+        let newcomers = Vec::from_iter((100..120).map(NodeId));
+        assert_eq!(fleet.time_for_edits(&with_edits, &[newcomers]).as_secs(), 2000);
+
+        fleet.switch(&fleet.plan_to_fit(&with_edits, NOW).unwrap(), NOW);
+        fleet.set_repair_rate(Some(1000 * MB), NOW);
+        assert!(fleet.change().unwrap().due > NOW + Duration::from_secs(1000));
     }
 
     #[test]

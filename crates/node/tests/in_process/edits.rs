@@ -1,0 +1,120 @@
+//! What the nodes have of the record of edits at the moment that an edit is answered.
+
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use client::Client;
+use futures::future::join_all;
+use protocol::{
+    Purpose,
+    catalog::{Bucket, CreateBucket, DeleteObjects, Edit, Expect, Idempotent, NewKey},
+    edits::{Outcome, Place, Row},
+    encoding,
+    to_coordinator::PlanEpoch,
+};
+use store::Store;
+use tempfile::TempDir;
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::rig::with_stores;
+
+async fn start() -> (TempDir, Vec<Store>, Arc<Client>) {
+    let dir = tempfile::tempdir().unwrap();
+    let (stores, client) = with_stores(&dir, &CancellationToken::new()).await;
+    (dir, stores, client)
+}
+
+fn bucket() -> Bucket {
+    Bucket { name: "reels".into(), created: SystemTime::UNIX_EPOCH }
+}
+
+fn delete(keys: &[String]) -> DeleteObjects {
+    let keys = keys.iter().map(|key| (key.clone(), Expect::Anything)).collect();
+    DeleteObjects { bucket: bucket().name, keys }
+}
+
+/// All that a gateway has done if it is killed between the commit and the mark.
+async fn only_commit(client: &Client, edit: impl Edit) {
+    let key = client.call_with_retries(&NewKey {}).await.unwrap();
+    assert!(client.call_with_retries(&Idempotent(key, edit, None)).await.unwrap().is_ok());
+}
+
+/// Commits 2 MB of deletions, which is several pages, and gives their keys.
+async fn leave_a_backlog(client: &Client) -> Vec<String> {
+    let keys = Vec::from_iter((0..2000).map(|nth| format!("{nth:01000}")));
+    for some in keys.chunks(DeleteObjects::MOST_KEYS) {
+        only_commit(client, delete(some)).await;
+    }
+    keys
+}
+
+/// The buckets made and the keys deleted.
+fn edited(store: &Store) -> BTreeSet<String> {
+    let (mut found, mut from) = (BTreeSet::new(), Some(Place::default()));
+    while let Some(place) = from {
+        let listed = store.list_edits(place, Purpose::Control).unwrap();
+        let rows = listed.pages.iter().flat_map(|page| &page.rows);
+        for outcome in rows.flat_map(|row| encoding::decode::<Row>(row).unwrap().outcomes) {
+            match outcome {
+                Outcome::BucketMade { bucket } => found.insert(bucket.name),
+                Outcome::Unnamed { name } => found.insert(name.key),
+                other => panic!("{other:?}"),
+            };
+        }
+        from = listed.next;
+    }
+    found
+}
+
+async fn assert_saved(stores: &[Store], names: &[String]) {
+    let stores = stores.to_vec();
+    let copies = spawn_blocking(move || Vec::from_iter(stores.iter().map(edited))).await.unwrap();
+    for name in names {
+        let count = copies.iter().filter(|copy| copy.contains(name)).count();
+        assert!(count >= 3, "{count} nodes have {}", name.trim_start_matches('0'));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_answer_covers_all_that_a_killed_gateway_had_committed() {
+    let (_dir, stores, client) = start().await;
+    only_commit(&client, CreateBucket(bucket())).await;
+    let mut names = leave_a_backlog(&client).await;
+    client.delete_objects(delete(&["last".into()])).await.unwrap();
+    names.extend([bucket().name, "last".into()]);
+    assert_saved(&stores, &names).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_of_a_hundred_edits_that_share_rounds_is_on_the_nodes_when_it_is_answered() {
+    let (_dir, stores, client) = start().await;
+    client.create_bucket(bucket()).await.unwrap();
+    let edit = async |nth| {
+        let keys = [format!("take-{nth}")];
+        client.delete_objects(delete(&keys)).await.unwrap();
+        assert_saved(&stores, &keys).await;
+    };
+    join_all((0..100).map(edit)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_bound_grows_with_the_record() {
+    let (_dir, _stores, client) = start().await;
+    let bound = async || client.call_with_retries(&PlanEpoch).await.unwrap().bound_seconds;
+    client.create_bucket(bucket()).await.unwrap();
+    let before = bound().await;
+    leave_a_backlog(&client).await;
+    let grown = async {
+        while bound().await < before + 0.39 {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), grown).await.expect("it has 0.2 s for each MB");
+}
