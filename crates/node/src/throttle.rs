@@ -1,13 +1,13 @@
 //! A budget of bytes a second, spent in the order asked.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
 use tokio::{
     sync::Mutex,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 /// Unused time that anybody can make up for.
@@ -25,9 +25,13 @@ const FULL_BATCH: usize = 3 << 20;
 /// What [`Throttle::pay_first`] takes of the rate. The rest keeps every other caller moving.
 pub const FIRST_SHARE: f64 = 0.9;
 
+/// That caller goes on so long before it has paid, or its time at the disk would be lost to it.
+const FIRST_AHEAD: Duration = Duration::from_secs(2);
+
 pub struct Throttle {
     rate: AtomicU64,
-    is_paying_first: AtomicBool,
+    /// Until then [`FIRST_SHARE`] of the rate has been given away.
+    first_until: parking_lot::Mutex<Instant>,
     budget: Mutex<Budget>,
 }
 
@@ -54,7 +58,7 @@ impl Throttle {
         let budget = Budget { spent_until: Instant::now(), saved: BURST, spare: Duration::ZERO };
         Throttle {
             rate: AtomicU64::new(1),
-            is_paying_first: false.into(),
+            first_until: Instant::now().into(),
             budget: Mutex::new(budget),
         }
     }
@@ -95,7 +99,8 @@ impl Throttle {
         budget.expire();
         let mut remaining = bytes as f64;
         while remaining >= 1.0 {
-            let share = if self.is_paying_first.load(Relaxed) { 1.0 - FIRST_SHARE } else { 1.0 };
+            let is_second = Instant::now() < *self.first_until.lock();
+            let share = if is_second { 1.0 - FIRST_SHARE } else { 1.0 };
             let rate = self.rate() as f64 * share;
             let step = remaining.min(rate * STEP.as_secs_f64());
             remaining -= step;
@@ -123,6 +128,8 @@ impl Throttle {
     pub async fn pay_from_spare(&self, debt: &mut usize) {
         let Ok(mut budget) = timeout(STEP, self.budget.lock()).await else { return };
         budget.expire();
+        // Or the same time would be spent twice.
+        budget.spare = budget.spare.min(self.first_until.lock().elapsed());
         let rate = self.rate() as f64;
         let paid = ((budget.spare.as_secs_f64() * rate) as usize).min(*debt);
         budget.spare = budget.spare.saturating_sub(Duration::from_secs_f64(paid as f64 / rate));
@@ -137,14 +144,10 @@ impl Throttle {
     /// Pays a step of a debt, ahead of the other callers. It is for one caller at a time.
     pub async fn pay_first(&self, debt: &mut usize) {
         let paid = (*debt).min(self.step_up_to(usize::MAX));
-        self.is_paying_first.store(true, Relaxed);
-        scopeguard::defer! { self.is_paying_first.store(false, Relaxed) }
-        sleep(Duration::from_secs_f64(paid as f64 / self.rate() as f64 / FIRST_SHARE)).await;
-        // Or the same time would be spent again, as spare.
-        if let Ok(mut budget) = self.budget.try_lock() {
-            budget.expire();
-            budget.spare = Duration::ZERO;
-        }
+        let cost = Duration::from_secs_f64(paid as f64 / self.rate() as f64 / FIRST_SHARE);
+        let until = Instant::now().max(*self.first_until.lock()) + cost;
+        *self.first_until.lock() = until;
+        sleep_until(until - FIRST_AHEAD).await;
         *debt -= paid;
     }
 }
@@ -205,8 +208,22 @@ mod tests {
             }
         };
         tokio::select! { () = others => {}, () = first => {} }
-        assert_eq!(began.elapsed().as_secs(), 100);
+        assert_eq!((began.elapsed() + FIRST_AHEAD).as_secs(), 100);
         assert!((7500..=10_000).contains(&taken), "{taken}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_that_pays_first_loses_no_time_at_the_disk() {
+        let (throttle, began) = (Throttle::new(), Instant::now());
+        throttle.set_rate(1000);
+        let (step, mut bytes) = (throttle.step_bytes(), 0);
+        while bytes < 90_000 {
+            // The disk is twice as fast as the rate.
+            sleep(STEP / 2).await;
+            throttle.pay_first(&mut step.clone()).await;
+            bytes += step;
+        }
+        assert!((98..=100).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     }
 
     /// The scrub has read what a rate of 50 MB/s allowed it.

@@ -30,14 +30,29 @@ tests! {
     healing_rot_leaves_the_helpers_time_to_read_back: "rots-twice",
 }
 
+#[test]
+fn time_at_the_disk_does_not_keep_the_helpers_from_reading_back() {
+    (1..=3).for_each(|seed| simulate(seed, "rots-on-busy-disks", &[]));
+}
+
+#[test]
+fn on_flash_healing_two_epochs_of_rot_at_once_makes_no_change_late() {
+    (1..=8).for_each(|seed| simulate(seed, "rots-on-flash", &[]));
+}
+
+#[test]
+fn on_flash_healing_rot_while_f_shards_are_down_makes_no_change_late() {
+    (1..=8).for_each(|seed| simulate(seed, "rots-and-crashes", &[]));
+}
+
 mod known_bugs {
     use testkit::known_bug::expect_failure;
 
-    /// Most seeds show it, and the first that does ends the test.
+    /// About one seed in three shows it, and the first that does ends the test.
     #[test]
     fn healing_two_epochs_of_rot_at_once_makes_no_change_late() {
         expect_failure("change-19b", "seconds until", || {
-            (1..=8).for_each(|seed| super::simulate(seed, "rots-overlap", &[]));
+            (1..=32).for_each(|seed| super::simulate(seed, "rots-overlap", &[]));
         });
     }
 }

@@ -215,7 +215,6 @@ impl Faults {
         }
     }
 
-    /// Starts a node after each pause, as a supervisor would, and kills it once it has come up.
     fn watch_slow_disk(&self, node: Process) -> Repeated {
         let (recorder, mut looked) = (self.cluster.recorder.clone(), now());
         Repeated::every(LOOK_EVERY, move || {
@@ -227,6 +226,7 @@ impl Faults {
         })
     }
 
+    /// Starts a node after each pause, as a supervisor would, and kills it once it has come up.
     fn crash_loop(&self, name: &str) -> Result<Repeated> {
         let (cluster, names) = (self.cluster.clone(), [name.to_owned()]);
         cluster.kill(&names)?;

@@ -7,12 +7,20 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use protocol::{Axis, Cursor, Slice, StripeSet};
+use protocol::{
+    Axis, Code, Cursor, Purpose, Shard, Slice, Stripe, StripeId, StripeSet,
+    to_node::{Fetch, Fetched},
+};
 use store::DiskKind;
 use tokio::time::{Instant, sleep};
 
 use super::STRIPES_A_READ;
-use crate::{Node, serve::unblock, throttle::FIRST_SHARE};
+use crate::{
+    Node,
+    answer::Answer,
+    serve::{read, unblock, verified},
+    throttle::FIRST_SHARE,
+};
 
 /// On flash a stripe's slivers lie side by side, so several slices take fewer reads together. But
 /// each step also reads the entries of each slice, and covers the fewer stripes the more there are.
@@ -73,11 +81,36 @@ impl Unread {
     /// damage, but not on all the helpers that it keeps from reading. If it is too late anyway, repair
     /// had better have the rate.
     fn is_urgent(&self, debt: usize, rate: u64, now: Instant) -> bool {
-        let Some(left) = self.due.and_then(|due| due.checked_duration_since(now)) else {
-            return false;
-        };
-        let needed = (debt as f64 + self.stripes() as f64 * self.stripe_bytes) / rate as f64;
-        (needed..needed / FIRST_SHARE + TIME_TO_REPORT.as_secs_f64()).contains(&left.as_secs_f64())
+        let needed = self.seconds_needed(debt, rate);
+        let urgent = needed..needed / FIRST_SHARE + TIME_TO_REPORT.as_secs_f64();
+        self.seconds_left(now).is_some_and(|left| urgent.contains(&left))
+    }
+
+    /// Whether repair has kept it from reading for so long that the reading would take half of the
+    /// time that is left.
+    fn is_behind(&self, rate: u64, now: Instant) -> bool {
+        self.seconds_left(now).is_some_and(|left| left < 2.0 * self.seconds_needed(0, rate))
+    }
+
+    fn seconds_needed(&self, debt: usize, rate: u64) -> f64 {
+        (debt as f64 + self.stripes() as f64 * self.stripe_bytes) / rate as f64
+    }
+
+    fn seconds_left(&self, now: Instant) -> Option<f64> {
+        self.due.map(|due| due.saturating_duration_since(now).as_secs_f64())
+    }
+
+    fn has(&self, stripe: StripeId, shard: Shard) -> bool {
+        self.slices.get(&stripe.slice(shard)).is_some_and(|it| it.untried.contains(stripe.number))
+    }
+
+    /// Takes in slivers that were sound on the disk, in a read that began after so many switches.
+    fn note_sound(&mut self, switches: u64, slivers: impl Iterator<Item = (StripeId, Shard)>) {
+        for (stripe, shard) in slivers.filter(|_| switches == self.switches) {
+            if let Some(left) = self.slices.get_mut(&stripe.slice(shard)) {
+                left.untried.remove(stripe.number);
+            }
+        }
     }
 
     /// Fixes what has to be read of a slice, so that no amount of uploading or healing adds to it.
@@ -124,6 +157,35 @@ impl Node {
             state.unread.list(slice, || self.store.held(slice, Axis::Primary));
             self.scrubber.listed.notify_one();
         }
+    }
+
+    /// Whether a read for repair had better count as reading back too, since there may be no time to
+    /// read its slivers twice. For that it must go around the page cache, which would cost a hard
+    /// disk a seek for each sliver. And under Red Stuff it would leave the other axis unread.
+    pub(crate) fn should_read_back(&self, code: Code, call: &Fetch) -> bool {
+        let unread = &self.state.lock().unread;
+        code.axes() == [call.portion.axis()]
+            && self.store.kind() == DiskKind::Flash
+            && unread.is_behind(self.reading.rate(), Instant::now())
+            && named(call).any(|(stripe, shard)| unread.has(stripe, shard))
+    }
+
+    pub(crate) async fn fetch_and_read_back(
+        &self,
+        code: Code,
+        call: Fetch,
+        purpose: Purpose,
+    ) -> Answer<Fetched> {
+        let (store, switches) = (self.store.clone(), self.state.lock().unread.switches);
+        let slivers = Vec::from_iter(named(&call));
+        let from_disk = move |stripe: &Stripe, axis, shards: &[Shard]| {
+            let found = shards.iter().zip(store.read_from_disk(stripe, axis, shards, purpose));
+            found.map(|(&shard, it)| verified(&store, code, stripe, axis, shard, it?)).collect()
+        };
+        let (fetched, body) = self.read_for_repair(move || read(code, &call, from_disk)).await??;
+        let sound = slivers.into_iter().zip(&fetched.0).filter_map(|(it, len)| len.map(|_| it));
+        self.state.lock().unread.note_sound(switches, sound);
+        Ok((fetched, body))
     }
 
     pub(crate) async fn read_back(&self) {
@@ -195,6 +257,10 @@ impl Node {
         }
         step.bytes
     }
+}
+
+fn named(call: &Fetch) -> impl Iterator<Item = (StripeId, Shard)> {
+    call.wanted.iter().flat_map(|(stripe, shards)| shards.iter().map(|&shard| (stripe.id, shard)))
 }
 
 #[cfg(test)]
@@ -278,6 +344,18 @@ mod tests {
             unread.due = Some(now + Duration::from_secs(seconds_left));
             assert_eq!(unread.is_urgent(0, 1000, now), is_urgent, "{seconds_left} s left");
         }
+    }
+
+    #[test]
+    fn a_repair_s_read_counts_only_for_its_own_slivers_and_not_across_a_switch() {
+        let mut unread = Unread::default();
+        let first = || [(StripeId { volume: Volume(0), number: StripeNumber(0) }, Shard(0))];
+        unread.begin_anew();
+        (0..2).for_each(|shard| unread.list(slice(0, shard), || stripes(0..2)));
+        unread.note_sound(0, first().into_iter());
+        assert_eq!(unread.stripes(), 4);
+        unread.note_sound(1, first().into_iter());
+        assert_eq!(unread.stripes(), 3);
     }
 
     /// A node with so many extents of one slice on a hard disk, 1 MB of each on either axis or a

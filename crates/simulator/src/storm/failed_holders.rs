@@ -9,6 +9,7 @@ use protocol::{
     report::{NodeState, Status},
     to_coordinator::Retire,
 };
+use store::Limits;
 use testkit::fault::Role;
 use tokio::time::sleep;
 
@@ -37,15 +38,21 @@ pub enum FailedHolder {
     Hangs,
     /// Holders of f shards rotted in the last epoch, and f more rot once those have healed
     RotsTwice,
-    /// They rot while those are healing. On the grid that shows change-19b, which is still open
+    /// The same, and a disk takes a quarter of the time that the repair rate allows for a sliver
+    RotsOnBusyDisks,
+    /// They rot while those are healing, on hard disks. On the grid that shows change-19b, which is still open
     RotsOverlap,
+    /// The same on flash
+    RotsOnFlash,
+    /// They crash while those are healing, on flash
+    RotsAndCrashes,
 }
 
 impl FailedHolder {
     pub async fn run(self, scheme: Scheme) -> Option<Failure> {
         use FailedHolder::*;
-        if let RotsTwice | RotsOverlap = self {
-            return rots_twice(scheme, self == RotsOverlap).await;
+        if let RotsTwice | RotsOnBusyDisks | RotsOverlap | RotsOnFlash | RotsAndCrashes = self {
+            return rots_twice(scheme, self).await;
         }
         let (nodes, leavers) = if let Returns | Thaws = self { (50, 4) } else { (20, 1) };
         let shape = Shape { nodes, leavers, blobs: 40, ..Storm::AtOnce.shape() };
@@ -92,7 +99,7 @@ impl FailedHolder {
             CutOff => _cut = Some(cut_off_from(&nodes)),
             PartlyCutOff => _cut = Some(cut_off_from(&nodes[..6])),
             Hangs => successors[0].machine.condition().disk_hangs = true,
-            RotsTwice | RotsOverlap => unreachable!(),
+            _ => unreachable!(),
         }
         let status = await_status(&cluster, |it| !it.changing).await;
         let retired = status.nodes.iter().filter(|it| it.state == NodeState::Retired).count();
@@ -102,20 +109,28 @@ impl FailedHolder {
 }
 
 /// Healing either rot takes all of the helpers' repair rate.
-async fn rots_twice(scheme: Scheme, overlaps: bool) -> Option<Failure> {
+async fn rots_twice(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
+    use FailedHolder::*;
     let shape = Shape { nodes: 10, blobs: 30, blob_bytes: 150_000, ..Storm::AtOnce.shape() };
     let mut scenario = Scenario { code: code(10, 2, scheme), ..shape.scenario(scheme) };
     scenario.settings.repair_rate = Some(shape.rate(scenario.code));
     let cluster = Cluster::start(scenario);
-    shape.fill(&cluster).await;
     let nodes = cluster.all(Role::Node);
+    if let RotsOverlap | RotsOnFlash | RotsAndCrashes = how {
+        let limits = if how == RotsOverlap { Limits::HDD } else { Limits::FLASH };
+        nodes.iter().for_each(|it| it.machine.disk.state().limits = limits);
+    }
+    shape.fill(&cluster).await;
+    if how == RotsOnBusyDisks {
+        nodes.iter().for_each(|it| it.machine.condition().disk_slowness = seconds(1.0));
+    }
     nodes[..2].iter().for_each(|node| rot(node));
     advance_once(&cluster, &mut None).await;
     sleep(seconds(0.9 * SCAN_SECONDS)).await;
-    if !overlaps {
+    if let RotsTwice | RotsOnBusyDisks = how {
         await_status(&cluster, |it| it.nodes.iter().all(|it| it.unready_slices == 0)).await;
     }
-    nodes[2..4].iter().for_each(|node| rot(node));
+    nodes[2..4].iter().for_each(|node| if how == RotsAndCrashes { node.stop() } else { rot(node) });
     judge_finish(&await_status(&cluster, |it| !it.changing).await, &nodes[..4])
 }
 
