@@ -167,7 +167,14 @@ fn parts_are_asked_for_again(loss: Loss) {
             }
         }
         let hold = Request::Hold { blob: source.clone(), holder: "ann".into() };
-        assert!(answer_within(PUT_OFF, &cluster, hold).is_success());
+        // It doesn't pass for saved, but it is held.
+        assert_eq!(cluster.once(hold).answer.outcome, Outcome::Unavailable);
+        let references = Request::References { blob: source.clone() };
+        let references = answer_within(PUT_OFF, &cluster, references).body;
+        assert!(
+            matches!(&references, Body::References(it) if it.contains("ann")),
+            "{references:?}"
+        );
     });
     for (blob, lost) in &uploads {
         let kept: Vec<_> = (1..=PARTS).filter(|number| !lost.contains(number)).collect();
