@@ -26,6 +26,8 @@ A stripe that the disk refuses stays unread, and is tried again after the rest. 
 Until the bound is near ([change-19](bugs/change-19.md)), the reads spend only the part of the repair rate that has expired unused. Waiting for repair to be idle would starve them on a node that always has a little to do,
 and taking turns would have spent the two seconds that Red Stuff's helpers save up. But a step does wait until no read for repair is under way, since a hard disk is scarcer than the rate ([change-18](bugs/change-18.md)).
 
+On the grid with flash, once the reading would take half of the time that is left, a read for repair goes around the page cache and counts as reading back ([change-19b](bugs/change-19b.md)).
+
 While it is due, only `Fleet::blocker` and the time left look at it, so a healthy change keeps its margin. A holder that has only reading left, or that stays and has found damage, is waited for until the bound, and beyond that only if more than f shards would be lacking.
 Then its slices are *overdue*, and count against f, through any later switch or handoff, until they are read. So do those of a node that returns with an old disk.
 

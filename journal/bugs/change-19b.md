@@ -1,12 +1,21 @@
-# change-19b: healing two epochs' rot at once can outlast the bound (open)
+# change-19b: healing two epochs' rot at once can outlast the bound (fixed on flash, open on hard disks)
 
-**How it shows.** `scripts/simulate 1 --failed-holder rots-overlap`. On the grid with n = 10, holders of f shards rotted in the last epoch, and f more rot while those are being healed.
-Three seeds of four took 176 to 195 s, of a bound of 164.6. Nothing is lost, and no sound node is given up on. Red Stuff keeps its bound.
-It is the same if the second f crash. That showed in `scripts/simulate 720332 --rot` just after change-19 was mended: 68 s of 64.5.
+**How it shows.** `scripts/simulate SEED --failed-holder rots-overlap`. On the grid with n = 10, holders of f shards rotted in the last epoch, and f more rot or crash while those are being healed.
+About one seed in three takes up to 196 s, of a bound of 164.6. Nothing is lost, and no sound node is given up on. Red Stuff keeps its bound.
+It first showed in `scripts/simulate 720332 --rot`, with 68 s of 64.5. Later changes have moved that seed on, and it passes with or without a fix.
 
 **Cause.** The change may give up on only f shards, so it has to heal the other f. But all 2f heal side by side, and share the helpers' rate. Each decode reads every sound helper,
-and damage comes to light piece by piece, so a stripe is decoded more than once. The bound has 1.5 T for that.
+and damage comes to light piece by piece, so a stripe is decoded more than once. The bound has 1.5 T for that. Then each helper reads the same slivers again, to read them back.
 
-**A fix to try.** Have helpers serve the f shards that are nearest to whole first. Or give the bound a second scan for it, which every change would then be told.
+**Fix, on flash.** Once a helper's reading would take half of the time that is left, a read for repair of an unread sliver goes around the page cache, is checked as reading back would, and counts for it.
+The bound is as it was.
 
-**Test.** `healing_two_epochs_of_rot_at_once_makes_no_change_late`, expected to fail.
+**Tests.** `on_flash_healing_two_epochs_of_rot_at_once_makes_no_change_late` and `on_flash_healing_rot_while_f_shards_are_down_makes_no_change_late`.
+Without the fix two of the first's eight seeds took 194 and 196 s, and one of the second's 165.5.
+
+**Cost.** Those reads aren't served from memory, and each reads its table and header again.
+
+**What is left.** On a hard disk a decode's read pulls its extent into the page cache, for the decoders of the next stripes. Going around that would cost seeks for every sliver, in every storm.
+Tried there all the same, it kept the bound on eight seeds, but the simulator has no seeks. The node would have to keep the extents that it has verified in its own memory, about 100 MB of them.
+Serving the first f shards first may not be enough, since healing only those took a helper about 1.4 T in one run.
+`healing_two_epochs_of_rot_at_once_makes_no_change_late` is expected to fail.

@@ -9,3 +9,5 @@
 **Test.** `a_put_for_a_slice_that_comes_back_waits_for_the_step_that_is_dropping_it`.
 
 **Cost.** That put takes one step of garbage collection longer.
+
+**An independent check** found nothing, by reading. A put from an old epoch doesn't stop the release, but gets its turn in the pause between two steps.
