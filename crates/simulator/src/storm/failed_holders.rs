@@ -9,7 +9,7 @@ use protocol::{
     report::{NodeState, Status},
     to_coordinator::Retire,
 };
-use store::Limits;
+use store::{DiskKind, Limits};
 use testkit::fault::Role;
 use tokio::time::sleep;
 
@@ -117,7 +117,8 @@ async fn rots_twice(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
     let cluster = Cluster::start(scenario);
     let nodes = cluster.all(Role::Node);
     if let RotsOverlap | RotsOnFlash | RotsAndCrashes = how {
-        let limits = if how == RotsOverlap { Limits::HDD } else { Limits::FLASH };
+        // With its real limits a hard disk would keep so few slivers in memory, where no rot is met.
+        let limits = if how == RotsOverlap { Limits::tiny(DiskKind::Hdd) } else { Limits::FLASH };
         nodes.iter().for_each(|it| it.machine.disk.state().limits = limits);
     }
     shape.fill(&cluster).await;
