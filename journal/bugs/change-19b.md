@@ -1,7 +1,7 @@
 # change-19b: healing two epochs' rot at once can outlast the bound (fixed on flash, open on hard disks)
 
 **How it shows.** `scripts/simulate SEED --failed-holder rots-overlap`. On the grid with n = 10, holders of f shards rotted in the last epoch, and f more rot or crash while those are being healed.
-About one seed in three takes up to 196 s, of a bound of 164.6. Nothing is lost, and no sound node is given up on. Red Stuff keeps its bound.
+About one seed in three takes up to 198 s, of a bound of 164.6. Nothing is lost, and no sound node is given up on. Red Stuff keeps its bound.
 It first showed in `scripts/simulate 720332 --rot`, with 68 s of 64.5. Later changes have moved that seed on, and it passes with or without a fix.
 
 **Cause.** The change may give up on only f shards, so it has to heal the other f. But all 2f heal side by side, and share the helpers' rate. Each decode reads every sound helper,
