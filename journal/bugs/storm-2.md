@@ -17,3 +17,6 @@ A machine whose processors are overloaded makes its disks look busier than they 
 **An independent check** read the speed test against a crash, a full disk, a spare segment and the probe for zeroed files, and found no harm. It runs in the writer, beyond the log's end, and a replay takes its zeros for debris.
 Two limits stay. `epoch advance` plans anew, so if a disk's figure has moved by a fifth since `epoch plan`, or a new node has sent its first, the change has another bound than the one told. `status` shows it.
 And a disk whose reads hang now stops its writer too, at the next test.
+
+**It caused a hang,** which `a_disk_that_hangs_does_not_hang_the_rebuild` met. A node asked for the free space before each test, on the task that serves, and a hung file system may not answer that. The writer now asks.
+`a_hung_disk_does_not_block_whoever_asks_for_a_speed_test` shows it.

@@ -75,9 +75,13 @@ impl Writer {
     }
 
     fn test_speed(&mut self) -> io::Result<()> {
+        let Limits { kind, step_bytes, .. } = self.shared.limits;
+        // Asked here, since on a hung disk even this may not return.
+        if self.shared.data_dir.disk.available()? <= 4 * step_bytes as u64 {
+            return Ok(());
+        }
         let (speed_test, scheduler) =
             (self.log.test_speed()?, &self.shared.data_dir.gate.scheduler);
-        let Limits { kind, step_bytes, .. } = self.shared.limits;
         scheduler.speed().note_test(speed_test.rate(kind, scheduler.piece_bytes(), step_bytes));
         Ok(())
     }

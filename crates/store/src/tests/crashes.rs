@@ -329,3 +329,14 @@ fn a_speed_test_that_is_cut_short_or_fails_at_any_step_harms_nothing() {
         assert!(store.take_damaged().is_empty(), "{kind:?}, step {step}");
     }
 }
+
+/// A node asks from the task that also serves and sends heartbeats.
+#[test]
+fn a_hung_disk_does_not_block_whoever_asks_for_a_speed_test() {
+    let disk = disk_of(KINDS[0], 0);
+    let store = Store::open(disk.clone(), "node").unwrap();
+    let (tell, told) = std::sync::mpsc::channel();
+    let _all_io_waits = disk.state();
+    thread::spawn(move || tell.send(futures::FutureExt::now_or_never(store.test_speed_if_due())));
+    assert!(told.recv_timeout(std::time::Duration::from_secs(20)).unwrap().is_none());
+}
