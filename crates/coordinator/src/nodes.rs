@@ -346,6 +346,9 @@ impl Coordinator {
             epoch: fleet.epoch,
             addresses: living.map(|it| (it, fleet.member(it).profile.address.clone())).collect(),
             readable: nodes().filter(|&node| fleet.member(node).is_readable()).collect(),
+            troubled: nodes()
+                .filter(|&node| fleet.member(node).failed_in == Some(fleet.epoch))
+                .collect(),
             healable: assignments
                 .iter()
                 .filter(|assignment| fleet.member(assignment.holder).is_writable())

@@ -227,6 +227,9 @@ pub struct Roster {
     pub readable: BTreeSet<NodeId>,
     /// [`Fleet::returns`].
     pub returns: u32,
+    /// The nodes that have failed during this epoch's change, even if they are well again.
+    #[serde(default)]
+    pub troubled: BTreeSet<NodeId>,
 }
 
 /// Those of these stripes that are live, in order.

@@ -258,14 +258,22 @@ pub struct Symbols {
     pub point: Option<ScanPoint>,
 }
 
-/// How far through its volume a stripe is, from 0 to `u16::MAX`. Volumes are scanned side by side,
-/// and their stripes' numbers can't be compared.
+/// How far through its volume a stripe is. Volumes are scanned side by side, and their stripes'
+/// numbers can't be compared. The lower half of the range is for those that are urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ScanPoint(pub u16);
 
 impl ScanPoint {
+    const HALF: u16 = 1 << 15;
+
     pub fn of(number: StripeNumber, live: &StripeSet) -> ScanPoint {
-        ScanPoint((live.rank(number) * u64::from(u16::MAX) / live.len().max(1)) as u16)
+        let part = live.rank(number) * u64::from(Self::HALF - 1) / live.len().max(1);
+        ScanPoint(Self::HALF + part as u16)
+    }
+
+    /// Before all that is not urgent, and in the same order as ever among what is.
+    pub fn urgent(self) -> ScanPoint {
+        ScanPoint(self.0 % Self::HALF)
     }
 }
 

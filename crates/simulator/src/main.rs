@@ -41,7 +41,7 @@ use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 use crate::{
     cases::Case,
     scenario::Scenario,
-    storm::{Crowd, FailedHolder, KnownBug, Storm},
+    storm::{Crowd, FailedHolder, Storm},
     world::trace,
 };
 
@@ -73,11 +73,8 @@ struct Options {
     /// In place of a drawn scenario, this many of the archive's weekly changes
     #[arg(long)]
     weeks: Option<u64>,
-    /// In place of a drawn scenario, one change that shows a bug which is still open
-    #[arg(long, conflicts_with_all = ["weeks", "case", "storm"])]
-    known_bug: Option<KnownBug>,
     /// In place of a drawn scenario, one change in which a holder fails. Takes one seed
-    #[arg(long, conflicts_with_all = ["weeks", "case", "storm", "known_bug"])]
+    #[arg(long, conflicts_with_all = ["weeks", "case", "storm"])]
     failed_holder: Option<FailedHolder>,
     /// In place of a drawn scenario, one change in which leavers fail. Prints what repair cost
     #[arg(long, conflicts_with_all = ["weeks", "case"])]
@@ -115,8 +112,8 @@ fn parse_seeds(text: &str) -> Result<Seeds, std::num::ParseIntError> {
 fn main() -> ExitCode {
     let options = Options::parse();
     match options.seeds.clone() {
-        Seeds::Many(_) if options.known_bug.is_some() || options.failed_holder.is_some() => {
-            eprintln!("--known-bug and --failed-holder take one seed");
+        Seeds::Many(_) if options.failed_holder.is_some() => {
+            eprintln!("--failed-holder takes one seed");
             ExitCode::from(2)
         }
         Seeds::Many(_) if options.crowd.is_some() => {
@@ -176,7 +173,6 @@ fn simulate(seed: u64, options: Options) -> ! {
         (None, None) => Scenario::draw(),
     };
     let run = async move || match storm {
-        _ if let Some(bug) = options.known_bug => bug.run(scheme).await,
         _ if let Some(how) = options.failed_holder => how.run(scheme).await,
         _ if let Some(crowd) = options.crowd => crowd.run(scheme).await,
         Some(storm) => storm.run(scheme).await,

@@ -525,6 +525,7 @@ mod tests {
             addresses: [].into(),
             readable: nodes().collect(),
             returns: 0,
+            troubled: [].into(),
         };
         let mut availability =
             AvailabilityMap::new(Volume(0), [1, 2].map(StripeNumber).into(), roster);

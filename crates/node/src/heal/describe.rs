@@ -192,6 +192,7 @@ mod tests {
                 addresses: (0..9).map(|it| (NodeId(it), String::new())).collect(),
                 readable: (0..8).map(NodeId).collect(),
                 returns: 0,
+                troubled: [].into(),
             };
             Vec::from_iter(describers(&roster, [Shard(0)].into_iter()).into_iter().map(|it| it.0.0))
         };

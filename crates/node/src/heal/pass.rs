@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use wire::Peer;
 
 use super::{
+    PAUSES,
     availability::AvailabilityMap,
     describe::{Describer, describers},
     log::Repair,
@@ -60,6 +61,8 @@ pub struct Pass<'a> {
     shunned: Mutex<BTreeSet<NodeId>>,
     progressed: AtomicBool,
     pub(super) describers: Mutex<Vec<Describer>>,
+    /// It has left stripes until the leavers' successors have copied them.
+    awaits_copies: AtomicBool,
 }
 
 impl<'a> Pass<'a> {
@@ -71,7 +74,7 @@ impl<'a> Pass<'a> {
         is_for_missed: bool,
     ) -> Self {
         let (me, code, ends) = (joined.node, joined.code, Mutex::new(Instant::now() + PASS_FOR));
-        let (is_in_scan, upset, misled, shunned, progressed) = Default::default();
+        let (is_in_scan, upset, misled, shunned, progressed, awaits_copies) = Default::default();
         Pass {
             node,
             me,
@@ -87,12 +90,13 @@ impl<'a> Pass<'a> {
             shunned,
             progressed,
             describers: Mutex::default(),
+            awaits_copies,
         }
     }
 
     /// Returns whether it wrote anything. If what it presumed of its peers proves wrong, it begins
     /// again at once and asks them all, so that this window of stripes gets both tries.
-    pub async fn run(self, missing: MissingSet) -> bool {
+    pub async fn run(&self, missing: MissingSet) -> bool {
         let presumed = self.fetch(missing.clone()).await;
         if presumed == Ok(true) && self.misled.load(Relaxed) {
             self.upset.store(false, Relaxed);
@@ -100,7 +104,19 @@ impl<'a> Pass<'a> {
             self.note(self.fetch(left).await.map(drop));
         }
         self.note(presumed.map(drop));
-        self.progressed.into_inner()
+        self.progressed.load(Relaxed)
+    }
+
+    pub fn note_awaits_copies(&self) {
+        self.awaits_copies.store(true, Relaxed);
+    }
+
+    /// The longest pause after this pass. If it only waits for others' copies, to ask them much more
+    /// often than they finish a batch would be most of the traffic at a low rate.
+    pub fn longest_pause(&self) -> Duration {
+        let only_waits = self.awaits_copies.load(Relaxed) && !self.upset.load(Relaxed);
+        let bytes = if only_waits { self.copy_batch_bytes() } else { 0 };
+        PAUSES.1.max(Duration::from_secs_f64(bytes as f64 / self.node.receiving.rate() as f64))
     }
 
     /// Returns whether it presumed what some nodes have.
@@ -113,10 +129,13 @@ impl<'a> Pass<'a> {
         };
         *self.describers.lock() =
             describers(&roster, missing.shards()).into_iter().map(describer).collect();
+        // It may be far behind, and again each time that it fails. The rest must not wait for that.
+        let is_troubled = roster.troubled.contains(&self.me);
         let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster)
             .for_pass(self.repair.epoch, self.stalled < HURRY_FOR);
-        let is_handoff =
-            !self.is_for_missed && missing.shards().any(|it| availability.is_moving(it));
+        let is_handoff = !self.is_for_missed
+            && !is_troubled
+            && missing.shards().any(|it| availability.is_moving(it));
         self.is_in_scan.store(is_handoff && self.code.scheme() == Scheme::RedStuff, Relaxed);
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.

@@ -1,13 +1,11 @@
 //! How much a node's batches may have in hand, and on the way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use parking_lot::Mutex;
-use protocol::{Volume, to_node::ScanPoint};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
-    line::{Lane, Line},
+    line::Line,
     throttle::{LARGEST_BATCH, Throttle},
 };
 
@@ -31,8 +29,6 @@ const AHEAD_WAITS_FOR: Duration = Duration::from_secs(30);
 
 pub struct RepairScheduler {
     in_scan: Semaphore,
-    /// Of the last batch of symbols that was asked for.
-    points: Mutex<BTreeMap<Lane, ScanPoint>>,
     in_hand: Semaphore,
     reserved: Semaphore,
     /// For the right to reserve bytes.
@@ -46,7 +42,6 @@ impl Default for RepairScheduler {
             reserved: Semaphore::new(BYTES_RESERVED),
             line: Line::with_patience(AHEAD_WAITS_FOR),
             in_scan: Semaphore::new(PARTS_OF_A_CACHE),
-            points: Mutex::default(),
         }
     }
 }
@@ -74,19 +69,6 @@ impl RepairScheduler {
         self.in_scan.acquire_many(parts as u32).await.expect("it is never closed")
     }
 
-    /// Notes how far a lane has got, and gives the point to tell the helpers: that of the lane
-    /// which is furthest behind. Lanes share calls and permits, so to hold up one is to hold up all.
-    pub fn hindmost(&self, lane: Lane, point: ScanPoint) -> ScanPoint {
-        let mut points = self.points.lock();
-        points.insert(lane, point);
-        points.values().copied().fold(point, ScanPoint::min)
-    }
-
-    /// The volume is done, or stuck.
-    pub fn leave_scan(&self, volume: Volume) {
-        self.points.lock().retain(|lane, _| lane.0 != volume);
-    }
-
     /// Waits until these bytes may be asked for.
     pub async fn reserve(&self, bytes: usize, rate: &Throttle) -> Reservation<'_> {
         let permit = self.reserved.acquire_many(bytes.min(BYTES_RESERVED) as u32);
@@ -99,6 +81,7 @@ impl RepairScheduler {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
+    use parking_lot::Mutex;
     use tokio::time::{Instant, sleep_until};
 
     use super::*;

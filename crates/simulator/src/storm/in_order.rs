@@ -2,11 +2,20 @@
 
 use std::rc::Rc;
 
-use protocol::{Scheme, report::Status, to_coordinator::Retire};
+use protocol::{
+    Axis, Scheme, Shard, StripeId,
+    report::{NodeState, NodeStatus, Status},
+    to_coordinator::Retire,
+};
+use rand::random;
+use store::memory::MemoryDisk;
 use testkit::fault::Role;
 use tokio::time::sleep;
 
-use super::{Counters, Shape, advance_once, await_status, fullest_node, judge};
+use super::{
+    Counters, DEAD_AFTER, SCAN_SECONDS, Shape, advance_once, await_status, fullest_node, judge,
+    upload,
+};
 use crate::{
     cluster::Cluster,
     report::Failure,
@@ -16,14 +25,13 @@ use crate::{
 };
 
 /// What Red Stuff's bound allows for.
-const MOST_SCANS: f64 = 2.0;
+pub const MOST_SCANS: f64 = 2.0;
 
-/// `most_by_all` limits the helpers' reads over what they store, all taken together.
-pub async fn one_by_one(shape: Shape, scheme: Scheme, most_by_all: f64) -> Option<Failure> {
+/// `most_scans` limits the helpers' reads: the busiest one's, and all taken together.
+pub async fn one_by_one(shape: Shape, scheme: Scheme, most_scans: f64) -> Option<Failure> {
     // There is room in f for many crashes.
-    let code = code(shape.shards, shape.shards * 5 / 16, scheme);
-    let mut scenario = Scenario { code, ..shape.scenario(scheme) };
-    scenario.settings.repair_rate = Some(shape.rate(code));
+    let scenario = shape.scenario_with_f(shape.shards * 5 / 16, scheme);
+    let code = scenario.code;
     let change = Change::prepare(&shape, scenario).await;
     let fleet = change.cluster.fleet().expect("it has uploaded");
     let fullest = fullest_node(&change.cluster);
@@ -45,10 +53,77 @@ pub async fn one_by_one(shape: Shape, scheme: Scheme, most_by_all: f64) -> Optio
     let reads = Vec::from_iter(change.stayers.chunks(1).map(|node| Counters::of(node).read));
     let most = reads.iter().copied().fold(0.0, f64::max);
     judge(&[
-        ("times T for which the busiest helper read", most / fullest, MOST_SCANS),
-        ("scans by the helpers", reads.iter().sum::<f64>() / stored, most_by_all),
+        ("times T for which the busiest helper read", most / fullest, most_scans),
+        ("scans by the helpers", reads.iter().sum::<f64>() / stored, most_scans),
         ("seconds until the change finished", now() - began, bound),
     ])
+}
+
+/// The other successors must not wait each time for it to catch up.
+pub async fn wiped_successor(shape: Shape, scheme: Scheme) -> Option<Failure> {
+    let change = Change::prepare(&shape, shape.scenario_with_f(150, scheme)).await;
+    let (cluster, wiped) = (&change.cluster, &change.newcomers[0]);
+    let began = advance_once(cluster, &mut None).await;
+    change.leavers.iter().for_each(|leaver| leaver.stop());
+    let wipe = async {
+        loop {
+            sleep(seconds(0.4 * SCAN_SECONDS)).await;
+            wiped.stop();
+            wiped.replace_disk(MemoryDisk::drawn(random()));
+            wiped.start(cluster);
+        }
+    };
+    let is_sound = |it: &&NodeStatus| it.name != wiped.name();
+    let are_ready = |it: &Status| {
+        it.changes.len() > 1 && it.nodes.iter().filter(is_sound).all(|it| it.unready_slices == 0)
+    };
+    tokio::select! {
+        biased;
+        () = wipe => unreachable!(),
+        _ = await_status(cluster, are_ready) => {}
+    }
+    let most = DEAD_AFTER + 2.8 * SCAN_SECONDS + 5.0;
+    judge(&[("seconds until the sound successors were ready", now() - began, most)])
+}
+
+/// The last leaver misses the newest stripes. The rest crash, and have nearly f shards.
+pub async fn urgent_stripes(shape: Shape, scheme: Scheme) -> Option<Failure> {
+    const URGENT: usize = 6;
+    // Their primaries have to wait for a second pass, so a scan must last for many.
+    const SLOWER: u64 = 4;
+    let mut scenario = shape.scenario_with_f(100, scheme);
+    scenario.settings.repair_rate = Some(shape.rate(scenario.code) / SLOWER);
+    let scan = SLOWER as f64 * SCAN_SECONDS;
+    let change = Change::prepare(&shape, scenario).await;
+    let cluster = &change.cluster;
+    let (absent, crashing) = change.leavers.split_last().expect("there are some");
+    absent.stop();
+    let mut urgent = vec![];
+    for _ in 0..URGENT {
+        urgent.push(upload(cluster, shape.blob_bytes).await.stripes[0].stripe.id);
+    }
+    // For the gateway to give up on it.
+    sleep(seconds(SCAN_SECONDS)).await;
+    advance_once(cluster, &mut None).await;
+    absent.start(cluster);
+    await_status(cluster, |it| it.nodes.iter().all(|it| it.state != NodeState::Dead)).await;
+    sleep(seconds(DEAD_AFTER)).await;
+    let began = now();
+    crashing.iter().for_each(|leaver| leaver.stop());
+
+    let is_within_f = |id: &StripeId| {
+        let stores = Vec::from_iter(
+            change.stayers.iter().chain(&change.newcomers).flat_map(|it| it.store()),
+        );
+        let is_held =
+            |it| stores.iter().any(|store| store.holds(id.slice(it), Axis::Primary, id.number));
+        let lost = (0..shape.shards as u16).filter(|&it| !is_held(Shard(it)));
+        lost.count() <= cluster.scenario.code.tolerance()
+    };
+    while !urgent.iter().all(is_within_f) && now() < began + 2.0 * scan {
+        sleep(seconds(1.0)).await;
+    }
+    judge(&[("seconds until they were within f again", now() - began, DEAD_AFTER + 0.5 * scan)])
 }
 
 /// The repair rate is so many times `slower` than in other storms.
@@ -62,6 +137,15 @@ pub async fn all_leave(shape: Shape, scheme: Scheme, slower: u64) -> Option<Fail
     let new = Counters::of(&change.newcomers);
     let ratio = (new.received + new.received_copies) / (new.rebuilt + new.copied);
     judge(&[("bytes received by new holders for each stored", ratio, 1.15)])
+}
+
+impl Shape {
+    fn scenario_with_f(&self, f: usize, scheme: Scheme) -> Scenario {
+        let code = code(self.shards, f, scheme);
+        let mut scenario = Scenario { code, ..self.scenario(scheme) };
+        scenario.settings.repair_rate = Some(self.rate(code));
+        scenario
+    }
 }
 
 struct Change {

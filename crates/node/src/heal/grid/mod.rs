@@ -145,7 +145,7 @@ impl Rebuild<'_> {
                     wanted: mine.clone(),
                     lost: state.lost(),
                 }),
-                Action::Wait => {}
+                Action::Wait => pass.note_awaits_copies(),
                 Action::TooFew => pass.note_misled(),
             }
         }

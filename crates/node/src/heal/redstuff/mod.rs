@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use erasure::Plan;
 use futures::{StreamExt, stream};
-use protocol::{Axis, Code, Purpose, RpcError, Runs, Shard, ShardSet, Stripe};
+use protocol::{Axis, Code, Purpose, RpcError, Runs, Shard, ShardSet, Stripe, StripeSet};
 
 use self::gather::{Batch, Job, Rebuilt, decode};
 use super::{
@@ -40,16 +40,13 @@ impl Pass<'_> {
         missing: &MissingSet,
         axis: Axis,
     ) {
-        if let Some(point) = missing.stripes_on(axis).min().and_then(|first| self.point(first)) {
-            self.node.healing.scheduler.hindmost((self.volume, axis), point);
-        }
         // Margin goes by primaries, since those are what a read needs.
         let f = self.code.tolerance();
-        let tiers = availability.losses(Axis::Primary).least_margin_first(
-            missing.stripes_on(axis),
-            f,
-            2 * f,
-        );
+        let losses = availability.losses(Axis::Primary);
+        let tiers = losses.least_margin_first(missing.stripes_on(axis), f, 2 * f);
+        let urgent = losses.tiers(missing.stripes_on(axis));
+        let urgent = urgent.range(f + 1..).take_while(|it| *it.0 <= 2 * f);
+        let urgent = urgent.fold(StripeSet::new(), |all, it| all | it.1);
         let lost = Axis::BOTH.map(|axis| availability.losses(axis).shards());
         let lost: ShardSet = lost.iter().flat_map(ShardSet::iter).collect();
         let lost: &Runs = &lost.iter().map(|shard| shard.0.into()).collect();
@@ -69,7 +66,10 @@ impl Pass<'_> {
         let rebuild = |(shards, stripes): (Vec<Shard>, Vec<Stripe>)| {
             let bytes =
                 stripes.iter().map(|stripe| stripe.bytes_on(self.code, axis, &shards)).sum();
-            let point = self.point(stripes[0].id.number);
+            // What has lost over f shards can't wait until the scan gets to it.
+            let first = stripes[0].id.number;
+            let point =
+                self.point(first).map(|it| if urgent.contains(first) { it.urgent() } else { it });
             let batch = Batch { pass: self, availability, axis, shards, lost, point, jobs: vec![] };
             self.batch(axis, point, bytes, |turn| self.rebuild_batch(batch, stripes, turn))
         };
@@ -87,7 +87,11 @@ impl Pass<'_> {
         targets: usize,
     ) -> Vec<Vec<Stripe>> {
         let n = self.code.shards();
-        let most_read = self.node.scans.capacity() / BATCHES_A_CACHE;
+        // Volumes go side by side, so a helper's cache needs room for some batches of each. What it
+        // keeps of a read is up to f symbols for each n − 2f.
+        let (f, volumes) = (self.code.tolerance(), self.node.state.lock().volumes.len());
+        let share = self.node.scans.capacity() / BATCHES_A_CACHE;
+        let most_read = share.min(share * (n - 2 * f) / (f * volumes).max(1));
         let least = self.node.receiving.batch_bytes().max(BYTES_PER_HELPER * availability.peers());
         let least = least.min(most_read * targets / self.helpers_shards(availability)).max(1);
         batches(stripes, least, |stripe| stripe.layout(self.code).stored_len() * targets / (2 * n))
@@ -108,7 +112,6 @@ impl Pass<'_> {
             Some(_) => Some(scheduler.scan_permit(read, self.node.scans.capacity()).await),
             None => None,
         };
-        batch.point = batch.point.map(|it| scheduler.hindmost((self.volume, axis), it));
         batch
             .jobs
             .extend(stripes.into_iter().map(|it| Job::new(code, axis, it, batch.shards.clone())));
