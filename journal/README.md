@@ -3,8 +3,8 @@
 One page for each design decision: the problem, what was tried, what was measured, and what failed.
 A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) tells of it as it is.
 
-[bugs](bugs) has a page for each bug that was known at 6b9345b or found since: how it showed, its cause, its fix, its test and the cost. The open ones are in the
-README's [known issues](../README.md#known-issues). [patches](patches) has the changes that fixes made necessary to the independent checks.
+[bugs](bugs/README.md) has the table of every bug that was known at 6b9345b or found since, fixed or open. Most have a page: how it showed, its cause, its fix, its test and the cost.
+The worst of the open ones are in the README's [known issues](../README.md#known-issues). [patches](patches) has the changes that fixes made necessary to the independent checks.
 
 **Coding and storing**
 

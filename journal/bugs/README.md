@@ -1,0 +1,150 @@
+# Every bug
+
+Each bug that was known at 6b9345b or has been found since. A linked ID has a page, with how it showed, its cause, its fix, all its tests, its full cost and any lesser limits that are left.
+IDs in one row are the same bug. Those like `store-2` come from the reviews of that commit, and those like `A3` from a list of what its own documents admitted.
+
+`cargo test NAME` runs a test. Those that begin with `test_` are Python, in [tests/s3](../../crates/shardtide/tests/s3). An open bug's test asserts the right behaviour, and is
+[expected to fail](../../CONTRIBUTING.md#tests-that-are-expected-to-fail). [cost-of-the-fixes](../cost-of-the-fixes.md) has what the fixes cost together, as measured.
+
+| ID | state | what | main test | cost |
+| --- | --- | --- | --- | --- |
+| | | **Open, with a test that is expected to fail** | | |
+| [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
+| [F1b](F1b.md) | open | A working node's secret can have blobs lost | `one_working_nodes_secret_loses_no_blob_in_a_change` | no fix tried; one needs a new format |
+| [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
+| [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
+| [change-19b](change-19b.md) | open on hard disks | Healing two epochs' rot outlasts the bound | `healing_two_epochs_of_rot_at_once_makes_no_change_late` | on flash, some reads bypass the cache |
+| [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
+| [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | – |
+| [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
+| | | **Open, with no test yet** | | |
+| B4 | open, no test yet | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads. Names, holds and tokens are [fixed](recovery-6.md) | – | – |
+| B5 | open, no test yet | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
+| A5 | open, no test yet | Old copies are released before a successor's fault has shown. It now [reads back](change-4.md) only what it held at the switch | – | – |
+| A6 | open, no test yet | A sliver that the gateway got wrong before its checksum is never repaired. The rest is [fixed](change-11.md) | – | – |
+| E2 | open, no test yet | A disk that is only a little old passes for current. A deleted file is [noticed](store-2.md) | – | – |
+| E3 | open, no test yet | A firewall that spares open connections, and a disk that keeps losing a little, go unnoticed. The third fault is [noticed](change-9.md) | – | – |
+| E5 | open, no test yet | Healthy nodes can be replaced after a short outage of the coordinators, by an operator's change in a partition, or in [congestion](C5.md) | – | – |
+| C7 | open, no test yet | By arithmetic, a storm at 40 PB asks more of hard disks than they give. The [lookups](ledger-5.md) and the [scans](change-7.md) are fixed | – | – |
+| C8 | open, no test yet | A change finishes by giving up on slow holders, or while stripes only seem lost. That verdict now [ends with the outage](change-6.md) | – | – |
+| D3 | open, no test yet | A gateway refused for 100 s after a pause. Never reproduced; [gateway-9](gateway-9.md) or [C6](C6.md) may be the cause | – | – |
+| D4 | open, no test yet | Stalls of 7 to 17 s on crowded machines and slow disks | – | – |
+| D5 | open, no test yet | A failover can outlast the 15 s that uploads wait | – | – |
+| D6 | open, no test yet | Beyond f, an upload waits 20 s for a hung disk, though other holders are back | – | – |
+| D7 | open, no test yet | One token can take all of a gateway's connections, or slow its uploads | – | – |
+| D8 | open, no test yet | A transfer that has begun fails after 20 s without memory | – | – |
+| D10 | open, no test yet | A full node can be left unable to delete | – | – |
+| D12 | open, no test yet | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
+| D13 | open, no test yet | Unexplained: a coordinator that vanished, refused connections after a restore, and a failure whose record was lost | – | – |
+| E6 | open, no test yet | One lost stripe stops the scrub's dates for its whole volume | – | – |
+| E7 | open, no test yet | Deleted bytes stay on hard disks, behind an open upload, and on a node that restarts daily | – | – |
+| E8 | open, no test yet | On crowded machines repair's traffic passes 1.25 times, and the grid reads too much for small ranges | – | – |
+| F2 | open, no test yet | Any write token can delete any object, and no log has requests | – | – |
+| [sqlite-lock](../promise-checks.md#seen-and-no-promise-broken) | open, no test yet | On SQLite and a slow disk, a coordinator waits so long for the lock that it is called dead | – | – |
+| | | **Fixed: lost or denied data** | | |
+| [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
+| [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | a field in three messages |
+| [change-4](change-4.md) | fixed | Unread rot added up over epochs | `rot_that_nobody_reads_does_not_add_up_over_the_epochs` | **every change reads all that is stored;** the bound gains one T |
+| [change-10](change-10.md) | fixed | A change finished on the word of dead nodes | `a_change_does_not_finish_on_what_successors_said_before_they_fell_silent` | a finish takes a heartbeat more |
+| [change-11](change-11.md) | fixed | `fsck` passed a sliver that was wrong when stored | `fsck_finds_slivers_that_were_wrong_when_they_were_stored` | one more CRC of each byte |
+| [store-1](store-1.md) | fixed | A real bad sector was never healed | `a_bad_sector_anywhere_stops_nothing_and_is_healed` | a second sync for each mark |
+| [store-2](store-2.md) | fixed | A missing or short file went unnoticed | `a_start_notices_a_file_that_is_missing_or_cut_short` | a slower start; a field in checkpoints |
+| [store-3](store-3.md) | fixed | A directory that was out of place was destroyed | `a_data_directory_that_is_out_of_place_is_used_all_the_same` | one descriptor |
+| [store-4](store-4.md) | fixed | A lost checkpoint took all memory, and revived holes | [lost_checkpoint.rs](../../crates/store/src/tests/lost_checkpoint.rs) | the log's tail lacks until it is salvaged |
+| [store-5](store-5.md), A7 | fixed | A lost index cost a file, and vouched for holes | `a_lost_index_costs_no_sliver_of_a_file_whose_last_append_met_a_power_cut` | a slower start without an index |
+| [store-6](store-6.md), A7 | fixed | A bad sector in a table cost the file | `a_bad_sector_in_a_table_costs_only_what_lies_in_that_sector` | none |
+| [store-10](store-10.md) | fixed | A bad sector in a header cost all its slivers | `a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector` | 110 bytes a sliver on hard disks |
+| [zeros](zeros.md) | fixed | A disk that gave zeros for a while lost its slivers | `a_disk_that_gives_zeros_for_a_while_loses_nothing` | three more reads for each of zeros |
+| [recovery-1](recovery-1.md) | fixed | A rebuild gave a blob weaker stripes | `no_blob_is_left_with_weaker_stripes_than_it_had` | more shared stripes |
+| [recovery-2](recovery-2.md) | fixed | A rebuild that lacked nodes deleted the archive | `it_changes_nothing_without_more_than_f_shards_unless_their_volumes_are_given_up` | a memo on each node; `--abandon-volumes` |
+| [recovery-2b](recovery-2b.md) | fixed | A node that missed a switch hid its successor | `in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_for_its_shards` | a larger identity file in a change |
+| [recovery-3](recovery-3.md) | fixed | Old heartbeats vouched for a restored ledger | `joins_and_heartbeats_from_before_the_restore_vouch_for_nothing` | one more heartbeat |
+| [recovery-4](recovery-4.md) | fixed | A rebuild took a root from one node | `a_stripe_has_the_root_that_most_of_its_shards_have_and_the_others_lack_it` | every node reads all its entries |
+| [recovery-4b](recovery-4b.md) | fixed | A stray on an old disk passed for the stripe | `a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_has_healed` | a round of marks for each lease |
+| [recovery-6](recovery-6.md), A4 | fixed | A restore lost names, and revived tokens | `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` | **every edit waits for the nodes;** a migration |
+| [recovery-8](recovery-8.md), check-1, check-2, A1 | fixed | A ledger that went back denied and deleted blobs | `a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob` | **a round to the nodes for each denial,** or 503; a migration |
+| [recovery-8b](recovery-8b.md) | fixed | Such a ledger served a name's old value | `a_name_does_not_show_its_old_value_before_any_node_is_heard` | a shared round for each S3 read and upload |
+| [recovery-11](recovery-11.md), check-3, A2 | fixed | An upload was answered across a restore | `an_upload_is_not_answered_across_a_restore` | a transaction for each upload |
+| [recovery-12](recovery-12.md), A4 | fixed | A listing that met a restore lacked objects | `a_listing_that_meets_a_restore_fails` | a lookup for each page |
+| [recovery-13](recovery-13.md) | fixed | An edit that came an hour late was applied again | `a_copy_that_comes_after_its_key_is_forgotten_is_refused` | a call for each edit |
+| [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
+| | | **Fixed: wrong answers** | | |
+| [A8](A8.md) | fixed | A lost blob passed for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | its page of an S3 listing gets 503 |
+| [A10](A10.md) | fixed | Without the ledger a gateway served deleted blobs | `without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted` | a round trip in an outage |
+| [gateway-3](gateway-3.md) | fixed | `put -r` left files out | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | a second `stat` of each file |
+| [gateway-4](gateway-4.md) | fixed | `put` saved only the start of a file | `put_fails_if_the_file_changes_while_it_is_being_saved` | a `chmod` meanwhile fails it too |
+| [gateway-5](gateway-5.md) | fixed | A resumed PUT replaced an object with its tail | `test_the_tail_of_a_file_is_not_taken_for_the_whole` | `Content-Range` is refused |
+| [gateway-6](gateway-6.md) | fixed | `get -o /dev/stdout` gave wrong bytes | `get_adds_exactly_the_blob_to_a_stream_and_replaces_no_link` | `-o -` means standard output |
+| [gateway-7](gateway-7.md) | fixed | S3's XML altered keys | [test_xml.py](../../crates/shardtide/tests/s3/test_xml.py) | CDATA is refused |
+| [gateway-8](gateway-8.md) | fixed | A second completion was confirmed whatever it listed | `test_a_second_completion_is_confirmed_only_if_it_asks_for_what_was_made` | none |
+| [gateway-15](gateway-15.md) | fixed | `/openapi.json` was invalid | `the_api_describes_itself` | none |
+| [recovery-7](recovery-7.md), B2 | fixed | Certificates didn't verify after a rebuild | `a_certificate_from_before_the_secret_was_changed_verifies_after_a_rebuild_without_a_backup` | 503 until a weak blob has healed |
+| [recovery-9](recovery-9.md), B1, B3 | fixed | A rebuild kept failed uploads' stripes for good | `stripes_that_no_blob_needs_are_kept_for_as_long_as_an_unfinished_uploads` | what it gave up goes after a week |
+| [check-7](check-7.md), B1 | fixed | Failed uploads became lost blobs | `every_stripe_that_is_kept_gets_a_quorum_on_sqlite` | a longer rebuild |
+| [change-6](change-6.md) | fixed | A verdict of "lost" outlived the outage | `a_verdict_of_lost_ends_when_a_node_that_was_away_is_back` | a query at each return, during a loss |
+| [change-9](change-9.md) | fixed | Nodes that peers couldn't call left the margin full | `a_newcomer_that_no_other_node_can_call_is_given_nothing_until_they_can` | seven more connections a node |
+| [change-13](change-13.md) | fixed | The margin was far too low in a rebuild | `only_the_slices_that_a_node_is_behind_with_count_against_f` | a field in heartbeats |
+| [change-15](change-15.md) | fixed | A successor was slow to show a missed upload | `a_successor_that_restarts_in_a_slow_handoff_counts_against_f_for_the_uploads_that_it_missed` | none |
+| [E1](E1.md) | fixed | A previous holder forgot its rot at a restart | `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart` | two stored fields |
+| | | **Fixed: access** | | |
+| [F1](F1.md) | fixed | Any node's files were a key to the archive | `a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell` | **a secret for each node** |
+| [F4](F4.md) | fixed | A revoked token's holds and access, and an old secret, outlasted their end | `a_gateway_that_has_no_coordinator_hears_of_a_revocation_from_the_nodes` | a new call; `--take-over-holds` |
+| [F5](F5.md) | fixed | A malformed fleet panicked a gateway | `a_gateway_takes_no_view_whose_committee_has_an_unknown_node` | a pass over each view |
+| [security-1](security-1.md) | fixed | An expired link worked for ever | `test_an_expired_link_makes_no_header` | repeated parameters are refused |
+| [security-2](security-2.md) | fixed | Forged requests froze a gateway | `test_a_header_that_is_listed_twice_is_refused_before_it_is_hashed` | none |
+| [security-3](security-3.md) | fixed | A revoked token finished what it had open | `a_revoked_token_gets_its_old_answers_and_changes_nothing_more` | 33 bytes in each edit |
+| [security-4](security-4.md) | fixed | A read token stopped a gateway | `no_backlog_of_calls_swamps_a_coordinator_or_delays_a_revocation` | fewer reports and listings at once |
+| [security-5](security-5.md) | fixed | A write token ran a gateway out of memory | `test_no_second_header_hides_chunks_from_their_bound` | none |
+| [security-6](security-6.md), F3 | fixed | The ledger's password was sent in the clear | `an_impostor_gets_the_password_only_if_the_url_says_so` | a remote ledger needs verified TLS |
+| [security-7](security-7.md), F3 | fixed | The debug log gave signatures away | `no_level_of_the_log_gives_the_right_signature_for_a_forged_request` | `s3s` can't log |
+| [security-8](security-8.md), F3 | fixed | Links lasted a century | `test_a_link_lasts_at_most_a_week` | links of over a week stop working |
+| [security-9](security-9.md) | fixed | Every local user could read the files | `other_users_can_read_neither_a_nodes_files_nor_the_ledger_even_if_they_once_could` | a backup of SQLite needs its user |
+| [security-10](security-10.md), F3 | fixed | A key put escape codes on a terminal | `a_key_cannot_command_the_terminal_of_whoever_looks_at_its_blob` | none |
+| [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
+| [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
+| | | **Fixed: hangs, refusals and waste** | | |
+| [change-1](change-1.md) | fixed | A slow plan stopped all writes | `dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full` | a transaction more for `retire` |
+| [change-2](change-2.md) | fixed | No first committee after two minutes | `nodes_that_wait_for_the_first_committee_are_not_stalled` | none |
+| [change-5](change-5.md) | fixed | Repair on the grid deadlocked | `a_node_that_waits_for_thousands_of_sums_still_makes_sums_for_others` | a second connection to each survivor |
+| [change-12](change-12.md), check-8, E4 | fixed | A node in maintenance lost slices | `a_node_in_maintenance_keeps_its_slices` | a less even plan meanwhile |
+| [change-14](change-14.md) | fixed | Three restarts passed for a crash loop | `a_join_whose_answer_was_lost_is_not_taken_for_a_restart` | a field in `Join` |
+| [change-16](change-16.md) | fixed | A node in maintenance got a neighbour replaced | `a_node_in_maintenance_that_fills_its_domain_gets_no_neighbour_replaced` | its domain is thinned later |
+| [check-9](check-9.md) | fixed | A frozen coordinator got a healthy node called dead | `a_server_that_refuses_late_is_asked_again_while_the_last_is_silent` | an extra heartbeat now and then |
+| [check-11](check-11.md) | fixed | A gateway's memory grew with its cores | `a_gateway_keeps_to_its_memory_however_many_cores_it_has` | 32 cores take 2.3 GB; slower at its bound |
+| [ledger-2](ledger-2.md) | fixed | Months of deletions stopped the cluster | `uploads_go_on_while_the_next_blob_to_delete_cannot_be_found` | a migration |
+| [ledger-3](ledger-3.md) | fixed | Deleting many blobs held the lock | `a_coordinator_far_from_the_ledger_deletes_a_backlog` | none |
+| [ledger-4](ledger-4.md) | fixed | `ls` of a large holder took every connection | `a_late_page_of_a_large_holder_reads_only_its_own_rows` | three listings at once, not eight |
+| [ledger-6](ledger-6.md) | fixed | DeleteBucket scanned every name | `no_decision_scans_the_names_whatever_the_statistics_say` | a statement in each transaction |
+| [ledger-batches](ledger-batches.md) | fixed | Batch deletions held uploads up | `an_edit_passes_hundreds_of_batch_deletions` | four batches at a time |
+| [recovery-5](recovery-5.md) | fixed | A hung disk hung the rebuild | `a_disk_that_hangs_does_not_hang_the_rebuild` | none |
+| [recovery-10](recovery-10.md), check-4, D1 | fixed | On SQLite a frozen coordinator stopped all writes | `a_coordinator_freezes_in_a_transaction_on_sqlite` | a child process, on SQLite |
+| [gateway-1](gateway-1.md) | fixed | One JSON body took gigabytes | `json_that_comes_a_byte_at_a_time_takes_little_memory` | JSON of at most 256 KiB |
+| [gateway-2](gateway-2.md) | fixed | Abandoned reads swamped the nodes | `abandoned_reads_ask_the_nodes_for_no_more_than_there_is_memory_for` | fewer small reads at once |
+| [gateway-9](gateway-9.md) | fixed | Expired uploads blocked new ones | `an_upload_that_has_expired_fails_at_once_and_one_that_had_saved_nothing_goes_on` | a new error and field |
+| [gateway-10](gateway-10.md) | fixed | A read was refused after a missed change | `a_gateway_that_has_missed_a_whole_change_reads_a_blob_from_before_it` | a transaction before a refusal |
+| [gateway-11](gateway-11.md) | fixed | Unread answers were outside `--memory` | `large_answers_keep_their_memory_until_they_are_sent_and_few_wait_for_it` | more pages for long keys |
+| [gateway-12](gateway-12.md) | fixed | S3 uploads didn't wait for the ledger | `s3_uploads_wait_for_a_coordinator_that_is_away` | their 503 comes after 15 s |
+| [gateway-13](gateway-13.md) | fixed | `get` hung behind a load balancer | `put_and_get_try_again_when_their_own_connection_stalls` | under 10 KB/s passes for stalled |
+| [gateway-14](gateway-14.md) | fixed | A header panicked | `test_metadata_that_only_looks_encoded` | none |
+| [simulator-5](simulator-5.md), D2 | fixed | An upload was refused when its duplicate came back | `an_upload_is_not_refused_because_its_duplicate_went_and_came_back` | none |
+| [simulator-7](simulator-7.md) | fixed | An upload was refused while a slice was dropped | `a_put_for_a_slice_that_comes_back_waits_for_the_step_that_is_dropping_it` | that put waits a step |
+| [store-8](store-8.md) | fixed | What was removed in a salvage kept its space | `what_is_removed_during_a_salvage_gives_its_space_back` | some headers are read twice |
+| [D9](D9.md) | fixed | A node with both identity files rotten wouldn't start | `a_store_starts_though_both_its_identity_files_have_rotted` | a field in checkpoints |
+| [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
+| | | **Fixed: late changes** | | |
+| [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |
+| C3 | probably [change-8](change-8.md) | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as that |
+| [change-7](change-7.md), simulator-4 | fixed | Under Red Stuff each later crash cost a scan | `leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has` | rebuilders that are ahead wait |
+| [change-7b](change-7b.md) | fixed | The same, with several volumes | `leavers_that_crash_one_by_one_cost_no_more_scans_with_several_volumes` | a storm took 112 s, from 105 |
+| [change-17](change-17.md) | fixed | After the rate was lowered, the scrub held up repair | `a_share_that_is_paid_after_the_rate_has_fallen_holds_up_nobody` | none |
+| [change-18](change-18.md) | fixed | Reading back starved the rebuild on hard disks | `reading_back_leaves_the_disk_to_a_repair_that_is_reading` | 16 MB of memory |
+| [change-19](change-19.md) | fixed | Healing left no time for reading back | `healing_rot_leaves_the_helpers_time_to_read_back` | near the bound, repair has a tenth of the rate |
+| [simulator-1](simulator-1.md) | fixed | A busy helper forgot its symbols | `a_helper_is_idle_only_from_the_end_of_its_last_call` | none |
+| [simulator-6](simulator-6.md) | fixed | New holders received 1.3 times what they stored | `new_holders_receive_little_more_than_they_store_whichever_leavers_crash` | one more term on the network |
+| [simulator-6b](simulator-6b.md) | fixed | The same, at a few KB/s | `new_holders_receive_little_more_than_they_store_however_low_the_rate` | none from 64 KB/s |
+| [store-7](store-7.md) | fixed | Flash opened as `hdd` stopped repairing | `a_release_does_not_stop_repairs_after_a_change_from_flash_to_hdd` | holes are punched back to back |
+| [store-9](store-9.md) | fixed | On hard disks deletions held repair up | `repairs_wait_neither_for_removals_of_other_slivers_nor_for_their_space` | an upload waits behind a step of each |
+| [storm-1](storm-1.md) | fixed; two workloads have yet to pass | On hard disks Red Stuff missed its bound | `a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents` | editors wait behind repair more often |
+| [storm-2](storm-2.md) | fixed | The bound took an untimed disk for fast | `the_disks_have_been_timed_before_a_change_with_data_is_planned` | 1.6% more I/O; longer bounds on slow disks |
+| [C4](C4.md) | fixed | The bound went by no disk's writes | `a_disk_is_timed_by_the_repairs_that_it_stores` | slow writes lengthen all of T |
+| [ledger-5](ledger-5.md) | fixed; not run at 40 PB | New holders' lookups swamped the ledger | `a_successor_that_copies_needs_no_lookup_in_the_ledger` | a new call to the holders that stay |
