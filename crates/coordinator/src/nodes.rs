@@ -7,7 +7,7 @@ use ledger::LedgerCache;
 use protocol::{
     ClusterId, CommitNumber, HighWaterMark, Incarnation, LiveSetPage, Memo, NodeId, Party,
     Revocations, RpcError, Stripe, Volume, check_stripe_count,
-    fleet::{Assignment, Fleet, NodeAssignments, Profile, Roll},
+    fleet::{Assignment, Fault, Fleet, NodeAssignments, Profile, Roll},
     to_coordinator::{
         Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster, Watched,
     },
@@ -131,11 +131,16 @@ impl Coordinator {
         if let (Incarnation(0), Ok(next @ Incarnation(1..))) = (call.incarnation, next) {
             return Ok(Err(next));
         }
-        // Nobody else would call a newcomer before it had been given shards.
         let (fleet, liveness) = (self.ledger.cache().view().fleet.clone(), self.liveness());
-        let known = fleet.find(&call.profile.name).map(|node| &fleet.member(node).profile);
-        let is_unreachable = known.is_none_or(|known| known.address != call.profile.address)
-            && !self.prober.probe(&call.profile, caller.serial()).await;
+        let is_unreachable = match fleet.find(&call.profile.name).map(|node| fleet.member(node)) {
+            // It may yet die, and so lose its diagnosis, before this join is decided.
+            Some(known) if known.profile.address == call.profile.address && !known.is_dead() => {
+                known.fault() == Some(Fault::Unreachable)
+            }
+            // Nobody else would call a newcomer before it had been given shards. And a dead node's
+            // silence may hide that it can't be called.
+            _ => !self.prober.probe(&call.profile, caller.serial()).await,
+        };
         let name_is_free = self.check_name(&call, &fleet, &liveness).await;
         let _turn = self.joins.acquire().await;
         sleep_until(self.rewrites.next(fleet.members.len(), Instant::now())).await;

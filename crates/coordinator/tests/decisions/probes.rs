@@ -1,4 +1,4 @@
-//! One coordinator's bad link to a node is not the node's fault.
+//! Which nodes count as unreachable. One coordinator's bad link to a node is not the node's fault.
 
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use tokio::{
 use crate::rig::{NODES, NODES_ADDRESS, cluster, eventually};
 
 on_both_databases!(a_node_is_unreachable_only_if_no_coordinator_can_call_it);
+on_both_databases!(a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called);
 
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 
@@ -45,4 +46,20 @@ async fn a_node_is_unreachable_only_if_no_coordinator_can_call_it(db: &Scratch) 
     .await;
     drop(can_call);
     eventually(is_unreachable).await;
+}
+
+async fn a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called(db: &Scratch) {
+    let [desk, _other] = cluster(db, DEAD_AFTER).await;
+    let nobody_listens = || "127.0.0.1:1".to_string();
+    let callable = desk.join(NODES, None).await.unwrap().node;
+    let uncallable = desk.join_at(nobody_listens(), NODES + 1, None).await.unwrap().node;
+    let fault = async |node| desk.fleet().await.member(node).fault();
+    eventually(async || fault(callable).await == Some(Fault::Silent)).await;
+    eventually(async || fault(uncallable).await == Some(Fault::Silent)).await;
+
+    // On a busy machine either may be silent again by the time that it is looked at.
+    desk.join_at(nobody_listens(), NODES + 1, None).await.unwrap();
+    assert!(!desk.fleet().await.member(uncallable).is_readable());
+    desk.join(NODES, None).await.unwrap();
+    assert_ne!(fault(callable).await, Some(Fault::Unreachable));
 }
