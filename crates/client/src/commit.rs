@@ -67,19 +67,28 @@ impl Client {
         self.edit_or_deny(delete, denies).await
     }
 
-    /// A denial is asked for again with the nodes' marks. The ledger that gave it has kept the
-    /// answer, and any other decides anew.
     async fn edit_or_deny<E: Edit + Clone>(
         &self,
         edit: E,
         denies: impl Fn(&Answer<E::Outcome>) -> bool,
     ) -> Result<E::Outcome> {
-        let edit = as_requested(self.call_with_retries(&NewKey {}).await?, edit);
-        let decide = async {
-            let answer = self.call_with_retries(&edit).await?;
-            Ok(if denies(&answer) { self.call_vouched_with_retries(&edit).await? } else { answer }?)
-        };
-        self.saved(&edit, decide.await).await
+        let edit = self.with_key(edit).await?;
+        self.saved(&edit, self.decide(&edit, denies).await).await
+    }
+
+    async fn with_key<E: Edit>(&self, edit: E) -> Result<Idempotent<E>> {
+        Ok(as_requested(self.call_with_retries(&NewKey {}).await?, edit))
+    }
+
+    /// A denial is asked for again with the nodes' marks. The ledger that gave it has kept the
+    /// answer, and any other decides anew.
+    async fn decide<E: Edit + Clone>(
+        &self,
+        edit: &Idempotent<E>,
+        denies: impl Fn(&Answer<E::Outcome>) -> bool,
+    ) -> Result<E::Outcome> {
+        let answer = self.call_with_retries(edit).await?;
+        Ok(if denies(&answer) { self.call_vouched_with_retries(edit).await? } else { answer }?)
     }
 
     /// Gives an edit's outcome once that would outlive the ledger. So it does a refusal, from which
@@ -112,18 +121,28 @@ impl Client {
 
     /// That it succeeds denies that the bucket has any key.
     pub async fn delete_bucket(&self, name: String) -> Result<()> {
-        let edit = as_requested(self.call_with_retries(&NewKey {}).await?, DeleteBucket(name));
+        let edit = self.with_key(DeleteBucket(name)).await?;
         let answer = self.call_vouched_with_retries(&edit).await?;
         self.saved(&edit, answer.map_err(Error::from)).await
     }
 
     /// Gives a blob a hold or a name, on which the editor can rely from then on.
     pub async fn commit_blob(&self, commit_blob: CommitBlob) -> Result<CommittedBlob> {
-        let id = commit_blob.id;
+        let edit = self.with_key(commit_blob).await?;
+        self.confirm_blob(&edit, self.decide(&edit, is_absence).await).await
+    }
+
+    /// Gives what the ledger has decided about a blob, once an editor may be told.
+    async fn confirm_blob(
+        &self,
+        edit: &Idempotent<CommitBlob>,
+        outcome: Result<CommittedBlob>,
+    ) -> Result<CommittedBlob> {
+        let commit_blob = &edit.1;
         let is_only_a_hold =
             matches!(commit_blob, CommitBlob { source: None, reference: Reference::Hold(_), .. });
-        let committed = self.edit(commit_blob).await?;
-        self.found.forget(id);
+        let committed = self.saved(edit, outcome).await?;
+        self.found.forget(commit_blob.id);
         let commit_number = committed.moment.commit_number;
         match is_only_a_hold {
             // A blob whose nodes are away needs that most.
@@ -171,7 +190,8 @@ impl Staged {
             let source =
                 Source { stripes, upload: self.claim.id, multipart, last: self.quorum, duplicate };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
-            match self.client.commit_blob(commit_blob).await {
+            let edit = self.client.with_key(commit_blob).await?;
+            match self.client.decide(&edit, is_absence).await {
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
                     self.last.recover_from(retry_reason).await?
                 }
@@ -185,6 +205,9 @@ impl Staged {
                     ));
                 }
                 outcome => {
+                    // All uploads share the rounds that follow, so a slow one would fill the pool.
+                    drop(self.last);
+                    let outcome = self.client.confirm_blob(&edit, outcome).await;
                     multipart.into_iter().for_each(|id| self.client.session.end_multipart(id));
                     return outcome;
                 }

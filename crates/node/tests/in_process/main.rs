@@ -10,6 +10,7 @@ mod hung_disk;
 mod lookups;
 mod many_sums;
 mod rig;
+mod slow_marks;
 mod stale_view;
 mod stalled;
 mod strays;
