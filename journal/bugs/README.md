@@ -18,6 +18,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | – |
 | [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | | | **Open, with no test yet** | | |
+| [a busy ledger](../simulation.md) | open, no test yet | With three coordinators on a saturated SQLite file and a dead-after of 2 s, well nodes were called dead | – | no fix tried |
 | B4 | open, no test yet | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads. Names, holds and tokens are [fixed](recovery-6.md) | – | – |
 | B5 | open, no test yet | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
 | A5 | open, no test yet | Old copies are released before a successor's fault has shown. It now [reads back](change-4.md) only what it held at the switch | – | – |
@@ -69,6 +70,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-13](recovery-13.md) | fixed | An edit that came an hour late was applied again | `a_copy_that_comes_after_its_key_is_forgotten_is_refused` | a call for each edit |
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
 | | | **Fixed: wrong answers** | | |
+| [change-20](change-20.md) | fixed | A dead node that restarted counted as well, though nobody could call it | `a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called` | one probe when a dead node joins |
 | [A8](A8.md) | fixed | A lost blob passed for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | its page of an S3 listing gets 503 |
 | [A10](A10.md) | fixed | Without the ledger a gateway served deleted blobs | `without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted` | a round trip in an outage |
 | [gateway-3](gateway-3.md) | fixed | `put -r` left files out | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | a second `stat` of each file |
@@ -103,6 +105,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-11](security-11.md), F3 | fixed | Stored pages ran scripts | `test_a_stored_page_is_served_in_a_sandbox` | a video waits for the play button |
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
+| [gateway-16](gateway-16.md) | fixed | Committed uploads kept their memory, so others were refused | `uploads_that_wait_for_the_mark_leave_their_memory_to_others` | none |
 | [change-1](change-1.md) | fixed | A slow plan stopped all writes | `dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full` | a transaction more for `retire` |
 | [change-2](change-2.md) | fixed | No first committee after two minutes | `nodes_that_wait_for_the_first_committee_are_not_stalled` | none |
 | [change-5](change-5.md) | fixed | Repair on the grid deadlocked | `a_node_that_waits_for_thousands_of_sums_still_makes_sums_for_others` | a second connection to each survivor |
