@@ -22,29 +22,36 @@ use crate::{
 const MEMORY: usize = 1 << 24;
 const UPLOADS: u8 = 8;
 
-/// No upload gets beyond its commit until all have been committed. It is `FindEdit` that waits, and
-/// not the round that it leads to, since a new lease needs a round too.
+/// No upload's commit is attested until all have been committed.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn uploads_that_wait_for_the_mark_leave_their_memory_to_others() {
     let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
     let (_running, network) = (stop.clone().drop_guard(), Network::new(&SECRET.into()));
     let (direct, _other) = formed(&dir, &stop).await;
 
-    let (count, commits) = watch::channel(0);
+    let (note, commits) = watch::channel(vec![]);
     let proxy = Router::new(Arc::new(network.peer(&direct[0])))
         .call(pass_on::<Watch>)
         .call(pass_on::<Renew>)
         .call(pass_on::<NewKey>)
+        .call(pass_on::<FindEdit>)
         .call(pass_on::<GetUnsaved>)
-        .call(pass_on::<Attest>)
         .call(move |coordinator, call: Idempotent<CommitBlob>| {
-            count.send_modify(|count| *count += 1);
-            pass_on(coordinator, call)
-        })
-        .call(move |coordinator, call: FindEdit| {
-            let mut commits = commits.clone();
+            let note = note.clone();
             async move {
-                commits.wait_for(|&count| count >= UPLOADS).await.unwrap();
+                let reply = pass_on(coordinator, call).await;
+                if let Ok(Ok(committed)) = &reply {
+                    note.send_modify(|all| all.push(committed.moment.commit_number));
+                }
+                reply
+            }
+        })
+        .call(move |coordinator, call: Attest| {
+            let (mut commits, number) = (commits.clone(), call.commit_number);
+            async move {
+                // Leases are attested too.
+                let may_pass = |all: &Vec<_>| !all.contains(&number) || all.len() >= UPLOADS.into();
+                commits.wait_for(may_pass).await.unwrap();
                 pass_on(coordinator, call).await
             }
         });
