@@ -1,7 +1,7 @@
 # Checks of the promises since 6b9345b
 
 The promises were listed at 6b9345b, 84 in all, of which 79 can be checked on one machine. An independent check runs every node as its own process, records what
-clients send and get while it deals faults, and judges that record. Every run but one was on a busy machine: a load of 55 to 130 on 32 cores, where it was noted.
+clients send and get while it deals faults, and judges that record. Every run but one was on a busy machine: a load of 55 to 250 on 32 cores, where it was noted.
 
 | commit | seed | scenarios | requests | faults | changes | result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -11,10 +11,17 @@ clients send and get while it deals faults, and judges that record. Every run bu
 | 8ba77a6 | 33, 221, 222 | `upload-across-restore`, on an idle machine | 498 | 81 | 9 | held |
 | 639b8fd, a debug build | 203 | 29 on changes, rot and chaos | 101,529 | 389 | 159 | the 41 that they exercise held |
 | 8ba77a6 | 204 | 11 on restores, rollbacks and rebuilds | 20,863 | 68 | 19 | none broken |
+| f9ad484 | 303 | all 89 | 241,519 | 733 | 311 | 78 held. **1 broken:** C3, as on seed 202 |
+| 94f3bff | 404 | all 89 | 246,151 | 794 | 309 | 78 held. **1 broken:** C6 |
 
-The last two rows cover later fixes to reading back and to the rebuild. They leave out the scenarios in which C3 is known to break.
+The runs of 639b8fd and 8ba77a6 cover later fixes to reading back and to the rebuild. They leave out the scenarios in which C3 was known to break.
 
-**C3, that a change finishes within its bound,** broke three times, all from [change-8](bugs/change-8.md). A successor that was cut off from five peers held a change for 32 s,
+**On 94f3bff, one change of 309 was late.** In `chaos-thousand-shards` a sound successor took 22 s to rebuild 768 stripes, 10 MB in all, so the change took 24.3 s of 17.9. It is filed under C6 because another
+node had been wiped, but it is a miss of C3. The load was 175 to 251, and a plain copy of 10 MB took 7 s, so the likely cause is [change-5b](bugs/change-5b.md). That is not proved. Run side by side afterwards,
+f9ad484 and 94f3bff both passed that scenario and rebuilt at the same speed, but their faults fell differently. The three scenarios that change-8 had broken all held, and so did D5, with
+[names judged through a rebuild](patches/recovery-6.patch).
+
+**Before change-8 was fixed, C3, that a change finishes within its bound,** broke three times in each run, all from [change-8](bugs/change-8.md). A successor that was cut off from five peers held a change for 32 s,
 of a bound of 16. One whose disk hung held it for 21 s, of 13 or 14, on both codes.
 
 **Some passes are owed to the longer bound.** It has grown by the time to read back what is stored. With rot on a node that stays, a change took 30 s of 33, where it had taken 35 of 27.
@@ -22,7 +29,7 @@ So that pass, and C6's on one seed, don't show that change-8 is mended.
 
 ## The repros
 
-On f698d1d, 53 of the 56 black-box repros no longer show their bug. These do:
+On f698d1d, 53 of the 56 black-box repros no longer showed their bug. These did, and their pages say what has been done since:
 
 - [recovery-6](bugs/recovery-6.md): a rebuild forgets newer names and revocations.
 - [change-8](bugs/change-8.md): a partial partition makes a change take 23 s, of a bound of 11.6.
@@ -41,3 +48,6 @@ The two builds were then run side by side on seed 202, to compare them. Neither 
 Both [patches](patches) were applied. [recovery-10's](patches/recovery-10.patch) was read by someone who didn't write it. It looks for SQLite's lock in the coordinator's child too, and
 again after 0.2 s. That only narrows what counts as caught in a transaction, and a run that catches nothing fails. The freeze still lasts 25 s, and it fell within the change.
 On PostgreSQL the second look starts L3's 5 s about 0.3 s later. The lock was free 2.2 s after the first attempt to freeze, so the verdict doesn't depend on that.
+
+Two more came later, and each was read by someone who didn't write it. [recovery-6's](patches/recovery-6.patch) excuses fewer names after a rebuild than the original does.
+[change-3's](patches/change-3.patch) gives the repro's clones the join secret, since a node's own no longer serves under another name.

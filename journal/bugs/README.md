@@ -139,6 +139,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | C3 | probably [change-8](change-8.md) | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as that |
 | [change-7](change-7.md), simulator-4 | fixed | Under Red Stuff each later crash cost a scan | `leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has` | rebuilders that are ahead wait |
 | [change-7b](change-7b.md) | fixed | The same, with several volumes | `leavers_that_crash_one_by_one_cost_no_more_scans_with_several_volumes` | a storm took 112 s, from 105 |
+| [scan-spin](scan-spin.md) | fixed | Two callers could spin on a helper's lock | `the_first_hundred_seeds_keep_every_promise` | none |
 | [change-17](change-17.md) | fixed | After the rate was lowered, the scrub held up repair | `a_share_that_is_paid_after_the_rate_has_fallen_holds_up_nobody` | none |
 | [change-18](change-18.md) | fixed | Reading back starved the rebuild on hard disks | `reading_back_leaves_the_disk_to_a_repair_that_is_reading` | 16 MB of memory |
 | [change-19](change-19.md) | fixed | Healing left no time for reading back | `healing_rot_leaves_the_helpers_time_to_read_back` | near the bound, repair has a tenth of the rate |
