@@ -17,6 +17,13 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | – |
 | [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
+| [E5a](E5a.md) | open | An operator's change in a partition replaces healthy nodes | `an_operators_change_in_a_partition_replaces_no_healthy_node` | no fix tried |
+| [E5b](E5b.md) | open | A short outage of the coordinators adds to a node's silence | `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence` | no fix tried |
+| [change-22](change-22.md) | open | A helper whose disk is never idle doesn't read back by the bound | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | no fix tried |
+| [change-21](change-21.md) | open | `epoch advance` gives another bound than `epoch plan` told | `a_change_has_the_bound_that_its_plan_told` | no fix tried |
+| [D8](D8.md) | open | A transfer that has begun fails after 20 s without memory | `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves` | no fix tried |
+| [E7c](E7c.md) | open | A node that keeps restarting deletes nothing | `a_node_that_restarts_more_often_than_the_delay_still_deletes` | no fix tried |
+| [gateway-17](gateway-17.md) | open | boto3's default presigned URLs get 501 if they have a content type | `a_default_presigned_url_of_boto3_may_have_a_content_type` | no fix tried |
 | | | **Open, with no test yet** | | |
 | [a busy ledger](../simulation.md) | open, no test yet | With three coordinators on a saturated SQLite file and a dead-after of 2 s, well nodes were called dead | – | no fix tried |
 | B4 | open, no test yet | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads. Names, holds and tokens are [fixed](recovery-6.md) | – | – |
@@ -25,7 +32,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | A6 | open, no test yet | A sliver that the gateway got wrong before its checksum is never repaired. The rest is [fixed](change-11.md) | – | – |
 | E2 | open, no test yet | A disk that is only a little old passes for current. A deleted file is [noticed](store-2.md) | – | – |
 | E3 | open, no test yet | A firewall that spares open connections, and a disk that keeps losing a little, go unnoticed. The third fault is [noticed](change-9.md) | – | – |
-| E5 | open, no test yet | Healthy nodes can be replaced after a short outage of the coordinators, by an operator's change in a partition, or in [congestion](C5.md) | – | – |
 | C7 | open, no test yet | By arithmetic, a storm at 40 PB asks more of hard disks than they give. The [lookups](ledger-5.md) and the [scans](change-7.md) are fixed | – | – |
 | C8 | open, no test yet | A change finishes by giving up on slow holders, or while stripes only seem lost. That verdict now [ends with the outage](change-6.md) | – | – |
 | D3 | open, no test yet | A gateway refused for 100 s after a pause. Never reproduced; [gateway-9](gateway-9.md) or [C6](C6.md) may be the cause | – | – |
@@ -33,12 +39,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | D5 | open, no test yet | A failover can outlast the 15 s that uploads wait | – | – |
 | D6 | open, no test yet | Beyond f, an upload waits 20 s for a hung disk, though other holders are back | – | – |
 | D7 | open, no test yet | One token can take all of a gateway's connections, or slow its uploads | – | – |
-| D8 | open, no test yet | A transfer that has begun fails after 20 s without memory | – | – |
 | D10 | open, no test yet | A full node can be left unable to delete | – | – |
 | D12 | open, no test yet | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
 | D13 | open, no test yet | Unexplained: a coordinator that vanished, refused connections after a restore, and a failure whose record was lost | – | – |
 | E6 | open, no test yet | One lost stripe stops the scrub's dates for its whole volume | – | – |
-| E7 | open, no test yet | Deleted bytes stay on hard disks, behind an open upload, and on a node that restarts daily | – | – |
+| E7 | open, no test yet | Deleted bytes stay on hard disks, and behind an open upload. The rest is [E7c](E7c.md) | – | – |
 | E8 | open, no test yet | On crowded machines repair's traffic passes 1.25 times, and the grid reads too much for small ranges | – | – |
 | F2 | open, no test yet | Any write token can delete any object, and no log has requests | – | – |
 | [sqlite-lock](../promise-checks.md#seen-and-no-promise-broken) | open, no test yet | On SQLite and a slow disk, a coordinator waits so long for the lock that it is called dead | – | – |

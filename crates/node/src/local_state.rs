@@ -260,7 +260,7 @@ impl Node {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use protocol::{Extent, Lease, LeaseCounts, LeaseUpdate, Shard};
 
     use super::*;
@@ -291,7 +291,7 @@ mod tests {
         state.volumes.values_mut().for_each(|volume| volume.check(&lacking));
     }
 
-    fn response(commit_number: CommitNumber, held: &[Slice]) -> HeartbeatResponse {
+    pub fn response(commit_number: CommitNumber, held: &[Slice]) -> HeartbeatResponse {
         HeartbeatResponse {
             seal: None,
             roll: None,

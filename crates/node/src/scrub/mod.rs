@@ -22,6 +22,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+#[cfg(test)]
+pub(crate) use self::read_back::tests::{on_a_hard_disk, read_all_back};
 pub use self::{read_back::Unread, runner::run};
 use crate::{
     Node,

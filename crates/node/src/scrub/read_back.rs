@@ -264,7 +264,7 @@ fn named(call: &Fetch) -> impl Iterator<Item = (StripeId, Shard)> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::{Arc, mpsc};
 
     use erasure::WorkerPool;
@@ -360,7 +360,7 @@ mod tests {
 
     /// A node with so many extents of one slice on a hard disk, 1 MB of each on either axis or a
     /// little less, and all of them unread.
-    async fn on_a_hard_disk(extents: u64) -> (Arc<Node>, MemoryDisk) {
+    pub async fn on_a_hard_disk(extents: u64) -> (Arc<Node>, MemoryDisk) {
         let (disk, secrets) = (MemoryDisk::new(0), Secret([1; 32]).into());
         disk.state().limits = Limits { commit_interval: Duration::ZERO, ..Limits::HDD };
         let config = Config {
@@ -401,7 +401,7 @@ mod tests {
         (node, disk)
     }
 
-    async fn read_all_back(node: &Node) {
+    pub async fn read_all_back(node: &Node) {
         tokio::select! { () = node.read_back() => {}, () = node.news.notified() => {} }
         assert!(node.state.lock().unread.is_read(slice(0, 0)));
     }

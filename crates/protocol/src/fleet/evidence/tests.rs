@@ -1,6 +1,8 @@
 //! What each kind of trouble comes to, second by second, on the fleet of the handoff's tests.
 //! Dead-after is 10 s, a change is scheduled each 1,000 s, and two spare nodes are waiting.
 
+mod known_bugs;
+
 use super::*;
 use crate::fleet::{
     Loss, Readiness, Trigger,
