@@ -37,7 +37,7 @@ The ledger notes the last row under a commit that the nodes have [vouched](vouch
 So the rebuild [collects](../crates/recovery/src/edits.rs) every later row from every node, before it changes anything. A row whose predecessor is nowhere is a gap. So is a backup from before the record began. A gap is never closed, so a later rebuild from the same backup meets it too.
 
 It [replays](../crates/ledger/src/recovery/replay.rs) those rows and the ledger's own, by ID, before pruning. It always begins at the same row, so a second run, or one that starts over, comes to the same.
-Two histories are merged by that order alone: the later edit of a key stands, a revocation always wins, and a name keeps its bucket. A name whose blob is gone is pruned and listed.
+Two histories are merged by that order alone: the later edit of a key stands, a revocation always wins, and a name keeps its bucket. A name whose blob is gone is pruned and listed, and [keeps no bucket](bugs/recovery-6b.md).
 The rows join the ledger's record, and the holders fetch all of it anew.
 
 ## Cost
@@ -62,7 +62,5 @@ Deleting, and changing buckets, tokens or retention, now get 503 unless the hold
 - **`token create --secret-file` has no gateway.** Its row reaches the nodes with the next edit, or when they next fetch. So do edits before the first committee.
 - **With more than 2f shards of volume 0 given up,** the last rows may be missing with no gap to show it.
 - **Two histories are ordered by their coordinators' clocks,** and keys that both wrote aren't listed.
-- **The change that a rebuild begins has no time for the record in its bound,** though every holder fetches it anew.
-- **Pruning isn't recorded.** So a bucket that was deleted after a rebuild had pruned its lost blobs' names comes back, empty, in a second rebuild from the same backup.
 - **`status` doesn't show how far back the record reaches.**
 - Blobs come back with the hold `(rebuilt)`, which no replay drops. Unfinished multipart uploads are lost.

@@ -74,6 +74,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-12](recovery-12.md), A4 | fixed | A listing that met a restore lacked objects | `a_listing_that_meets_a_restore_fails` | a lookup for each page |
 | [recovery-13](recovery-13.md) | fixed | An edit that came an hour late was applied again | `a_copy_that_comes_after_its_key_is_forgotten_is_refused` | a call for each edit |
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
+| [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | such rot also shuts out a node that is newer than the rebuild |
 | | | **Fixed: wrong answers** | | |
 | [change-20](change-20.md) | fixed | A dead node that restarted counted as well, though nobody could call it | `a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called` | one probe when a dead node joins |
 | [A8](A8.md) | fixed | A lost blob passed for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | its page of an S3 listing gets 503 |
@@ -87,6 +88,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [gateway-15](gateway-15.md) | fixed | `/openapi.json` was invalid | `the_api_describes_itself` | none |
 | [recovery-7](recovery-7.md), B2 | fixed | Certificates didn't verify after a rebuild | `a_certificate_from_before_the_secret_was_changed_verifies_after_a_rebuild_without_a_backup` | 503 until a weak blob has healed |
 | [recovery-9](recovery-9.md), B1, B3 | fixed | A rebuild kept failed uploads' stripes for good | `stripes_that_no_blob_needs_are_kept_for_as_long_as_an_unfinished_uploads` | what it gave up goes after a week |
+| [recovery-6b](recovery-6b.md) | fixed | A second rebuild brought back a deleted bucket | `a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted` | none |
 | [check-7](check-7.md), B1 | fixed | Failed uploads became lost blobs | `every_stripe_that_is_kept_gets_a_quorum_on_sqlite` | a longer rebuild |
 | [change-6](change-6.md) | fixed | A verdict of "lost" outlived the outage | `a_verdict_of_lost_ends_when_a_node_that_was_away_is_back` | a query at each return, during a loss |
 | [change-9](change-9.md) | fixed | Nodes that peers couldn't call left the margin full | `a_newcomer_that_no_other_node_can_call_is_given_nothing_until_they_can` | seven more connections a node |
@@ -156,4 +158,5 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [storm-1](storm-1.md) | fixed; two workloads have yet to pass | On hard disks Red Stuff missed its bound | `a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents` | editors wait behind repair more often |
 | [storm-2](storm-2.md) | fixed | The bound took an untimed disk for fast | `the_disks_have_been_timed_before_a_change_with_data_is_planned` | 1.6% more I/O; longer bounds on slow disks |
 | [C4](C4.md) | fixed | The bound went by no disk's writes | `a_disk_is_timed_by_the_repairs_that_it_stores` | slow writes lengthen all of T |
+| [recovery-6c](recovery-6c.md) | fixed; not run at size | A rebuild's change had no time for the record of edits | `the_change_that_a_rebuild_begins_has_time_for_the_record` | a longer bound; a scan of the record |
 | [ledger-5](ledger-5.md) | fixed; not run at 40 PB | New holders' lookups swamped the ledger | `a_successor_that_copies_needs_no_lookup_in_the_ledger` | a new call to the holders that stay |

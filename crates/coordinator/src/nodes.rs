@@ -55,6 +55,22 @@ fn check_not_missed(fleet: &Fleet, name: &str, seen: HighWaterMark) -> Result<()
     Ok(())
 }
 
+/// A directory that has slivers and no mark has had its identity rot, and may be of any age.
+fn check_if_markless(fleet: &Fleet, call: &Join) -> Result<(), RpcError> {
+    let (name, oldest) = (&call.profile.name, CommitNumber(0));
+    let node = fleet.find(name);
+    // A forgotten node puts no blob at risk, so a member has the benefit of that doubt.
+    let may_be_forgotten = node.is_none() && fleet.has_forgotten(name, oldest);
+    let is_markless = call.high_water_mark.is_none() && call.stored_bytes > 0;
+    if is_markless && (fleet.history.missed(node, oldest) || may_be_forgotten) {
+        return Err(RpcError::invalid(
+            "this data directory's identity has rotted, so it can't show that the ledger wasn't \
+             rebuilt without it, or its node forgotten; if no blob is missing, empty it",
+        ));
+    }
+    Ok(())
+}
+
 /// Refuses a secret that has ended, and gives the answer for one whose node has retired.
 fn join_as_retired(
     caller: &Party,
@@ -109,6 +125,9 @@ impl Coordinator {
     ) -> Result<Option<(NodeId, Incarnation)>, RpcError> {
         let view = self.ledger.cache().view().clone();
         let answer = join_as_retired(caller, &view.fleet, &self.roll(&view).roll);
+        if answer != Ok(None) {
+            check_if_markless(&view.fleet, call)?;
+        }
         if let Some(seen) = call.high_water_mark.filter(|_| answer != Ok(None)) {
             check_not_missed(&view.fleet, &call.profile.name, seen)?;
             self.require_commits(is_believed.then_some(seen.commit_number).into_iter().collect())
@@ -145,6 +164,7 @@ impl Coordinator {
         let _turn = self.joins.acquire().await;
         sleep_until(self.rewrites.next(fleet.members.len(), Instant::now())).await;
         let admit = self.ledger.decide(move |txn| {
+            check_if_markless(txn.fleet(), &call)?;
             if let Some(seen) = call.high_water_mark {
                 let fleet = txn.fleet();
                 check_not_missed(fleet, &call.profile.name, seen)?;

@@ -164,7 +164,7 @@ impl Rebuild {
         );
         nodes.high_water_mark = progress.high_water_mark;
 
-        let (fleet, commit_number) =
+        let (mut fleet, commit_number) =
             fleet::recover(&nodes, progress.volumes, &remains, config.settings, secrets)?;
         let is_waived = |volume| have_passed || config.consent.volumes.contains(&volume);
         let absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
@@ -181,6 +181,7 @@ impl Rebuild {
             let record = Record::collect(&nodes, &mut remains, keys, &progress).await?;
             (progress.gap, progress.has_edits) = (record.check(has_backup, &config.consent)?, true);
         }
+        fleet.allow_for_fetching_edits(remains.edits_bytes().await?);
         let client = Client::new(network, &[], 1 << 30);
         client.assume(View {
             commit_number,
@@ -402,7 +403,8 @@ impl Rebuild {
     }
 
     async fn replay(&mut self, after: Option<RowId>) -> Result<Progress> {
-        let replayed = self.remains.replay(after, self.progress.gap, |ids| {
+        let Progress { cleared, gap, .. } = self.progress;
+        let replayed = self.remains.replay(cleared, after, gap, |ids| {
             let same = ids.last().map(|&last| Stage::Replaying(Some(last)));
             self.progress.advanced(ids.len(), same, Stage::Pruning(None))
         });

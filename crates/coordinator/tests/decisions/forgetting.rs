@@ -40,6 +40,9 @@ async fn a_retired_node_is_forgotten_and_stays_out(db: &Scratch) {
     assert!(desk.heartbeat(retired).await.unwrap().is_none());
     let wakes = async || desk.join(NODES + 1, mark_on_disk(retired)).await;
     assert!(matches!(wakes().await, Err(RpcError::Invalid(_))));
+    let rotten = desk.join_without_its_mark(NODES + 1).await;
+    assert!(matches!(rotten, Err(RpcError::Invalid(_))), "{rotten:?}");
+    assert_eq!(desk.join_without_its_mark(21).await.unwrap().node, heir.node);
     // Nor does it displace a new node that has been given its name.
     let namesake = desk.join(NODES + 1, None).await.unwrap();
     assert!(matches!(wakes().await, Err(RpcError::Invalid(_))));

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use ledger::{on_both_databases, testing::Scratch};
-use protocol::{CommitNumber, Epoch, HighWaterMark, fleet::Fleet, to_coordinator::Watch};
+use ledger::{Ledger, on_both_databases, testing::Scratch};
+use protocol::{CommitNumber, Epoch, HighWaterMark, History, fleet::Fleet, to_coordinator::Watch};
 use tokio::time::sleep;
 
-use crate::rig::{NEVER, cluster, eventually};
+use crate::rig::{Desk, NEVER, NODES, cluster, eventually};
 
-on_both_databases!(a_restart_counts_against_f_only_if_the_disk_has_gone_back);
+on_both_databases!(
+    a_restart_counts_against_f_only_if_the_disk_has_gone_back,
+    a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark,
+);
 
 async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch) {
     let [desk, _] = cluster(db, NEVER).await;
@@ -29,4 +32,27 @@ async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch)
         desk.fleet().await.margin() == 1
     })
     .await;
+}
+
+/// Once in, it would delete whatever the ledger lacks.
+async fn a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let ledger = Ledger::open(&db.url(), desk.fleet().await).await.unwrap();
+    drop(desk);
+    let rebuild = ledger.decide(|txn| {
+        txn.fleet_mut().history = History::recovered(txn.changes(), NODES);
+        Ok(())
+    });
+    rebuild.await.unwrap();
+    let desk = Desk::open(db, NEVER).await;
+
+    let stays_out = async || {
+        let joined = format!("{:?}", desk.join_without_its_mark(NODES).await);
+        assert!(joined.contains("rebuilt"), "{joined}");
+    };
+    stays_out().await;
+    // Also once an empty directory has joined under its name, as when its disk was not mounted.
+    desk.join(NODES, None).await.unwrap();
+    stays_out().await;
+    desk.join_without_its_mark(0).await.unwrap();
 }

@@ -181,13 +181,28 @@ impl Desk {
         node: usize,
         high_water_mark: Option<HighWaterMark>,
     ) -> Result<Joined, RpcError> {
+        self.join_with(address, node, high_water_mark, 0).await
+    }
+
+    /// As a node that has its slivers, but whose identity files have rotted.
+    pub async fn join_without_its_mark(&self, node: usize) -> Result<Joined, RpcError> {
+        self.join_with(NODES_ADDRESS.clone(), node, None, 1000).await
+    }
+
+    async fn join_with(
+        &self,
+        address: String,
+        node: usize,
+        high_water_mark: Option<HighWaterMark>,
+        stored_bytes: u64,
+    ) -> Result<Joined, RpcError> {
         let name = format!("node-{node}");
         let profile = Profile { domain: name.clone(), name, address, capacity: 1 << 40 };
         let mut join = Join {
             profile,
             incarnation: Incarnation(0),
             high_water_mark,
-            stored_bytes: 0,
+            stored_bytes,
             process: rand::random(),
             seal: None,
         };

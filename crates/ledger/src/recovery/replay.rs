@@ -11,13 +11,14 @@ use protocol::{
     edits::{Outcome, Row, RowId},
 };
 use serde::Serialize;
-use sqlx::{query, query_as};
+use sqlx::{query, query_as, query_scalar};
 
 use super::{Remains, replace::HOLDER};
 use crate::{
-    Error, Prefetch, Result, Text, Txn, decode,
+    Prefetch, Result, Text, Txn, decode,
     edits::{has_a_token, id_or_first, page_of, stored},
     sql::sql,
+    walk::{beyond, path},
 };
 
 impl Remains {
@@ -33,6 +34,16 @@ impl Remains {
         let select = query_as(page_of!("edits")).bind(after.0.to_vec());
         let rows: Vec<(Vec<u8>, Vec<u8>)> = select.fetch_all(self.db()).await?;
         rows.iter().map(|(_, body)| decode(body)).collect()
+    }
+
+    /// Of the ledger's own rows and those that have been collected. Some may be in both.
+    pub async fn edits_bytes(&mut self) -> Result<u64> {
+        let select = query_scalar(
+            "SELECT (SELECT coalesce(sum(length(body)), 0) FROM edits)
+                  + (SELECT coalesce(sum(length(body)), 0) FROM found_edits)",
+        );
+        let bytes: i64 = select.fetch_one(self.db()).await?;
+        Ok(bytes as u64)
     }
 
     /// Takes in rows that the nodes have, each with its bytes.
@@ -59,6 +70,7 @@ impl Remains {
     /// token outlasts a `gap`, since it may have been revoked in it. `progress` gets the rows' IDs.
     pub async fn replay<P: Serialize>(
         &mut self,
+        cleared: CommitNumber,
         after: Option<RowId>,
         gap: Option<RowId>,
         progress: impl FnOnce(&[RowId]) -> P,
@@ -86,7 +98,7 @@ impl Remains {
         for Row { id, outcomes, .. } in rows.into_values() {
             for outcome in outcomes {
                 if Some(id) >= gap || !matches!(outcome, Outcome::Granted { .. }) {
-                    txn.replay(outcome).await?;
+                    txn.replay(outcome, cleared).await?;
                 }
             }
             txn.db.send_if_long().await?;
@@ -129,14 +141,10 @@ impl Txn {
         ));
     }
 
-    async fn replay(&mut self, outcome: Outcome) -> Result<()> {
+    async fn replay(&mut self, outcome: Outcome, cleared: CommitNumber) -> Result<()> {
         match outcome {
             Outcome::BucketMade { bucket } => self.put_bucket(&bucket),
-            // Its names are then from later, or from another history.
-            Outcome::BucketDeleted { name } => match self.delete_bucket(&name).await {
-                Err(Error::Denied(_)) => {}
-                other => other?,
-            },
+            Outcome::BucketDeleted { name } => self.delete_unless_used(&name, cleared).await?,
             Outcome::Named { name, object, attributes } => {
                 // Its creation may be beyond the record's reach.
                 if !self.has_bucket(&name.bucket).await? {
@@ -159,6 +167,23 @@ impl Txn {
             Outcome::Granted { token, grant } => self.access_mut().replay_grant(token, grant),
             Outcome::Revoked { token } => self.access_mut().replay_revocation(token),
             Outcome::Retention { retention } => self.set_retention(retention).await?,
+        }
+        Ok(())
+    }
+
+    /// A name from later, or from another history, keeps its bucket. One that is about to be pruned
+    /// doesn't: an earlier rebuild may have pruned it, which no row records.
+    async fn delete_unless_used(&mut self, bucket: &str, cleared: CommitNumber) -> Result<()> {
+        let first_that_stays = sql!(
+            "SELECT 1 FROM objects WHERE path >= $1 AND path < $2
+               AND (SELECT certified FROM blobs WHERE blobs.id = objects.blob) > $3
+             ORDER BY path LIMIT 1",
+            path(bucket, ""),
+            beyond(&path(bucket, "")),
+            cleared.0 as i64,
+        );
+        if self.db.first::<()>(first_that_stays).await?.is_none() {
+            self.db.write(sql!("DELETE FROM buckets WHERE name = $1", bucket.as_bytes()));
         }
         Ok(())
     }

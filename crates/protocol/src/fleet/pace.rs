@@ -95,6 +95,19 @@ impl Fleet {
         Duration::from_secs_f64((bytes / EDITS_RATE).max(fetched / LEDGERS_EDITS_RATE))
     }
 
+    /// Lengthens the change that a rebuild has begun. Each holder of the first volume reads back
+    /// its copy, which has most rows twice, and then fetches all these bytes anew.
+    pub fn allow_for_fetching_edits(&mut self, bytes: u64) {
+        let holders =
+            BTreeSet::from_iter(self.committee.iter().take(1).flatten().map(|it| it.holder));
+        let rate = EDITS_RATE.min(LEDGERS_EDITS_RATE / holders.len() as f64);
+        let time = Duration::from_secs_f64(bytes as f64 * (2.0 / EDITS_RATE + 1.0 / rate));
+        if let Some(change) = self.changes.last_mut() {
+            change.pace.for_edits += time;
+            change.due += time;
+        }
+    }
+
     /// Why a change with this bound may not have finished when the next is due.
     pub(super) fn misfit(&self, pace: Pace, bound_seconds: f64) -> Option<String> {
         let fixed = self.settings.repair_rate;

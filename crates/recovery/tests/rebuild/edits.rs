@@ -20,6 +20,9 @@ ledger::on_both_databases!(
     a_gap_stops_the_rebuild_and_then_costs_the_older_tokens,
     a_rebuild_that_has_passed_a_gap_hides_it_from_no_later_one,
     a_name_for_a_blob_that_is_gone_is_pruned_and_listed,
+    a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted,
+    a_name_from_another_history_keeps_its_bucket,
+    the_change_that_a_rebuild_begins_has_time_for_the_record,
     rows_that_a_node_has_made_up_are_never_replayed,
     a_backup_from_before_there_was_a_record_is_a_gap,
     a_record_of_many_pages_is_replayed_in_order,
@@ -34,6 +37,7 @@ enum Edit {
     /// The same, in a row of its own. Many small ones would outlast a transaction on a busy machine.
     Large(&'static str, u64),
     Delete(&'static str),
+    DeleteBucket,
     Hold(u64, &'static str),
     Release(u64, &'static str),
     /// A name, and the token.
@@ -58,6 +62,7 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
             txn.put_object(&name(key), &object, &attributes).await?
         }
         Delete(key) => txn.delete_object(&name(key)).await?,
+        DeleteBucket => txn.delete_bucket("reels").await?,
         Hold(blob, holder) => txn.add_hold(blob_id(blob), Text::new(holder)?),
         Release(blob, holder) => txn.drop_holds(blob_id(blob), Some(holder.into())).await?,
         Create(name, token) => {
@@ -163,6 +168,10 @@ impl Rig<'_> {
             let found: Option<ContentId> = found.map(|(object, _)| object.blob);
             assert_eq!(found, blob.map(blob_id), "{key}");
         }
+    }
+
+    async fn has_bucket(&self) -> bool {
+        self.ask(|txn| async move { Ok(txn.require_bucket("reels").await.is_ok()) }.boxed()).await
     }
 
     /// Those of these that work.
@@ -297,6 +306,56 @@ async fn a_name_for_a_blob_that_is_gone_is_pruned_and_listed(db: &Scratch) {
     assert!(told.contains("reels/a") && told.contains("ada"), "{told}");
     rig.assert_names(&[("a", None)]).await;
     assert_eq!(open(db).await.cache().totals().0, 3);
+}
+
+async fn a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("a", 99)]).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    assert!(rig.has_bucket().await);
+    rig.edit(&[DeleteBucket]).await;
+
+    db.restore();
+    let told = rig.rebuild(Consent::default()).await.unwrap();
+    assert!(!rig.has_bucket().await, "the bucket is back");
+    assert!(told.contains("reels/a"), "{told}");
+    rig.assert_names(&[("a", None)]).await;
+}
+
+async fn a_name_from_another_history_keeps_its_bucket(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("a", 99), Put("b", 0)]).await;
+    db.restore();
+    rig.edit(&[DeleteBucket]).await;
+    rig.rebuild(Consent::default()).await.unwrap();
+    assert!(rig.has_bucket().await);
+    rig.assert_names(&[("a", None), ("b", Some(0))]).await;
+}
+
+/// Every holder fetches all of it anew, whether the backup had it or only the nodes.
+async fn the_change_that_a_rebuild_begins_has_time_for_the_record(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    let bound_of_a_rebuild = async || {
+        db.restore();
+        rig.rebuild(Consent::default()).await.unwrap();
+        let change = rig.ask(|txn| async move { Ok(txn.fleet().change().cloned()) }.boxed()).await;
+        change.map(|it| it.due - it.began).unwrap()
+    };
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    let usual = bound_of_a_rebuild().await;
+    rig.edit(&[Large("a", 0); 16]).await;
+    for _ in 0..2 {
+        // A megabyte, at five a second.
+        let bound = bound_of_a_rebuild().await;
+        assert!(bound >= usual + Duration::from_millis(200), "{bound:?}, from {usual:?}");
+        rig.back_up().await;
+    }
 }
 
 async fn rows_that_a_node_has_made_up_are_never_replayed(db: &Scratch) {
