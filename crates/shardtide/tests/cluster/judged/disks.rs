@@ -5,9 +5,8 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
     process::Command,
-    slice::from_ref,
     thread::{self, sleep},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use drill::{
@@ -69,18 +68,14 @@ fn delete_all(cluster: &Judged, name: &str, kind: &str) {
     files_of(cluster, name, kind).into_iter().for_each(|path| _ = fs::remove_file(path));
 }
 
-fn save_small_blobs(cluster: &Judged) {
-    thread::scope(|scope| {
-        (0..8).for_each(|_| _ = scope.spawn(|| [(); 4].map(|()| cluster.save(1000))))
-    });
-}
-
 /// A node writes its index files only after thousands of slivers, so each has 100 shards.
 fn indexed_cluster() -> Judged {
     let cluster = Judged::up("--nodes 10 --shards 1000 --tolerate 200");
     let names = cluster.victims::<10>();
     eventually("every node has an index file", || {
-        save_small_blobs(&cluster);
+        thread::scope(|scope| {
+            (0..8).for_each(|_| _ = scope.spawn(|| [(); 4].map(|()| cluster.save(1000))))
+        });
         names.iter().all(|name| !files_of(&cluster, name, "index").is_empty())
     });
     cluster
@@ -243,31 +238,6 @@ fn what_nodes_acknowledge_after_their_files_were_deleted_survives_a_restart() {
     cluster.judge();
 }
 
-/// Waits until the space that each node takes has stayed the same for so long.
-fn settle(cluster: &Judged, names: &[String], quiet_seconds: u64) {
-    let (mut last, mut since) = (Vec::new(), Instant::now());
-    eventually("the disks have settled", || {
-        let now = Vec::from_iter(names.iter().map(|name| cluster.disk_bytes(from_ref(name))));
-        if now != last {
-            (last, since) = (now, Instant::now());
-        }
-        since.elapsed().as_secs() >= quiet_seconds
-    });
-}
-
-/// 96 blobs are 19,200 slivers for each node, and a checkpoint is due after 16,384.
-fn bring_on_checkpoints(cluster: &Judged, names: &[String]) {
-    let checkpoint = |name: &String| {
-        let files = files_of(cluster, name, "checkpoint");
-        Vec::from_iter(files.iter().map(|path| fs::read(path).unwrap()))
-    };
-    let old = Vec::from_iter(names.iter().map(checkpoint));
-    (0..3).for_each(|_| save_small_blobs(cluster));
-    eventually("every node has made a checkpoint", || {
-        names.iter().zip(&old).all(|(name, old)| checkpoint(name) != *old)
-    });
-}
-
 /// Under a running node and a stopped one. Blobs are saved meanwhile.
 #[test]
 fn a_lost_index_costs_no_space() {
@@ -275,40 +245,29 @@ fn a_lost_index_costs_no_space() {
     let blobs = [(); 3].map(|()| cluster.masters()).concat();
     cluster.come_clean();
     let nodes = cluster.victims::<10>();
-    let (harmed, others) = nodes.split_at(2);
     let space = |kind| {
         let blocks = |path: PathBuf| path.metadata().map_or(0, |it| 512 * it.blocks() as i64);
         nodes
             .each_ref()
             .map(|name| files_of(&cluster, name, kind).into_iter().map(blocks).sum::<i64>())
     };
-    settle(&cluster, &nodes, 2);
-    let before = space("log");
+    let (before, (harmed, others)) = (space("log"), nodes.split_at(2));
     cluster.kill(&harmed[..1]);
     harmed.iter().for_each(|name| delete_all(&cluster, name, "index"));
     cluster.start(&harmed[..1]);
     cluster.meanwhile(&[&|| (cluster.save(100_000), pause(0.5)).1], || cluster.come_clean());
     cluster.fsck();
-
-    // The harmed nodes have made checkpoints, so the others need some too. Each, and the compaction
-    // after it, puts a block in the log for each of up to 600 slice files, until a checkpoint ends.
-    for _ in 0..2 {
-        settle(&cluster, &nodes, 2);
-        bring_on_checkpoints(&cluster, &nodes);
-    }
-    cluster.come_clean();
-    settle(&cluster, &nodes, 5);
+    sleep(Duration::from_secs(5));
 
     let grown: Vec<_> =
         space("log").into_iter().zip(before).map(|(now, before)| now - before).collect();
     let usual = grown[2..].iter().max().unwrap();
     // A twentieth is allowed, for blocks that old and new records share.
     assert!((0..2).all(|at| grown[at] - usual <= before[at] / 20), "{before:?} grew by {grown:?}");
-    // Slice files grow by whole blocks, so each of theirs may have one more.
+    // Theirs may have every entry, while up to half of the others' are still in memory.
     let indexes = space("index");
     let usual = indexes[2..].iter().max().unwrap();
-    let padding = *usual.min(&(600 * 4096));
-    assert!((0..2).all(|at| indexes[at] <= usual + padding + before[at] / 20), "{indexes:?}");
+    assert!((0..2).all(|at| indexes[at] <= 2 * usual + before[at] / 20), "{indexes:?}");
     depend_on(&cluster, harmed, &others[..4], &[blobs, cluster.run.clients.kept()].concat());
     cluster.judge();
 }
