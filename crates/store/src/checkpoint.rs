@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, io, mem, sync::Arc};
 
-use protocol::{ClusterId, Slice, encoding};
+use protocol::{Slice, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
     segments::Lengths,
 };
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// The oldest record of a sliver in a memtable.
     pub replay_from: Position,
@@ -46,6 +46,10 @@ impl Checkpoint {
     pub fn open(data_dir: Arc<DataDir>) -> io::Result<(Register, Option<Checkpoint>)> {
         let (register, saved) = Register::open(data_dir, Name::Checkpoint)?;
         Ok((register, saved.and_then(|bytes| encoding::decode(&bytes).ok())))
+    }
+
+    fn names_no_cluster(&self) -> bool {
+        self.owner.as_ref().is_none_or(|owner| owner.cluster.is_none())
     }
 }
 
@@ -78,15 +82,14 @@ pub struct Checkpoints {
     removal_records: Vec<Position>,
     /// After a failure, wait for a commit to show that the disk works.
     paused: bool,
-    /// The one that the last checkpoint named, or the one that is due will.
-    cluster: Option<ClusterId>,
+    /// The newest checkpoint, for as long as it names no cluster.
+    unowned: Option<Checkpoint>,
 }
 
 impl Checkpoints {
     /// With the newest checkpoint, if there is one.
     pub fn open(shared: Arc<Shared>) -> io::Result<(Checkpoints, Option<Checkpoint>)> {
         let (register, newest) = Checkpoint::open(shared.data_dir.clone())?;
-        let owner = shared.owner.lock().clone();
         let (index, position) =
             newest.as_ref().map(|it| (it.index, it.position)).unwrap_or_default();
         let (changed, tail, underway, file_records, removal_records, paused) = Default::default();
@@ -103,11 +106,9 @@ impl Checkpoints {
             file_records,
             removal_records,
             paused,
-            cluster: owner.cluster,
+            unowned: newest.clone().filter(Checkpoint::names_no_cluster),
         };
-        if newest.as_ref().is_some_and(|it| it.owner != Some(owner)) {
-            checkpoints.make_due();
-        }
+        checkpoints.save_owner();
         Ok((checkpoints, newest))
     }
 
@@ -118,10 +119,7 @@ impl Checkpoints {
 
     pub fn note(&mut self, record: &Record) {
         self.paused = false;
-        let cluster = self.shared.owner.lock().cluster;
-        if mem::replace(&mut self.cluster, cluster) != cluster {
-            self.make_due();
-        }
+        self.save_owner();
         let Record { position, header, .. } = record;
         // A restart replays records that a checkpoint has seen already.
         if *position >= self.position {
@@ -217,9 +215,8 @@ impl Checkpoints {
             damaged,
             owner: Some(self.shared.owner.lock().clone()),
         };
-        let bytes = encoding::encode(&checkpoint);
         self.shared.data_dir.disk.sync_names()?;
-        self.register.save(&bytes)?;
+        self.save(checkpoint)?;
         self.shared.segments.note_checkpoint(replay_from.segment, &self.shared.data_dir);
         if self.saved_index != index.name() {
             self.shared.data_dir.discard(self.saved_index);
@@ -229,6 +226,22 @@ impl Checkpoints {
             replay_from,
             self.file_records.drain(..).chain(self.removal_records.drain(..expired)).collect(),
         ))
+    }
+
+    fn save(&mut self, checkpoint: Checkpoint) -> io::Result<()> {
+        self.register.save(&encoding::encode(&checkpoint))?;
+        self.unowned = Some(checkpoint).filter(Checkpoint::names_no_cluster);
+        Ok(())
+    }
+
+    /// Saves the newest checkpoint again, once the node has joined. A new one would flush a few
+    /// entries into a file for each slice. If this fails, the next record has it tried again.
+    fn save_owner(&mut self) {
+        let Some(newest) = &self.unowned else { return };
+        let owner = Some(self.shared.owner.lock().clone());
+        if newest.owner != owner {
+            _ = self.save(Checkpoint { owner, ..newest.clone() });
+        }
     }
 
     fn whole_tail(&self) -> Tail {
