@@ -40,6 +40,9 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<(ClusterDir, Status)> {
     }
 }
 
+/// Long enough for a gateway to dial nodes that started after it did, and to say so.
+const REDIAL: Duration = Duration::from_secs(10);
+
 pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status> {
     // A cluster that has data is better up in part than not at all.
     let excuse = |outcome: Result<()>| match outcome {
@@ -77,7 +80,16 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
         await_ready(&api).await.with_context(|| format!("{gateway} isn't ready"))?;
     }
     if founding {
-        return epoch::finish(&cluster_dir.api(&cluster_dir.gateways())?, Epoch(1)).await;
+        let api = cluster_dir.api(&cluster_dir.gateways())?;
+        // A gateway's last word may be from before there was a committee.
+        let began = Instant::now();
+        loop {
+            let status = epoch::finish(&api, Epoch(1)).await?;
+            if status.processes.iter().all(|it| it.unready.is_none()) || began.elapsed() > REDIAL {
+                return Ok(status);
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
     coordinators.ask(&GetStatus, TIMEOUT).await
 }
@@ -97,9 +109,6 @@ impl Coordinators {
 
 /// A cluster that is full, or has lost many nodes, must come up too, or nobody could mend it.
 async fn await_ready(gateway: &Api) -> Result<()> {
-    /// Long enough to dial nodes that started after the gateway did.
-    const REDIAL: Duration = Duration::from_secs(10);
-
     let began = Instant::now();
     let ready = async |to: &api::Gateway| {
         let answer = to.request(reqwest::Method::GET, "/readyz").send().await;
