@@ -11,7 +11,8 @@ It still refuses if the files are missing, since then somebody has been at the d
 
 **Tests.** `a_store_starts_though_both_its_identity_files_have_rotted`, `but_not_on_a_disk_that_gives_only_zeros`.
 
-**Cost.** A field in checkpoints and one in the identity. One more checkpoint after a node's first write, and at this version's first start on an older directory, which has no such protection until then.
+**Cost.** A field in checkpoints and one in the identity. The newest checkpoint is saved again after a node's first write, and at this version's first start on an older directory, which has no such protection until then.
+Forcing a new one instead made a file for every slice of a nearly empty node, which `garbage_gives_its_space_back` caught.
 
 **An independent check** broke the first fix, which solved for the salt from the CRC of one frame. That took any name and any cluster, so a disk in the wrong machine would have had its slivers
 deleted, or claimed for another cluster's stripes. One stale frame would also have given a wrong salt, and lost them all. The copy in the checkpoint has replaced it

@@ -140,6 +140,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [simulator-7](simulator-7.md) | fixed | An upload was refused while a slice was dropped | `a_put_for_a_slice_that_comes_back_waits_for_the_step_that_is_dropping_it` | that put waits a step |
 | [store-8](store-8.md) | fixed | What was removed in a salvage kept its space | `what_is_removed_during_a_salvage_gives_its_space_back` | some headers are read twice |
 | [D9](D9.md) | fixed | A node with both identity files rotten wouldn't start | `a_store_starts_though_both_its_identity_files_have_rotted` | a field in checkpoints |
+| [store-12](store-12.md) | mostly fixed | An index lost under a running node was forgotten one file at a time, which cost space | `a_lost_index_costs_no_space` | a look at every file's size |
+| [local-up](local-up.md) | fixed | A new cluster warned of a gateway that was ready | `status_warns_of_a_fleet_that_cannot_be_planned_for` | up to two heartbeats at a first start |
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
 | [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |

@@ -51,6 +51,14 @@ impl Flaws {
     pub fn is_empty(&self) -> bool {
         self.names.lock().is_empty()
     }
+
+    fn has_missing_slice_file(&self, shared: &Shared) -> bool {
+        let names = self.names.lock().clone();
+        names.into_iter().any(|name| {
+            matches!(name, Name::Slice(partition, _) if length(shared, partition, name).is_some())
+                && matches!(shared.data_dir.size(name), Ok(0))
+        })
+    }
 }
 
 /// Notes which of the next few files are short or blank.
@@ -148,6 +156,10 @@ impl Audit {
     /// Takes in the flaws that are real. A file that was rightly deleted can seem to have one.
     /// False if there were none.
     pub fn plan(&mut self, shared: &Shared, reclaimer: &Reclaimer) -> bool {
+        // What took one file may have taken more. Left to the readers, each would cost a commit.
+        if self.is_done() && shared.flaws.has_missing_slice_file(shared) {
+            _ = check_every_length(shared);
+        }
         let (mut depth, mut is_any) = (None, false);
         let names = mem::take(&mut *shared.flaws.names.lock());
         for name in names {

@@ -42,12 +42,16 @@ impl Writer {
             self.checkpoints.make_due();
         }
         self.is_resting &= !self.audit.plan(&self.shared, &self.reclaimer);
-        let outcome = if self.checkpoints.has_work() {
+        // What the audit hasn't forgotten yet, readers have forgotten one file at a time. Those
+        // commits make checkpoints due, so the audit would never get its turn after them.
+        let is_auditing = !self.is_resting && !self.audit.is_done();
+        let must_wait = self.checkpoints.has_work() && self.checkpoints.is_overdue();
+        let outcome = if is_auditing && !must_wait {
+            self.audit_step().inspect_err(|_| self.is_resting = true).map_err(Error::from)
+        } else if self.checkpoints.has_work() {
             self.checkpoint().map_err(Error::from)
         } else if self.is_resting {
             Ok(())
-        } else if !self.audit.is_done() {
-            self.audit_step().inspect_err(|_| self.is_resting = true).map_err(Error::from)
         } else if !self.salvage.is_done() {
             self.salvage().inspect_err(|_| self.is_resting = true)
         } else {
