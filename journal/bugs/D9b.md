@@ -12,3 +12,6 @@ or if its name is unknown and any node has been forgotten.
 **Cost.** A node that first joined after the last rebuild, and loses both identity files, has to be emptied, as all had to before D9. Its name proves nothing, since an empty directory may have joined under it.
 
 **Left,** by reading. A rebuild takes a directory with no mark for empty, says so, and counts its shards as missing. And a forgotten node's directory with no mark is let in if a member has its name and its secret still works.
+
+**An independent check,** by reading, found two more cases, which are open. An empty directory that joins under a left-out node's name may inherit a forgotten node's number, and then the old directory is admitted without its mark.
+And a node that is newer than the last rebuild is refused, with no way to recover its slivers if blobs need them.

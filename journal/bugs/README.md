@@ -74,7 +74,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-12](recovery-12.md), A4 | fixed | A listing that met a restore lacked objects | `a_listing_that_meets_a_restore_fails` | a lookup for each page |
 | [recovery-13](recovery-13.md) | fixed | An edit that came an hour late was applied again | `a_copy_that_comes_after_its_key_is_forgotten_is_refused` | a call for each edit |
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
-| [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | such rot also shuts out a node that is newer than the rebuild |
+| [D9b](D9b.md) | partly fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | such rot also shuts out a node that is newer than the rebuild |
 | | | **Fixed: wrong answers** | | |
 | [change-20](change-20.md) | fixed | A dead node that restarted counted as well, though nobody could call it | `a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called` | one probe when a dead node joins |
 | [A8](A8.md) | fixed | A lost blob passed for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | its page of an S3 listing gets 503 |

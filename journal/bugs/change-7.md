@@ -43,3 +43,5 @@ Repairs that no change waits for have every other turn, and still cost a scan ea
 
 It did not accept 2.5 in place of 2.0. The bound has two scans, and in one seed the busiest helper passes that too, so it is not only helpers with rate to spare. The old limit is back, as the test of [change-7c](change-7c.md), for both figures.
 The ordinary test of that model has 2.5 for both, and the change's bound, since with 2 it would fail by chance.
+
+**Open, from reading.** A rebuilder that has failed during the change leaves the scan, and any restart counts as that. So after a rolling restart none shares it. How late that makes a change is not measured.

@@ -10,3 +10,5 @@ On f9ad484 two such runs gave 3 and 5%.
 **Test.** That test, unchanged. Six runs at once gave 1 to 5.2%, so **it can still fail on a busy disk.** What is left comes with an extra checkpoint, and is not traced.
 
 **Cost.** The writer looks at the size of every file when it first hears of a missing one.
+
+Eight more at once all passed, at under 4%. **An independent check,** by reading, found no lost data. If a step of the audit keeps failing under steady uploads, checkpoints wait until they are overdue, and puts then wait for them.
