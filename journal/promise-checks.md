@@ -41,7 +41,7 @@ On f698d1d, 53 of the 56 black-box repros no longer showed their bug. These did,
 
 In `power-cut`, on a shared disk, one of two coordinators on SQLite got `database is locked` four times. Three times it was called dead, and twice an `fsck` took 20 s.
 Uploads went on. SQLite's lock has no queue, which is the likely cause, and 6b9345b logged the same error in other scenarios.
-The two builds were then run side by side on seed 202, to compare them. Neither showed it, and both held every promise.
+The two builds were then run side by side on seed 202, to compare them. Neither showed it, and both held every promise. It is [fixed](bugs/sqlite-lock.md) since.
 
 ## Changes to the checks
 

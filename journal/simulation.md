@@ -103,7 +103,7 @@ Seed 37 of d85e5aa was a false alarm: the judge took two sick nodes of unequal s
 
 It also showed these, which stay:
 
-- Seed 207 of `busy-ledger` fails on 5f49548, as the only one of 200: load alone makes two nodes dead, with a dead-after of 2 s. Probably two coordinators in turn took their heartbeats, and then couldn't get SQLite's lock.
+- [Fixed since](bugs/sqlite-lock.md): seed 207 of `busy-ledger` fails on 5f49548, as the only one of 200: load alone makes two nodes dead, with a dead-after of 2 s. Probably two coordinators in turn took their heartbeats, and then couldn't get SQLite's lock.
 - A previous holder that restarts forgets the rot that it had found. With a repair rate far below the rate of uploads, and rot and `fsck` every few seconds, one change took 224 s of 219.
 - A ledger recovery keeps whatever it can read, even a failed upload's stripe on exactly n − 2f shards. The next fault loses that, and it stays lost in `status`.
 - After a recovery, garbage on a disk that is then rolled back has no lease, and is never collected.

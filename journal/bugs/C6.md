@@ -10,7 +10,9 @@ outlasted 60 s. No byte was wrong, and it recovered once the load stopped.
 
 - **A gateway bounds its work in bytes, and not in time.** It takes on over 30 s of uploads. Their editors give up and send them again, and the nodes store and then delete what was
   delivered. A delivery that outlasts its 20 s is sent again too, which may be why [a gateway on a full network](../real-machines.md#2000-nodes-with-whole-machines-replaced) sent 3.3 bytes for 2.4.
-- **A coordinator that is starved refuses heartbeats,** and each node then calls every coordinator about three times a second. Uploads fail meanwhile with "the ledger is unreachable".
+- **A coordinator that is starved refuses heartbeats,** and each node then called every coordinator about three times a second. Uploads fail meanwhile with "the ledger is unreachable".
+  After one quick try a node now waits a whole heartbeat (`a_node_whose_heartbeats_are_refused_sends_no_more_than_usual`), which can make it 0.75 s later to find that a coordinator is back.
+  Each heartbeat still goes to every coordinator, since any of them may be the next to get the lock. That wasn't run on a saturated fleet.
 - **A node that has missed one write calls 900 helpers for it,** and when many do, the handshakes queue ahead of heartbeats. On 400 real nodes each such repair cost about 0.3 s of
   processor time, but 121 of them were healed with no false death. In the simulator, where nothing has priority, all 50 nodes count as failed.
 
@@ -19,6 +21,6 @@ nine tenths of the capacity. But 200 real nodes on one core, offered 480 uploads
 in one pair and 9 against 28 in another, and a third showed no gain. The machine was busy with other work. Fewer than 32 clients may not be refused, and that many at each of two gateways
 were already 20 s of work. It was not kept.
 
-**Fixes to try.** That bound, with a lower floor. Heartbeats that back off from a slow coordinator. Turns for the repair of missed writes, given by the coordinators.
+**Fixes to try.** That bound, with a lower floor. Turns for the repair of missed writes, given by the coordinators.
 
 **Test.** `missed_writes_on_a_crowded_machine_get_no_node_called_dead`, or `scripts/simulate 1 --red-stuff --crowd missed-writes`. It shows only the third cause.

@@ -1,11 +1,20 @@
-# E5a: an operator's change in a partition replaces healthy nodes
+# E5a: an operator's change in a partition replaced healthy nodes
 
-**Open.** No fix has been tried.
+**How it showed.** Five nodes of ten, with 10 shards where f is 4, were cut off for 30 s. That counts as an outage, so no change started by itself. But `epoch advance` replaced them.
 
-**How it shows.** Five nodes of ten, with 10 shards where f is 4, are cut off for 30 s. That counts as an outage, so no change starts by itself. But the plan that `epoch advance` would carry out replaces them.
+**Cause.** Only `Fleet::trigger` looked at the outage. `is_due_for_replacement` went by each node's own diagnosis.
 
-**Cause.** Only `Fleet::trigger` looks at the outage. `is_due_for_replacement` goes by each node's own diagnosis.
+**Fix.** During an outage the fleet lists the nodes whose fault may be no more than that, as `cut_off`, and no plan replaces them. Nodes that are really gone must still be replaceable, so it does if:
 
-**A fix to try.** While over 2f shards are in trouble, let silence replace nobody who wasn't retired. An operator must still be able to replace nodes that are really gone.
+- the node was retired, or its fault had lasted dead-after when the outage was noticed;
+- its machine refuses a connection when the command is given, as after a crash of the process;
+- the command has `--trust-ledger`, which gives the missing nodes up.
 
-**Test.** `an_operators_change_in_a_partition_replaces_no_healthy_node`.
+The judge no longer excuses a node that an operator's change replaces in an outage.
+
+**Tests.** `an_operators_change_in_a_partition_replaces_no_healthy_node`, `in_a_partition_a_change_still_replaces_the_retired_and_those_that_were_dead_before`,
+`in_an_outage_a_change_replaces_only_nodes_that_are_known_to_be_gone`, and `healthy-nodes-stay`.
+
+**Cost.** If machines with over 2f shards lose power together, they must be retired before a change lets uploads work again. `status` says so. In an outage `epoch plan` and `epoch advance` take up to a second more. A field in the fleet's record, with a default.
+
+**What remains.** A firewall that rejects packets, where most drop them, looks like a crash.

@@ -1,11 +1,15 @@
-# E5b: a short outage of the coordinators adds to a node's silence
+# E5b: a short outage of the coordinators added to a node's silence
 
-**Open.** No fix has been tried.
+**How it showed.** With a dead-after of 10 s, a node was away for 7 s, and then no coordinator heard anybody for 4. A change that was due then replaced it.
 
-**How it shows.** With a dead-after of 10 s, a node is away for 7 s, and then no coordinator hears anybody for 4. A change that is due then replaces it. Without those 4 s it stays.
+**Cause.** Silence was the ledger's time since the last heartbeat. `Fleet::diagnose` notices an outage only once the others have been silent for half of dead-after.
 
-**Cause.** Silence is the ledger's time since the last heartbeat. `Fleet::diagnose` notices an outage only once the others have been silent for half of dead-after.
+**Fix.** [Time in which no node at all was heard](../../crates/protocol/src/fleet/evidence/deafness.rs) counts towards no replacement, for silence or for failed probes. A silent node still counts
+against f after dead-after, since every node may really have gone. The judge no longer excuses such a replacement.
 
-**A fix to try.** Don't count time in which no coordinator heard anyone.
+**Tests.** `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence`, `nor_to_the_time_for_which_a_node_cannot_be_called`,
+`short_outages_do_not_put_off_the_replacement_of_a_dead_node_for_ever`, and `healthy-nodes-stay`.
 
-**Test.** `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence`.
+**Cost.** A dead node is replaced that much later. Three fields in the liveness record, with defaults.
+
+**What remains.** A gap of under two heartbeats and a quarter of a second can't be told from the usual ones, and still counts.

@@ -17,15 +17,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | – |
 | [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
-| [E5a](E5a.md) | open | An operator's change in a partition replaces healthy nodes | `an_operators_change_in_a_partition_replaces_no_healthy_node` | no fix tried |
-| [E5b](E5b.md) | open | A short outage of the coordinators adds to a node's silence | `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence` | no fix tried |
 | [change-22](change-22.md) | open | A helper whose disk is never idle doesn't read back by the bound | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | no fix tried |
-| [change-21](change-21.md) | open | `epoch advance` gives another bound than `epoch plan` told | `a_change_has_the_bound_that_its_plan_told` | no fix tried |
 | [D8](D8.md) | open | A transfer that has begun fails after 20 s without memory | `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves` | no fix tried |
 | [E7c](E7c.md) | open | A node that keeps restarting deletes nothing | `a_node_that_restarts_more_often_than_the_delay_still_deletes` | no fix tried |
 | [gateway-17](gateway-17.md) | open | boto3's default presigned URLs get 501 if they have a content type | `a_default_presigned_url_of_boto3_may_have_a_content_type` | no fix tried |
 | | | **Open, with no test yet** | | |
-| [a busy ledger](../simulation.md) | open, no test yet | With three coordinators on a saturated SQLite file and a dead-after of 2 s, well nodes were called dead | – | no fix tried |
 | B4 | open, no test yet | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads. Names, holds and tokens are [fixed](recovery-6.md) | – | – |
 | B5 | open, no test yet | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
 | A5 | open, no test yet | Old copies are released before a successor's fault has shown. It now [reads back](change-4.md) only what it held at the switch | – | – |
@@ -46,7 +42,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | E7 | open, no test yet | Deleted bytes stay on hard disks, and behind an open upload. The rest is [E7c](E7c.md) | – | – |
 | E8 | open, no test yet | On crowded machines repair's traffic passes 1.25 times, and the grid reads too much for small ranges | – | – |
 | F2 | open, no test yet | Any write token can delete any object, and no log has requests | – | – |
-| [sqlite-lock](../promise-checks.md#seen-and-no-promise-broken) | open, no test yet | On SQLite and a slow disk, a coordinator waits so long for the lock that it is called dead | – | – |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
 | [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | a field in three messages |
@@ -77,6 +72,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D9b](D9b.md) | partly fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | such rot also shuts out a node that is newer than the rebuild |
 | | | **Fixed: wrong answers** | | |
 | [change-20](change-20.md) | fixed | A dead node that restarted counted as well, though nobody could call it | `a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called` | one probe when a dead node joins |
+| [E5a](E5a.md) | fixed | An operator's change in a partition replaced healthy nodes | `an_operators_change_in_a_partition_replaces_no_healthy_node` | machines with over 2f shards that are off must be retired |
+| [E5b](E5b.md) | fixed | A short outage of the coordinators added to a node's silence | `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence` | a dead node is replaced that much later |
+| [change-21](change-21.md) | fixed | `epoch advance` gave another bound than `epoch plan` told | `a_change_has_the_bound_that_its_plan_told` | a plan writes to the ledger |
+| [sqlite-lock](sqlite-lock.md) | fixed | Behind a busy SQLite ledger, well nodes and coordinators were called dead | `a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock` | a twentieth of a saturated coordinator's time |
+| [slow-writes](slow-writes.md) | fixed | A disk that was only slow was called hung | `a_node_whose_writes_are_only_slow_is_not_called_hung` | none |
+| [false-alarm](false-alarm.md) | fixed | The log called stripes lost that were not | `a_loss_is_an_error_only_once_it_has_stood_and_only_once` | the alarm is 10 s later |
 | [A8](A8.md) | fixed | A lost blob passed for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | its page of an S3 listing gets 503 |
 | [A10](A10.md) | fixed | Without the ledger a gateway served deleted blobs | `without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted` | a round trip in an outage |
 | [gateway-3](gateway-3.md) | fixed | `put -r` left files out | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | a second `stat` of each file |

@@ -1,11 +1,12 @@
-# change-21: `epoch advance` gives another bound than `epoch plan` told
+# change-21: `epoch advance` gave another bound than `epoch plan` told
 
-**Open.** No fix has been tried.
+**How it showed.** The disks' timed rates halved between the two commands, and nothing else changed. The part of the bound that goes by bytes doubled.
 
-**How it shows.** The disks' timed rates halve between the two commands, and nothing else changes. The part of the bound that goes by bytes doubles.
+**Cause.** `Coordinator::advance` planned anew, from the latest heartbeats.
 
-**Cause.** `Coordinator::advance` plans anew, from the latest heartbeats, and answers with only the epoch.
+**Fix.** `epoch plan` [keeps the figures that it went by](../../crates/coordinator/src/told.rs) in the ledger. The next change goes by them, whichever coordinator begins it and
+whoever is in its committee, if it begins within an hour. As ever, T counts what is stored at the switch.
 
-**A fix to try.** Reuse the last plan's `Pace` while its committee is the same, and have `advance` print the bound.
+**Test.** `a_change_has_the_bound_that_its_plan_told`, which now advances through the other coordinator.
 
-**Test.** `a_change_has_the_bound_that_its_plan_told`.
+**Cost.** A plan writes a document of about 5 bytes a node, and takes no commit number. If the disks really have slowed since the plan, the change says that it is late, where it used to lengthen its bound.

@@ -24,7 +24,9 @@ use crate::{
 
 impl Coordinator {
     pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, RpcError> {
-        Ok(self.snapshot().await?.plan().await?.map_err(RpcError::invalid)?.forecast)
+        let mut snapshot = self.snapshot_to_tell().await?;
+        self.find_the_gone(&mut snapshot).await;
+        Ok(snapshot.plan().await?.map_err(RpcError::invalid)?.forecast)
     }
 
     /// It plans again only if another command or a node has changed the fleet meanwhile.
@@ -36,13 +38,18 @@ impl Coordinator {
         loop {
             // This detects a new instance, if there is one, so that the rollback check below is for
             // it.
-            let snapshot = self.snapshot().await?;
+            let mut snapshot = self.snapshot().await?;
             // A restored ledger could otherwise choose mark replicas that can't detect the rollback
             // (rule 6).
             let checked =
                 if call.trust_ledger { None } else { self.await_rollback_check().await.ok() };
             if let Some(epoch) = already_advanced(&snapshot.fleet, call, checked.is_some())? {
                 return Ok(epoch);
+            }
+            match call.trust_ledger {
+                // Whoever says so has given the missing nodes up.
+                true => Arc::make_mut(&mut snapshot.fleet).cut_off.clear(),
+                false => self.find_the_gone(&mut snapshot).await,
             }
             let plan = snapshot.plan().await?.map_err(RpcError::invalid)?;
             let advanced = self.ledger.transact(vec![liveness::prefetch()], move |txn| {

@@ -6,20 +6,24 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use ledger::{LedgerCache, Txn};
 use protocol::{
     Epoch, RpcError,
     fleet::{Fleet, Plan, Usage},
     planner::Unplannable,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Coordinator,
     liveness::{self, Liveness},
     space::usage,
+    told::{self, DiskRates},
 };
+
+/// A machine that is up says within a round trip that nothing listens on a port.
+const REFUSAL_WITHIN: Duration = Duration::from_secs(1);
 
 /// All that a plan is made from.
 pub struct Snapshot {
@@ -32,6 +36,12 @@ impl Snapshot {
     fn of(cache: &LedgerCache, liveness: &Liveness) -> Snapshot {
         let fleet = cache.view().fleet.clone();
         Snapshot { fleet, usage: usage(cache, liveness), now: cache.now() }
+    }
+
+    /// Nodes that have joined since those figures were taken keep their own.
+    fn going_by(mut self, told: DiskRates) -> Snapshot {
+        self.usage.disk_rates.iter_mut().zip(told).for_each(|(rate, told)| *rate = told);
+        self
     }
 
     pub async fn plan(&self) -> Result<Result<Plan, Unplannable>, RpcError> {
@@ -59,8 +69,34 @@ pub async fn switch(txn: &mut Txn, plan: &Plan, from: &Fleet) -> ledger::Result<
 impl Coordinator {
     /// It has all that was committed before this call.
     pub(crate) async fn snapshot(&self) -> Result<Snapshot, RpcError> {
+        let told = self.ledger.transact(vec![told::prefetch()], |txn| told::read(txn).boxed());
+        self.snapshot_with(told.await?)
+    }
+
+    /// The same, with the newest figures of the disks, which the next change will then go by.
+    pub(crate) async fn snapshot_to_tell(&self) -> Result<Snapshot, RpcError> {
+        let rates = self.liveness().vitals.iter().map(|vitals| vitals.disk_rate).collect();
+        let told = self.ledger.transact(vec![], |txn| told::record(txn, rates).boxed());
+        self.snapshot_with(told.await?)
+    }
+
+    fn snapshot_with(&self, told: DiskRates) -> Result<Snapshot, RpcError> {
         let liveness = self.liveness();
-        self.current(|cache| Snapshot::of(cache, &liveness)).await
+        self.with_cache(|cache| Snapshot::of(cache, &liveness).going_by(told))
+    }
+
+    /// A node whose machine refuses a connection is not just cut off, so it may be replaced even
+    /// in an outage.
+    pub(crate) async fn find_the_gone(&self, snapshot: &mut Snapshot) {
+        let fleet = snapshot.fleet.clone();
+        let dials = Vec::from_iter(fleet.cut_off.iter().map(|&node| {
+            timeout(REFUSAL_WITHIN, self.network.is_refused(&fleet.member(node).profile.address))
+        }));
+        for (node, is_refused) in fleet.cut_off.iter().zip(join_all(dials).await) {
+            if is_refused == Ok(true) {
+                Arc::make_mut(&mut snapshot.fleet).cut_off.remove(node);
+            }
+        }
     }
 
     /// Starts the changes that need no operator.
@@ -77,11 +113,9 @@ impl Coordinator {
     /// If a change is due, says whether it could be planned.
     async fn change_if_due(&self) -> Result<Option<bool>, RpcError> {
         let liveness = self.liveness();
-        let due = self.with_cache(|cache| {
-            let trigger = cache.view().fleet.trigger(&liveness.evidence, cache.now())?;
-            Some((trigger, Snapshot::of(cache, &liveness)))
-        })?;
-        let Some((trigger, snapshot)) = due else { return Ok(None) };
+        let due = self.with_cache(|it| it.view().fleet.trigger(&liveness.evidence, it.now()))?;
+        let Some(trigger) = due else { return Ok(None) };
+        let snapshot = self.snapshot().await?;
         let plan = snapshot.plan().await?.ok();
         let Snapshot { fleet, now, .. } = snapshot;
         let Some(plan) = plan.filter(|plan| fleet.is_worth_starting(trigger, plan, now)) else {

@@ -17,7 +17,8 @@ use futures::{
 use host::Simulated;
 use parking_lot::Mutex;
 use sqlx::{
-    Any, AnyConnection, ConnectOptions, Connection, Either, Error, Execute, Executor, SqlStr,
+    Any, AnyConnection, AssertSqlSafe, ConnectOptions, Connection, Either, Error, Execute,
+    Executor, SqlStr,
     any::{AnyArguments, AnyConnectOptions, AnyQueryResult, AnyRow, AnyStatement, AnyTypeInfo},
 };
 use tokio::time::{Instant, sleep};
@@ -27,6 +28,11 @@ use crate::writer::Writer;
 
 /// How long a writer waits for SQLite's lock.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// SQLite's lock has no queue. By itself a waiter would soon try only ten times a second, and so miss
+/// every moment for which a busy coordinator lets go.
+pub const TRY_LOCK_EVERY: Duration = Duration::from_millis(2);
+
 const SQLITE_BUSY: &str = "5";
 
 /// How long a transaction may wait for its coordinator's next statement, as on PostgreSQL.
@@ -52,8 +58,7 @@ impl SqlConnection {
             }
         };
         if db.backend_name() == "SQLite" {
-            let pragma = format!("PRAGMA busy_timeout = {}", busy_timeout.as_millis());
-            db.execute(sqlx::AssertSqlSafe(pragma)).await?;
+            db.execute(set_busy_timeout(busy_timeout)).await?;
         }
         Ok(db)
     }
@@ -106,12 +111,10 @@ impl SimulatedConnection {
                 Some(db) => block_on(db.fetch_many((sql.clone(), arguments.take())).collect()),
                 None => return Err(Error::Io(io::ErrorKind::BrokenPipe.into())),
             };
-            // Only `BEGIN IMMEDIATE` waits for the lock, and it has no arguments.
-            let must_wait = sql.as_str().starts_with("BEGIN") && is_busy(replies.first());
-            if !must_wait || began.elapsed() >= BUSY_TIMEOUT {
+            if !takes_lock(&sql) || !must_wait(&replies, began) {
                 break replies;
             }
-            sleep(began.elapsed().clamp(Duration::from_millis(1), BUSY_TIMEOUT / 40)).await;
+            sleep(TRY_LOCK_EVERY).await;
         };
         self.idle = self.is_writer.then(|| self.roll_back_when_idle());
         self.host.ledger_delay().await?;
@@ -126,6 +129,40 @@ impl SimulatedConnection {
             close(db.lock().take_if(|db| block_on(db.execute("ROLLBACK")).is_ok()));
         }))
     }
+}
+
+fn set_busy_timeout(limit: Duration) -> AssertSqlSafe<String> {
+    AssertSqlSafe(format!("PRAGMA busy_timeout = {}", limit.as_millis()))
+}
+
+/// Only `BEGIN IMMEDIATE` waits for SQLite's lock, and it has no arguments.
+fn takes_lock(sql: &SqlStr) -> bool {
+    sql.as_str().starts_with("BEGIN")
+}
+
+async fn take_lock(db: &mut AnyConnection, begin: SqlStr) -> Result<Vec<Reply>, Error> {
+    db.execute(set_busy_timeout(Duration::ZERO)).await?;
+    let began = Instant::now();
+    let replies = loop {
+        let replies: Vec<_> = db.fetch_many(begin.clone()).collect().await;
+        if !must_wait(&replies, began) {
+            break replies;
+        }
+        sleep(TRY_LOCK_EVERY).await;
+    };
+    db.execute(set_busy_timeout(BUSY_TIMEOUT)).await?;
+    Ok(replies)
+}
+
+fn must_wait(replies: &[Reply], began: Instant) -> bool {
+    is_busy(replies.first()) && began.elapsed() < BUSY_TIMEOUT
+}
+
+fn all_at_once<'e>(
+    replies: impl Future<Output = Result<Vec<Reply>, Error>> + Send + 'e,
+) -> BoxStream<'e, Reply> {
+    let replies = replies.map(|it| it.unwrap_or_else(|lost| vec![Err(lost)]));
+    replies.map(stream::iter).flatten_stream().boxed()
 }
 
 fn is_busy(reply: Option<&Reply>) -> bool {
@@ -146,17 +183,23 @@ fn close(db: Option<AnyConnection>) {
 impl<'c> Executor<'c> for &'c mut SqlConnection {
     type Database = Any;
 
-    fn fetch_many<'e, 'q: 'e, E: 'q + Execute<'q, Any>>(self, query: E) -> BoxStream<'e, Reply>
+    fn fetch_many<'e, 'q: 'e, E: 'q + Execute<'q, Any>>(self, mut query: E) -> BoxStream<'e, Reply>
     where
         'c: 'e,
     {
         match self {
-            SqlConnection::Direct(db) => db.fetch_many(query),
-            SqlConnection::Writer(writer) => writer.fetch_many(query).boxed(),
-            SqlConnection::Simulated(db) => {
-                let replies = db.run(query).map(|it| it.unwrap_or_else(|lost| vec![Err(lost)]));
-                replies.map(stream::iter).flatten_stream().boxed()
+            SqlConnection::Direct(db) => {
+                if db.backend_name() != "SQLite" {
+                    return db.fetch_many(query);
+                }
+                match (query.take_arguments(), query.sql()) {
+                    (Ok(None), sql) if takes_lock(&sql) => all_at_once(take_lock(db, sql)),
+                    (Ok(arguments), sql) => db.fetch_many((sql, arguments)),
+                    (Err(why), _) => stream::iter([Err(Error::Encode(why))]).boxed(),
+                }
             }
+            SqlConnection::Writer(writer) => writer.fetch_many(query).boxed(),
+            SqlConnection::Simulated(db) => all_at_once(db.run(query)),
         }
     }
 

@@ -10,9 +10,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::{background::Threads, watchdog::Watchdog};
 
-/// A disk that keeps one read waiting for as long as an upload may has failed. The store times
-/// them: a call for many reads, or behind many, can be overdue on a disk that is only busy.
-const READ_HUNG_AFTER: Duration = Put::WITHIN;
+/// A disk that keeps one call waiting for as long as an upload may has failed. The store times
+/// them: a request for many, or behind many, can be overdue on a disk that is only busy.
+const HUNG_AFTER: Duration = Put::WITHIN;
 
 /// No sound disk keeps one call for this long. It may yet answer, so that is no diagnosis, but it
 /// shows well within the shortest bound of a change.
@@ -102,13 +102,19 @@ impl DiskHealth {
         }
         DiskCondition {
             reads_fail: state.reads.is_failing(state.dead_after) || self.reads_hang(),
-            writes_fail: state.writes.is_failing(state.dead_after) || self.writes.check().is_err(),
+            writes_fail: state.writes.is_failing(state.dead_after) || self.writes_hang(),
             full: state.full_at.is_some_and(|at| at.elapsed() < FULL_FOR),
         }
     }
 
     pub fn reads_hang(&self) -> bool {
-        self.store.longest_read() >= READ_HUNG_AFTER
+        self.store.longest_read() >= HUNG_AFTER
+    }
+
+    /// A write that is overdue has hung unless the disk is ending one call after another.
+    fn writes_hang(&self) -> bool {
+        let stood_still = self.store.longest_write().max(self.store.since_last_write());
+        self.writes.check().is_err() && stood_still >= HUNG_AFTER
     }
 
     pub fn is_stuck(&self) -> bool {

@@ -9,9 +9,15 @@ use tokio::time::Instant;
 
 use crate::{Advice, Cache, Disk, File, Limits};
 
-/// When each call that is under way began.
 #[derive(Clone, Default)]
-pub struct Calls(Arc<Mutex<Vec<Instant>>>);
+pub struct Calls(Arc<Mutex<Times>>);
+
+#[derive(Default)]
+struct Times {
+    /// When each call that is under way began.
+    began: Vec<Instant>,
+    last_ended: Option<Instant>,
+}
 
 /// A call is under way until this is dropped.
 pub struct Call<'a>(&'a Calls, Instant);
@@ -19,7 +25,7 @@ pub struct Call<'a>(&'a Calls, Instant);
 impl Calls {
     pub fn begin(&self) -> Call<'_> {
         let start = Instant::now();
-        self.0.lock().push(start);
+        self.0.lock().began.push(start);
         Call(self, start)
     }
 
@@ -29,15 +35,20 @@ impl Calls {
     }
 
     pub fn longest(&self) -> Duration {
-        self.0.lock().iter().min().map_or(Duration::ZERO, Instant::elapsed)
+        self.0.lock().began.iter().min().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    pub fn since_last_ended(&self) -> Duration {
+        self.0.lock().last_ended.map_or(Duration::MAX, |at| at.elapsed())
     }
 }
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
         let mut calls = self.0.0.lock();
-        let place = calls.iter().position(|&other| other == self.1).expect("it was pushed");
-        calls.swap_remove(place);
+        let place = calls.began.iter().position(|&other| other == self.1).expect("it was pushed");
+        calls.began.swap_remove(place);
+        calls.last_ended = Some(Instant::now());
     }
 }
 

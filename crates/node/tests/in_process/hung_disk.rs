@@ -226,13 +226,30 @@ async fn a_node_whose_reads_hang_counts_against_f_until_they_end() {
 /// A call for many reads is overdue for longer than a disk may hang, but each of them ends.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_node_whose_reads_are_only_slow_does_not_count_against_f() {
-    with_a_sick_leaver(Io::Read, slow_down, async |client| {
+    with_a_sick_leaver(Io::Read, slow_down::<5>, async |client| {
         await_margin(client, 1).await;
         assert!(!fetch(client, LEAVER, 9).await, "the call was to be overdue");
         while !fetch(client, LEAVER, 1).await {
             assert_eq!(client.call(&GetStatus).await.unwrap().nodes_can_fail, 1);
             sleep(Duration::from_millis(100)).await;
         }
+    })
+    .await;
+}
+
+/// The second upload waits for the first's sync and then for its own, which makes it overdue.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_node_whose_writes_are_only_slow_is_not_called_hung() {
+    with_a_sick_leaver(Io::Sync, slow_down::<14>, async |client| {
+        let watch = async {
+            save(client, vec![8; 100_000]).await;
+            save(client, vec![9; 100_000]).await;
+            loop {
+                assert_eq!(client.call(&GetStatus).await.unwrap().nodes[LEAVER].fault, None);
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        _ = timeout(Duration::from_secs(30), watch).await;
     })
     .await;
 }
@@ -298,7 +315,7 @@ async fn a_successor_counts_against_f_for_what_nobody_offers_though_its_predeces
 /// It still serves downloads, so what it has must count when parts or a copy are judged.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_node_that_is_too_busy_for_repairs_still_says_what_it_has() {
-    with_a_sick_leaver(Io::Read, slow_down, async |client| {
+    with_a_sick_leaver(Io::Read, slow_down::<5>, async |client| {
         let (leaver, fetch) = reads_of(client, LEAVER, 9).await;
         assert!(leaver.call(&FetchForDecode(fetch)).await.is_err(), "the call was to be overdue");
         assert_eq!(readable_shards(client).await, 4);
@@ -546,12 +563,12 @@ impl Cluster {
     }
 }
 
-/// Lets the waiting reads through every five seconds.
-fn slow_down(mut locked: Locked) -> Option<Locked> {
+/// Lets the waiting calls through every so many seconds.
+fn slow_down<const SECONDS: u64>(mut locked: Locked) -> Option<Locked> {
     tokio::spawn(async move {
         loop {
-            sleep(Duration::from_secs(5)).await;
-            // Queues behind the reads that are waiting, and ahead of the next.
+            sleep(Duration::from_secs(SECONDS)).await;
+            // Queues behind the calls that are waiting, and ahead of the next.
             let again = Locked::rwlock(&locked).clone().write_owned();
             (locked, ()) = futures::join!(again, async move { drop(locked) });
         }

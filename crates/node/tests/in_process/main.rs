@@ -9,6 +9,7 @@ mod flood;
 mod hung_disk;
 mod lookups;
 mod many_sums;
+mod refused;
 mod rig;
 mod slow_marks;
 mod stale_view;

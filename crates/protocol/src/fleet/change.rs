@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Contents, Fault, Fleet, Member, Pace, Reading, Usage, Word};
+use super::{Assignment, Contents, Fault, Fleet, Pace, Reading, Usage, Word};
 use crate::{
     Epoch, Incarnation, NodeId, RebuildCost, Shard, ShardSet, Slice, Volume,
     planner::{self, Candidate, Placement, Unplannable},
@@ -120,23 +120,24 @@ impl Fleet {
     ) -> Result<Plan, Unplannable> {
         let bytes = |volume: Volume| placements.get(volume.index()).map_or(0, |it| it.slice_bytes);
         let shares = self.shares();
-        let without = |goes: &dyn Fn(&Member) -> bool, stretch: f64| {
+        let without = |goes: &dyn Fn(NodeId) -> bool, stretch: f64| {
             let candidates = self.nodes().filter_map(|(id, member)| {
                 let (capacity, domain) =
                     ((capacity(id) as f64 * stretch) as u64, &member.profile.domain);
                 let is_pinned = member.is_in_maintenance();
                 let may_gain = member.is_writable() && !is_pinned;
-                let stays = !goes(member) && (may_gain || shares[id.index()].held > 0);
+                let stays = !goes(id) && (may_gain || shares[id.index()].held > 0);
                 stays.then_some(Candidate { id, capacity, domain, may_gain, is_pinned })
             });
             planner::plan(self.code, &candidates.collect::<Vec<_>>(), placements)
         };
-        let goes = |member: &Member| member.leaving || self.is_due_for_replacement(member, now);
-        let is_a_repair = self.most_shards_with(|_, it| it.has_failed() && goes(it)) > 0;
+        let leaves = |node| self.member(node).leaving;
+        let goes = |node| leaves(node) || self.is_due_for_replacement(node, now);
+        let is_a_repair = self.most_shards_with(|node, it| it.has_failed() && goes(node)) > 0;
         // A fleet with no room to replace its failed nodes can still make its other changes.
         let holders = without(&goes, 1.0)
             .or_else(|why| if is_a_repair { without(&goes, REPAIR_STRETCH) } else { Err(why) })
-            .or_else(|why| without(&|it| it.leaving, 1.0).map_err(|_| why))?;
+            .or_else(|why| without(&leaves, 1.0).map_err(|_| why))?;
         Ok(self.forecast(holders, bytes, usage))
     }
 

@@ -4,6 +4,7 @@
 //! called, are judged by others. The evidence changes every second, so the ledger keeps it apart
 //! from the [`Fleet`], which every gateway fetches again whenever it changes.
 
+mod deafness;
 mod first_signs;
 
 use std::time::Duration;
@@ -80,6 +81,12 @@ pub struct Evidence {
     nodes: Vec<Record>,
     /// The latest spell in which the holders of over 2f shards were in trouble at once.
     outage: Option<Outage>,
+    /// The latest that any node had been heard, at the last diagnosis.
+    #[serde(default)]
+    last_heard: Duration,
+    /// How far [`deafness`] has been counted.
+    #[serde(default)]
+    deaf_until: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -108,6 +115,9 @@ struct Record {
     word: Option<Word>,
     #[serde(default)]
     peer_complaints: Option<Streak>,
+    /// For how much of its present silence no other node was heard either.
+    #[serde(default)]
+    unheard_for: Duration,
 }
 
 /// Events of one kind, with nothing between them that showed the node to be well.
@@ -142,7 +152,7 @@ impl Evidence {
             }
             if earlier != record.incarnation {
                 (record.heard_at, record.probed_in, record.failed_probes) = (now, None, None);
-                record.word = None;
+                (record.word, record.unheard_for) = (None, Duration::ZERO);
             }
         }
     }
@@ -164,6 +174,7 @@ impl Evidence {
                 };
                 (record.heard_at, record.condition, record.high_water) =
                     (at, condition, high_water);
+                record.unheard_for = Duration::ZERO;
             }
             Observation::ProbePassed(epoch) => {
                 (record.probed_in, record.failed_probes) =
@@ -249,15 +260,17 @@ impl Evidence {
     }
 
     /// From when a fault that may only have been the last outage counts.
-    fn counts_from(&self, Diagnosis { fault, since }: Diagnosis, dead_after: Duration) -> Duration {
-        match self.outage {
-            Some(Outage { began, ended: Some(ended) })
-                if fault.may_be_the_network() && since + dead_after >= began =>
-            {
-                since.max(ended + RECONNECT)
-            }
-            _ => since,
+    fn counts_from(&self, diagnosis: Diagnosis, dead_after: Duration) -> Duration {
+        match self.outage_behind(diagnosis, dead_after) {
+            Some(Outage { ended: Some(ended), .. }) => diagnosis.since.max(ended + RECONNECT),
+            _ => diagnosis.since,
         }
+    }
+
+    /// The last outage, if this fault may be no more than that.
+    fn outage_behind(&self, diagnosis: Diagnosis, dead_after: Duration) -> Option<Outage> {
+        let Diagnosis { fault, since } = diagnosis;
+        self.outage.filter(|it| fault.may_be_the_network() && since + dead_after >= it.began)
     }
 
     fn note_outage(&mut self, is_one: bool, now: Duration) {
@@ -314,6 +327,7 @@ impl Fleet {
     pub fn diagnose(&mut self, evidence: &mut Evidence, now: Duration) {
         let dead_after = self.settings.dead_after;
         evidence.note_joins(self, now);
+        evidence.note_deafness(self.settings, now);
         evidence.note_peers(self, now);
         let before = self.members.iter().map(|member| member.diagnosis).collect::<Vec<_>>();
         let was_readable = Vec::from_iter(self.members.iter().map(Member::is_readable));
@@ -332,8 +346,17 @@ impl Fleet {
             member.has_failed() || evidence.nodes[node.index()].is_out_of_touch(dead_after, now)
         });
         evidence.note_outage(troubled > 2 * self.code.tolerance(), now);
-        for diagnosis in self.members.iter_mut().filter_map(|member| member.diagnosis.as_mut()) {
-            diagnosis.since = evidence.counts_from(*diagnosis, dead_after);
+        self.cut_off.clear();
+        for ((node, member), record) in
+            (0..).map(NodeId).zip(&mut self.members).zip(&evidence.nodes)
+        {
+            let Some(diagnosis) = &mut member.diagnosis else { continue };
+            if !evidence.is_outage() {
+                diagnosis.since = record.silence_counts_from(*diagnosis);
+                diagnosis.since = evidence.counts_from(*diagnosis, dead_after);
+            } else if evidence.outage_behind(*diagnosis, dead_after).is_some() {
+                self.cut_off.insert(node);
+            }
         }
         evidence.failing(self, now).into_iter().for_each(|node| self.note_failure(node));
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Fleet, Member};
+use crate::NodeId;
 
 /// What is wrong with a node. Of several faults, only the worst is given.
 #[derive(
@@ -126,11 +127,14 @@ impl Member {
 
 impl Fleet {
     /// Whether a change at this time takes a node's shards away, though nobody has retired it.
-    pub fn is_due_for_replacement(&self, member: &Member, now: Duration) -> bool {
+    pub fn is_due_for_replacement(&self, node: NodeId, now: Duration) -> bool {
+        let member = self.member(node);
         let has_lasted = |diagnosis: Diagnosis| {
             diagnosis.fault.calls_for_replacement()
                 && now >= diagnosis.since + self.settings.dead_after
         };
-        !member.is_in_maintenance() && member.diagnosis.is_some_and(has_lasted)
+        !member.is_in_maintenance()
+            && !self.cut_off.contains(&node)
+            && member.diagnosis.is_some_and(has_lasted)
     }
 }

@@ -88,7 +88,10 @@ impl Fleet {
         let outgoing = self.outgoing.iter().chain(&self.witnesses);
         let outgoing = outgoing.flat_map(|it| it.replica_set.keys().copied());
         self.committee.iter().all(|volume| volume.len() == self.code.shards())
-            && holders.chain(outgoing).all(|node| node.index() < self.members.len())
+            && holders
+                .chain(outgoing)
+                .chain(self.cut_off.iter().copied())
+                .all(|node| node.index() < self.members.len())
     }
 
     /// Whether it is of an earlier committee that still has to be heard.

@@ -68,6 +68,9 @@ pub struct Fleet {
     /// Nodes' secrets that have been replaced, or whose nodes have been forgotten.
     #[serde(default)]
     pub ended: Ended,
+    /// Nodes whose fault may be only the outage that is going on. No change replaces them unasked.
+    #[serde(default)]
+    pub cut_off: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -282,6 +285,7 @@ impl Fleet {
             returns: 0,
             witnesses: vec![],
             ended: Ended::default(),
+            cut_off: BTreeSet::new(),
         }
     }
 

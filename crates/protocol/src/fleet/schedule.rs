@@ -26,7 +26,7 @@ impl Fleet {
     pub fn trigger(&self, evidence: &Evidence, now: Duration) -> Option<Trigger> {
         let (scheduled, last) = (self.next_scheduled_change()?, self.changes.last()?);
         let earlier = now.saturating_sub(EARLY_AFTER * self.settings.dead_after);
-        let failed = self.most_shards_with(|_, it| self.is_due_for_replacement(it, earlier));
+        let failed = self.most_shards_with(|node, _| self.is_due_for_replacement(node, earlier));
         if !evidence.has_settled(self.settings.dead_after, now) {
             None
         } else if last.finished.is_some() && now >= scheduled {
@@ -40,8 +40,7 @@ impl Fleet {
     /// Whether a plan does what the change is for. A fleet with no room to replace its failed
     /// nodes would otherwise supersede change after change, and so never release anything.
     pub fn is_worth_starting(&self, trigger: Trigger, plan: &Plan, now: Duration) -> bool {
-        let is_due = |member: &Member| self.is_due_for_replacement(member, now);
-        let stays = |&node: &NodeId| is_due(self.member(node));
+        let stays = |&node: &NodeId| self.is_due_for_replacement(node, now);
         trigger == Trigger::Schedule || !plan.holders.iter().flatten().any(stays)
     }
 

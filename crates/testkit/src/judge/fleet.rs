@@ -6,11 +6,10 @@ use std::collections::BTreeMap;
 use super::{
     FULL_FOR, Promise, Verdict,
     run::{Fault, Run},
-    spans::Spans,
 };
 use crate::{
     fault::{Kind, Role},
-    history::{self, Event, Moment, Node, Sample},
+    history::{self, Moment, Node, Sample},
 };
 
 /// What the samples so far show of a node.
@@ -50,10 +49,8 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
                     run.recoveries().any(|(backup, at)| backup <= to && held.asked <= at);
                 let had_cause = forgotten
                     || had_failed(run, node, from, to)
-                    || was_unheard(run, node, from, to)
                     || had_crash_loop(run, node, from, to)
-                    || may_have_been_cut_off(run, from, to)
-                    || run.excused.overlap(from, to) && had_command(run, held.asked, to);
+                    || may_have_been_cut_off(run, from, to);
                 verdict.expect(Promise::HealthyNodesStay, had_cause, || {
                     format!("{} was replaced by epoch {}, at {to:.3}", node.name, sample.epoch)
                 });
@@ -100,20 +97,6 @@ fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     lengths.sum::<f64>() >= run.setup.dead_after / 2.0
 }
 
-/// An outage of the coordinators that is too short to be noticed adds to the silence of a node whose
-/// own fault overlaps it. Heartbeats may add an eighth of dead-after at each end.
-fn was_unheard(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
-    let dead_after = run.setup.dead_after;
-    let own = run.faults_of(&node.name).iter().filter(|it| it.kind != Kind::Clock);
-    own.filter(|it| it.from <= to && it.to >= from).any(|own| {
-        let unnoticed =
-            run.no_coordinator.all().filter(|(began, ended)| ended - began < dead_after);
-        let silences = Spans::from_iter(unnoticed.chain([(own.from, own.to)]));
-        let mut silences = silences.all().filter(|it| it.0 <= own.from && own.to <= it.1);
-        silences.any(|(began, ended)| ended.min(to) - began >= 0.75 * dead_after)
-    })
-}
-
 /// Four restarts are a crash loop if each follows the last within three times dead-after, and it
 /// counts for as long again. A node that starts during an outage is seen to only when that ends.
 fn had_crash_loop(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
@@ -152,12 +135,6 @@ fn may_have_been_cut_off(run: &Run, from: Moment, to: Moment) -> bool {
     });
     let seconds = |(from, to): (Moment, Moment)| to - from - partly.seconds_outside(from, to);
     run.excused.between(from, to).map(seconds).sum::<f64>() > run.setup.dead_after / 2.0
-}
-
-fn had_command(run: &Run, after: Moment, before: Moment) -> bool {
-    let is_command =
-        |it: &Event| matches!(*it, Event::Advanced { from, to } if from <= before && after <= to);
-    run.events.iter().any(is_command)
 }
 
 /// Whether a node was disabled throughout these moments, and for long enough before them to show.

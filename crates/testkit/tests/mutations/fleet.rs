@@ -227,7 +227,6 @@ fn a_healthy_node_that_is_replaced() {
         |count| [restarts(count), vec![Event::Recovered { backup: 1.0, at: 9.0 }]].concat();
     assert_eq!(replaced(Joining, recovered(3)), []);
     assert_eq!(replaced(Joining, recovered(2)), [HealthyNodesStay]);
-    assert_eq!(replaced(Joining, [no_ledger(2.0, 19.0), vec![advance.clone()]].concat()), []);
     assert_eq!(replaced(Joining, vec![Event::Recovered { backup: 18.0, at: 19.5 }]), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::FullDisk, 19.0, 19.5)), []);
     assert_eq!(replaced(Retired, vec![]), []);
@@ -237,7 +236,6 @@ fn a_healthy_node_that_is_replaced() {
     assert_eq!(replaced(Joining, and_no_other(19.0)), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::Freeze, 15.0, 18.0)), []);
     let freeze = || sick("n0", Kind::Freeze, 17.5, 18.0);
-    assert_eq!(replaced(Joining, [no_ledger(16.4, 17.6), freeze()].concat()), []);
     let early_restart = |at| sick("n0", Kind::Restart, 1.0 + f64::from(at), 1.1 + f64::from(at));
     let early_restarts = || Vec::from_iter((0..4).flat_map(early_restart));
     assert_eq!(replaced(Joining, [early_restarts(), no_ledger(4.0, 12.0)].concat()), []);
@@ -245,6 +243,8 @@ fn a_healthy_node_that_is_replaced() {
         vec![],
         early_restarts(),
         [early_restarts(), no_ledger(6.0, 13.0)].concat(),
+        [no_ledger(2.0, 19.0), vec![advance.clone()]].concat(),
+        [no_ledger(16.4, 17.6), freeze()].concat(),
         [no_ledger(16.2, 17.4), freeze()].concat(),
         [no_ledger(2.0, 17.6), freeze()].concat(),
         sick("n0", Kind::Freeze, 17.5, 18.0),

@@ -1,8 +1,6 @@
 //! What each kind of trouble comes to, second by second, on the fleet of the handoff's tests.
 //! Dead-after is 10 s, a change is scheduled each 1,000 s, and two spare nodes are waiting.
 
-mod known_bugs;
-
 use super::*;
 use crate::fleet::{
     Loss, Readiness, Trigger,
@@ -332,6 +330,63 @@ fn a_partition_does_not_excuse_a_node_that_was_dead_before_it() {
     watch.run(30, 1, Behaviour::Silent);
     watch.run(30, 12, Behaviour::Silent);
     watch.run(1, 1, Behaviour::Silent);
+    assert_eq!(watch.replaced(), 1);
+}
+
+/// `epoch advance` carries out the plan, whether or not a change would start by itself.
+#[test]
+fn an_operators_change_in_a_partition_replaces_no_healthy_node() {
+    let mut watch = Watch::new();
+    watch.run(30, 5, Behaviour::Silent);
+    assert!(watch.evidence.is_outage());
+    assert_eq!(watch.replaced(), 0, "nodes that are only cut off are replaced");
+}
+
+#[test]
+fn in_a_partition_a_change_still_replaces_the_retired_and_those_that_were_dead_before() {
+    let mut watch = Watch::new();
+    watch.run(30, 1, Behaviour::Silent);
+    watch.run(30, 5, Behaviour::Silent);
+    assert!(watch.evidence.is_outage());
+    watch.fleet.set_leaving(&["n3".into()], true).unwrap();
+    assert_eq!(watch.fleet.plan(&[], watch.now).unwrap().forecast.leaving, ["n0", "n3"]);
+}
+
+/// Node 0 has a fault for a while. Then no coordinator hears anybody, and then a change is due.
+#[test]
+fn a_short_outage_of_the_coordinators_adds_to_no_nodes_silence() {
+    for (fault, outage) in [(7, 4), (8, 4), (7, 5), (8, 8)] {
+        let mut watch = Watch::new();
+        watch.run(1000, 0, Behaviour::Well);
+        watch.run(fault, 1, Behaviour::Silent);
+        for _ in 0..outage {
+            watch.run(1, 12, Behaviour::Silent);
+            assert_eq!(watch.replaced(), 0, "for a fault of {fault} s, and {outage} s of outage");
+        }
+        assert_eq!(watch.fault(), Some(Fault::Silent), "it counts against f all the same");
+        watch.run(if outage > 5 { 16 } else { 11 - fault }, 1, Behaviour::Silent);
+        assert_eq!(watch.replaced(), 1, "after {fault} s, and {outage} s of outage");
+    }
+}
+
+#[test]
+fn nor_to_the_time_for_which_a_node_cannot_be_called() {
+    let mut watch = Watch::new();
+    watch.run(7, 1, Behaviour::Uncallable);
+    watch.run(4, 12, Behaviour::Silent);
+    watch.run(2, 1, Behaviour::Uncallable);
+    assert_eq!(watch.replaced(), 0);
+    watch.run(4, 1, Behaviour::Uncallable);
+    assert_eq!(watch.replaced(), 1);
+}
+
+#[test]
+fn short_outages_do_not_put_off_the_replacement_of_a_dead_node_for_ever() {
+    let mut watch = Watch::new();
+    for _ in 0..11 {
+        watch.run(2, 1, Behaviour::Silent);
+        watch.run(3, 12, Behaviour::Silent);
+    }
     assert_eq!(watch.replaced(), 1);
 }
 

@@ -1,0 +1,13 @@
+# sqlite-lock: a busy coordinator kept the others from SQLite's lock
+
+**How it showed.** On a slow disk one of two coordinators got `database is locked`, and was called dead. And in seed 207 of the simulator's `busy-ledger` case, on 5f49548, load alone made two nodes dead.
+
+**Cause.** The lock has no queue. A busy coordinator took it again within a fraction of a millisecond, and a waiter tried only ten times a second. Heartbeats that the waiter had taken didn't reach the ledger meanwhile.
+
+**Fix.** A waiter [tries every 2 ms](../../crates/ledger/src/connection.rs), and a coordinator [pauses for 4 ms](../../crates/ledger/src/sequencer.rs) after each 100 ms of transactions. A queue on a second lock would be fairer, but a frozen process could keep that one too.
+
+**Test.** `a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock`, which used to get `database is locked`.
+
+Seed 207 can't be replayed on other code, so the longest time for which the ledger had no word of a well node was measured in each run of `busy-ledger`, where 2 s makes it dead. It was 1.05 to 1.68 s in six seeds before, and 0.65 to 1.30 s in 46 after.
+
+**Cost.** On SQLite only: a saturated coordinator is idle for about a twentieth of the time, and a waiting one makes up to 500 tries a second.
