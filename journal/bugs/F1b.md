@@ -1,21 +1,36 @@
-# F1b: one working node's secret can have blobs lost (open)
+# F1b: one working node's secret could fill every gap with forgeries
 
-**How it shows.** On the grid, replace some nodes. With any working node's secret, `Deliver` to each new holder the slivers of another payload, under a live stripe's number.
-The holders count the stripe as held, read it back, and report ready. The change finishes, and the old holders are released. The blob then gives 503, while `status` shows a full margin
-and says that the old machines can be unplugged. A stripe is lost once over 2f of its shards have been forged, in one change or over several.
+**Fixed.** What a node can still do when it is asked for help is [F1c](F1c.md).
 
-It takes malice and a secret that works. A retired node can't do it. Before [F1](F1.md) any node's files could do far more.
+**How it showed.** On the grid, replace some nodes. With any working node's secret, `Deliver` to each new holder the slivers of another payload, under a live stripe's number.
+The holders counted the stripe as held, and the change finished. The blob then gave 503, while `status` showed a full margin. Under a number that had yet to be used, the same call failed that upload.
 
-**Cause.** Nodes are trusted to fail, but not to lie.
+**Cause.** A decoder delivers to all who lack a stripe, whether or not they have asked yet. So `Deliver` took any sliver from anybody, under the caller's root, and a sliver that is held is never fetched again.
 
-1. `Deliver` takes the stripe's root from its caller, and a live set has only numbers. No later step compares that root with the ledger's, except after a rebuild.
-   A sliver that is held is never overwritten, so the forger needs a gap: a move, a wiped disk, a missed write, or a number that has yet to be used, which fails that upload.
-2. A sliver's checksums are CRCs keyed by the root, which every node knows. So a forger can also make a wrong sliver that passes under the right root, as a decoder, a maker of sums or the source of a copy.
-   Under Red Stuff `Deliver` is refused, but a helper's symbols are checked by the same CRCs. This second way was found by reading, and not tried.
+**Fix.** A holder takes from a node only [what it would have asked that node for](../../crates/node/src/heal/grid/inbox.rs):
 
-**What a fix needs.** Asking the ledger for each delivery's root would mend only the first, and adds a call for every holder of every stripe in a storm.
-Both need something that a node can check and can't make: a hash of each sliver, under a root that the gateway signs. That changes the slivers' format.
+- The stripe is live, the shard is its own, and it lacks the sliver.
+- No previous holder has it, and enough nodes have the stripe for a decode. Checking the root alone would have mended nothing, since checksums can be forged under the right root too.
+- The sender is one of the three nodes that the holder would ask to decode this stripe.
+- [A second node, or the ledger, names the same root.](../../crates/node/src/heal/grid/roots.rs) If the sender is also the node that described the stripe, the ledger is asked.
 
-**Until then,** retire a node as soon as its secret may be known to others.
+Two ways round that are closed too. A decoder checks the root that it is given against its own sliver's, or the ledger's, so nobody can use it to deliver another.
+And a shard is copied from its own previous holder, before any other node that claims to have it.
 
-**Test.** `one_working_nodes_secret_loses_no_blob_in_a_change`, in [known_bugs.rs](../../crates/shardtide/tests/cluster/known_bugs.rs), is expected to fail. Without the forged calls the blob reads back.
+| not chosen | |
+| --- | --- |
+| Holders pull | They drift hours apart, so a decoder would keep every result for hours, or decode once for each of them. |
+| Each holder asks the ledger for each root | 400,000 calls a second in a storm at 40 PB: 4,000 stripes a second, for 100 holders. |
+| Over f shards agree on each root | A hundred times the describers' seeks, and a liar needs no wrong root. |
+
+**The other calls** that a node may make were read for the same mistake. None stores or deletes on its caller's word: a fetch drops a sliver only if that fails its checksum under its own root and lengths,
+and reports and scrub records count only for the caller's own slices. A node can have `status` name any blob as lost, but gateways ask the holders before they refuse it. Half-sent frames are [F1e](F1e.md).
+
+**Tests.** `one_working_nodes_secret_loses_no_blob_in_a_change`, which now forges under the right root too; [forgeries.rs](../../crates/node/tests/in_process/forgeries.rs);
+`a_shard_is_copied_from_its_previous_holder_whoever_else_claims_it`. Each was seen to fail with the fix switched off.
+
+**Cost.** No format or message changes.
+
+- A delivery waits up to 6 s for its holder's own pass to begin. One that is refused may have to be decoded again.
+- A holder that is behind asks for roots ahead of its pass, at 50 bytes a stripe. It asks a previous holder that is alive before it takes a sliver that its pass didn't find lost.
+- The ledger gets a lookup for about one delivery in a thousand at 1,000 holders, and for more in a small cluster. A decoder reads one more entry from its disk.

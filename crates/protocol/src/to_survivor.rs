@@ -61,7 +61,8 @@ pub struct Decoded {
     pub sent_to_caller: bool,
 }
 
-/// Stores decoded slivers, at the repair rate. The body is those of these shards, in order.
+/// Stores decoded slivers, at the repair rate. The body is those of these shards, in order. A holder
+/// takes only those that it would have asked the caller for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Deliver {
     pub stripe: Stripe,

@@ -109,6 +109,18 @@ impl<S: Send + Sync + 'static> Routes<S> {
         self.route(move |state, call, body, _| handler(state, call, body))
     }
 
+    /// For a handler that has to know who is calling, and takes a body.
+    pub fn exchange_from<C, F>(
+        self,
+        handler: impl Fn(Arc<S>, C, Bytes, Party) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        C: Call,
+        F: Future<Output = Result<(C::Reply, Vec<Bytes>), RpcError>> + Send + 'static,
+    {
+        self.route(move |state, call, body, caller| handler(state, call, body, caller.clone()))
+    }
+
     /// # Panics
     ///
     /// If another call has the same kind.

@@ -251,6 +251,13 @@ impl AvailabilityMap {
         self.answered.contains(&node)
     }
 
+    /// Whether a node is alive, and has not been found silent.
+    pub fn may_answer(&self, me: &Node, node: NodeId) -> bool {
+        let is_up = |address: &String| !me.network.peer(address).is_down();
+        (self.has_answered(node) || !self.asked.contains(&node))
+            && self.roster.addresses.get(&node).is_some_and(is_up)
+    }
+
     pub fn answered(&self) -> &BTreeSet<NodeId> {
         &self.answered
     }
@@ -380,17 +387,27 @@ impl AvailabilityMap {
         }
     }
 
-    /// Takes out of `missing` all that some peer has, and says which peer.
+    /// Takes out of `missing` all that some peer has, and says which peer. A shard's own previous
+    /// holders come first, since any node can claim to have it.
     pub fn take_copies(&self, missing: &mut MissingSet) -> Vec<(Peer, MissingSet)> {
         let mut copies = vec![];
-        for Source { peer, holding, .. } in &self.sources {
-            let mut has = MissingSet::default();
-            for &shard in &holding.shards {
-                for axis in Axis::BOTH {
-                    has.add(axis, shard, missing.take_all_but(axis, shard, holding.lacks(axis)));
+        for is_its_own in [true, false] {
+            for Source { peer, holding, node, .. } in &self.sources {
+                let held = |shard: Shard| &self.roster.assignments[shard.index()].previous_holders;
+                let mut has = MissingSet::default();
+                for &shard in
+                    holding.shards.iter().filter(|&&it| held(it).contains(node) == is_its_own)
+                {
+                    for axis in Axis::BOTH {
+                        has.add(
+                            axis,
+                            shard,
+                            missing.take_all_but(axis, shard, holding.lacks(axis)),
+                        );
+                    }
                 }
+                copies.extend((!has.is_empty()).then(|| (peer.clone(), has)));
             }
-            copies.extend((!has.is_empty()).then(|| (peer.clone(), has)));
         }
         copies
     }
@@ -570,6 +587,19 @@ mod tests {
             assert!(!is_told_after(IDLE_AFTER / 4).await);
         }
         assert!(is_told_after(IDLE_AFTER).await);
+    }
+
+    #[tokio::test]
+    async fn a_shard_is_copied_from_its_previous_holder_whoever_else_claims_it() {
+        let (mut availability, mut missing) = (availability(), MissingSet::default());
+        for shard in [1, 2] {
+            availability.roster.assignments[shard].previous_holders.push(NodeId(shard as u32));
+            missing.add(Axis::Primary, Shard(shard as u16), [StripeNumber(1)].into());
+        }
+        availability.sources[1].holding.shards.push(Shard(2));
+        let copies = availability.take_copies(&mut missing);
+        let shards = Vec::from_iter(copies.iter().map(|(_, has)| Vec::from_iter(has.shards())));
+        assert_eq!(shards, [[Shard(1)], [Shard(2)]]);
     }
 
     #[tokio::test]

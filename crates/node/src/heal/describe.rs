@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::{Stream, StreamExt, future::join_all, stream};
 use protocol::{
-    NodeId, RpcError, Shard, Slice, Stripe, StripeSet,
+    NodeId, RpcError, Scheme, Shard, Slice, Stripe, StripeSet,
     fleet::{Assignment, Contents},
     to_coordinator::{Describe, Roster},
     to_node::DescribeHeld,
@@ -19,13 +19,13 @@ use wire::Peer;
 use super::{PAUSES, pass::Pass};
 
 /// Stripes described at a time.
-const PAGE: usize = 2048;
+pub const PAGE: usize = 2048;
 
 /// Each extent may cost its describer a seek.
-const EXTENTS_A_CALL: usize = 32;
+pub const EXTENTS_A_CALL: usize = 32;
 
 /// A describer that is frozen or busy holds a page up for no longer than this.
-const ASK_LEDGER_AFTER: Duration = Duration::from_secs(1);
+pub const ASK_LEDGER_AFTER: Duration = Duration::from_secs(1);
 
 /// Another node, and the shard by which it knows the volume's stripes.
 #[derive(Clone)]
@@ -103,7 +103,15 @@ impl Pass<'_> {
                 && call.stripes.contains(it.id.number)
                 && it.body_len() <= 2 * self.code.stripe_size()
         };
-        (found.is_sorted_by(|a, b| a.id < b.id) && found.iter().all(was_asked)).then_some(found)
+        let is_sound = found.is_sorted_by(|a, b| a.id < b.id) && found.iter().all(was_asked);
+        is_sound.then_some(found).inspect(|found| self.note_described(Some(node), found))
+    }
+
+    /// Deliveries are checked against that.
+    fn note_described(&self, describer: Option<NodeId>, stripes: &[Stripe]) {
+        if self.code.scheme() != Scheme::RedStuff {
+            self.node.healing.inbox.roots.note(describer, stripes);
+        }
     }
 
     /// Congestion can silence the coordinators too, and starting over would only add to it.
@@ -114,7 +122,7 @@ impl Pass<'_> {
                 Err(_) if began.elapsed() < self.node.network.timeout_allowance() => {
                     sleep(PAUSES.0).await
                 }
-                outcome => return outcome,
+                outcome => return outcome.inspect(|found| self.note_described(None, found)),
             }
         }
     }

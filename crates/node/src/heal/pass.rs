@@ -3,7 +3,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -177,6 +180,9 @@ impl<'a> Pass<'a> {
         all: MissingSet,
     ) {
         if missing.is_empty() {
+            if self.code.scheme() != Scheme::RedStuff {
+                self.open_inbox(Arc::new(availability), &missing);
+            }
             return self.found(Finding::Lost(Lost::default()));
         }
         let asks_everyone = self.actions(&availability).ask_everyone;
@@ -200,6 +206,7 @@ impl<'a> Pass<'a> {
         // Also if a previous holder has not answered, since it may not be asked again for a long
         // time.
         self.found(Finding::NoCopy(missing.without_copies()));
+        let availability = Arc::new(availability);
         tokio::join!(self.copy_all(copies), self.rebuild(&availability, &missing));
         if !asks_everyone && !self.misled.load(Relaxed) {
             self.found(Finding::Lost(Lost::default()));
@@ -245,7 +252,7 @@ impl<'a> Pass<'a> {
         }
     }
 
-    async fn rebuild(&self, availability: &AvailabilityMap, missing: &MissingSet) {
+    async fn rebuild(&self, availability: &Arc<AvailabilityMap>, missing: &MissingSet) {
         match self.code.scheme() {
             Scheme::Grid { .. } => self.rebuild_by_survivors(availability, missing).await,
             Scheme::RedStuff => {

@@ -6,6 +6,7 @@ mod cut_off;
 mod duplicates;
 mod edits;
 mod flood;
+mod forgeries;
 mod hung_disk;
 mod lookups;
 mod many_sums;

@@ -29,7 +29,6 @@ mod healing;
 mod housekeeping;
 mod joining;
 mod judged;
-mod known_bugs;
 mod logs;
 mod lost_bytes;
 mod lost_edits;

@@ -127,7 +127,8 @@ impl Node {
         let stripes = StripeSet::from_iter([stripe.id.number]);
         let mut availability =
             AvailabilityMap::new(stripe.id.volume, stripes, self.roster_for(call).await?);
-        availability.query_unsettled(self, lost, silent).await;
+        let query = availability.query_unsettled(self, lost, silent);
+        tokio::join!(self.check_root_to_decode(*stripe), query).0?;
 
         let mut state = state_of(&availability, stripe.id.number);
         state.wanted.extend(

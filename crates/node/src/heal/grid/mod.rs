@@ -8,10 +8,11 @@ mod decode;
 mod inbox;
 mod plan;
 mod requests;
+mod roots;
 mod sum;
 mod window;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use protocol::{
@@ -52,7 +53,7 @@ struct Rebuild<'a> {
     /// The part of the node's slices that are in this volume.
     share: f64,
     window: Window,
-    decoders: DecoderPool,
+    decoders: &'a DecoderPool,
 }
 
 impl Pass<'_> {
@@ -60,16 +61,16 @@ impl Pass<'_> {
     /// disk seeks once for each. Only stripes that have lost over f shards come first.
     pub(super) async fn rebuild_by_survivors(
         &self,
-        availability: &AvailabilityMap,
+        availability: &Arc<AvailabilityMap>,
         missing: &MissingSet,
     ) {
+        let outlook = self.open_inbox(availability.clone(), missing);
         let share = {
             let held = &self.node.state.lock().assignments.held;
             held.iter().filter(|it| it.volume == self.volume).count() as f64
                 / held.len().max(1) as f64
         };
-        let decoders = DecoderPool::new(self.node.receiving.rate(), availability.holders());
-        let window = Window::new(share);
+        let (window, decoders) = (Window::new(share), &outlook.decoders);
         let rebuild = Rebuild { pass: self, availability, missing, share, window, decoders };
         let (f, all) = (self.code.tolerance(), missing.stripes());
         let tiers = availability.losses(AXIS).tiers(all.clone());
@@ -219,9 +220,7 @@ impl Rebuild<'_> {
         let (epoch, caller, silent) = (pass.epoch(), pass.me, availability.silent());
         let call = Decode { epoch, stripe, caller, wanted, lost, silent };
         let mut outcome = Err(RpcError::unavailable("no node is left to decode"));
-        let shards = plan::decoders(pass.code, stripe);
-        let decoders = availability.staying_first(shards, |&node| self.decoders.contains(node));
-        for decoder in decoders.take(DECODERS_TRIED) {
+        for decoder in decoders_of(pass.code, stripe, availability, self.decoders) {
             if self.has_arrived(&call) {
                 break;
             }
@@ -264,6 +263,17 @@ impl Rebuild<'_> {
         }
         Ok(())
     }
+}
+
+/// The nodes that a holder asks in turn to decode a stripe, and so those that may deliver it.
+fn decoders_of(
+    code: Code,
+    stripe: Stripe,
+    availability: &AvailabilityMap,
+    pool: &DecoderPool,
+) -> impl Iterator<Item = NodeId> {
+    let shards = plan::decoders(code, stripe);
+    availability.staying_first(shards, |&node| pool.contains(node)).take(DECODERS_TRIED)
 }
 
 fn state_of(availability: &AvailabilityMap, number: StripeNumber) -> State {

@@ -102,6 +102,11 @@ impl State {
         stripe.layout(code).plan(Axis::Primary, &wanted, has)
     }
 
+    pub fn can_decode(&self, code: Code, stripe: Stripe) -> bool {
+        let is_given = |&index: &_| self.giver(stripe.shard_of(code, index)).is_some();
+        stripe.layout(code).can_decode(code.indices().filter(is_given))
+    }
+
     pub fn lost(&self) -> ShardSet {
         (0..self.givers.len() as u16).map(Shard).filter(|&it| self.giver(it).is_none()).collect()
     }
