@@ -59,7 +59,7 @@ Deleting, and changing buckets, tokens or retention, now get 503 unless the hold
 ## What is left
 
 - **An edit that got 503 or no answer may stand or not,** even if a reader saw it.
-- **`token create --secret-file` has no gateway.** Its row reaches the nodes with the next edit, or when they next fetch. So do edits before the first committee.
+- **Edits before the first committee** reach the nodes when they first fetch. So does a [token made with the join secret](bugs/first-token.md) while too few are up, which says so.
 - **With more than 2f shards of volume 0 given up,** the last rows may be missing with no gap to show it.
 - **Two histories are ordered by their coordinators' clocks,** and keys that both wrote aren't listed.
 - **`status` doesn't show how far back the record reaches.**

@@ -3,6 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use anyhow::Result;
+use client::Client;
 use protocol::{
     Call,
     catalog::{Edit, Idempotent, NewKey},
@@ -38,4 +39,27 @@ impl Coordinators {
             sleep(Duration::from_millis(100)).await;
         }
     }
+}
+
+/// Gives a command, and has the nodes store it, as a gateway does. If they can't, it stands all the
+/// same, since this is the way in when all else has failed.
+pub async fn command_and_save<E: Edit>(
+    secret_file: &Path,
+    addresses: &[String],
+    command: E,
+) -> Result<E::Outcome> {
+    let network = Network::new(&secret::read(secret_file)?);
+    let coordinators = Coordinators(AnyOf::new(&network, addresses));
+    let edit = Idempotent(coordinators.ask(&NewKey {}, LEDGER_TIMEOUT).await?, command, None);
+    let outcome = coordinators.ask(&edit, LEDGER_TIMEOUT).await??;
+    // It is never run, so it passes for no gateway, and it takes none of that memory.
+    let client = Client::new(network, addresses, 1 << 28);
+    let saved = async {
+        client.refresh_view().await?;
+        client.saved(&edit, Ok(())).await
+    };
+    if let Err(why) = saved.await {
+        eprintln!("Warning: for now only the ledger has this, so a restore may lose it: {why}");
+    }
+    Ok(outcome)
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::{
     api::Connection,
-    coordinators::{Coordinators, LEDGER_TIMEOUT},
+    coordinators::command_and_save,
     output::{Output, table},
 };
 
@@ -90,9 +90,7 @@ impl Command {
                         let call =
                             GrantToken { token: TokenHash::of(&token), grant, take_over_holds };
                         // A cluster's first token is often asked for while it is starting.
-                        Coordinators::new(&path, &coordinators)?
-                            .command(call, LEDGER_TIMEOUT)
-                            .await?;
+                        command_and_save(&path, &coordinators, call).await?;
                         Created { token }
                     }
                 };
