@@ -170,6 +170,7 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
         unplug: machines_with_retired(&nodes),
         processes: vec![],
         nodes,
+        left_out: fleet.left_out.keys().cloned().collect(),
     }
 }
 

@@ -56,6 +56,9 @@ pub struct Status {
     /// The gateways, the coordinators and the ledger's standbys.
     pub processes: Vec<ProcessStatus>,
     pub nodes: Vec<NodeStatus>,
+    /// Nodes that a rebuild of the ledger has left out. Their secrets can join until they are retired.
+    #[serde(default)]
+    pub left_out: Vec<String>,
 }
 
 /// How far a change has come.

@@ -63,6 +63,7 @@ pub fn recover(
         fleet.members[node.index()].leaving = true;
     }
     keep_secrets_ended(&mut fleet, nodes, backup);
+    backup.into_iter().for_each(|backup| keep_track_of_secrets(&mut fleet, backup));
 
     let volumes = volumes.max(backup.map_or(0, |old| old.committee.len()));
     let mut anybody = (0..nodes.all.len() as u32).map(NodeId).cycle();
@@ -114,6 +115,21 @@ fn keep_secrets_ended(fleet: &mut Fleet, nodes: &Nodes, backup: Option<&Fleet>) 
         match fleet.members.iter_mut().find(|member| member.serial == Some(serial)) {
             Some(retired) => retired.leaving = true,
             None => fleet.ended.insert(serial),
+        }
+    }
+}
+
+/// Each secret that works in the backup must be a member's, or have ended, or be one that an operator
+/// can end.
+fn keep_track_of_secrets(fleet: &mut Fleet, backup: &Fleet) {
+    let members =
+        backup.members.iter().filter_map(|it| Some((it.profile.name.clone(), it.serial?)));
+    for (name, serial) in members.chain(backup.left_out.clone()) {
+        match fleet.find(&name).map(|node| &mut fleet.members[node.index()].serial) {
+            _ if fleet.ended.contains(serial) => {}
+            None => _ = fleet.left_out.insert(name, serial),
+            Some(own) if own.is_none_or(|own| own == serial) => *own = Some(serial),
+            Some(_) => fleet.ended.insert(serial),
         }
     }
 }

@@ -48,12 +48,15 @@ impl Choice {
         Ok(nodes.iter().filter(chosen).collect())
     }
 
-    pub async fn names(self, api: &Api) -> Result<Vec<String>> {
+    pub async fn names(mut self, api: &Api) -> Result<Vec<String>> {
         if self.is_empty() {
             return Err(usage("name some nodes, or give --machine or --rack"));
         }
-        let nodes = api.status().await?.nodes;
-        Ok(in_order(self.among(&nodes)?).into_iter().map(|node| node.name.clone()).collect())
+        let status = api.status().await?;
+        // Those that a rebuild has left out are known by their names alone.
+        let left_out = Vec::from_iter(self.names.extract_if(.., |it| status.left_out.contains(it)));
+        let members = in_order(self.among(&status.nodes)?).into_iter();
+        Ok(members.map(|node| node.name.clone()).chain(left_out).collect())
     }
 }
 

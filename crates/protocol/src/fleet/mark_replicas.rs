@@ -94,12 +94,6 @@ impl Fleet {
                 .all(|node| node.index() < self.members.len())
     }
 
-    /// Whether it is of an earlier committee that still has to be heard.
-    pub(super) fn is_outgoing_replica(&self, node: NodeId) -> bool {
-        let witnesses = self.witnesses.iter().filter(|_| self.change().is_some());
-        self.outgoing.iter().chain(witnesses).any(|it| it.replica_set.contains_key(&node))
-    }
-
     /// The holders of the first volume, which every backup has.
     fn replica_set(&self) -> ReplicaSet {
         let mut replica_set = ReplicaSet::new();

@@ -19,7 +19,10 @@ mod space;
 mod watchers;
 mod word;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 pub use change::{Blocker, Change, Loss, Plan, Readiness, Reports};
 pub use evidence::{Condition, DiskCondition, Evidence, Observation};
@@ -71,6 +74,10 @@ pub struct Fleet {
     /// Nodes whose fault may be only the outage that is going on. No change replaces them unasked.
     #[serde(default)]
     pub cut_off: BTreeSet<NodeId>,
+    /// The secrets of the nodes that a rebuild has left out, by name. They may still join, until
+    /// they are retired.
+    #[serde(default)]
+    pub left_out: BTreeMap<String, Serial>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -286,6 +293,7 @@ impl Fleet {
             witnesses: vec![],
             ended: Ended::default(),
             cut_off: BTreeSet::new(),
+            left_out: BTreeMap::new(),
         }
     }
 
@@ -422,8 +430,13 @@ impl Fleet {
 
     /// Marks nodes to leave at the next switch, or to stay after all. All of them or none.
     pub fn set_leaving(&mut self, names: &[String], leaving: bool) -> Result<(), RpcError> {
-        for node in self.find_all(names)? {
+        let is_left_out = |name: &String| leaving && self.left_out.contains_key(name);
+        let (left_out, members): (Vec<_>, Vec<_>) = names.iter().cloned().partition(is_left_out);
+        for node in self.find_all(&members)? {
             self.members[node.index()].leaving = leaving;
+        }
+        for serial in left_out.iter().filter_map(|name| self.left_out.remove(name)) {
+            self.ended.insert(serial);
         }
         Ok(())
     }

@@ -66,9 +66,8 @@ impl Member {
 impl Fleet {
     pub fn roll(&self) -> Roll {
         let mut roll = Roll { working: vec![], ended: self.ended.clone() };
-        for ((node, member), share) in self.nodes().zip(self.shares()) {
-            let has_retired =
-                member.state(share) == NodeState::Retired && !self.is_outgoing_replica(node);
+        for (member, share) in self.members.iter().zip(self.shares()) {
+            let has_retired = member.state(share) == NodeState::Retired;
             roll.working.push(member.serial.filter(|_| !has_retired));
             member.serial.filter(|_| has_retired).into_iter().for_each(|it| roll.ended.insert(it));
         }
@@ -90,6 +89,7 @@ impl Fleet {
     pub fn note_secret(&mut self, node: NodeId, serial: Option<Serial>) {
         let member = &mut self.members[node.index()];
         member.uses_own_secret = serial.is_some();
+        member.serial = self.left_out.remove(&member.profile.name).or(member.serial);
         let earlier = serial.and_then(|serial| member.serial.replace(serial));
         earlier.filter(|&it| Some(it) != serial).into_iter().for_each(|it| self.ended.insert(it));
     }
@@ -98,6 +98,24 @@ impl Fleet {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{
+        CommitNumber,
+        fleet::tests::{NOW, add, formed},
+    };
+
+    #[test]
+    fn a_secret_ends_when_its_node_has_retired_though_the_change_goes_on() {
+        let (mut fleet, serial) = (formed(), Serial { date: 1, random: 7 });
+        fleet.note_secret(NodeId(0), Some(serial));
+        add(&mut fleet, "n10");
+        fleet.set_leaving(&["n0".into()], true).unwrap();
+        fleet.retain_mark_replicas(CommitNumber(1), NOW);
+        fleet.switch(&fleet.plan(&[], NOW).unwrap(), NOW);
+        assert_eq!(fleet.roll().of(NodeId(0)), Some(serial));
+        fleet.committee.iter_mut().flatten().for_each(|it| it.previous_holders.clear());
+        assert!(fleet.uninformed().contains(&NodeId(0)));
+        assert_eq!(fleet.roll().of(NodeId(0)), None);
+    }
 
     #[test]
     fn a_secret_stays_ended_however_many_end_after_it() {

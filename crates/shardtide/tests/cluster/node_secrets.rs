@@ -7,13 +7,17 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
+use erasure::WorkerPool;
 use futures::future::join_all;
 use protocol::{
-    AckKey, Call, CommitNumber, Epoch, Many, Marks, NodeId, RpcError, Secret, Secrets, Shard,
+    AckKey, Axis, Call, Code, CommitNumber, Epoch, Incarnation, Many, Marks, NodeId, RpcError,
+    Sealed, Secret, Secrets, Shard,
     edits::CopyEdits,
     fixity::SyncScrubs,
+    fleet::Profile,
     report::NodeState,
     to_coordinator::{Describe, GetRoster, Heartbeat, Join},
     to_node::*,
@@ -237,6 +241,32 @@ fn a_rebuild_without_a_backup_revives_no_retired_nodes_secret() {
 }
 
 #[test]
+fn a_node_that_a_rebuild_has_left_out_is_named_and_can_be_retired() {
+    let cluster = Cluster::up("--nodes 5 --shards 4 --tolerate 1");
+    cluster.fill();
+    let stay = nodes(1..5);
+    let addresses = Vec::from_iter(stay.iter().map(|it| cluster.node(it).address)).join(",");
+    let stop = Vec::from_iter(nodes(0..5).into_iter().chain(["coordinator-0".into()]));
+    cluster.kill(&stop);
+    shell(&cluster, "rm -r cluster/data/node-0/*");
+    let start = |name| {
+        Running::of(&mut cluster.command(&format!("node --config cluster/config/{name}.toml")))
+    };
+    let _nodes = Vec::from_iter(stay.iter().map(start));
+    let flags = format!("--secret-file cluster/secret --nodes {addresses} --abandon-fragments");
+    let rebuild = format!("ledger rebuild --ledger sqlite://cluster/ledger/ledger.db {flags}");
+    eventually("it is rebuilt", || cluster.run(&rebuild).code == 0);
+    cluster.start(&["coordinator-0".into()]);
+
+    eventually("it is named", || cluster.run("status").stdout.contains("left out node-0"));
+    eventually("it is retired", || {
+        cluster.run("retire node-0");
+        cluster.status().left_out.is_empty()
+    });
+    cluster.run("node --config cluster/config/node-0.toml").fails(1, "secret has ended");
+}
+
+#[test]
 fn a_fleet_whose_nodes_have_the_join_secret_is_told_so_and_moves_over_with_no_failed_request() {
     let cluster = Cluster::up(&format!("{SMALL} --coordinators 2"));
     let is_ready =
@@ -266,4 +296,112 @@ fn a_fleet_whose_nodes_have_the_join_secret_is_told_so_and_moves_over_with_no_fa
     });
     assert_eq!(cluster.status().secret_warnings, [""; 0]);
     cluster.await_healed(&blobs);
+}
+
+#[test]
+fn one_working_nodes_secret_loses_no_blob_in_a_change() {
+    let code = Code::grid(12, 1, 3).unwrap();
+    let shape = "--code grid --grid-column 3 --nodes 3 --shards 12 --tolerate 1";
+    let cluster = Cluster::up(&format!("{shape} --dead-after 10m"));
+    let blob = Blob::random(100_000);
+    let right = cluster.put(&blob).certificate.stripes[0].stripe;
+    let (leavers, runtime) = (nodes(0..3), Runtime::new().unwrap());
+    let newcomers = cluster.replace(&leavers);
+    // A real copy takes days. Here the sources are stopped, so that the forger surely comes first.
+    cluster.kill(&leavers);
+    cluster.operate("epoch advance").ok();
+
+    let stolen =
+        fs::read_to_string(cluster.path(&format!("cluster/config/{}.secret", newcomers[0])));
+    let network = Network::new(&stolen.unwrap().parse::<Secrets>().unwrap());
+    let other = Sealed::new(vec![7; 1000], None);
+    let as_long = vec![7; right.tree_range().end];
+    for (stripe, payload) in [(other.named(right.id), other.payload()), (right, &as_long)] {
+        let shards = Vec::from_iter((0..12).map(Shard));
+        let lists = Vec::from_iter(
+            shards.iter().map(|&shard| vec![(Axis::Primary, stripe.sliver_on(code, shard))]),
+        );
+        let body = stripe.layout(code).encode(&stripe.root.0, payload, &lists, WorkerPool::ALONE);
+        let call = Deliver { stripe, shards };
+        for name in &newcomers {
+            let peer = network.peer(&cluster.node(name).address);
+            eventually("it is taken, or refused for good", || {
+                let answer = runtime.block_on(peer.exchange(&call, vec![body.concat().into()]));
+                matches!(answer, Ok(_) | Err(Error::Refused(RpcError::Invalid(_))))
+            });
+        }
+    }
+    cluster.start(&leavers);
+    cluster.await_finish();
+    cluster.await_state(&leavers, NodeState::Retired);
+
+    assert_eq!(cluster.get(&blob).status(), 200, "the blob is gone");
+    cluster.read_back(&[blob]);
+}
+
+#[test]
+fn a_retired_nodes_flood_stops_no_upload() {
+    let (cluster, runtime) = (Cluster::up(SMALL), Runtime::new().unwrap());
+    let stripe = cluster.put(&Blob::random(1000)).certificate.stripes[0].stripe;
+    retire_node_0(&cluster);
+    let (secrets, status) = (secret_of(&cluster, "node-0"), cluster.status());
+    let working = status.nodes.iter().filter(|it| it.state != NodeState::Retired);
+    let victims = working.map(|it| it.address.clone()).chain([cluster.coordinator()]);
+    let join = Arc::new(Join {
+        profile: Profile {
+            name: "node-0".into(),
+            address: cluster.node("node-1").address,
+            domain: String::new(),
+            capacity: u64::MAX,
+        },
+        incarnation: Incarnation(0),
+        high_water_mark: None,
+        stored_bytes: 0,
+        process: 0,
+        seal: None,
+    });
+    let joins = Arc::new(AtomicUsize::new(0));
+    for victim in victims.flat_map(|it| vec![it; 16]) {
+        let (peer, join, joins) =
+            (Network::new(&secrets).peer(&victim), join.clone(), joins.clone());
+        let deliver = Deliver { stripe, shards: vec![Shard(0)] };
+        runtime.spawn(async move {
+            loop {
+                let calls = (0..8).map(|_| peer.exchange(&*join, vec![vec![0; 8000].into()]));
+                let answers = join_all(calls).await;
+                joins.fetch_add(answers.iter().flatten().count(), Relaxed);
+                assert!(peer.call(&deliver).await.is_err());
+                // A link that is down refuses at once.
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        });
+    }
+    let (mut blobs, before) = (vec![], status.nodes.len());
+    eventually("it has flooded many uploads", || {
+        blobs.push(Blob::random(100_000));
+        assert_eq!(cluster.try_put(blobs.last().unwrap()).unwrap().status(), 201);
+        blobs.len() >= 20 && joins.load(Relaxed) >= 2000
+    });
+    cluster.read_back(&blobs);
+    assert_eq!(cluster.status().nodes.len(), before);
+    assert_eq!(cluster.node("node-0").state, NodeState::Retired);
+}
+
+#[test]
+fn a_token_that_the_join_secret_has_made_is_on_the_nodes_when_it_is_printed() {
+    let cluster = Cluster::up(SMALL);
+    let flags = format!("--secret-file cluster/secret --coordinators {}", cluster.coordinator());
+    for name in ["first-of-three", "second-of-three", "third-of-three"] {
+        cluster.run(&format!("token create {name} {flags}")).ok();
+        let has_it = |node: &&String| {
+            let data = files(&cluster.path(&format!("cluster/data/{node}")));
+            let mut data = data.iter().filter_map(|path| fs::read(path).ok());
+            data.any(|file| file.windows(name.len()).any(|it| it == name.as_bytes()))
+        };
+        assert!(nodes(0..4).iter().filter(has_it).count() >= 3, "too few nodes have {name}");
+    }
+    // It is the way in when all else has failed.
+    cluster.kill(&nodes(0..4));
+    let made = cluster.run(&format!("token create last {flags}"));
+    assert!(made.code == 0 && made.stderr.contains("only the ledger has"), "{}", made.stderr);
 }
