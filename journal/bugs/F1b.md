@@ -14,6 +14,8 @@ The holders counted the stripe as held, and the change finished. The blob then g
 - The sender is one of the three nodes that the holder would ask to decode this stripe.
 - [A second node, or the ledger, names the same root.](../../crates/node/src/heal/grid/roots.rs) If the sender is also the node that described the stripe, the ledger is asked.
 
+A node that still has the join secret is not checked, since it could as well upload.
+
 Two ways round that are closed too. A decoder checks the root that it is given against its own sliver's, or the ledger's, so nobody can use it to deliver another.
 And a shard is copied from its own previous holder, before any other node that claims to have it.
 

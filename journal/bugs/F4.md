@@ -38,4 +38,5 @@ ledger with no revocation, and in that it must serve. Such a token can still cha
 so an old secret's certificate for such a blob takes `--key`.
 
 **An independent check** read all three fixes, and found no way round them. A coordinator that has lost the ledger confirms no view, so its gateways ask the nodes too. A node keeps its list only in memory,
-so one that restarts during the outage has none to give.
+so one that restarts during the outage has none to give. That breaks no promise: 6b9345b promised a revocation only to gateways that can reach a coordinator, and the promise is now for those that can reach
+a node that can. Such a node has the list again with its first heartbeat.

@@ -10,7 +10,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | --- | --- | --- | --- | --- |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
-| [F1b](F1b.md) | open | A working node's secret can have blobs lost | `one_working_nodes_secret_loses_no_blob_in_a_change` | no fix tried; one needs a new format |
+| [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | a fix needs a new format |
+| [F1d](F1d.md) | open in one case of three | A secret that ended just before the ledger's loss can join again | `a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended` | a field in the fleet's record |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
 | [change-19b](change-19b.md) | open on hard disks | Healing two epochs' rot outlasts the bound | `healing_two_epochs_of_rot_at_once_makes_no_change_late` | on flash, some reads bypass the cache |
@@ -34,14 +35,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | D4 | open, no test yet | Stalls of 7 to 17 s on crowded machines and slow disks | – | – |
 | D5 | open, no test yet | A failover can outlast the 15 s that uploads wait | – | – |
 | D6 | open, no test yet | Beyond f, an upload waits 20 s for a hung disk, though other holders are back | – | – |
-| D7 | open, no test yet | One token can take all of a gateway's connections, or slow its uploads | – | – |
 | D10 | open, no test yet | A full node can be left unable to delete | – | – |
 | D12 | open, no test yet | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
 | D13 | open, no test yet | Unexplained: a coordinator that vanished, refused connections after a restore, and a failure whose record was lost | – | – |
 | E6 | open, no test yet | One lost stripe stops the scrub's dates for its whole volume | – | – |
 | E7 | open, no test yet | Deleted bytes stay on hard disks, and behind an open upload. The rest is [E7c](E7c.md) | – | – |
 | E8 | open, no test yet | On crowded machines repair's traffic passes 1.25 times, and the grid reads too much for small ranges | – | – |
-| F2 | open, no test yet | Any write token can delete any object, and no log has requests | – | – |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
 | [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | a field in three messages |
@@ -98,6 +97,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [E1](E1.md) | fixed | A previous holder forgot its rot at a restart | `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart` | two stored fields |
 | | | **Fixed: access** | | |
 | [F1](F1.md) | fixed | Any node's files were a key to the archive | `a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell` | **a secret for each node** |
+| [F1b](F1b.md) | fixed | A working node's secret could fill every gap with forgeries | `one_working_nodes_secret_loses_no_blob_in_a_change` | a delivery waits for its holder's pass; a few lookups |
+| [F1e](F1e.md) | fixed | A working node's half-sent frames stopped uploads | `a_working_nodes_half_sent_frames_hold_up_no_other_caller` | none |
+| [first-token](first-token.md) | fixed | A token made with the join secret could be lost with the ledger | `a_token_that_the_join_secret_has_made_is_on_the_nodes_when_it_is_printed` | the command calls the nodes |
 | [F4](F4.md) | fixed | A revoked token's holds and access, and an old secret, outlasted their end | `a_gateway_that_has_no_coordinator_hears_of_a_revocation_from_the_nodes` | a new call; `--take-over-holds` |
 | [F5](F5.md) | fixed | A malformed fleet panicked a gateway | `a_gateway_takes_no_view_whose_committee_has_an_unknown_node` | a pass over each view |
 | [security-1](security-1.md) | fixed | An expired link worked for ever | `test_an_expired_link_makes_no_header` | repeated parameters are refused |
@@ -163,3 +165,5 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C4](C4.md) | fixed | The bound went by no disk's writes | `a_disk_is_timed_by_the_repairs_that_it_stores` | slow writes lengthen all of T |
 | [recovery-6c](recovery-6c.md) | fixed; not run at size | A rebuild's change had no time for the record of edits | `the_change_that_a_rebuild_begins_has_time_for_the_record` | a longer bound; a scan of the record |
 | [ledger-5](ledger-5.md) | fixed; not run at 40 PB | New holders' lookups swamped the ledger | `a_successor_that_copies_needs_no_lookup_in_the_ledger` | a new call to the holders that stay |
+| | | **Breaks no promise** | | |
+| [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
