@@ -4,7 +4,7 @@
 
 **Cause.** Only those files had the salt of every checksum, the node's name and its cluster.
 
-**Fix.** Each checkpoint has a copy of those three, from which the identity is written again. The node keeps all its slivers, and has no marks.
+**Fix.** Each checkpoint has a copy of those three, from which the identity is written again. The node keeps all its slivers, and has no marks but [an earlier one](D9b.md).
 So the ledger counts it as a disk that has gone back, until it has been read back. That let in a node that a rebuild had left out: see [D9b](D9b.md).
 
 It still refuses if the files are missing, since then somebody has been at the directory, if neither can be read, or if the checkpoint can't say whose it is.

@@ -4,14 +4,15 @@
 
 **Cause.** [D9](D9.md)'s fix restores an identity without its high-water mark, and a join with no mark was taken for an empty directory's.
 
-**Fix.** A directory that has slivers and no mark may be of any age. So it is refused, and keeps its data, if the ledger has been rebuilt and its node wasn't in the last rebuild,
-or if its name is unknown and any node has been forgotten.
+**Fix.** Each checkpoint has a copy of the mark, and an identity that is written again keeps it as an *earlier mark*. Any mark that a directory has ever had shows whether it is older than the last rebuild,
+or than its name's member. So a join is judged by it as by a real one, and a rebuild lists that node's slivers. It shows nothing newer, so the node still joins as one whose disk has gone back.
 
-**Tests.** `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark`, `a_retired_node_is_forgotten_and_stays_out`.
+A directory with slivers and not even that mark may be of any age. It is refused, and keeps its data, unless its node was in the last rebuild and has a number of its own. A rebuild refuses to take it for empty.
 
-**Cost.** A node that first joined after the last rebuild, and loses both identity files, has to be emptied, as all had to before D9. Its name proves nothing, since an empty directory may have joined under it.
+**The first fix** went by the node's number alone. An independent check found that a number inherited from a forgotten node let a left-out directory in, that a forgotten node's directory passed for its namesake's,
+that a rebuild took such a directory for empty, and that a node newer than the last rebuild was shut out.
 
-**Left,** by reading. A rebuild takes a directory with no mark for empty, says so, and counts its shards as missing. And a forgotten node's directory with no mark is let in if a member has its name and its secret still works.
+**Tests.** `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark`, `a_retired_node_is_forgotten_and_stays_out`, `and_still_knows_a_mark_that_it_has_had`,
+`nodes_whose_identities_have_rotted_are_not_taken_for_empty`.
 
-**An independent check,** by reading, found two more cases, which are open. An empty directory that joins under a left-out node's name may inherit a forgotten node's number, and then the old directory is admitted without its mark.
-And a node that is newer than the last rebuild is refused, with no way to recover its slivers if blobs need them.
+**Cost.** A field in checkpoints, in the identity and in `Join`. Such a node's memo is gone, so a rebuild uses its slivers, but counts its shards as missing when it asks whether the list is complete.

@@ -10,5 +10,6 @@
 
 **Cost.** A field in three messages.
 
-**An independent check** read every call to a node. Acknowledgements, marks, audits, `fsck` and the rebuild's listing name their node. `IsGarbage` and the rebuild's `Identify`, `SumRoots`, `DropStrays` and `Mend` don't.
-The first releases nothing, and the others go wrong only if an address changes hands in the middle of a rebuild.
+**An independent check** read every call to a node, and found five more that named none: `IsGarbage`, and the rebuild's `Identify`, `SumRoots`, `DropStrays` and `Mend`.
+Had an address changed hands in the middle of a rebuild, `DropStrays` would have deleted on the wrong node. Now all five name their node, and three of them its disk too
+(`a_node_does_nothing_that_a_rebuild_has_meant_for_another`). That cost fields in four messages.

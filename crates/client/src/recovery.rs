@@ -43,7 +43,7 @@ impl Client {
         };
         let send = async |((node, shards), body): ((_, _), Vec<u8>)| {
             let peer = self.writing.member(fleet.member(node));
-            let call = Mend { stripe, shards };
+            let call = Mend { stripe, shards, name: fleet.member(node).profile.name.clone() };
             let stored = timeout(Put::WITHIN, peer.exchange(&call, vec![body.into()])).await;
             if matches!(stored, Ok(Ok(_))) { call.shards.len() as u16 } else { 0 }
         };

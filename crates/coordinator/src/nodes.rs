@@ -55,17 +55,19 @@ fn check_not_missed(fleet: &Fleet, name: &str, seen: HighWaterMark) -> Result<()
     Ok(())
 }
 
-/// A directory that has slivers and no mark has had its identity rot, and may be of any age.
+/// A directory whose identity has rotted is judged by an earlier mark. If it has slivers and not even
+/// that, it may be of any age.
 fn check_if_markless(fleet: &Fleet, call: &Join) -> Result<(), RpcError> {
-    let (name, oldest) = (&call.profile.name, CommitNumber(0));
-    let node = fleet.find(name);
-    // A forgotten node puts no blob at risk, so a member has the benefit of that doubt.
-    let may_be_forgotten = node.is_none() && fleet.has_forgotten(name, oldest);
-    let is_markless = call.high_water_mark.is_none() && call.stored_bytes > 0;
-    if is_markless && (fleet.history.missed(node, oldest) || may_be_forgotten) {
+    let seen = match (call.high_water_mark, call.earlier_mark) {
+        (None, Some(it)) => same_cluster(it.cluster, fleet.cluster).map(|()| it.commit_number)?,
+        (None, None) if call.stored_bytes > 0 => CommitNumber(0),
+        _ => return Ok(()),
+    };
+    let name = &call.profile.name;
+    if fleet.history.missed(fleet.find(name), seen) || fleet.has_forgotten(name, seen) {
         return Err(RpcError::invalid(
-            "this data directory's identity has rotted, so it can't show that the ledger wasn't \
-             rebuilt without it, or its node forgotten; if no blob is missing, empty it",
+            "this data directory's identity has rotted, and the ledger may have been rebuilt without \
+             it, or its node forgotten; if no blob is missing, empty it, or else rebuild with it",
         ));
     }
     Ok(())
@@ -165,6 +167,9 @@ impl Coordinator {
         sleep_until(self.rewrites.next(fleet.members.len(), Instant::now())).await;
         let admit = self.ledger.decide(move |txn| {
             check_if_markless(txn.fleet(), &call)?;
+            if call.earlier_mark.is_some_and(|it| txn.lacks(it.commit_number)) {
+                return Err(unsealed());
+            }
             if let Some(seen) = call.high_water_mark {
                 let fleet = txn.fleet();
                 check_not_missed(fleet, &call.profile.name, seen)?;

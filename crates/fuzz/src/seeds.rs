@@ -103,7 +103,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Deliver { stripe: stripe(), shards: vec![Shard(0)] }),
         spell(b'n', Audit(inventory_query())),
         spell(b'n', GetRevocations { known: 1 }),
-        spell(b'n', IsGarbage { stripe: stripe().id }),
+        spell(b'n', IsGarbage { stripe: stripe().id, node: NodeId(0) }),
         spell(b'n', Probe("node-0".into())),
         spell(b'n', HasJoined("node-0".into())),
         spell(
@@ -115,13 +115,7 @@ fn to_node() -> Vec<Vec<u8>> {
             },
         ),
         spell(b'n', TakeInventory {}),
-        spell(b'n', Identify { slice: stripe().id.slice(Shard(0)), stripes: numbers() }),
-        spell(
-            b'n',
-            SumRoots { of: Identify { slice: stripe().id.slice(Shard(0)), stripes: numbers() } },
-        ),
-        spell(b'n', DropStrays { stripes: vec![stripe()] }),
-        spell(b'n', Mend { stripe: stripe(), shards: vec![Shard(0)] }),
+        spell(b'n', Mend { stripe: stripe(), shards: vec![Shard(0)], name: "node-0".into() }),
     ]
 }
 
@@ -170,7 +164,12 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     };
     let (row, notary) = (RowId([1; 16]), protocol::Notary::new(&protocol::Secret([1; 32])));
     let page = RowPage::sign(&notary, cluster, commit_number, row, vec![(row, vec![1])]);
+    let (name, slice) = (|| "node-0".into(), stripe().id.slice(Shard(0)));
+    let identify = || Identify { slice, stripes: numbers(), name: name(), high_water_mark };
     vec![
+        spell(b'n', identify()),
+        spell(b'n', SumRoots { of: identify() }),
+        spell(b'n', DropStrays { stripes: vec![stripe()], name: name(), high_water_mark }),
         spell(
             b'c',
             Join {
@@ -180,6 +179,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 stored_bytes: 0,
                 process: 1,
                 seal: None,
+                earlier_mark: None,
             },
         ),
         spell(

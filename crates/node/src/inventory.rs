@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::{
-    Axis, Extent, HighWaterMark, Memo, Purpose, RpcError, Slice, Stripe, check_stripe_count,
+    Axis, Extent, HighWaterMark, Memo, Purpose, RpcError, Slice, Stripe, StripeSet,
+    check_stripe_count,
     to_node::{
         DropStrays, HeldPage, Identify, Inventory, ListHeld, Mend, NoteRootsChecked, SliceSummary,
         SumRoots, TakeInventory,
@@ -50,7 +51,7 @@ impl Node {
         };
         Ok(Inventory {
             profile: self.profile.clone(),
-            high_water_mark: self.store.high_water_mark(),
+            high_water_mark: self.store.last_known_mark(),
             slices: self.store.slices().into_iter().map(summary).collect(),
             memo: self.store.memo(),
             successors: self.store.successors(),
@@ -79,7 +80,16 @@ impl Node {
     }
 
     pub(crate) async fn identify(self: Arc<Self>, call: Identify) -> Result<Vec<Stripe>, RpcError> {
-        let Identify { slice, stripes } = call;
+        self.check_same_disk(&call.name, call.high_water_mark)?;
+        self.stripes_in(call.slice, call.stripes).await
+    }
+
+    /// Those that the slice has under these numbers.
+    pub(crate) async fn stripes_in(
+        &self,
+        slice: Slice,
+        stripes: StripeSet,
+    ) -> Result<Vec<Stripe>, RpcError> {
         check_stripe_count(stripes.len())?;
         let mut found = vec![];
         for numbers in Vec::from_iter(stripes).chunks(DESCRIBED_AT_ONCE).map(<[_]>::to_vec) {
@@ -96,7 +106,7 @@ impl Node {
     }
 
     pub(crate) async fn drop_strays(self: Arc<Self>, call: DropStrays) -> Result<(), RpcError> {
-        self.check_unchanging()?;
+        self.check_same_disk(&call.name, call.high_water_mark)?;
         check_stripe_count(call.stripes.len() as u64)?;
         for right in call.stripes.chunk_by(|a, b| a.id.volume == b.id.volume) {
             for slice in self.slices_of(right[0].id.volume) {
@@ -118,6 +128,9 @@ impl Node {
 
     pub(crate) async fn mend(self: Arc<Self>, call: Mend, body: Bytes) -> Answer<()> {
         self.check_unchanging()?;
+        if call.name != self.profile.name {
+            return Err(RpcError::invalid("another node has that one's address"));
+        }
         self.write(unpack(self.code()?, call.stripe, &call.shards, body)?, Purpose::Upload).await?;
         Ok(((), vec![]))
     }
@@ -125,7 +138,7 @@ impl Node {
     /// The address may have passed to another node, or the node have lost its disk.
     fn check_same_disk(&self, name: &str, mark: HighWaterMark) -> Result<(), RpcError> {
         self.check_unchanging()?;
-        match name == self.profile.name && Some(mark) == self.store.high_water_mark() {
+        match name == self.profile.name && Some(mark) == self.store.last_known_mark() {
             true => Ok(()),
             false => {
                 Err(RpcError::invalid("it is not the node or the disk that gave the inventory"))

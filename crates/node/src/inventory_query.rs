@@ -77,6 +77,7 @@ impl Node {
     }
 
     pub(crate) async fn is_garbage(self: Arc<Self>, call: IsGarbage) -> Result<bool, RpcError> {
+        self.joined_as(call.node)?;
         Ok(self.state.lock().is_garbage(call.stripe))
     }
 

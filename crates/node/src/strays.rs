@@ -5,10 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use protocol::{
-    Axis, CommitNumber, RpcError, Slice, Stripe, StripeSet, to_coordinator::Describe,
-    to_node::Identify,
-};
+use protocol::{Axis, CommitNumber, RpcError, Slice, Stripe, StripeSet, to_coordinator::Describe};
 use tokio::time::sleep;
 
 use crate::{Node, serve::unblock};
@@ -84,7 +81,7 @@ impl Node {
         right: &[Stripe],
     ) -> Result<StripeSet, RpcError> {
         let stripes = right.iter().map(|it| it.id.number).collect();
-        let held = self.clone().identify(Identify { slice, stripes }).await?;
+        let held = self.stripes_in(slice, stripes).await?;
         Ok(held.iter().filter(|it| !right.contains(it)).map(|it| it.id.number).collect())
     }
 

@@ -58,6 +58,9 @@ pub struct Join {
     /// That of the high-water mark.
     #[serde(default)]
     pub seal: Option<Seal>,
+    /// One that it once had, if the high-water mark has been lost with its identity files.
+    #[serde(default)]
+    pub earlier_mark: Option<HighWaterMark>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

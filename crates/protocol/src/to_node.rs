@@ -212,6 +212,7 @@ pub struct Audit(pub InventoryQuery);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct IsGarbage {
     pub stripe: StripeId,
+    pub node: NodeId,
 }
 
 /// Asks which tokens the node has heard to be revoked, unless that list has this digest.
@@ -374,11 +375,13 @@ pub struct HeldPage {
     pub next: Option<Extent>,
 }
 
-/// Those of these stripes that a node has in a slice.
+/// Those of these stripes that a node has in a slice. It is refused as [`ListHeld`] is.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Identify {
     pub slice: Slice,
     pub stripes: StripeSet,
+    pub name: String,
+    pub high_water_mark: HighWaterMark,
 }
 
 /// Asks for a checksum of what [`Identify`] would give, which is too long to get from every node.
@@ -396,10 +399,12 @@ impl SumRoots {
 }
 
 /// Has a node that follows no ledger delete the slivers that it has under these stripes' numbers,
-/// but with other roots.
+/// but with other roots. It is refused as [`ListHeld`] is.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DropStrays {
     pub stripes: Vec<Stripe>,
+    pub name: String,
+    pub high_water_mark: HighWaterMark,
 }
 
 /// Tells a node that follows no ledger that this rebuild has left no stray on its disk. It is refused
@@ -416,4 +421,6 @@ pub struct NoteRootsChecked {
 pub struct Mend {
     pub stripe: Stripe,
     pub shards: Vec<Shard>,
+    /// Any other node refuses it.
+    pub name: String,
 }

@@ -50,8 +50,11 @@ pub async fn renumber(
 /// The nodes then lack these stripes, and repair them as they would any other.
 pub async fn drop_strays(nodes: &Nodes, stripes: &[Stripe]) -> Result<()> {
     for stripes in stripes.chunk_by(|a, b| a.id.volume == b.id.volume) {
-        let call = DropStrays { stripes: stripes.into() };
-        try_join_all(nodes.having(stripes[0].id.volume).map(|node| node.call(&call))).await?;
+        let drop = async |node: &Node| {
+            let (name, high_water_mark) = (node.profile.name.clone(), node.high_water_mark);
+            node.call(&DropStrays { stripes: stripes.into(), name, high_water_mark }).await
+        };
+        try_join_all(nodes.having(stripes[0].id.volume).map(drop)).await?;
     }
     Ok(())
 }

@@ -120,7 +120,9 @@ impl Nodes {
         peer: Peer,
     ) -> Result<()> {
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
-            self.empty.push(profile.name.clone());
+            let name = &profile.name;
+            ensure!(slices.is_empty(), "{name} can't say whose slivers it has; leave it out");
+            self.empty.push(name.clone());
             self.empty_with_secrets.extend(serial.map(|serial| (profile, serial)));
             return Ok(());
         };

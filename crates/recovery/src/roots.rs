@@ -77,7 +77,7 @@ async fn guess(volume: Volume, copies: &[Copies<'_>], mut unknown: StripeSet) ->
             if unknown.is_empty() {
                 return Ok(stripes);
             }
-            let Some(call) = about(volume, page, &unknown) else { continue };
+            let Some(call) = about(node, volume, page, &unknown) else { continue };
             let found = node.call(&call).await?.into_iter();
             let found = found.filter(|it| unknown.remove(it.id.number));
             stripes.extend(found.map(|it| (it.id.number, it)));
@@ -97,7 +97,7 @@ async fn dissent(
     let mut dissents = vec![];
     for page in &copies.pages {
         let mut others = vec![];
-        if let Some(of) = about(volume, page, numbers) {
+        if let Some(of) = about(copies.node, volume, page, numbers) {
             let expected = match of.stripes == *numbers {
                 true => *whole,
                 false => SumRoots::of(of.stripes.iter().map(|number| &guesses[&number])),
@@ -114,8 +114,12 @@ async fn dissent(
 }
 
 /// Those of these numbers that a page has, if any.
-fn about(volume: Volume, page: &HeldPage, numbers: &StripeSet) -> Option<Identify> {
+fn about(node: &Node, volume: Volume, page: &HeldPage, numbers: &StripeSet) -> Option<Identify> {
     let stripes = numbers & &(&page.primaries | &page.secondaries);
-    (!stripes.is_empty())
-        .then_some(Identify { slice: Slice { volume, shard: page.shard }, stripes })
+    (!stripes.is_empty()).then(|| Identify {
+        slice: Slice { volume, shard: page.shard },
+        stripes,
+        name: node.profile.name.clone(),
+        high_water_mark: node.high_water_mark,
+    })
 }

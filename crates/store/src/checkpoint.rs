@@ -48,8 +48,8 @@ impl Checkpoint {
         Ok((register, saved.and_then(|bytes| encoding::decode(&bytes).ok())))
     }
 
-    fn names_no_cluster(&self) -> bool {
-        self.owner.as_ref().is_none_or(|owner| owner.cluster.is_none())
+    fn has_no_mark(&self) -> bool {
+        self.owner.as_ref().is_none_or(|owner| owner.mark.is_none())
     }
 }
 
@@ -82,7 +82,7 @@ pub struct Checkpoints {
     removal_records: Vec<Position>,
     /// After a failure, wait for a commit to show that the disk works.
     paused: bool,
-    /// The newest checkpoint, for as long as it names no cluster.
+    /// The newest checkpoint, for as long as it has no mark.
     unowned: Option<Checkpoint>,
 }
 
@@ -106,7 +106,7 @@ impl Checkpoints {
             file_records,
             removal_records,
             paused,
-            unowned: newest.clone().filter(Checkpoint::names_no_cluster),
+            unowned: newest.clone().filter(Checkpoint::has_no_mark),
         };
         checkpoints.save_owner();
         Ok((checkpoints, newest))
@@ -230,7 +230,7 @@ impl Checkpoints {
 
     fn save(&mut self, checkpoint: Checkpoint) -> io::Result<()> {
         self.register.save(&encoding::encode(&checkpoint))?;
-        self.unowned = Some(checkpoint).filter(Checkpoint::names_no_cluster);
+        self.unowned = Some(checkpoint).filter(Checkpoint::has_no_mark);
         Ok(())
     }
 

@@ -3,7 +3,9 @@
 use std::{io, sync::Arc};
 
 use parking_lot::Mutex;
-use protocol::{ClusterId, CommitNumber, HighWaterMark, Marks, Memo, Seal, Successors, encoding};
+use protocol::{
+    ClusterId, CommitNumber, Epoch, HighWaterMark, Marks, Memo, Seal, Successors, encoding,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -38,20 +40,27 @@ struct Saved {
     /// For when the high-water mark has been lost.
     #[serde(default)]
     cluster: Option<ClusterId>,
+    #[serde(default)]
+    earlier_mark: Option<HighWaterMark>,
 }
 
-/// The part of the identity that never changes once it is known. Each checkpoint has a copy.
+/// What a lost identity is written again from. Each checkpoint has a copy.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Owner {
     node: String,
     pub salt: u64,
     pub cluster: Option<ClusterId>,
+    /// The newest that is known. Any that the directory has had shows which ledger it has followed.
+    #[serde(default)]
+    pub mark: Option<HighWaterMark>,
 }
 
 pub struct Identity {
     node: String,
     /// As it was at the start.
     cluster: Option<ClusterId>,
+    /// A checkpoint's, if the identity has ever been written again from one.
+    earlier_mark: Option<HighWaterMark>,
     /// Drawn when the data directory is made. See [`crate::record::Position::seed`].
     pub salt: u64,
     register: Mutex<Register>,
@@ -77,8 +86,10 @@ impl Identity {
         let (mut register, found) = opened;
         let saved = match found {
             Some(bytes) => Saved::decode(&bytes)?,
-            None if let Some(Owner { node, salt, cluster }) = owner => {
-                let saved = Saved { node, salt, cluster, ..Saved::default() };
+            None if let Some(Owner { node, salt, cluster, mark }) = owner => {
+                // The memo is gone, so a rebuild must not take it to have followed any change.
+                let earlier_mark = mark.map(|it| HighWaterMark { epoch: Epoch(0), ..it });
+                let saved = Saved { node, salt, cluster, earlier_mark, ..Saved::default() };
                 saved.save(&mut register)?;
                 saved
             }
@@ -96,11 +107,13 @@ impl Identity {
             successors,
             roots_checked,
             cluster,
+            earlier_mark,
         } = saved;
         marks.extend(high_water_mark.map(|it| it.commit_number));
         Ok(Identity {
             node,
             cluster,
+            earlier_mark,
             salt,
             register: Mutex::new(register),
             high_water_mark: Mutex::new(high_water_mark),
@@ -112,8 +125,9 @@ impl Identity {
     }
 
     pub fn owner(&self) -> Owner {
-        let cluster = self.high_water_mark().map(|it| it.cluster).or(self.cluster);
-        Owner { node: self.node.clone(), salt: self.salt, cluster }
+        let mark = self.high_water_mark().or(self.earlier_mark);
+        let cluster = mark.map(|it| it.cluster).or(self.cluster);
+        Owner { node: self.node.clone(), salt: self.salt, cluster, mark }
     }
 
     pub fn high_water_mark(&self) -> Option<HighWaterMark> {
@@ -213,6 +227,7 @@ impl Identity {
             memo,
             marks: self.marks(),
             cluster: self.cluster,
+            earlier_mark: self.earlier_mark,
             successors: self.successors(),
             roots_checked: self.roots_checked(),
         }
@@ -225,7 +240,12 @@ fn find_owner(data_dir: &Arc<DataDir>, node: &str) -> io::Result<Option<Owner>> 
     let names = data_dir.list()?;
     let is_identity = |name: &Name| matches!(name, Name::Identity(_));
     if names.iter().all(is_identity) {
-        return Ok(Some(Owner { node: node.into(), salt: rand::random(), cluster: None }));
+        return Ok(Some(Owner {
+            node: node.into(),
+            salt: rand::random(),
+            cluster: None,
+            mark: None,
+        }));
     }
     if !names.iter().any(is_identity) {
         return Ok(None);

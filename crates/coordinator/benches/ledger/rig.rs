@@ -102,6 +102,7 @@ impl Bench {
                 stored_bytes: 0,
                 process: 1,
                 seal: None,
+                earlier_mark: None,
             };
             let joined = loop {
                 match self.peer.call(&join).await? {

@@ -40,11 +40,21 @@ async fn a_retired_node_is_forgotten_and_stays_out(db: &Scratch) {
     assert!(desk.heartbeat(retired).await.unwrap().is_none());
     let wakes = async || desk.join(NODES + 1, mark_on_disk(retired)).await;
     assert!(matches!(wakes().await, Err(RpcError::Invalid(_))));
-    let rotten = desk.join_without_its_mark(NODES + 1).await;
-    assert!(matches!(rotten, Err(RpcError::Invalid(_))), "{rotten:?}");
-    assert_eq!(desk.join_without_its_mark(21).await.unwrap().node, heir.node);
+    let stays_out_though_rotten = async || {
+        for earlier_mark in [None, mark_on_disk(retired)] {
+            let rotten = desk.join_without_its_mark(NODES + 1, earlier_mark).await;
+            assert!(matches!(rotten, Err(RpcError::Invalid(_))), "{rotten:?}");
+        }
+    };
+    stays_out_though_rotten().await;
+    assert_eq!(desk.join_without_its_mark(21, mark_on_disk(heir)).await.unwrap().node, heir.node);
+    // Had it been left out of a rebuild, the number that it has inherited would hide that.
+    assert!(matches!(desk.join_without_its_mark(21, None).await, Err(RpcError::Invalid(_))));
+    let left_out = desk.join_without_its_mark(21, mark_on_disk(holder)).await;
+    assert!(matches!(left_out, Err(RpcError::Invalid(_))), "{left_out:?}");
     // Nor does it displace a new node that has been given its name.
     let namesake = desk.join(NODES + 1, None).await.unwrap();
     assert!(matches!(wakes().await, Err(RpcError::Invalid(_))));
+    stays_out_though_rotten().await;
     assert!(desk.heartbeat(namesake).await.unwrap().is_some());
 }

@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use ledger::{Ledger, on_both_databases, testing::Scratch};
-use protocol::{CommitNumber, Epoch, HighWaterMark, History, fleet::Fleet, to_coordinator::Watch};
+use protocol::{
+    CommitNumber, Epoch, HighWaterMark, History,
+    fleet::Fleet,
+    to_coordinator::{Joined, Watch},
+};
 use tokio::time::sleep;
 
 use crate::rig::{Desk, NEVER, NODES, cluster, eventually};
@@ -37,6 +41,10 @@ async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch)
 /// Once in, it would delete whatever the ledger lacks.
 async fn a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark(db: &Scratch) {
     let [desk, _] = cluster(db, NEVER).await;
+    let mark = |Joined { cluster, code, commit_number, .. }| {
+        Some(HighWaterMark { cluster, code, epoch: Epoch(0), commit_number })
+    };
+    let old = mark(desk.join(0, None).await.unwrap());
     let ledger = Ledger::open(&db.url(), desk.fleet().await).await.unwrap();
     drop(desk);
     let rebuild = ledger.decide(|txn| {
@@ -47,12 +55,16 @@ async fn a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark(db
     let desk = Desk::open(db, NEVER).await;
 
     let stays_out = async || {
-        let joined = format!("{:?}", desk.join_without_its_mark(NODES).await);
-        assert!(joined.contains("rebuilt"), "{joined}");
+        for earlier_mark in [None, old] {
+            let joined = format!("{:?}", desk.join_without_its_mark(NODES, earlier_mark).await);
+            assert!(joined.contains("rebuilt"), "{joined}");
+        }
     };
     stays_out().await;
     // Also once an empty directory has joined under its name, as when its disk was not mounted.
-    desk.join(NODES, None).await.unwrap();
+    let newer = desk.join(NODES, None).await.unwrap();
     stays_out().await;
-    desk.join_without_its_mark(0).await.unwrap();
+    desk.join_without_its_mark(0, None).await.unwrap();
+    // That directory is newer than the rebuild, so it may come back when its own identity has rotted.
+    desk.join_without_its_mark(NODES, mark(newer)).await.unwrap();
 }

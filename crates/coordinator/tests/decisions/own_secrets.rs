@@ -51,6 +51,7 @@ impl OwnSecret {
             stored_bytes: 0,
             process: rand::random(),
             seal: mark.and_then(|it| it.1),
+            earlier_mark: None,
         };
         loop {
             match desk.peer_for(&self.secrets).call(&join).await? {

@@ -123,6 +123,7 @@ async fn a_join_whose_answer_was_lost_is_not_taken_for_a_restart(db: &Scratch) {
         stored_bytes: 0,
         process: 7,
         seal: None,
+        earlier_mark: None,
     };
     a.ask(&join).await.unwrap();
     let joined = loop {

@@ -181,12 +181,16 @@ impl Desk {
         node: usize,
         high_water_mark: Option<HighWaterMark>,
     ) -> Result<Joined, RpcError> {
-        self.join_with(address, node, high_water_mark, 0).await
+        self.join_with(address, node, high_water_mark, None, 0).await
     }
 
     /// As a node that has its slivers, but whose identity files have rotted.
-    pub async fn join_without_its_mark(&self, node: usize) -> Result<Joined, RpcError> {
-        self.join_with(NODES_ADDRESS.clone(), node, None, 1000).await
+    pub async fn join_without_its_mark(
+        &self,
+        node: usize,
+        earlier_mark: Option<HighWaterMark>,
+    ) -> Result<Joined, RpcError> {
+        self.join_with(NODES_ADDRESS.clone(), node, None, earlier_mark, 1000).await
     }
 
     async fn join_with(
@@ -194,6 +198,7 @@ impl Desk {
         address: String,
         node: usize,
         high_water_mark: Option<HighWaterMark>,
+        earlier_mark: Option<HighWaterMark>,
         stored_bytes: u64,
     ) -> Result<Joined, RpcError> {
         let name = format!("node-{node}");
@@ -205,6 +210,7 @@ impl Desk {
             stored_bytes,
             process: rand::random(),
             seal: None,
+            earlier_mark,
         };
         loop {
             match self.call(&join).await? {

@@ -5,10 +5,10 @@ use std::time::Duration;
 use client::Client;
 use node::Node;
 use protocol::{
-    CommitNumber, NodeId, RpcError, StripeSet, Volume,
+    CommitNumber, NodeId, RpcError, StripeId, StripeNumber, StripeSet, Volume,
     report::NodeState,
     to_coordinator::{GetStatus, Retire},
-    to_node::{Audit, Check, InventoryQuery, Scrub},
+    to_node::{Audit, Check, InventoryQuery, IsGarbage, Scrub},
 };
 use tokio::{net::TcpListener, time::sleep};
 use tokio_util::sync::CancellationToken;
@@ -64,10 +64,11 @@ async fn a_node_that_has_anothers_address_does_not_answer_for_it() {
     assert!(status.nodes[..3].iter().all(|it| it.state == NodeState::Retiring), "{status:?}");
     assert_eq!(status.lost_blobs, []);
 
-    let node = NodeId(0);
+    let (node, stripe) = (NodeId(0), StripeId { volume: Volume(0), number: StripeNumber(0) });
     let audit = Audit(InventoryQuery { node, volume: Volume(0), stripes: StripeSet::new() });
     for refusal in [
         first.call(&audit).await.err(),
+        first.call(&IsGarbage { stripe, node }).await.err(),
         first.call(&Check { node, stripes: vec![], read: false }).await.err(),
         first.call(&Scrub { node, since: CommitNumber(0) }).await.err(),
     ] {

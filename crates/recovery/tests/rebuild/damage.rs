@@ -3,14 +3,18 @@
 use std::{sync::mpsc, thread, time::Duration};
 
 use ledger::testing::Scratch;
-use protocol::{Axis, Manifest, Purpose, Sealed};
+use protocol::{
+    Axis, HighWaterMark, Manifest, Purpose, Sealed, Shard, Volume,
+    to_node::{DropStrays, Identify, Mend, SumRoots},
+};
 use recovery::Consent;
-use store::{DiskKind, Limits, Sliver, memory::MemoryDisk};
+use store::{Disk, DiskKind, Limits, Sliver, memory::MemoryDisk};
 use tokio::time::{sleep, timeout};
+use wire::Network;
 
 use crate::{
     BLOBS,
-    archive::{Archive, STRIPES_A_BLOB, blob_id, distinct, encoded, made_up, stripe_id},
+    archive::{Archive, SECRET, STRIPES_A_BLOB, blob_id, distinct, encoded, made_up, stripe_id},
     assert_has, content, open, rebuild, rebuild_with, remove,
 };
 
@@ -185,5 +189,54 @@ async fn a_disk_that_hangs_does_not_hang_the_rebuild() {
     let ended = timeout(Duration::from_secs(90), first).await;
     if let Err(why) = ended.expect("the rebuild hangs, and doesn't say on which node") {
         assert!(why.contains("node-0") && why.contains("disk"), "{why}");
+    }
+}
+
+/// Over f of them, so nothing could be read without their slivers.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_whose_identities_have_rotted_are_not_taken_for_empty() {
+    let (disks, db) = ([0; 4].map(MemoryDisk::new), Scratch::sqlite());
+    let before = Archive::start_on(|node| disks[node].clone()).await;
+    before.add(0..BLOBS, content).await;
+    let disks = disks.each_ref().map(MemoryDisk::copy);
+    for (disk, side) in disks[..2].iter().flat_map(|disk| [(disk, 0), (disk, 1)]) {
+        disk.open(&format!("identity-{side}"), false).unwrap().write(0, &[&[1; 4096]]).unwrap();
+    }
+    let archive = Archive::restart_on(|node| disks[node].clone()).await;
+    assert_eq!(archive.stores[0].high_water_mark(), None);
+    // Their memos are gone, so only the operator can say that no other node had their shards.
+    let volumes = (0..16).map(Volume).collect();
+    let consent = Consent { volumes, ..Consent::default() };
+    let (report, _) = rebuild_with(&db, &archive.addresses, consent).await.unwrap();
+    assert_eq!((report.nodes, report.blobs), (4, BLOBS));
+    assert_has(&db, BLOBS).await;
+}
+
+/// An address can change hands in the middle of a rebuild, and so can a disk.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_does_nothing_that_a_rebuild_has_meant_for_another() {
+    let archive = Archive::start().await;
+    let sealed = Sealed::new(vec![7; 1000], None);
+    let (id, shard) = (stripe_id(0, 0), Shard(0));
+    let (stripe, slice) = (sealed.named(id), id.slice(shard));
+    archive.put(made_up(id, 0, 0..4)).await;
+    let peer = Network::new(&SECRET.into()).peer(&archive.addresses[0]);
+    let own = archive.stores[0].high_water_mark().unwrap();
+    let other = HighWaterMark { commit_number: own.commit_number.next(), ..own };
+    for (name, high_water_mark) in [("node-1", own), ("node-0", other)] {
+        let drop = DropStrays { stripes: vec![stripe], name: name.into(), high_water_mark };
+        assert!(peer.call(&drop).await.is_err());
+        assert!(archive.stores[0].holds(slice, Axis::Primary, id.number));
+        let stripes = [id.number].into();
+        let sum = SumRoots { of: Identify { slice, stripes, name: name.into(), high_water_mark } };
+        assert!(peer.call(&sum).await.is_err() && peer.call(&sum.of).await.is_err());
+    }
+
+    let stripe = sealed.named(stripe_id(0, 1));
+    let slivers = encoded(&sealed, stripe.id).into_iter().filter(|it| it.shard == shard);
+    let body = Vec::from_iter(slivers.map(|it| it.bytes));
+    for (name, is_stored) in [("node-1", false), ("node-0", true)] {
+        let mend = Mend { stripe, shards: vec![shard], name: name.into() };
+        assert_eq!(peer.exchange(&mend, body.clone()).await.is_ok(), is_stored);
     }
 }

@@ -131,6 +131,7 @@ impl StandIns {
             stored_bytes: 0,
             process: 0,
             seal: None,
+            earlier_mark: None,
         };
         loop {
             let (ledger, run) = (self.connect(), self.restarts.load(Relaxed));

@@ -359,6 +359,7 @@ fn a_retired_nodes_flood_stops_no_upload() {
         stored_bytes: 0,
         process: 0,
         seal: None,
+        earlier_mark: None,
     });
     let joins = Arc::new(AtomicUsize::new(0));
     for victim in victims.flat_map(|it| vec![it; 16]) {

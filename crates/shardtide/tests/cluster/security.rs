@@ -123,6 +123,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             stored_bytes: 0,
             process: 1,
             seal: None,
+            earlier_mark: None,
         };
         turned_away(outsider.peer(&coordinator).call(&join).await.err());
 

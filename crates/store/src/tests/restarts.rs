@@ -56,6 +56,24 @@ fn a_store_starts_though_both_its_identity_files_have_rotted() {
     }
 }
 
+/// It says which ledger the slivers belong to, also after more restarts and more rot.
+#[test]
+fn and_still_knows_a_mark_that_it_has_had() {
+    let (disk, mark) = (disk_of(Flash, 0), high_water_mark(7));
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    store.record_high_water_mark(mark).unwrap();
+    store.put_now(&[long_sliver(0, 0)], Purpose::Upload);
+    drop(store);
+    for has_rotted in [true, false, true] {
+        for name in names(&disk, "identity").into_iter().filter(|_| has_rotted) {
+            disk.open(&name, false).unwrap().write(0, &[&[0x10; 1000]]).unwrap();
+        }
+        let known = Stepped::open(&disk).last_known_mark();
+        assert_eq!(known, Some(HighWaterMark { epoch: Epoch(0), ..mark }));
+    }
+}
+
 #[test]
 fn but_not_on_a_disk_that_gives_only_zeros() {
     let (all, disk) = ([long_sliver(0, 0)], disk_of(Flash, 0));
