@@ -13,4 +13,7 @@ In the log that takes an unreadable block, since zeros there mean a record that 
 
 **An independent check** found that each of a run of bad sectors in the log began a search that read all the rest again: 100 of them failed over 10,000 reads at a start, which is hours on a real disk.
 The search now ends at a second bad block (`a_start_meets_each_of_a_run_of_bad_sectors_only_a_few_times`). By reading, no copy revives a torn or failed commit, or passes in an older file: each is valid only at its own position,
-a failed commit is cut off, and the last is checked. On flash, giving back a part of a record's space can take its footer too.
+a failed commit is cut off, and the last is checked.
+
+On flash, giving back a part of a record's space took its footer too. It now stays for as long as the header does, which keeps a block or so more of such a record
+(`nor_does_it_cost_more_once_the_end_of_its_record_has_been_removed`).

@@ -7,8 +7,19 @@ On f9ad484 two such runs gave 3 and 5%.
 
 **Fix.** One missing slice file has every length checked, and the audit goes before a checkpoint unless that is overdue. It now takes 5 to 11 commits.
 
-**Test.** That test, unchanged. Six runs at once gave 1 to 5.2%, so **it can still fail on a busy disk.** What is left comes with an extra checkpoint, and is not traced.
-
 **Cost.** The writer looks at the size of every file when it first hears of a missing one.
 
-Eight more at once all passed, at under 4%. **An independent check,** by reading, found no lost data. If a step of the audit keeps failing under steady uploads, checkpoints wait until they are overdue, and puts then wait for them.
+## What was left
+
+**The test still failed about once in 14 on a busy disk.** Each slice file that is mended, flushed or compacted puts a block in the log, until a checkpoint ends. With 600 files that is 2.4 MB each time, where a twentieth is 1.4 MB.
+Sampling the directories showed up to 7 MB of it just after the `fsck`, and none once the node was at rest.
+
+- *The test* measured 5 s after the `fsck`, whether or not the node had finished, and took its baseline in the middle of the nodes' first checkpoints. It now waits for both to be at rest.
+- *The store* kept the blocks of compactions that followed its last checkpoint, up to 16 MB, for as long as it was idle. Once compaction rests, 64 of them now bring a checkpoint that flushes nothing
+  (`compactions_leave_nothing_in_the_log_of_an_idle_store`). That costs a few syncs.
+
+The test judges the whole directory again, beside the log: a twentieth, and a block for each slice file. That block is no waste. The harmed nodes have flushed their newest entries, and the others have yet to.
+A twentieth alone is 1.6 MB of these small directories, and those blocks are 2.4 MB. In between, the limit had come to 7.9 MB.
+
+**An audit step that kept failing** used up the writer's turn after every put, so checkpoints waited until they were overdue, and puts then waited for them. A failed step now leaves the turn to the checkpoint
+(`an_audit_that_keeps_failing_holds_no_checkpoint_off`).

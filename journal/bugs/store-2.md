@@ -40,4 +40,4 @@ it, which is within 200 s for 40,000 files, and its audit has passed them.
 
 **What remains** is [store-11](store-11.md).
 
-A second check, by reading, left one window: a segment that has been found blank is cut or punched without looking again whether the whole disk has begun to give zeros. It takes both faults on one node, whose slivers are then healed.
+A second check found that a blank segment was cut without asking again whether the whole disk gives zeros. [Every read now asks](zeros.md).

@@ -154,6 +154,14 @@ impl Checkpoints {
         }
     }
 
+    /// Each compaction keeps a block of the log until a checkpoint, which an idle store would never
+    /// make. This begins one that flushes nothing, and so leaves nothing more to compact.
+    pub fn free_file_records(&mut self) {
+        if self.file_records.len() >= self.shared.limits.tail_removals {
+            self.underway.get_or_insert_default();
+        }
+    }
+
     pub fn has_work(&self) -> bool {
         !self.paused && (self.underway.is_some() || self.lateness() >= 1)
     }

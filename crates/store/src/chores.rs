@@ -46,9 +46,13 @@ impl Writer {
         // commits make checkpoints due, so the audit would never get its turn after them.
         let is_auditing = !self.is_resting && !self.audit.is_done();
         let must_wait = self.checkpoints.has_work() && self.checkpoints.is_overdue();
-        let outcome = if is_auditing && !must_wait {
-            self.audit_step().inspect_err(|_| self.is_resting = true).map_err(Error::from)
-        } else if self.checkpoints.has_work() {
+        if is_auditing && !must_wait {
+            let Err(error) = self.audit_step() else { return };
+            // Every put has it tried again, so a failure must not use up the turn.
+            self.shared.warn(format_args!("the store's audit failed: {error}"));
+            self.is_resting = true;
+        }
+        let outcome = if self.checkpoints.has_work() {
             self.checkpoint().map_err(Error::from)
         } else if self.is_resting {
             Ok(())
@@ -57,6 +61,9 @@ impl Writer {
         } else {
             let did_any = self.compact();
             self.is_resting = !matches!(did_any, Ok(true));
+            if self.is_resting {
+                self.checkpoints.free_file_records();
+            }
             did_any.map(drop).map_err(Error::from)
         };
         if let Err(error) = outcome {

@@ -27,6 +27,7 @@ struct Gathered {
 }
 
 /// The extents that are due, in order.
+#[derive(Default)]
 pub struct Flush(VecDeque<Gathered>);
 
 impl Flush {

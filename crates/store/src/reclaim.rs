@@ -88,7 +88,7 @@ impl Reclaimer {
     }
 }
 
-/// The runs of blocks that no held sliver touches. The header stays until the last one goes.
+/// The runs of blocks that no held sliver touches. Header and footer stay until the last one goes.
 fn unused_blocks(
     shared: &Shared,
     salvage: &Salvage,
@@ -106,6 +106,7 @@ fn unused_blocks(
     let all = record.range();
     if !needed.is_empty() {
         needed.push(all.start..all.start + u64::from(record.header_size));
+        needed.push(all.end - record.footer_size()..all.end);
     }
     Ok(holes(all, needed))
 }

@@ -175,13 +175,18 @@ impl Record {
     pub fn range(&self) -> Range<u64> {
         let (start, size) = (self.position.offset(), u64::from(self.size));
         let header = u64::from(self.header_size);
-        let copy = frame::one_copy(header as usize).len() as u64;
-        let size = match self.header.has_footer {
+        let size = match self.footer_size() {
+            0 => size,
             // It shares no block with the header.
-            true => size.max(header.next_multiple_of(BLOCK)) + copy + FOOTER_TAIL,
-            false => size,
+            footer => size.max(header.next_multiple_of(BLOCK)) + footer,
         };
         start..start + size.next_multiple_of(BLOCK)
+    }
+
+    /// Zero if it has none.
+    pub fn footer_size(&self) -> u64 {
+        let copy = frame::one_copy(self.header_size as usize).len() as u64;
+        if self.header.has_footer { copy + FOOTER_TAIL } else { 0 }
     }
 
     /// All that follows its slivers, given its header.

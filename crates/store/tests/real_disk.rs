@@ -92,11 +92,12 @@ fn slivers_of_every_size_come_back_after_a_restart_and_from_a_copy() {
 
 #[test]
 fn little_space_is_wasted_and_removal_gives_it_back() {
-    // Enough slivers for a checkpoint, of a size that makes neighbours share blocks.
-    let len = 5000;
-    // With whole extents, and with each stripe in an extent by itself.
-    let cases = [(1, 104), (32, 105)].into_iter().flat_map(|case| dirs().map(|dir| (case, dir)));
-    for ((step, percent), data_dir) in cases {
+    // Enough slivers for a checkpoint, of sizes that make neighbours share blocks. With whole extents,
+    // and with each stripe in an extent by itself. The waste is so many bytes for each sliver, so it
+    // is under 3% from 10 KB on. A full stripe's slivers on 1,000 shards are longer than that.
+    let cases = [(1, 5000, 104), (32, 5000, 105), (32, 10_000, 103)];
+    let cases = cases.into_iter().flat_map(|case| dirs().map(|dir| (case, dir)));
+    for ((step, len, percent), data_dir) in cases {
         let (store, stripes) = (open(&data_dir), || (0..200).map(move |nth| nth * step));
         stripes().for_each(|number| put(&store, slivers(number, 0..50, len)));
         let full = store.stats().stored_bytes;
@@ -117,7 +118,9 @@ fn little_space_is_wasted_and_removal_gives_it_back() {
         }
         remove((25..50).step_by(2).collect());
         assert_eq!((store.slices(), store.stats().stored_bytes), (vec![], 0));
-        assert!(allocated(&data_dir) < 300_000, "{} left", allocated(&data_dir));
+        // The reserve has grown with the store.
+        let left = allocated(&data_dir);
+        assert!(left < 300_000 * len as u64 / 5000, "{left} left of {full}");
         let mut names = fs::read_dir(&data_dir).unwrap().map(|file| file.unwrap().file_name());
         assert!(!names.any(|name| name.to_string_lossy().starts_with("slice")));
     }

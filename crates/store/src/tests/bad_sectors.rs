@@ -114,6 +114,21 @@ fn a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector() {
 }
 
 #[test]
+fn nor_does_it_cost_more_once_the_end_of_its_record_has_been_removed() {
+    let of = |number| Sliver { bytes: vec![7; 20_000].into(), ..sliver(keys(&[number])[0]) };
+    let (extent, disk) = (Vec::from_iter((0..4).map(of)), disk_of(Flash, 0));
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    store.put_now(&extent, Purpose::Upload);
+    store.wait(store.remove(slice(0), [numbered(3)].into())).unwrap();
+    drop(store);
+    disk.state().bad_block = Some((names(&disk, "log").remove(0), 0));
+    let store = Stepped::open(&disk);
+    store.scrub(1 << 20);
+    assert_eq!(assert_truthful(&store, &extent[1..]), 2);
+}
+
+#[test]
 fn an_identity_on_a_bad_sector_is_written_again_at_the_start() {
     for side in 0..2 {
         let disk = disk_of(Flash, 0);

@@ -294,3 +294,19 @@ struct OlderCheckpoint {
     to_reclaim: Vec<Position>,
     to_salvage: Lost,
 }
+
+/// Each put has the audit tried again. Left until they are overdue, checkpoints would hold puts up.
+#[test]
+fn an_audit_that_keeps_failing_holds_no_checkpoint_off() {
+    let first = [long_sliver(0, 0)];
+    let disk = saved(Flash, first.chunks(1));
+    disk.state().limits.recent_pieces = 1000;
+    let store = Stepped::open(&disk);
+    store.1.lock().audit.add([Key::of(&first[0]).partition()], crate::audit::Depth::Slivers);
+    disk.state().fails_reads = Some(rustix::io::Errno::ACCESS);
+    for extent in 0..100 {
+        store.put_now(&[long_sliver(1, extent)], Purpose::Upload);
+        assert!(!store.1.lock().checkpoints.is_overdue(), "after {extent} puts");
+    }
+    assert!(!store.1.lock().audit.is_done());
+}

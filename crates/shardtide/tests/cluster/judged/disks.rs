@@ -251,23 +251,33 @@ fn a_lost_index_costs_no_space() {
             .each_ref()
             .map(|name| files_of(&cluster, name, kind).into_iter().map(blocks).sum::<i64>())
     };
-    let (before, (harmed, others)) = (space("log"), nodes.split_at(2));
+    // A checkpoint or a compaction has a block of the log for each slice file, until it has ended.
+    let at_rest = || {
+        let first = space("");
+        sleep(Duration::from_secs(3));
+        space("") == first
+    };
+    let (harmed, others) = nodes.split_at(2);
+    eventually("the first checkpoints have ended", || !space("index-").contains(&0) && at_rest());
+    let [log, whole] = ["log", ""].map(space);
     cluster.kill(&harmed[..1]);
     harmed.iter().for_each(|name| delete_all(&cluster, name, "index"));
     cluster.start(&harmed[..1]);
     cluster.meanwhile(&[&|| (cluster.save(100_000), pause(0.5)).1], || cluster.come_clean());
     cluster.fsck();
-    sleep(Duration::from_secs(5));
 
-    let grown: Vec<_> =
-        space("log").into_iter().zip(before).map(|(now, before)| now - before).collect();
-    let usual = grown[2..].iter().max().unwrap();
-    // A twentieth is allowed, for blocks that old and new records share.
-    assert!((0..2).all(|at| grown[at] - usual <= before[at] / 20), "{before:?} grew by {grown:?}");
-    // Theirs may have every entry, while up to half of the others' are still in memory.
-    let indexes = space("index");
-    let usual = indexes[2..].iter().max().unwrap();
-    assert!((0..2).all(|at| indexes[at] <= 2 * usual + before[at] / 20), "{indexes:?}");
+    // A twentieth is allowed, for the new index and for blocks that old and new records share.
+    let costs_no_more = |kind, before: [i64; 10], allowed: i64| {
+        let grown = Vec::from_iter(space(kind).into_iter().zip(before).map(|(now, was)| now - was));
+        let usual = grown[2..].iter().max().unwrap();
+        println!("{kind} {before:?} grew by {grown:?}");
+        (0..2).all(|at| grown[at] - usual <= before[at] / 20 + allowed)
+    };
+    // The others have yet to flush their newest entries, which adds a block to each slice file.
+    let unflushed = 4096 * files_of(&cluster, &others[0], "slice").len() as i64;
+    eventually("the space is back", || {
+        at_rest() && costs_no_more("log", log, 0) && costs_no_more("", whole, unflushed)
+    });
     depend_on(&cluster, harmed, &others[..4], &[blobs, cluster.run.clients.kept()].concat());
     cluster.judge();
 }
