@@ -53,4 +53,4 @@ With real processes, once each, at a reduced size, and on six cores of a machine
 
 ## What it leaves
 
-A sliver that the gateway got wrong before it made its checksum passes. Reading back doesn't date a blob's fixity, and the routine scrub goes on beside it.
+A sliver that the gateway got wrong before it made its checksum [passes](bugs/A6.md). Reading back doesn't date a blob's fixity, and the routine scrub goes on beside it.

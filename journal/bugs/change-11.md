@@ -14,6 +14,6 @@ checks them as repair does. A decode that misses the root fetches the spare prim
 
 **Cost.** One more CRC-32C of each byte that is uploaded or scrubbed. No format or message has changed.
 
-**What is left.** The primary that was wrong before its checksum was made is gone round, but stays on its disk. Only a decode can tell.
+**What is left.** A sliver that was wrong before its checksum was made: [A6](A6.md).
 
 **An independent check** read each way by which a sliver reaches the store, and the decode's second try, and found nothing.

@@ -89,7 +89,7 @@ fn to_node() -> Vec<Vec<u8>> {
     vec![
         spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before }),
         spell(b'n', fetch()),
-        spell(b'n', Recheck { stripe: stripe(), shards: shards() }),
+        spell(b'n', Recheck { stripe: stripe(), shards: shards(), were_read_directly: false }),
         spell(b'n', DegradedRead { stripe: stripe(), shards: shards(), rows: vec![0, 1] }),
         spell(b'n', Handoff(fetch())),
         spell(b'n', FetchAhead { fetch: fetch() }),

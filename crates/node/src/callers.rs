@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use protocol::{
     Call, Many, NodeId, Serial,
     fleet::{Ended, Roll},
-    to_node::{DescribeHeld, FetchForDecode, Handoff, InventoryQuery, Probe, Symbols},
+    to_node::{DescribeHeld, FetchForDecode, Handoff, InventoryQuery, Probe, Recheck, Symbols},
     to_survivor::{AddUp, Decode, Deliver},
 };
 use tokio::time::{Instant, sleep};
@@ -23,6 +23,7 @@ const FOR_PEERS: &[u8] = &[
     Decode::KIND,
     Deliver::KIND,
     DescribeHeld::KIND,
+    Recheck::KIND,
     Probe::KIND,
 ];
 

@@ -168,11 +168,15 @@ pub struct DegradedRead {
 }
 
 /// Reports shards that went into a range that failed the stripe's tree. The node forgets those of
-/// their slivers that fail their own checksums too, and then repairs them.
+/// their slivers that fail their own checksums too, and then repairs them. Primaries that were read
+/// directly it also compares with a decode.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Recheck {
     pub stripe: Stripe,
     pub shards: Vec<Shard>,
+    /// Then few nodes are told, and each can afford to fetch the stripe.
+    #[serde(default)]
+    pub were_read_directly: bool,
 }
 
 /// Asks, in place of the ledger, for those of these stripes that a node has in a slice, in order.

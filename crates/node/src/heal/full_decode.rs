@@ -8,10 +8,11 @@ use erasure::{SliverIndex, WorkerPool};
 use futures::future::join_all;
 use protocol::{
     Axis, Code, NodeId, Purpose, RpcError, Shard, Stripe, Tree,
-    to_node::{Fetch, FetchForDecode, Portion},
+    to_node::{Fetch, FetchForDecode, Portion, Recheck},
 };
 use rand::seq::SliceRandom;
 use store::Sliver;
+use tokio::time::timeout;
 use wire::Peer;
 
 use super::{
@@ -63,7 +64,34 @@ impl Node {
         tracing::error!("stripe {}: its primaries don't give its root", stripe.id);
         let spare = offers(code, availability, stripe, &primaries, &BTreeSet::new());
         self.fetch_more(stripe, by_node(&spare), &mut primaries).await;
-        self.make(code, stripe, primaries, axis, &targets).await
+        let slivers = self.make(code, stripe, primaries.clone(), axis, &targets).await?;
+        self.report_wrong(code, availability, stripe, primaries).await?;
+        Ok(slivers)
+    }
+
+    /// Tells the holders of those primaries that are not as the root has them.
+    async fn report_wrong(
+        &self,
+        code: Code,
+        availability: &AvailabilityMap,
+        stripe: Stripe,
+        primaries: Primaries,
+    ) -> Result<(), RpcError> {
+        let shards = Vec::from_iter(primaries.keys().copied());
+        let right = self.make(code, stripe, primaries.clone(), Axis::Primary, &shards).await?;
+        let is_right = |it: &Sliver| {
+            let index = stripe.sliver_on(code, it.shard);
+            stripe.layout(code).primary(index, &it.bytes) == primaries[&it.shard]
+        };
+        let wrong = BTreeSet::from_iter(right.iter().filter(|it| !is_right(it)).map(|it| it.shard));
+        let mut sources = offers(code, availability, stripe, &Primaries::new(), &BTreeSet::new());
+        sources.retain(|(shard, _)| wrong.contains(shard));
+        let calls = by_node(&sources).into_values().map(async |(peer, shards)| {
+            let call = Recheck { stripe, shards, were_read_directly: true };
+            timeout(Fetch::WITHIN, peer.call(&call)).await.ok();
+        });
+        join_all(calls).await;
+        Ok(())
     }
 
     async fn make(

@@ -120,7 +120,8 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
     assert_eq!(open_kinds(&runtime, &retired, &cluster.coordinator()), farewell);
     let reads = [Handoff::KIND, FetchForDecode::KIND, Many::<Symbols>::KIND, AddUp::KIND];
     let others = [Many::<InventoryQuery>::KIND, Decode::KIND, Deliver::KIND, Probe::KIND];
-    let repair = BTreeSet::from_iter(reads.into_iter().chain(others).chain([DescribeHeld::KIND]));
+    let checks = [DescribeHeld::KIND, Recheck::KIND];
+    let repair = BTreeSet::from_iter(reads.into_iter().chain(others).chain(checks));
     assert_eq!(open_kinds(&runtime, &working, &victim), repair);
     // Also at a node that has restarted, and knows nothing.
     for restarts in [false, true] {
