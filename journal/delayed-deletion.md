@@ -23,7 +23,7 @@ random, and deletions keeping pace with uploads.
   second, which is every 44 s on a full node, and the queue is updated on a background thread (70 ms a slice, when first measured). A step of
   deletion checks only its own slivers against the view, in 0.05 ms a slice.
 - **Restarts** begin the wait again, which is safe. A weekly restart makes it up to six days. A node that restarts daily deletes nothing
-  until it has under 10% free, and then the oldest goes first, and only until 10% is free again. Three days of deletion are 2.6% of a 24 TB disk.
+  until it has under 10% free, and then the oldest goes first, and only until 10% is free again. Three days of deletion are 2.6% of a 24 TB disk. (The oldest batch is [now saved](bugs/E7c.md).)
 - **The delay hides bugs from tests.** A test that waits for a wrong deletion would wait too briefly, so the tests' clusters have a delay of 0.
 
 A rebuild now brings back three days of deleted blobs, and will nearly always find fragments, since nodes delete at different times.

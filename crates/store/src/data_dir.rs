@@ -30,6 +30,7 @@ pub enum Name {
     Index(u32),
     Reserve,
     Edits(u32),
+    Condemned,
 }
 
 impl fmt::Display for Name {
@@ -44,6 +45,7 @@ impl fmt::Display for Name {
             }
             Name::Index(generation) => write!(f, "index-{generation}"),
             Name::Reserve => write!(f, "reserve"),
+            Name::Condemned => write!(f, "condemned"),
             Name::Edits(number) => write!(f, "edits-{number}"),
         }
     }
@@ -69,6 +71,7 @@ impl Name {
             }
             ["index", generation] => Name::Index(generation.parse().ok()?),
             ["reserve"] => Name::Reserve,
+            ["condemned"] => Name::Condemned,
             ["edits", number] => Name::Edits(number.parse().ok()?),
             _ => return None,
         };

@@ -108,7 +108,8 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
                 shared.index.read().file(partition).is_some_and(|file| file.name() == name)
             }
             Name::Index(_) => has_index && name == index.name(),
-            Name::Identity(_) | Name::Checkpoint(_) | Name::Reserve | Name::Edits(_) => true,
+            Name::Identity(_) | Name::Checkpoint(_) | Name::Reserve => true,
+            Name::Edits(_) | Name::Condemned => true,
         };
         if !is_needed {
             shared.data_dir.discard(name);

@@ -3,10 +3,13 @@
 //! Only the ledger condemns a sliver (rules 2, 4 and 6), and it is deleted only if the ledger still
 //! says so after the cluster's delay. That is the time that operators have to notice a ledger that
 //! has been rolled back. A node that is low on space skips the delay. But it always waits until the
-//! nodes have vouched for a later commit, since a ledger can go back without any sign. Nothing is
-//! persisted, so a restart begins both waits again.
+//! nodes have vouched for a later commit, since a ledger can go back without any sign. A restart
+//! begins both waits again, but for the delay of the [oldest slivers](saved).
 
 mod queue;
+mod saved;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::BTreeSet,
@@ -28,7 +31,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use self::queue::{Queue, Scan, Slivers};
+use self::{
+    queue::{Queue, Scan, Slivers},
+    saved::SavedBatch,
+};
 use crate::{
     background::Threads, follow::high_water_mark, local_state::LocalState, serve::unblock,
 };
@@ -37,6 +43,9 @@ const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
 /// The pause after each page of slivers that is removed, so that deleting never starves the disk.
 const STEP_PAUSE: Duration = Duration::from_millis(10);
+
+/// Little beside the seconds that the gateways take to hear of a full fleet.
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
 
 /// A scan looks at all that the store holds, so a full disk is scanned only about once a minute.
 const STRIPES_SCANNED_A_SECOND: u64 = 10_000_000;
@@ -52,6 +61,22 @@ pub struct GarbageCollector {
     capacity: u64,
     /// An estimate, as of the last scan.
     condemned_bytes: AtomicU64,
+    /// `None` if the file system doesn't say.
+    usage: Mutex<Option<Usage>>,
+}
+
+#[derive(Clone, Copy)]
+struct Usage {
+    stored: u64,
+    available: u64,
+}
+
+impl Usage {
+    /// Blocks, for as long as the disk hangs.
+    fn of(store: &Store) -> Option<Usage> {
+        let available = store.available().ok()?.saturating_sub(UNUSABLE_BYTES);
+        Some(Usage { stored: store.stats().stored_bytes, available })
+    }
 }
 
 /// Keeps the log to a line or two for each scan.
@@ -71,13 +96,27 @@ struct Deleted {
 
 impl GarbageCollector {
     pub fn new(store: Store, threads: Arc<Threads>, capacity: u64) -> GarbageCollector {
-        GarbageCollector { store, threads, capacity, condemned_bytes: AtomicU64::new(0) }
+        let usage = Mutex::new(Usage::of(&store));
+        GarbageCollector { store, threads, capacity, condemned_bytes: AtomicU64::new(0), usage }
     }
 
-    /// `None` if the file system doesn't say.
+    /// Never returns.
+    pub async fn keep_measuring(&self) {
+        loop {
+            sleep(MEASURE_EVERY).await;
+            self.measure().await;
+        }
+    }
+
+    async fn measure(&self) {
+        let store = self.store.clone();
+        let usage = unblock(move || Usage::of(&store)).await.ok().flatten();
+        *self.usage.lock() = usage;
+    }
+
+    /// As last measured, since a heartbeat must not wait for the disk.
     pub fn space(&self) -> Option<Space> {
-        let stored = self.store.stats().stored_bytes;
-        let available = self.store.available().ok()?.saturating_sub(UNUSABLE_BYTES);
+        let Usage { stored, available } = (*self.usage.lock())?;
         Some(Space {
             stored,
             condemned: self.condemned_bytes.load(Relaxed).min(stored),
@@ -87,10 +126,10 @@ impl GarbageCollector {
 
     pub async fn run(&self, state: &Mutex<LocalState>, joined: Joined) {
         let (mut queue, mut scan_due) = (Queue::default(), Instant::now());
-        let mut log = Log::default();
+        let (mut saved, mut log) = (None, Log::default());
         loop {
             if Instant::now() >= scan_due {
-                let stripes = self.scan(state, &mut queue, &mut log).await;
+                let stripes = self.scan(state, &mut queue, &mut saved, &mut log).await;
                 scan_due =
                     Instant::now() + IDLE_PAUSE * (1 + stripes / STRIPES_SCANNED_A_SECOND) as u32;
             }
@@ -101,6 +140,8 @@ impl GarbageCollector {
             };
             let outcome = self.remove(slivers, seen).await;
             state.lock().end_dropping();
+            // Only for as long as space is low may the delay be skipped.
+            self.measure().await;
             if let Err(error) = &outcome {
                 tracing::warn!("can't remove garbage: {error}");
                 log.deleted = Deleted::default();
@@ -110,7 +151,13 @@ impl GarbageCollector {
     }
 
     /// Brings the queue up to date with the current view. Returns how many stripes it looked at.
-    async fn scan(&self, state: &Mutex<LocalState>, queue: &mut Queue, log: &mut Log) -> u64 {
+    async fn scan(
+        &self,
+        state: &Mutex<LocalState>,
+        queue: &mut Queue,
+        saved: &mut Option<SavedBatch>,
+        log: &mut Log,
+    ) -> u64 {
         let (mut stripes, mut bytes) = (0, 0);
         let (mut condemned, mut released) = (Slivers::new(), BTreeSet::new());
         for slice in self.store.slices() {
@@ -131,6 +178,11 @@ impl GarbageCollector {
             Scan { ended: Instant::now(), view, vouched, delay }
         };
         log.scanned(released, scan.delay);
+        let asked = Some(state.lock()).filter(|it| it.may_delete()).and_then(|it| it.asked);
+        if saved.is_none() && asked.is_some() {
+            let (batch, resumed) = SavedBatch::resume(self.store.clone(), scan).await;
+            (*saved, *queue) = (Some(batch), resumed);
+        }
         let mut updated = std::mem::take(queue);
         if !condemned.is_empty() {
             let update = move || {
@@ -140,6 +192,9 @@ impl GarbageCollector {
             *queue = self.threads.clone().run(update).await;
         }
         state.lock().condemned_by = queue.newest_view();
+        if let (Some(saved), Some(asked)) = (saved, asked) {
+            saved.update(queue, scan, asked, self.space().is_some_and(Space::is_low)).await;
+        }
         stripes
     }
 

@@ -33,6 +33,8 @@ struct Batch {
     /// That scan's view.
     view: CommitNumber,
     slivers: Slivers,
+    /// The disk has just these slivers, so no more may join them.
+    is_saved: bool,
 }
 
 /// How things stood at the end of a scan.
@@ -52,19 +54,40 @@ pub fn is_due(since: Instant, asked: Instant, delay: Duration) -> bool {
 }
 
 impl Queue {
+    /// Begins with what an earlier run saved. The nodes have to vouch again, for this `view`.
+    pub fn resume(slivers: Slivers, since: Instant, view: CommitNumber) -> Queue {
+        Queue { batches: [Batch { opened: since, since, view, slivers, is_saved: true }].into() }
+    }
+
+    /// The oldest batch, if it was opened by then, and since when it has waited.
+    pub fn copy_oldest(&mut self, opened_by: Instant) -> Option<(Slivers, Instant)> {
+        let batch = self.batches.front_mut().filter(|it| it.opened <= opened_by)?;
+        batch.is_saved = true;
+        Some((batch.slivers.clone(), batch.since))
+    }
+
+    /// Whether every scan since the last copy has condemned all that it had.
+    pub fn is_copy_true(&self) -> bool {
+        self.batches.front().is_some_and(|batch| batch.is_saved)
+    }
+
     /// Takes in all that is condemned now. Whatever is not among it leaves the queue, and would
     /// have to wait again.
     pub fn update(&mut self, mut condemned: Slivers, scan: Scan) {
-        for (&slice, waiting) in self.batches.iter_mut().flat_map(|batch| &mut batch.slivers) {
-            let unqueued = condemned.entry(slice).or_default();
-            *waiting &= &*unqueued;
-            *unqueued -= &*waiting;
+        for Batch { slivers, is_saved, .. } in &mut self.batches {
+            for (&slice, waiting) in slivers {
+                let (unqueued, count) = (condemned.entry(slice).or_default(), waiting.len());
+                *waiting &= &*unqueued;
+                *unqueued -= &*waiting;
+                *is_saved &= waiting.len() == count;
+            }
         }
         self.prune();
         condemned.retain(|_, new| !new.is_empty());
         if !condemned.is_empty() {
             let Scan { ended, view, .. } = scan;
-            self.batches.push_back(Batch { opened: ended, since: ended, view, slivers: condemned });
+            let (opened, since, slivers) = (ended, ended, condemned);
+            self.batches.push_back(Batch { opened, since, view, slivers, is_saved: false });
         }
         // A batch that the nodes have yet to vouch for stays apart. Or under steady deletion the
         // oldest would never be vouched for, and a full node would never get its space back.
@@ -75,7 +98,7 @@ impl Queue {
                 0 => batch.since - last.opened <= scan.delay / BATCHES,
                 _ => unvouched > MOST_UNVOUCHED,
             };
-            match self.batches.back_mut().filter(|last| joins(last)) {
+            match self.batches.back_mut().filter(|last| !last.is_saved && joins(last)) {
                 None => self.batches.push_back(batch),
                 Some(last) => {
                     (last.since, last.view) = (batch.since, batch.view);

@@ -1,0 +1,90 @@
+use std::{sync::mpsc, thread};
+
+use protocol::{CommitNumber, to_coordinator::HeartbeatResponse};
+use store::memory::MemoryDisk;
+use tokio::time::pause;
+
+use super::*;
+use crate::{Node, local_state::tests::response, scrub::on_a_hard_disk};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Starts a node's garbage collector afresh, and runs it for so many seconds at most. Its ledger, which
+/// began at `began`, releases all that it has but the `kept`, with a delay of 60 s. Says whether all
+/// has gone.
+async fn collect_garbage(node: &Node, began: Instant, seconds: u32, kept: &[Slice]) -> bool {
+    *node.state.lock() = LocalState::default();
+    let gc = GarbageCollector::new(node.store.clone(), node.threads.clone(), 1 << 40);
+    let follow = async {
+        for _ in 0..seconds {
+            let now = began.elapsed();
+            let (vouched, delete_after) = (CommitNumber(now.as_secs() + 1), 60 * SECOND);
+            let usual = response(vouched.next(), &[]);
+            let response = HeartbeatResponse { now, vouched, delete_after, ..usual };
+            node.state.lock().adopt(response, vec![], Instant::now(), &|_, _| vec![]);
+            node.state.lock().assignments.kept = kept.into();
+            // The paused clock would otherwise race ahead of the collector's threads.
+            let threads = node.threads.clone();
+            unblock(move || {
+                futures::executor::block_on(threads.run(|| thread::sleep(SECOND / 200)))
+            })
+            .await
+            .unwrap();
+            sleep(SECOND).await;
+            if node.store.slices().iter().all(|&it| node.store.held(it, Axis::Primary).is_empty()) {
+                return true;
+            }
+        }
+        false
+    };
+    let is_gone = tokio::select! {
+        is_gone = follow => is_gone,
+        () = gc.run(&node.state, node.joined().unwrap()) => unreachable!(),
+    };
+    // The paused clock waits for a save that is under way.
+    sleep(SECOND).await;
+    is_gone
+}
+
+#[tokio::test]
+async fn a_node_that_restarts_more_often_than_the_delay_still_deletes() {
+    let (node, _) = on_a_hard_disk(1).await;
+    pause();
+    let (began, mut is_gone) = (Instant::now(), false);
+    for _ in 0..5 {
+        is_gone = collect_garbage(&node, began, 50, &[]).await;
+    }
+    assert!(is_gone, "after four times the delay the slivers are still there");
+}
+
+#[tokio::test]
+async fn time_for_which_it_was_down_does_not_count_nor_a_wait_that_was_called_off() {
+    let (node, _) = on_a_hard_disk(1).await;
+    pause();
+    let (began, slices) = (Instant::now(), node.store.slices());
+    assert!(!collect_garbage(&node, began, 35, &[]).await);
+    sleep(1000 * SECOND).await;
+    assert!(!collect_garbage(&node, began, 20, &[]).await);
+    assert!(node.store.condemned().is_some());
+    while node.store.condemned().is_some() {
+        assert!(!collect_garbage(&node, began, 5, &slices).await);
+    }
+    assert!(!collect_garbage(&node, began, 55, &[]).await);
+
+    node.store.record_roots_checked(CommitNumber(7)).unwrap();
+    assert!(!collect_garbage(&node, began, 55, &[]).await, "it waited for another ledger");
+}
+
+#[tokio::test]
+async fn a_heartbeat_learns_the_free_space_without_waiting_for_the_disk() {
+    let disk = MemoryDisk::new(0);
+    let store = Store::open(disk.clone(), "node").unwrap();
+    let gc = GarbageCollector::new(store, Threads::new(), 1 << 30);
+    let (answer, answered) = mpsc::channel();
+    let space = thread::scope(|scope| {
+        let _hung = disk.state();
+        scope.spawn(|| answer.send(gc.space()));
+        answered.recv_timeout(30 * SECOND)
+    });
+    assert_eq!(space.unwrap().unwrap().free, 1 << 30);
+}
