@@ -13,6 +13,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | a fix needs a new format |
 | [F1d](F1d.md) | open in one case of three | A secret that ended just before the ledger's loss can join again | `a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended` | a field in the fleet's record |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
+| [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
 | [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
 | [change-19b](change-19b.md) | open on hard disks | Healing two epochs' rot outlasts the bound | `healing_two_epochs_of_rot_at_once_makes_no_change_late` | on flash, some reads bypass the cache |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
@@ -20,13 +21,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [change-22](change-22.md) | open | A helper whose disk is never idle doesn't read back by the bound | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | no fix tried |
 | [D8](D8.md) | open | A transfer that has begun fails after 20 s without memory | `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves` | no fix tried |
-| [E7c](E7c.md) | open | A node that keeps restarting deletes nothing | `a_node_that_restarts_more_often_than_the_delay_still_deletes` | no fix tried |
+| [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | no fix made; freeing a few blocks ends it |
 | [gateway-17](gateway-17.md) | open | boto3's default presigned URLs get 501 if they have a content type | `a_default_presigned_url_of_boto3_may_have_a_content_type` | no fix tried |
 | | | **Open, with no test yet** | | |
 | B4 | open, no test yet | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads. Names, holds and tokens are [fixed](recovery-6.md) | – | – |
 | B5 | open, no test yet | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
-| A5 | open, no test yet | Old copies are released before a successor's fault has shown. It now [reads back](change-4.md) only what it held at the switch | – | – |
-| A6 | open, no test yet | A sliver that the gateway got wrong before its checksum is never repaired. The rest is [fixed](change-11.md) | – | – |
 | E2 | open, no test yet | A disk that is only a little old passes for current. A deleted file is [noticed](store-2.md) | – | – |
 | E3 | open, no test yet | A firewall that spares open connections, and a disk that keeps losing a little, go unnoticed. The third fault is [noticed](change-9.md) | – | – |
 | C7 | open, no test yet | By arithmetic, a storm at 40 PB asks more of hard disks than they give. The [lookups](ledger-5.md) and the [scans](change-7.md) are fixed | – | – |
@@ -35,15 +34,13 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | D4 | open, no test yet | Stalls of 7 to 17 s on crowded machines and slow disks | – | – |
 | D5 | open, no test yet | A failover can outlast the 15 s that uploads wait | – | – |
 | D6 | open, no test yet | Beyond f, an upload waits 20 s for a hung disk, though other holders are back | – | – |
-| D10 | open, no test yet | A full node can be left unable to delete | – | – |
 | D12 | open, no test yet | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
 | D13 | open, no test yet | Unexplained: a coordinator that vanished, refused connections after a restore, and a failure whose record was lost | – | – |
 | E6 | open, no test yet | One lost stripe stops the scrub's dates for its whole volume | – | – |
-| E7 | open, no test yet | Deleted bytes stay on hard disks, and behind an open upload. The rest is [E7c](E7c.md) | – | – |
 | E8 | open, no test yet | On crowded machines repair's traffic passes 1.25 times, and the grid reads too much for small ranges | – | – |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
-| [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | a field in three messages |
+| [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | fields in seven messages |
 | [change-4](change-4.md) | fixed | Unread rot added up over epochs | `rot_that_nobody_reads_does_not_add_up_over_the_epochs` | **every change reads all that is stored;** the bound gains one T |
 | [change-10](change-10.md) | fixed | A change finished on the word of dead nodes | `a_change_does_not_finish_on_what_successors_said_before_they_fell_silent` | a finish takes a heartbeat more |
 | [change-11](change-11.md) | fixed | `fsck` passed a sliver that was wrong when stored | `fsck_finds_slivers_that_were_wrong_when_they_were_stored` | one more CRC of each byte |
@@ -68,7 +65,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-12](recovery-12.md), A4 | fixed | A listing that met a restore lacked objects | `a_listing_that_meets_a_restore_fails` | a lookup for each page |
 | [recovery-13](recovery-13.md) | fixed | An edit that came an hour late was applied again | `a_copy_that_comes_after_its_key_is_forgotten_is_refused` | a call for each edit |
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
-| [D9b](D9b.md) | partly fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | such rot also shuts out a node that is newer than the rebuild |
+| [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
 | [change-20](change-20.md) | fixed | A dead node that restarted counted as well, though nobody could call it | `a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called` | one probe when a dead node joins |
 | [E5a](E5a.md) | fixed | An operator's change in a partition replaced healthy nodes | `an_operators_change_in_a_partition_replaces_no_healthy_node` | machines with over 2f shards that are off must be retired |
@@ -143,7 +140,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [simulator-7](simulator-7.md) | fixed | An upload was refused while a slice was dropped | `a_put_for_a_slice_that_comes_back_waits_for_the_step_that_is_dropping_it` | that put waits a step |
 | [store-8](store-8.md) | fixed | What was removed in a salvage kept its space | `what_is_removed_during_a_salvage_gives_its_space_back` | some headers are read twice |
 | [D9](D9.md) | fixed | A node with both identity files rotten wouldn't start | `a_store_starts_though_both_its_identity_files_have_rotted` | a field in checkpoints |
-| [store-12](store-12.md) | mostly fixed | An index lost under a running node was forgotten one file at a time, which cost space | `a_lost_index_costs_no_space` | a look at every file's size |
+| [store-12](store-12.md) | fixed | An index lost under a running node was forgotten one file at a time, which cost space | `a_lost_index_costs_no_space` | a look at every file's size; a small checkpoint after compactions |
+| [store-13](store-13.md) | fixed | A heartbeat waited for the disk | `a_heartbeat_learns_the_free_space_without_waiting_for_the_disk` | free space is up to 0.25 s old |
+| [E7c](E7c.md) | fixed | A node that kept restarting deleted nothing | `a_node_that_restarts_more_often_than_the_delay_still_deletes` | a new file on each node |
 | [local-up](local-up.md) | fixed | A new cluster warned of a gateway that was ready | `status_warns_of_a_fleet_that_cannot_be_planned_for` | up to two heartbeats at a first start |
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
@@ -167,3 +166,5 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [ledger-5](ledger-5.md) | fixed; not run at 40 PB | New holders' lookups swamped the ledger | `a_successor_that_copies_needs_no_lookup_in_the_ledger` | a new call to the holders that stay |
 | | | **Breaks no promise** | | |
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
+| [A5](A5.md) | no promise broken | Old copies are released before a successor's fault has shown; a compaction's file is committed unread | – | – |
+| [E7](E7.md) | no promise broken | Deleted bytes stay on hard disks, and behind an open upload | – | – |
