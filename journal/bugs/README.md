@@ -27,16 +27,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | B4 | open, no test yet | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads. Names, holds and tokens are [fixed](recovery-6.md) | – | – |
 | B5 | open, no test yet | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
 | E2 | open, no test yet | A disk that is only a little old passes for current. A deleted file is [noticed](store-2.md) | – | – |
-| E3 | open, no test yet | A firewall that spares open connections, and a disk that keeps losing a little, go unnoticed. The third fault is [noticed](change-9.md) | – | – |
 | C7 | open, no test yet | By arithmetic, a storm at 40 PB asks more of hard disks than they give. The [lookups](ledger-5.md) and the [scans](change-7.md) are fixed | – | – |
-| C8 | open, no test yet | A change finishes by giving up on slow holders, or while stripes only seem lost. That verdict now [ends with the outage](change-6.md) | – | – |
-| D3 | open, no test yet | A gateway refused for 100 s after a pause. Never reproduced; [gateway-9](gateway-9.md) or [C6](C6.md) may be the cause | – | – |
-| D4 | open, no test yet | Stalls of 7 to 17 s on crowded machines and slow disks | – | – |
-| D5 | open, no test yet | A failover can outlast the 15 s that uploads wait | – | – |
 | D6 | open, no test yet | Beyond f, an upload waits 20 s for a hung disk, though other holders are back | – | – |
-| D12 | open, no test yet | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
 | D13 | open, no test yet | Unexplained: a coordinator that vanished, refused connections after a restore, and a failure whose record was lost | – | – |
-| E6 | open, no test yet | One lost stripe stops the scrub's dates for its whole volume | – | – |
 | E8 | open, no test yet | On crowded machines repair's traffic passes 1.25 times, and the grid reads too much for small ranges | – | – |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
@@ -72,6 +65,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [E5b](E5b.md) | fixed | A short outage of the coordinators added to a node's silence | `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence` | a dead node is replaced that much later |
 | [change-21](change-21.md) | fixed | `epoch advance` gave another bound than `epoch plan` told | `a_change_has_the_bound_that_its_plan_told` | a plan writes to the ledger |
 | [sqlite-lock](sqlite-lock.md) | fixed | Behind a busy SQLite ledger, well nodes and coordinators were called dead | `a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock` | a twentieth of a saturated coordinator's time |
+| [last-back](last-back.md) | fixed | A change finished without the last nodes back from a partition | `a_change_waits_for_the_last_nodes_back_from_a_partition_of_the_coordinators` | up to 5 s after an outage |
 | [slow-writes](slow-writes.md) | fixed | A disk that was only slow was called hung | `a_node_whose_writes_are_only_slow_is_not_called_hung` | none |
 | [false-alarm](false-alarm.md) | fixed | The log called stripes lost that were not | `a_loss_is_an_error_only_once_it_has_stood_and_only_once` | the alarm is 10 s later |
 | [A8](A8.md) | fixed | A lost blob passed for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | its page of an S3 listing gets 503 |

@@ -350,6 +350,15 @@ impl Fleet {
         }
     }
 
+    /// Has the running change go on as if the ledger's clock had stood still between these times,
+    /// as it does while no coordinator runs.
+    pub(super) fn leave_out_of_change(&mut self, from: Duration, to: Duration) {
+        if let Some(change) = self.changes.last_mut().filter(|it| it.finished.is_none()) {
+            let time = to.saturating_sub(from.max(change.began));
+            (change.began, change.due) = (change.began + time, change.due + time);
+        }
+    }
+
     /// When the running change stops waiting for holders that are well but slow: at twice its
     /// bound or when the next is due, but never before the bound.
     pub fn gives_up_at(&self) -> Option<Duration> {
@@ -378,6 +387,9 @@ impl Fleet {
                     && assignment.contents == Contents::Unconfirmed
                 {
                     // It may lack nothing, and its disk may have room again.
+                    troubled.push(assignment.holder);
+                } else if holder.diagnosis.is_some_and(|it| it.since > now) {
+                    // An outage has only just ended, and it may be among the last to find that out.
                     troubled.push(assignment.holder);
                 } else if !holder.is_readable() || !assignment.is_healed() && !holder.is_writable()
                 {

@@ -327,7 +327,7 @@ impl Fleet {
     pub fn diagnose(&mut self, evidence: &mut Evidence, now: Duration) {
         let dead_after = self.settings.dead_after;
         evidence.note_joins(self, now);
-        evidence.note_deafness(self.settings, now);
+        evidence.note_deafness(self, now);
         evidence.note_peers(self, now);
         let before = self.members.iter().map(|member| member.diagnosis).collect::<Vec<_>>();
         let was_readable = Vec::from_iter(self.members.iter().map(Member::is_readable));

@@ -17,6 +17,8 @@ struct Seen<'a> {
     node: &'a Node,
     /// The last sample in which it was certainly a holder, and not just a previous one.
     held: Option<&'a Sample>,
+    /// It was certainly a holder no more by then.
+    replaced_by: Moment,
     /// Its last maintenance had ended by then, or should have.
     maintained_until: Moment,
 }
@@ -32,13 +34,21 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         }
         before = Some(sample);
         for node in &sample.nodes {
-            let new = Seen { node, held: None, maintained_until: Moment::NEG_INFINITY };
+            let new = Seen {
+                node,
+                held: None,
+                replaced_by: Moment::INFINITY,
+                maintained_until: Moment::NEG_INFINITY,
+            };
             let seen = fleet.entry(&node.name).or_insert(new);
             seen.node = node;
             seen.maintained_until = match node.maintenance_seconds {
                 Some(seconds) => sample.answered + seconds as f64 + notice,
                 None => seen.maintained_until.min(sample.answered),
             };
+            if node.shards == 0 || node.is_holder() == Some(false) {
+                seen.replaced_by = seen.replaced_by.min(sample.answered);
+            }
             // Its retirement may be undone, but that doesn't bring its shards back.
             seen.held.take_if(|_| node.leaving && node.is_holder() == Some(false));
             if let Some(held) = seen.held.take_if(|_| node.shards == 0).filter(|_| !node.leaving) {
@@ -49,6 +59,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
                     run.recoveries().any(|(backup, at)| backup <= to && held.asked <= at);
                 let had_cause = forgotten
                     || had_failed(run, node, from, to)
+                    || had_no_room(run, node, from, seen.replaced_by)
                     || had_crash_loop(run, node, from, to)
                     || may_have_been_cut_off(run, from, to);
                 verdict.expect(Promise::HealthyNodesStay, had_cause, || {
@@ -63,7 +74,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         for seen in fleet.values_mut().filter(|it| it.node.shards > 0) {
             let is_new = seen.held.is_none_or(|held| held.epoch != sample.epoch);
             if seen.node.is_holder().unwrap_or(settled || seen.node.unready_slices > 0) {
-                seen.held = Some(sample);
+                (seen.held, seen.replaced_by) = (Some(sample), Moment::INFINITY);
                 if is_new && switched_after.is_finite() && seen.maintained_until < switched_after {
                     let name = &seen.node.name;
                     let sick = is_known_sick(run, name, notice, switched_after, sample.answered);
@@ -85,8 +96,6 @@ fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     let coordinators = run.while_any(|it| it.role == Role::Coordinator && is_unanswering(it.kind));
     let lengths = faults.map(|it| match it.to {
         _ if it.kind == Kind::Clock => 0.0,
-        // A change moves shards off a disk that has no room for them, however new that is.
-        end if end >= from && it.kind == Kind::FullDisk => f64::INFINITY,
         // A node that starts waits for a silent coordinator before it tries another.
         end if end >= from && it.kind.restarts() && coordinators.overlap(end, end) => {
             end.min(to) - it.from + 1.25
@@ -95,6 +104,12 @@ fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
         _ => 0.0,
     });
     lengths.sum::<f64>() >= run.setup.dead_after / 2.0
+}
+
+/// A change moves shards off a disk that has no room for them at the switch, however new that is.
+fn had_no_room(run: &Run, node: &Node, from: Moment, switched_by: Moment) -> bool {
+    let mut full = run.faults_of(&node.name).iter().filter(|it| it.kind == Kind::FullDisk);
+    full.any(|it| it.from <= switched_by && it.to >= from)
 }
 
 /// Four restarts are a crash loop if each follows the last within three times dead-after, and it

@@ -263,6 +263,20 @@ fn a_healthy_node_that_is_replaced() {
 }
 
 #[test]
+fn a_disk_that_fills_after_the_switch_is_no_reason_to_have_replaced_its_node() {
+    let replaced = |filled| {
+        let keeps_copies = Node { held_shards: Some(0), ..node("n0", Active, 4, 0) };
+        let samples = [
+            sample(19.0, 1, false, &[]),
+            sample(20.0, 2, true, &[keeps_copies]),
+            sample(25.0, 2, false, &[node("n0", Joining, 0, 0)]),
+        ];
+        broken_by_samples(&samples, sick("n0", Kind::FullDisk, filled, filled + 0.5))
+    };
+    assert_eq!((replaced(19.0), replaced(21.0)), (vec![], vec![HealthyNodesStay]));
+}
+
+#[test]
 fn a_sick_node_that_is_given_shards() {
     let assigned = |unready, faults| {
         let switch = sample(20.0, 2, true, &[node("n0", Active, 4, unready)]);

@@ -1,6 +1,9 @@
 //! Calls between healthy processes.
 
-use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -184,6 +187,28 @@ async fn a_late_answer_ends_the_wait_for_the_last_server() {
     };
     let call = either.call_with_timeout(&Hold(()), Duration::from_secs(1));
     soon(async { tokio::join!(call, recover) }).await.0.unwrap();
+}
+
+/// The second coordinator may fall behind too, and the third must not take the node for silent.
+#[tokio::test]
+async fn a_caller_that_has_had_to_move_on_tells_every_server() {
+    let servers = [Server::start().await, Server::start().await, Server::start().await];
+    let any = wire::AnyOf::new(&member(), &servers.each_ref().map(|it| it.address.clone()));
+    let (call, limit) = (Arc::new(Hold(())), Duration::from_secs(5));
+    let entered = || servers.iter().map(Server::entered).sum::<usize>();
+    let only_the_first_is_slow = async {
+        until(|| entered() > 0).await;
+        servers.iter().filter(|it| it.entered() == 0).for_each(Server::open_gate);
+    };
+    soon(async { tokio::join!(any.call_and_tell(&call, limit), only_the_first_is_slow) })
+        .await
+        .0
+        .unwrap();
+    until(|| entered() == 3).await;
+
+    any.call_and_tell(&call, Duration::from_secs(60)).await.unwrap();
+    sleep(Duration::from_millis(200)).await;
+    assert_eq!(entered(), 4, "while its server answers, no other is called");
 }
 
 /// The one that refused may do better next time, and a node must not fall silent meanwhile.

@@ -1,18 +1,20 @@
 //! Time in which the coordinators heard no node at all.
 //!
-//! A node may have been back throughout, so such time brings no replacement nearer. It delays no
-//! diagnosis for silence, which would overstate the margin if every node had really gone.
+//! A node may have been back throughout, so such time brings no replacement nearer, and no change's
+//! bound. It delays no diagnosis for silence, which would overstate the margin if every node had
+//! really gone.
 
 use std::time::Duration;
 
-use super::{Evidence, Record};
-use crate::fleet::{Diagnosis, Fault, Settings};
+use super::{Evidence, RECONNECT, Record};
+use crate::fleet::{Diagnosis, Fault, Fleet};
 
 /// A heartbeat that one coordinator has heard may wait for a pass of its reconcile loop.
 const TO_RECORD: Duration = Duration::from_millis(250);
 
 impl Evidence {
-    pub(super) fn note_deafness(&mut self, settings: Settings, now: Duration) {
+    pub(super) fn note_deafness(&mut self, fleet: &mut Fleet, now: Duration) {
+        let settings = fleet.settings;
         // One interval for a node to call, and one for its coordinator's next liveness update.
         let usual = 2 * settings.heartbeat() + TO_RECORD;
         let heard = || self.nodes.iter().map(|record| record.heard_at);
@@ -24,6 +26,10 @@ impl Evidence {
                 self.nodes.iter_mut().for_each(|it| it.excuse(from, to, time, settings.dead_after));
                 self.deaf_until = self.deaf_until.max(to);
             }
+        }
+        // An earlier version's record has no such time. The last seconds may be the nodes' own.
+        if let Some((from, to)) = ended.filter(|_| !before.is_zero()) {
+            fleet.leave_out_of_change(from + usual + RECONNECT, to);
         }
         self.last_heard = latest;
     }

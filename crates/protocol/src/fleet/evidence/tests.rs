@@ -3,7 +3,7 @@
 
 use super::*;
 use crate::fleet::{
-    Loss, Readiness, Trigger,
+    Blocker, Contents, Loss, Readiness, Reading, Trigger,
     tests::{NOW, add, formed},
 };
 
@@ -388,6 +388,24 @@ fn short_outages_do_not_put_off_the_replacement_of_a_dead_node_for_ever() {
         watch.run(3, 12, Behaviour::Silent);
     }
     assert_eq!(watch.replaced(), 1);
+}
+
+/// All are ready but two, which are silent for a little longer than the rest.
+#[test]
+fn a_change_waits_for_the_last_nodes_back_from_a_partition_of_the_coordinators() {
+    for partition in [12, 300] {
+        let mut watch = Watch::new();
+        watch.fleet.switch(&watch.fleet.plan(&[], watch.now).unwrap(), watch.now);
+        for it in watch.fleet.committee.iter_mut().flatten().filter(|it| it.holder.0 >= 2) {
+            (it.contents, it.reading) = (Contents::Complete, Reading::Done);
+        }
+        watch.run(partition, 12, Behaviour::Silent);
+        watch.run(3, 2, Behaviour::Silent);
+        let awaited = Some(Blocker::Healing(vec![NodeId(0), NodeId(1)]));
+        assert_eq!(watch.fleet.blocker(watch.now), awaited, "after {partition} s");
+        watch.run(3, 2, Behaviour::Silent);
+        assert_eq!(watch.fleet.blocker(watch.now), None, "they have had time to come back");
+    }
 }
 
 #[test]

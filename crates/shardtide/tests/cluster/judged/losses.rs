@@ -415,6 +415,8 @@ fn only_a_command_to_trust_the_ledger_lets_uploads_work_again() {
         let status = cluster.status();
         !status.changing && status.nodes.iter().all(|node| node.unready_slices == 0)
     });
+    let gave_up_on = cluster.status().changes.pop().unwrap().gave_up_on;
+    assert!(gave_up_on.iter().all(|it| away.contains(it)), "it finished without {gave_up_on:?}");
     cluster.judge();
 }
 
