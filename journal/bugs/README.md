@@ -162,3 +162,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
 | [A5](A5.md) | no promise broken | Old copies are released before a successor's fault has shown; a compaction's file is committed unread | – | – |
 | [E7](E7.md) | no promise broken | Deleted bytes stay on hard disks, and behind an open upload | – | – |
+| [C8](C8.md) | no promise broken | A change finishes by giving up on slow holders, or without stripes that are lost | – | – |
+| [full-disks](full-disks.md) | no promise broken | A change can take all the shards of a node whose disk is full | – | – |
+| [E3](E3.md) | no promise broken | A firewall that spares open connections, and a disk that keeps losing a little, go unnoticed | – | – |
+| [E6](E6.md) | no promise broken | One lost stripe stops the scrub's dates for its whole volume | – | – |
+| [D3](D3.md) | not reproduced | A gateway refused for 100 s after a pause | – | – |
+| [D4](D4.md) | no promise broken | Stalls of 7 to 17 s on slow disks and after a power cut. One on a saturated machine is [C6](C6.md) | – | – |
+| [D5](D5.md) | no promise broken | A failover can outlast the 15 s that uploads wait | – | – |
+| [D12](D12.md) | no promise broken | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |

@@ -11,6 +11,6 @@ move on now [goes to every coordinator](../../crates/wire/src/any_of.rs), and wh
 
 **Tests.** `a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock`, which used to get `database is locked`, and `a_caller_that_has_had_to_move_on_tells_every_server`.
 
-Seed 207 can't be replayed on other code, so the longest time for which the ledger had no word of a well node was measured in each run of `busy-ledger`, where 2 s makes it dead. It was 1.05 to 1.68 s in six seeds before, and 0.65 to 1.30 s in 46 with the turns at the lock alone.
+Seed 207 can't be replayed on other code, so the longest time for which the ledger had no word of a well node was measured in each run of `busy-ledger`, where 2 s makes it dead. It was 1.05 to 1.68 s in six seeds before, and 0.65 to 1.30 s in 46 with the turns at the lock alone. Those runs are shorter too, as their changes finish sooner.
 
 **Cost.** On SQLite only: a saturated coordinator is idle for about a twentieth of the time, and a waiting one makes up to 500 tries a second. On any ledger, a node that changes coordinators sends one heartbeat to each of the rest.
