@@ -20,7 +20,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | – |
 | [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [change-22](change-22.md) | open | A helper whose disk is never idle doesn't read back by the bound | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | no fix tried |
-| [D8](D8.md) | open | A transfer that has begun fails after 20 s without memory | `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves` | no fix tried |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | no fix made; freeing a few blocks ends it |
 | [gateway-17](gateway-17.md) | open | boto3's default presigned URLs get 501 if they have a content type | `a_default_presigned_url_of_boto3_may_have_a_content_type` | no fix tried |
 | | | **Open, with no test yet** | | |
@@ -107,6 +106,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [security-12](security-12.md) | fixed | A new join secret locked a fleet out of its ledger | `the_ledger_has_tls_and_a_password_that_outlasts_a_change_of_the_join_secret` | one more file |
 | | | **Fixed: hangs, refusals and waste** | | |
 | [gateway-16](gateway-16.md) | fixed | Committed uploads kept their memory, so others were refused | `uploads_that_wait_for_the_mark_leave_their_memory_to_others` | none |
+| [D8](D8.md) | fixed | A transfer that had begun failed after 20 s without memory | `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves` | beyond f, a 503 can come later |
 | [change-1](change-1.md) | fixed | A slow plan stopped all writes | `dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full` | a transaction more for `retire` |
 | [change-2](change-2.md) | fixed | No first committee after two minutes | `nodes_that_wait_for_the_first_committee_are_not_stalled` | none |
 | [change-5](change-5.md) | fixed | Repair on the grid deadlocked | `a_node_that_waits_for_thousands_of_sums_still_makes_sums_for_others` | a second connection to each survivor |

@@ -110,7 +110,7 @@ async fn forward(
     if payload.starts_with("STREAMING-") && !body.is_end_stream() {
         let reserve = move |bytes| {
             let client = client.clone();
-            async move { client.reserve_for_request(bytes).await.ok() }
+            async move { client.reserve_for_chunk(bytes).await.ok() }
         };
         body = Body::from_stream(chunks::bounded(body.into_data_stream(), reserve));
     }

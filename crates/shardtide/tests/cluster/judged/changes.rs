@@ -317,7 +317,7 @@ fn silent_uploads_keep_nobody_out_and_end_well_after_a_change() {
         }
         cluster.replace(&cluster.victims::<1>());
         cluster.during_a_change(|| ());
-        // Longer than a transfer waits for memory.
+        // Longer than a new request waits for memory.
         sleep(Duration::from_secs(25).saturating_sub(began.elapsed()));
     });
     cluster.read_back(&blobs);
