@@ -21,7 +21,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [change-22](change-22.md) | open | A helper whose disk is never idle doesn't read back by the bound | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | no fix tried |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | no fix made; freeing a few blocks ends it |
-| [gateway-17](gateway-17.md) | open | boto3's default presigned URLs get 501 if they have a content type | `a_default_presigned_url_of_boto3_may_have_a_content_type` | no fix tried |
 | | | **Open, with no test yet** | | |
 | B4 | open, no test yet | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads. Names, holds and tokens are [fixed](recovery-6.md) | – | – |
 | B5 | open, no test yet | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
@@ -130,6 +129,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [gateway-12](gateway-12.md) | fixed | S3 uploads didn't wait for the ledger | `s3_uploads_wait_for_a_coordinator_that_is_away` | their 503 comes after 15 s |
 | [gateway-13](gateway-13.md) | fixed | `get` hung behind a load balancer | `put_and_get_try_again_when_their_own_connection_stalls` | under 10 KB/s passes for stalled |
 | [gateway-14](gateway-14.md) | fixed | A header panicked | `test_metadata_that_only_looks_encoded` | none |
+| [gateway-17](gateway-17.md) | fixed | boto3's default presigned URLs got 501 if they had a content type | `test_a_default_link_may_have_a_content_type_metadata_and_an_md5` | none |
 | [simulator-5](simulator-5.md), D2 | fixed | An upload was refused when its duplicate came back | `an_upload_is_not_refused_because_its_duplicate_went_and_came_back` | none |
 | [simulator-7](simulator-7.md) | fixed | An upload was refused while a slice was dropped | `a_put_for_a_slice_that_comes_back_waits_for_the_step_that_is_dropping_it` | that put waits a step |
 | [store-8](store-8.md) | fixed | What was removed in a salvage kept its space | `what_is_removed_during_a_salvage_gives_its_space_back` | some headers are read twice |

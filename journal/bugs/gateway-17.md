@@ -1,11 +1,12 @@
-# gateway-17: boto3's default presigned URLs get 501 if they have a content type
+# gateway-17: boto3's default presigned URLs got 501 if they had a content type
 
-**Open.** No fix has been tried.
+**Seen.** `generate_presigned_url("put_object", …)` with `ContentType`, `Metadata`, `ContentMD5` or `ACL` made a URL that got 501.
 
-**How it shows.** `generate_presigned_url("put_object", …)` with `ContentType` makes a version 2 URL that has `content-type` in its query, and that gets 501. A review found the same for `Metadata` and `ContentMD5`.
+**Cause.** That is a version 2 URL. It signs those headers, and boto3 repeats them in the query, where `require_supported` refused them as unknown parameters.
 
-**Cause.** `require_supported` refuses every query parameter that the operation doesn't list.
+**Fix.** In such a URL, `content-type`, `content-md5` and every `x-amz-` parameter is [moved to the headers](../../crates/s3/src/head.rs) before anything reads the request.
+So the signature covers it, it is obeyed or refused as that header would be, and the sender needn't repeat it. A header that disagrees gets `SignatureDoesNotMatch`.
 
-**A fix to try.** In a version 2 URL, accept such a parameter if the header of the same name, which is what is signed, agrees with it.
+**Tests.** [test_links.py](../../crates/shardtide/tests/s3/test_links.py), with the real boto3, changes, drops and adds each. `only_in_a_version_2_url_does_a_parameter_stand_for_a_header`.
 
-**Test.** `a_default_presigned_url_of_boto3_may_have_a_content_type`. It calls that check, and not a gateway.
+**Cost.** `x-amz-checksum-mode` can no longer be added to a version 2 URL that didn't sign it.

@@ -102,23 +102,3 @@ fn has_empty_encoded_word(value: &[u8]) -> bool {
         && value.ends_with("?=")
         && value.split_whitespace().any(|word| word == "=?=")
 }
-
-#[cfg(test)]
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
-
-    use super::*;
-
-    /// The queries are as boto3's `generate_presigned_url` makes them, without `ContentType` and with.
-    #[test]
-    fn a_default_presigned_url_of_boto3_may_have_a_content_type() {
-        let check = |more| {
-            let url = format!("/reels/a?AWSAccessKeyId=key&Signature=x{more}&Expires=1798908278");
-            let put = operations::find("PutObject").unwrap();
-            require_supported(&put, &HeaderMap::new(), &url.parse().unwrap())
-        };
-        check("").unwrap();
-        let outcome = check("&content-type=video%2Fmp4");
-        expect_failure("gateway-17", "content-type is not supported", || outcome.unwrap());
-    }
-}

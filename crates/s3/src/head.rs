@@ -28,6 +28,35 @@ pub fn normalise(head: &mut Parts) -> Result<()> {
         }
     }
     head.headers = headers;
+    if seen.contains("Signature") {
+        move_parameters_to_headers(head)?;
+    }
+    Ok(())
+}
+
+/// boto3 copies the headers that a version 2 URL signs into its query, where nothing signs them. As
+/// headers they are checked, and obeyed, whether or not the sender repeats them.
+fn move_parameters_to_headers(Parts { uri, headers, .. }: &mut Parts) -> Result<()> {
+    let mut rest = vec![];
+    for pair in uri.query().unwrap_or_default().split('&') {
+        let (name, value) = form_urlencoded::parse(pair.as_bytes()).next().unwrap_or_default();
+        if !name.starts_with("x-amz-") && !["content-md5", "content-type"].contains(&&*name) {
+            rest.push(pair);
+            continue;
+        }
+        let (Ok(header), Ok(value)) =
+            (HeaderName::try_from(&*name), HeaderValue::try_from(value.trim_ascii()))
+        else {
+            fail!(InvalidArgument, "the parameter {name:?} can't stand for a header");
+        };
+        if *headers.entry(header).or_insert(value.clone()) != value {
+            fail!(SignatureDoesNotMatch, "the header {name} is not as the URL has it");
+        }
+    }
+    let mut parts = uri.clone().into_parts();
+    let target = format!("{}?{}", uri.path(), rest.join("&"));
+    parts.path_and_query = Some(target.try_into().expect("it is made of a URI's pieces"));
+    *uri = parts.try_into().expect("only its query has changed");
     Ok(())
 }
 
@@ -60,5 +89,19 @@ mod tests {
             assert_eq!(normalised("/", &[(name, b"text"), (name, b"\xff")]), None);
         }
         assert_eq!(normalised("/?a=1&%61=2", &[]), None);
+    }
+
+    #[test]
+    fn only_in_a_version_2_url_does_a_parameter_stand_for_a_header() {
+        let (url, typed) = ("/?Signature=x&content-type=a%2Fb", r#"{"content-type": "a/b"}"#);
+        assert_eq!(normalised(url, &[]).unwrap(), typed);
+        assert_eq!(normalised(url, &[("content-type", b"a/b")]).unwrap(), typed);
+        assert_eq!(normalised(url, &[("content-type", b"a/c")]), None);
+        assert_eq!(normalised("/?X-Amz-Signature=x&content-type=a", &[]).unwrap(), "{}");
+        assert_eq!(normalised("/?Signature=x&&=&range=a", &[]).unwrap(), "{}");
+        // Or one parameter could pass for two headers in what is signed.
+        for more in ["x-amz-a=1%0Ax-amz-b:2", "x-amz-a:1=2", "x-amz-a=1&x-amz-A=2"] {
+            assert_eq!(normalised(&format!("/?Signature=x&{more}"), &[]), None);
+        }
     }
 }

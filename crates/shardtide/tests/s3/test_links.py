@@ -1,0 +1,48 @@
+"""The URLs that boto3 makes by default. They sign headers, and repeat them in their query."""
+
+import base64
+import hashlib
+import re
+
+from rig import Case, send
+
+BODY = b"take"
+MD5 = base64.b64encode(hashlib.md5(BODY).digest()).decode()
+SIGNED = {"ContentType": "video/mp4; a=b+c", "ContentMD5": MD5, "Metadata": {"Reel": "7 & 8"}, "ACL": "private"}
+HEADERS = {"Content-Type": "video/mp4; a=b+c", "Content-MD5": MD5, "x-amz-meta-reel": "7 & 8", "x-amz-acl": "private"}
+FORGED = 403, "SignatureDoesNotMatch"
+
+
+class Links(Case):
+    def link(self, key="a", **signed):
+        link = self.s3.generate_presigned_url("put_object", self.at(key) | signed)
+        self.assertIn("AWSAccessKeyId", link)
+        return link
+
+    def test_a_default_link_may_have_a_content_type_metadata_and_an_md5(self):
+        for key, headers in ("a", HEADERS), ("b", {"Content-Type": SIGNED["ContentType"]}), ("c", {}):
+            self.assertEqual(send("PUT", self.link(key, **SIGNED), BODY, headers), (200, None))
+            got = self.other.get_object(**self.at(key))
+            self.assertEqual(got["Body"].read(), BODY)
+            self.assertEqual((got["ContentType"], got["Metadata"]), (SIGNED["ContentType"], {"reel": "7 & 8"}))
+
+    def test_what_a_default_link_signs_can_be_neither_changed_nor_left_out(self):
+        link = self.link(**SIGNED)
+        self.assertEqual(send("PUT", link, b"fake"), (400, "BadDigest"))
+        for name in HEADERS:
+            changed, dropped = (re.sub(f"&{name.lower()}=[^&]*", it, link) for it in (f"&{name.lower()}=x", ""))
+            self.assertEqual(send("PUT", link, BODY, HEADERS | {name: "x"}), FORGED)
+            self.assertEqual(send("PUT", changed, BODY, HEADERS), FORGED)
+            self.assertEqual(send("PUT", changed, BODY), FORGED)
+            self.assertEqual(send("PUT", dropped, BODY), FORGED)
+        self.assertEqual(self.keys(), [])
+
+    def test_nothing_can_be_added_to_a_default_link(self):
+        self.put("secret", b"master")
+        for more in "content-type=text/html", "x-amz-meta-a=b", f"x-amz-copy-source={self.bucket}/secret":
+            self.assertEqual(send("PUT", f"{self.link()}&{more}"), FORGED)
+        self.assertEqual(self.keys(), ["secret"])
+
+    def test_a_default_link_cannot_ask_for_what_is_not_supported(self):
+        for signed in {"ACL": "public-read"}, {"ServerSideEncryption": "AES256"}:
+            self.assertEqual(send("PUT", self.link(**signed), BODY), (501, "NotImplemented"))
