@@ -108,7 +108,7 @@ It also showed these, which stay:
 - A ledger recovery keeps whatever it can read, even a failed upload's stripe on exactly n − 2f shards. The next fault loses that, and it stays lost in `status`.
 - After a recovery, garbage on a disk that is then rolled back has no lease, and is never collected.
 - A recovered certificate names the shards that have a primary sliver, whether or not they have the secondary.
-- An upload that needs a hung disk, because other holders have failed, waits up to 20 s for it even if those come back. That is beyond f.
+- An upload that needs a hung disk, because other holders have failed, waits up to 20 s for it even if those come back. That is beyond f, and has since been [mended](bugs/D6.md).
 - A plan moves shards off a full disk even if its node is in maintenance. A wrong guess blamed the planner's lower bounds, until all twelve of the unexplained seeds turned out to have a full disk.
 - A pass waits about 3 s for a node that has just lost power, and as long again if another does before its next inventory query. A switch doesn't end those waits.
 - An operator's change during a partition replaces the nodes that are cut off. One that starts by itself doesn't.

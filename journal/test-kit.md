@@ -81,7 +81,7 @@ The same review went through each check that was changed since 4269456. It tight
 | a node in maintenance may be emptied if its disk has ever been full | no: the product does that, and the guarantees now say so | only until it has been well and in touch for 5 s |
 | restarts don't age during an outage | yes | only a restart that ended in one, and until that one ends |
 | a failing disk hides a crash loop | yes | only as it begins and ends. Between those the node is silent |
-| the cluster is degraded for 20 s after an upload needed a hung disk beyond f | yes | only the uploads that were under way are excused |
+| the cluster is degraded for 20 s after an upload needed a hung disk beyond f | yes | only the uploads that were under way were excused, and [now none is](bugs/D6.md) |
 | a short outage adds to a node's silence; a part gets 404 across a restore; an earlier try overlaps a certificate; a gentle period ends 1 ms sooner; the old committee counts holders that stayed; a run waits for abandoned uploads; a spot check ends before a disk hangs | yes | as they were changed |
 | a certificate counts its shards, and doesn't name them; the largest set that a small call can name; `put`'s part size; leases, digests and live sets | what it tested has gone | each has a successor |
 | the store's tests | the layout has gone | restored: bits flip at the ends of blocks, the fullest disks, no scrub before new slivers are read back, a second put of a salvaged sliver, a scrub's number of reads |

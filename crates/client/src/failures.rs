@@ -20,6 +20,10 @@ impl NodeFailures {
         self.0.entry(node).or_insert_with(|| why.to_string());
     }
 
+    pub fn forget(&mut self, node: NodeId) {
+        self.0.remove(&node);
+    }
+
     /// An error that says what they led to, and names a few of them.
     pub fn into_error(self, fleet: &Fleet, outcome: impl Display) -> Error {
         let name = |(&node, why)| format!("{} ({why})", fleet.member(node).profile.name);

@@ -13,7 +13,6 @@ use protocol::{
     fleet::Fleet,
     report::{NodeState, NodeStatus, Status},
     to_coordinator::GetStatus,
-    to_node::Put,
 };
 use testkit::{
     fault::{Kind, Role},
@@ -43,8 +42,6 @@ pub struct Monitor {
     /// The conditions that have held since this moment.
     period: Cell<(Moment, Option<Conditions>)>,
     blind_until: Cell<Moment>,
-    /// When the cluster was last beyond f while a disk hung, if that still may hold uploads up.
-    hung_at: Cell<Option<Moment>>,
     /// Whether any process has had a fault in this epoch.
     had_faults: Cell<bool>,
     epochs: Cell<u64>,
@@ -52,20 +49,9 @@ pub struct Monitor {
 
 impl Monitor {
     pub fn new(cluster: &Rc<Cluster>) -> Rc<Monitor> {
-        let (latest, fleet, nodes, period, blind_until, hung_at, had_faults, epochs) =
-            Default::default();
+        let (latest, fleet, nodes, period, blind_until, had_faults, epochs) = Default::default();
         let cluster = cluster.clone();
-        Rc::new(Monitor {
-            cluster,
-            latest,
-            fleet,
-            nodes,
-            period,
-            blind_until,
-            hung_at,
-            had_faults,
-            epochs,
-        })
+        Rc::new(Monitor { cluster, latest, fleet, nodes, period, blind_until, had_faults, epochs })
     }
 
     pub async fn run(self: Rc<Self>) {
@@ -104,7 +90,6 @@ impl Monitor {
             self.enter(self.conditions());
             self.note_bad_links(since);
             self.note_slow_disks(since);
-            self.note_hung_uploads();
             sleep(LOOK_EVERY).await;
         }
     }
@@ -122,20 +107,6 @@ impl Monitor {
             let is_gentle =
                 !cluster.scenario.faults.every_role && cluster.data_lost_at.get().is_none();
             is_gentle.then_some(Conditions::Gentle)
-        }
-    }
-
-    /// An upload that needed a hung disk, because others had failed, waits for it until its timeout
-    /// even if those come back.
-    fn note_hung_uploads(&self) {
-        let hangs = self.cluster.all(Role::Node).iter().any(|it| it.machine.condition().disk_hangs);
-        if hangs && self.is_beyond_f(|_| false) {
-            return self.hung_at.set(Some(now()));
-        }
-        let Some(from) = self.hung_at.get() else { return };
-        self.cluster.record(Event::UploadsHung { from, to: now() });
-        if !hangs || now() >= from + Put::WITHIN.as_secs_f64() {
-            self.hung_at.set(None);
         }
     }
 

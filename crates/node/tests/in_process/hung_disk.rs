@@ -4,7 +4,7 @@
 use std::{
     io,
     ops::Range,
-    sync::Arc,
+    sync::{Arc, mpsc::Sender},
     time::{Duration, SystemTime},
 };
 
@@ -14,14 +14,14 @@ use node::Node;
 use protocol::{
     ContentId, Many, NodeId, Shard, StripeId,
     catalog::{
-        Attributes, Bucket, CommitBlob, CreateBucket, Expect, Idempotent, Name, Naming, Object,
-        Reference,
+        Attributes, Bucket, CommitBlob, CreateBucket, Expect, Idempotent, Name, Naming, NewKey,
+        Object, Reference,
     },
     fleet::Fault,
     fsck::{CancelFsck, Fsck, FsckScope, FsckState, StartFsck},
     report::{NodeState, Status},
     to_coordinator::{GetStatus, PlanEpoch, Retire},
-    to_node::{Fetch, FetchForDecode, Handoff, InventoryQuery, Portion},
+    to_node::{Fetch, FetchForDecode, Handoff, InventoryQuery, Portion, Put},
 };
 use store::{Cache, Disk, File, OsDisk};
 use tempfile::TempDir;
@@ -32,7 +32,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use wire::{Network, Peer};
 
-use crate::rig::{ADVANCE, SECRET, await_retirement, await_status, place_node, start_coordinator};
+use crate::rig::{
+    ADVANCE, SECRET, await_retirement, await_status, freeze, place_node, start_coordinator,
+    start_node,
+};
 
 static BLOB: [u8; 100_000] = [7; _];
 /// The first node to join.
@@ -204,6 +207,53 @@ async fn a_node_whose_syncs_hang_says_so_and_can_be_replaced() {
         hand_over(client).await;
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_upload_that_waits_for_a_hung_disk_goes_on_when_another_holder_is_back() {
+    beyond_f_with_a_hung_disk(async |_, frozen| drop(frozen)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_upload_that_waits_for_a_hung_disk_goes_on_when_that_is_replaced() {
+    beyond_f_with_a_hung_disk(async |cluster, frozen| {
+        cluster.add("successor", Io::Sync).await;
+        cluster.client.relay(&retire(&cluster.client, "hung").await).await.unwrap();
+        cluster.client.call(&ADVANCE).await.unwrap();
+        frozen
+    })
+    .await;
+}
+
+/// The nodes are too few to save the edit.
+async fn retire(client: &Client, name: &str) -> Idempotent<Retire> {
+    let key = client.call(&NewKey {}).await.unwrap();
+    client::as_requested(key, Retire { names: vec![name.into()], undo: false })
+}
+
+/// An upload has given up on a frozen holder, and so needs one whose disk hangs. Once the cluster
+/// has been mended, it must reach its quorum before the call to that disk is overdue.
+async fn beyond_f_with_a_hung_disk<T>(mend: impl AsyncFnOnce(&Cluster, Vec<Sender<()>>) -> T) {
+    let cluster = Cluster::start(Duration::from_secs(3600)).await;
+    let away = start_node("away".into(), &cluster.dir, &cluster.coordinators, cluster.stop.clone());
+    let (away, gate) = (away.await, cluster.add("hung", Io::DataSync).await);
+    for name in ["c", "d"] {
+        cluster.add(name, Io::Sync).await;
+    }
+    cluster.save_blob().await;
+    let link = cluster.network.member(&cluster.client.view().unwrap().fleet.members[0]);
+    let mut upload = cluster.client.upload().await.unwrap();
+    upload.write(vec![8; 100_000].into()).await.unwrap();
+
+    let (_hung, frozen) = (gate.write().await, freeze(&[away]).await);
+    let mend = async {
+        while !link.is_down() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        mend(&cluster, frozen).await
+    };
+    let (staged, _mended) = tokio::join!(timeout(Put::WITHIN, upload.stage(None)), mend);
+    staged.expect("it doesn't wait for the hung disk").unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

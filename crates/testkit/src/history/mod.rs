@@ -53,12 +53,6 @@ pub enum Event {
         to: Moment,
         gateway: String,
     },
-    /// For this long, an upload that was under way at `from` may have waited for a disk that hung.
-    /// It needed that disk, since the cluster was beyond f until then.
-    UploadsHung {
-        from: Moment,
-        to: Moment,
-    },
     /// For this long the driver kept the cluster in conditions that change what is promised.
     Period {
         from: Moment,

@@ -16,7 +16,6 @@ pub struct Run<'a> {
     /// When every coordinator had a fault.
     pub no_coordinator: Spans,
     recoveries: Vec<(Moment, Moment)>,
-    hangs: Vec<(Moment, Moment)>,
     /// By process.
     faults: BTreeMap<&'a str, Vec<Fault>>,
     /// By content ID.
@@ -66,17 +65,12 @@ impl<'a> Run<'a> {
             Event::Recovered { backup, at } => Some((backup, at)),
             _ => None,
         };
-        let hang = |event: &Event| match *event {
-            Event::UploadsHung { from, to } => Some((from, to)),
-            _ => None,
-        };
         let mut run = Run {
             events,
             setup: events.iter().find_map(setup).unwrap_or_default(),
             excused: Spans::default(),
             no_coordinator: Spans::default(),
             recoveries: events.iter().filter_map(recovery).collect(),
-            hangs: events.iter().filter_map(hang).collect(),
             faults: faults(events),
             blobs: BTreeMap::new(),
             names: BTreeMap::new(),
@@ -155,12 +149,6 @@ impl<'a> Run<'a> {
         } else {
             Spans::default()
         }
-    }
-
-    /// When an attempt to send bytes may have waited for a hung disk that it had needed beyond f.
-    pub fn hangs_of(&self, attempt: &Attempt) -> impl Iterator<Item = (Moment, Moment)> {
-        let hangs = self.hangs.iter().filter(|it| (attempt.began..attempt.ended).contains(&it.0));
-        hangs.map(|&(from, to)| (from, to.min(attempt.ended)))
     }
 
     /// The time of each rebuild's backup, and its own.

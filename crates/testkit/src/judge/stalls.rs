@@ -51,9 +51,6 @@ fn stall(run: &Run, op: &Operation) -> f64 {
         let faults = faults.filter(|it| !matches!(it.kind, Kind::Clock | Kind::BadLink));
         excused.extend(faults.map(|it| (it.from.max(attempt.began), it.to.min(until))));
         excused.extend(run.out_of_reach(&attempt.gateway).between(attempt.began, until));
-        if matches!(op.request, Request::Upload { .. } | Request::Part { .. }) {
-            excused.extend(run.hangs_of(attempt));
-        }
     }
     Spans::from_iter(excused).seconds_outside(due, end)
 }

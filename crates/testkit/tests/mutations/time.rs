@@ -41,17 +41,6 @@ fn a_stall_is_excused_only_by_its_gateway_or_the_whole_ledger() {
 }
 
 #[test]
-fn a_hung_disk_excuses_only_the_uploads_that_had_needed_it() {
-    let stalled = |request, answer, from| {
-        let stall = op(Effort::Retried, request, vec![attempt(10.0, 25.0, answer)]);
-        broken_by([stall, Event::UploadsHung { from, to: 25.0 }])
-    };
-    assert_eq!(stalled(upload("a"), saved("a"), 11.0), []);
-    assert_eq!(stalled(upload("a"), saved("a"), 9.0), [BoundedStalls]);
-    assert_eq!(stalled(read("a"), whole("a"), 11.0), [BoundedStalls]);
-}
-
-#[test]
 fn a_slow_upload_is_excused_only_while_it_is_sending() {
     let refused_until = |end: u8| {
         let refused = |at| attempt(f64::from(at), f64::from(at) + 0.1, refusal(Unavailable));
