@@ -10,4 +10,5 @@
 
 **Cost.** In a longer outage their 503 comes after 15 s.
 
-**An independent check** went through the calls on each upload's way. One is still tried once: a part's copy looks its source blob up, just after a call that does wait for the ledger.
+**An independent check** went through the calls on each upload's way. It found one more, a part's copy's lookup of its source blob, which now waits too
+(`a_parts_copy_waits_for_a_ledger_that_fails_when_it_looks_its_source_up`).

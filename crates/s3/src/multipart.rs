@@ -2,6 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
+use futures::{StreamExt, TryStreamExt};
 use protocol::{
     MultipartId,
     catalog::{Algorithm, BeginMultipart, CatalogError, GetMultipart, Multipart},
@@ -99,7 +100,8 @@ impl Archive {
             _ => fail!(InvalidArgument, "the range must be bytes=FIRST-LAST, within the source"),
         };
         let size = range.end - range.start;
-        let incoming = Incoming::of(self.read(&source, range).await?, size)?;
+        let blob = self.client.find_with_retries(source.blob).await?;
+        let incoming = Incoming::of(self.client.open(blob, range).await?.err_into().boxed(), size)?;
         let part = self.save_part(target, input.part_number, incoming).await?;
         let mut result = CopyPartResult {
             e_tag: etag(&hex::encode(part.md5)),

@@ -33,12 +33,12 @@ impl Archive {
         let name = terms::name(&request.input.bucket, &request.input.key)?;
         let Found { object, metadata, range, headers } =
             self.find(name, request.input.range, &request).await?;
-        let body = match request.input.range {
+        let blob = self.client.find(object.blob).await?;
+        let body: BoxStream<Result<Bytes>> = match request.input.range {
             Some(Range::Int { last: None, .. }) => {
-                let blob = self.client.find(object.blob).await?;
                 self.client.seek(blob, range).await?.err_into().boxed()
             }
-            _ => self.read(&object, range).await?,
+            _ => self.client.open(blob, range).await?.err_into().boxed(),
         };
         let body = body.map_err(S3Error::from);
         let body = s3s::Body::http_body_unsync(axum::body::Body::from_stream(body));
@@ -140,15 +140,6 @@ impl Archive {
             fail!(PreconditionFailed, "the source has not changed");
         }
         Ok((name, object, attributes))
-    }
-
-    pub async fn read(
-        &self,
-        object: &Object,
-        range: ops::Range<u64>,
-    ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let blob = self.client.find(object.blob).await?;
-        Ok(self.client.open(blob, range).await?.err_into().boxed())
     }
 }
 

@@ -44,6 +44,13 @@ fn s3_uploads_wait_for_a_coordinator_that_is_away() {
 }
 
 #[test]
+fn a_parts_copy_waits_for_a_ledger_that_fails_when_it_looks_its_source_up() {
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    let script = format!("python3 -B '{tests}/late_outage.py' cluster/ledger/ledger.db");
+    shell(&Cluster::up(SMALL), &script);
+}
+
+#[test]
 fn the_aws_cli_and_rclone_keep_a_folder_in_step() {
     let remote = ":s3,provider=Other,env_auth=true:reels";
     let cluster = during_a_change(Ledger::Sqlite, |cluster| {
