@@ -97,7 +97,7 @@ That fix has no smaller test. Deleting blobs all through rebuilds on 150 or 200 
 | A successor that restarted in a handoff took the uploads that it had missed for stripes to copy. It found out only in their window, which at full size can be a day later, and until then `status` overstated the margin. | It [surveys](../crates/node/src/heal/survey.rs) the previous holders about all that it lacks. The first version kept a roster that had no address for a node that was dead just then. | `a_stripe_with_no_copy_counts_long_before_its_window_has_its_turn`, and the case `absent-successors`, which found it in 1 seed of 32 |
 | Rot in a previous holder's copy didn't count either, until the successor came to it. | That holder says that it is behind in the volume, until the copy is released. | `rot_in_a_copy_that_is_kept_for_a_successor_counts_until_that_is_released` |
 | Beyond f, a listing left out a part as lost, probably for want of holders that were only dead for the moment. | 503, until dead holders are back or replaced. | none |
-| A ledger that had gone back unnoticed answered that the epoch had changed, to an earlier one. The gateway tried again with no pause. | It pauses. | none. The seed passes with the fix, but 16 of a case made for it passed without |
+| A ledger that had gone back unnoticed answered that the epoch had changed, to an earlier one. The gateway tried again with no pause. | It pauses. | `an_upload_pauses_while_the_ledger_is_in_an_earlier_epoch` |
 
 Seed 37 of d85e5aa was a false alarm: the judge took two sick nodes of unequal size to hold an even share in every volume. It is now told what each holds of each volume. A review rejected a first fix, which told it only the fewest, as looser than the old check.
 

@@ -12,3 +12,6 @@ the half that had been fixed without a test.
 **Cost.** A request that fails for want of nodes takes one more transaction, and up to 2 s longer if the ledger is silent too.
 
 **An independent check** took the fix out, and saw both tests fail with "only 0 slivers". Each further try needs a newer epoch, so a read can't loop.
+
+**Later,** both passed without the fix: since [recovery-8b](recovery-8b.md) their lookup waited for the silent nodes, and refreshed the view before the read began.
+They now look the blob up through another gateway, check that the view is old, and fail again without the fix.

@@ -6,6 +6,6 @@
 
 **Fix.** It also waits, for up to 10 s, until `status` has the newer word.
 
-**Test.** That one, which showed it only by chance.
+**Test.** `a_first_start_waits_until_status_has_the_gateways_as_ready`.
 
 **Cost.** A first start can take two heartbeats longer.

@@ -20,4 +20,5 @@ mod taken_address;
 mod unannounced;
 mod uncallable;
 mod unseen_losses;
+mod waiting_uploads;
 mod wrong_sums;

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use client::Client;
 use futures::TryStreamExt;
 use protocol::{
-    ContentId,
+    Blob, ContentId, Epoch,
     catalog::{CommitBlob, Reference},
     to_coordinator::Retire,
 };
@@ -55,8 +55,9 @@ async fn a_gateway_that_has_missed_a_whole_change_reads_a_blob_from_before_it() 
     cluster.gateway.call(&ADVANCE).await.unwrap();
     await_retirement(&cluster.gateway, cluster.leavers.len()).await;
 
+    let blob = cluster.find(cluster.blob).await;
     let _unplugged = freeze(&cluster.leavers).await;
-    assert_eq!(cluster.read(cluster.blob).await.unwrap(), [7; 1000]);
+    assert_eq!(cluster.read(blob).await.unwrap(), [7; 1000]);
 }
 
 /// The view catches up while the first try waits for silent nodes, which uses up all the time.
@@ -70,6 +71,7 @@ async fn a_read_that_began_with_a_view_from_before_its_stripe_is_tried_again() {
         id = save(&cluster.uploader, vec![8; 1000]) => id,
         () = cluster.uploader.run() => unreachable!(),
     };
+    let blob = cluster.find(blob).await;
 
     let _unplugged = freeze(&cluster.leavers).await;
     let hear_of_it = async {
@@ -118,8 +120,13 @@ impl Cluster {
         Cluster { gateway, uploader, blob, leavers, successors, _running, _dir: dir }
     }
 
-    async fn read(&self, id: ContentId) -> client::Result<Vec<u8>> {
-        let blob = self.gateway.find(id).await?;
+    /// Not through the gateway, since a lookup may bring its view up to date.
+    async fn find(&self, id: ContentId) -> Arc<Blob> {
+        self.uploader.find(id).await.unwrap()
+    }
+
+    async fn read(&self, blob: Arc<Blob>) -> client::Result<Vec<u8>> {
+        assert_eq!(self.gateway.view()?.fleet.epoch, Epoch(1), "it was to have missed the change");
         let frames: Vec<_> =
             self.gateway.download(blob.clone(), 0..blob.size).try_collect().await?;
         Ok(frames.concat())

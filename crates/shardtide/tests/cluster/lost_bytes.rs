@@ -108,6 +108,28 @@ fn parts_that_were_lost_are_neither_listed_nor_certified() {
     cluster.read_back(&[upload.blob]);
 }
 
+/// It has fewer than f shards, but nobody can tell what it would bring back.
+#[test]
+fn no_part_is_called_lost_while_one_of_its_holders_is_dead() {
+    let cluster = Cluster::up("");
+    let (upload, dead) = (Upload::new(&cluster), nodes(19..20));
+    (1..=3).for_each(|number| upload.send(number));
+    cluster.kill(&dead);
+    cluster.await_state(&dead, NodeState::Dead);
+    empty(&cluster, 8);
+    cluster.await_state(&nodes(0..8), NodeState::Active);
+    for ask in [Upload::list, Upload::finish] {
+        eventually("the dead holder is named", || {
+            let answer = ask(&upload);
+            assert_eq!(answer.status(), 503);
+            answer.text().unwrap().contains("that have the parts are away: node-19")
+        });
+    }
+
+    cluster.start(&dead);
+    eventually("they are called lost", || upload.finish().status() == 409);
+}
+
 /// The new holders are alive, and say that they have nothing.
 #[test]
 fn parts_are_not_lost_while_their_previous_holders_are_away() {
@@ -248,7 +270,7 @@ fn a_lost_blob_can_be_held_but_not_copied() {
         begin
         refused ServiceUnavailable upload upload-part-copy --part-number 1 --copy-source reels/master";
     s3(&cluster, script);
-    cluster.run(&format!("restore {}", blob.id)).fails(75, "it is held, but");
+    cluster.run(&format!("restore {}", blob.id)).fails(75, "it is held, but too few nodes have");
     assert!(cluster.run(&format!("stat {}", blob.id)).ok().contains("held by"));
     s3(&cluster, &format!("{put}; copy master late; aws s3 cp s3://reels/late - | cmp - master"));
 }

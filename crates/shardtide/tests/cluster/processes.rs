@@ -1,10 +1,21 @@
 //! Gateways, coordinators and standbys, as `status` and the metrics show them.
 
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
+
 use ledger::testing::Postgres;
 use protocol::{
     Cause,
-    processes::ProcessState::{self, Dead, Running, Stopped},
+    processes::{
+        Announce,
+        ProcessState::{self, Dead, Running, Stopped},
+    },
+    to_coordinator::GetStatus,
 };
+use tokio::runtime::Runtime;
+use wire::Network;
 
 use crate::harness::{Cluster, SMALL, Servers, eventually, isolated, nodes, psql};
 
@@ -43,6 +54,39 @@ fn a_gateway_or_coordinator_is_shown_dead_if_it_crashed_and_not_if_it_was_stoppe
     cluster.kill(&nodes(0..2));
     eventually("status says that the gateways are not ready", || {
         cluster.status().processes.iter().filter(|p| p.unready == Some(Cause::Nodes)).count() == 3
+    });
+}
+
+/// The test speaks for a gateway, whose last word is from before there was a committee.
+#[test]
+fn a_first_start_waits_until_status_has_the_gateways_as_ready() {
+    const WAITS_AT_MOST: Duration = Duration::from_secs(10);
+    let cluster = Cluster::up(&format!("{SMALL} --dead-after 60s"));
+    cluster.local("down").ok();
+    for part in ["cluster/ledger", "cluster/data"].map(|it| cluster.path(it)) {
+        fs::remove_dir_all(&part).and_then(|()| fs::create_dir(&part)).unwrap();
+    }
+    cluster.local("start coordinator-0").ok();
+    let runtime = Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let coordinator = Network::new(&cluster.secret().parse().unwrap()).peer(&cluster.coordinator());
+    let announce = |unready| {
+        let word = Announce { name: "late".into(), run: 1, stopping: false, unready };
+        runtime.block_on(coordinator.call(&word)).unwrap();
+    };
+    let status = || runtime.block_on(coordinator.call(&GetStatus)).unwrap();
+    announce(Some(Cause::Nodes));
+    eventually("its word is shown", || status().processes.iter().any(|it| it.unready.is_some()));
+
+    thread::scope(|scope| {
+        let (began, up) = (Instant::now(), scope.spawn(|| cluster.local("up --detach").ok()));
+        eventually(
+            "there is a committee",
+            || matches!(status(), it if it.epoch.0 == 1 && !it.changing),
+        );
+        thread::sleep(Duration::from_secs(3));
+        assert!(!up.is_finished() || began.elapsed() > WAITS_AT_MOST, "it didn't wait");
+        announce(None);
     });
 }
 
