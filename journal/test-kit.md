@@ -50,7 +50,7 @@ Two independent reviews held the kit against b2838ed. **They can't confirm that 
 - A lookup may be refused, if it says so, or cut when it overlaps a write to the same blob. That now covers `HEAD` and certificates, which the old checker didn't race, and the 2 s after a release's grace period ends.
 - A node first seen to be leaving just after a switch may have been told just before it.
 - After a rebuild, a name or hold that was written since the backup is not judged. Its blob still is. The old checker asked nothing of those either.
-- A wait that only tells "never" from "not yet" is 120 s, as in the other cluster tests, for 90. Those for healing are 90 s at most.
+- A wait that only tells "never" from "not yet" was 120 s, as in the other cluster tests, for 90. It is now 90 s again.
 - A node that lacks a lost stripe stays unready, and `successors-ready` has no excuse for that. A scenario that leaves one lost past the bound must call that time degraded.
 
 The same assertions also meet fewer situations:

@@ -19,6 +19,9 @@ S3's listing has no field for it. To leave the key out would deny it, and `sync 
 
 **Tests.** `a_blob_that_status_names_as_lost_does_not_pass_for_saved`, `a_blob_that_only_the_nodes_report_as_lost_does_not_pass_for_saved`.
 
+`a_lost_blob_can_be_held_but_not_copied` and the judged `parts_…` tests had expected a hold of a lost blob to succeed, which is this bug. They now require the 503 that says
+that it is held and lost, and then the hold. The judged ones allow 15 s for that, as they did for the success.
+
 **Cost.** None within f. Otherwise each such request asks the blob's nodes, and a page of a listing also looks up each of its blobs. They get 503 if too few nodes answer to tell.
 While an object is lost, its page can't be listed and a sync over it fails, until it is uploaded again or deleted. `--start-after` and prefixes reach the other keys.
 

@@ -28,4 +28,4 @@ A bad sector can cost a node its newest mark, which counts against f like a lost
 
 **A test that this changed.** `as_nodes_die_uploads_stop_past_f_and_reads_past_2f` expected 404 at once with over f shards just killed. Until they count as dead too few can vouch, so it failed now and then with 503.
 It now takes a 503 for that one request, and requires 404 at the first try once they are dead, and when one more has just failed. An independent check agreed that the old assertion was wrong,
-and had a first, looser replacement tightened.
+and had a first, looser replacement tightened. A second agreed: those nodes may hold the only marks of a newer ledger, so a 404 then would be a guess. The 503 must now say that too few can vouch.

@@ -34,7 +34,10 @@ fn service_ends_by_stages(fail: fn(&Cluster, &[String]), revive: fn(&Cluster, &[
         cluster.read_back(&blobs);
         // Too few can vouch while over f shards are silent and not yet dead, as at first they are.
         if more.start == 2 && denial.status() != 404 {
-            assert_try_later(denial);
+            assert_eq!(denial.status(), 503);
+            assert!(denial.headers().contains_key("retry-after"));
+            let why = denial.text().unwrap();
+            assert!(why.contains("too few nodes can vouch"), "{why}");
         } else {
             assert_eq!(denial.status(), 404);
         }

@@ -23,7 +23,8 @@ use testkit::{
     history::{Conditions, Manner},
 };
 
-use crate::harness::{Blob, Cluster, Judged, Ledger, Running, eventually, isolated, pause};
+use super::eventually;
+use crate::harness::{Blob, Cluster, Judged, Ledger, Running, isolated, pause};
 
 also_on_the_grid!(
     leavers_crash_at_the_switch_and_deep_into_a_long_handoff,

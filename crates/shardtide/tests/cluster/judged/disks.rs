@@ -22,7 +22,8 @@ use testkit::{
     history::{Blob, Conditions, Manner, Request, Span},
 };
 
-use crate::harness::{Judged, Ran, Running, dice, eventually, files, isolated, pause, within};
+use super::eventually;
+use crate::harness::{Judged, Ran, Running, dice, files, isolated, pause, within};
 
 #[derive(Clone, Copy)]
 enum Wreck {

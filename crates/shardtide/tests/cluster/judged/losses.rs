@@ -20,9 +20,8 @@ use testkit::history::{
     Answer, Blob, Body, Conditions, Effort, Manner, Outcome, Request, Span, operations,
 };
 
-use crate::harness::{
-    self, Judged, MAX_STALL, Running, assert_try_later, eventually, signal, within,
-};
+use super::eventually;
+use crate::harness::{self, Judged, MAX_STALL, Running, assert_try_later, signal, within};
 
 /// Once uploads work again, how long a part, or the verdict on an upload's parts, may be put off.
 const PUT_OFF: Duration = Duration::from_secs(15);
@@ -168,7 +167,11 @@ fn parts_are_asked_for_again(loss: Loss) {
         }
         let hold = Request::Hold { blob: source.clone(), holder: "ann".into() };
         // It doesn't pass for saved, but it is held.
-        assert_eq!(cluster.once(hold).answer.outcome, Outcome::Unavailable);
+        within(PUT_OFF, "it is held, and called lost", || {
+            let answer = cluster.once(hold.clone()).answer;
+            assert_eq!(answer.outcome, Outcome::Unavailable);
+            answer.detail.filter(|why| why.contains("it is held, but too few nodes have"))
+        });
         let references = Request::References { blob: source.clone() };
         let references = answer_within(PUT_OFF, &cluster, references).body;
         assert!(

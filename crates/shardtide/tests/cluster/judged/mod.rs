@@ -9,3 +9,20 @@ mod losses;
 mod races;
 mod restores;
 mod unattended;
+
+use std::time::Duration;
+
+use crate::harness::within;
+
+/// Tells "never" from "not yet", sooner than the other cluster tests do.
+const FOREVER: Duration = Duration::from_secs(90);
+
+#[track_caller]
+fn wait_for<T>(what: &str, look: impl FnMut() -> Option<T>) -> T {
+    within(FOREVER, what, look)
+}
+
+#[track_caller]
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    wait_for(what, || holds().then_some(()));
+}

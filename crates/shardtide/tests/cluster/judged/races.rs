@@ -26,7 +26,8 @@ use testkit::{
     },
 };
 
-use crate::harness::{Judged, eventually, isolated, pause, wait_for};
+use super::{eventually, wait_for};
+use crate::harness::{Judged, isolated, pause};
 
 fn release(blob: &Blob) -> Request {
     Request::Release { blob: blob.clone(), holder: ADMIN.into() }

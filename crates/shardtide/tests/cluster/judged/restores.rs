@@ -20,8 +20,9 @@ use testkit::{
     history::{Blob, Conditions, Event, Manner, Outcome, Request},
 };
 
+use super::eventually;
 use super::losses::advance_in_vain;
-use crate::harness::{DEAD_AFTER, Judged, Ledger, eventually, pause};
+use crate::harness::{DEAD_AFTER, Judged, Ledger, pause};
 
 on_both_ledgers!(the_ledger_is_lost_under_load, nothing_stops_for_a_restore);
 

@@ -9,7 +9,8 @@ use testkit::{
     history::Conditions,
 };
 
-use crate::harness::{DEAD_AFTER, Judged, eventually, isolated, nodes, wait_for};
+use super::{eventually, wait_for};
+use crate::harness::{DEAD_AFTER, Judged, isolated, nodes};
 
 const SICKNESSES: [Kind; 6] =
     [Kind::Uncallable, Kind::CrashLoop, Kind::NoWrites, Kind::NoReads, Kind::Overstay, Kind::Kill];
