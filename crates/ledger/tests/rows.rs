@@ -3,13 +3,17 @@
 use std::time::{Duration, SystemTime};
 
 use futures::{FutureExt, future::BoxFuture};
-use ledger::{Error, Ledger, Owner, Result, Text, Txn, on_both_databases, testing::Scratch};
+use ledger::{
+    Error, Ledger, Owner, Result, Text, Txn, on_both_databases,
+    testing::{Postgres, Scratch},
+};
 use protocol::{
     Blob, CertifiedStripe, ClusterId, Code, ContentId, Epoch, Lease, MultipartId, Root, RpcError,
     Session, Stripe, StripeId, SubtreeHasher, UploadId, Volume,
     catalog::{Attributes, Bucket, Multipart, Name, Part},
     fleet::{Fleet, Settings},
 };
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use sqlx::{Connection, PgConnection, query_scalar};
 
 on_both_databases!(
@@ -59,7 +63,9 @@ fn stripe(extent: u32, place: u8) -> CertifiedStripe {
 /// Certifies the stripes, and records them as a blob with a hold.
 async fn record(ledger: &Ledger, stripes: Vec<CertifiedStripe>) -> Blob {
     let size = stripes.iter().map(|it| u64::from(it.stripe.data_len)).sum();
-    let blob = Blob { id: ContentId(rand::random()), size, stripes };
+    // Scattered like hashes, but alike in every run, since they decide when an index's pages split.
+    let id = StdRng::seed_from_u64(stripes[0].stripe.id.number.0).random();
+    let blob = Blob { id: ContentId(id), size, stripes };
     run(ledger, |txn| {
         Box::pin(async move {
             txn.add_stripes(upload(0), &blob.stripes).await?;
@@ -108,7 +114,8 @@ async fn folding_keeps_every_stripe_and_their_order(db: &Scratch) {
 #[tokio::test]
 async fn a_blob_of_900_mb_takes_at_most_4_kb() {
     const BLOBS: u32 = Lease::EXTENTS / 3;
-    let db = Scratch::postgres();
+    // A vacuum would add pages of its own, and only to a run that is slow.
+    let db = Scratch::Postgres(Postgres::start_with("-c autovacuum=off"));
     let ledger = open(&db).await;
     let mut sql = PgConnection::connect(&db.url()).await.unwrap();
     let mut bytes = async || -> i64 {
