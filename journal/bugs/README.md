@@ -26,7 +26,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | B5 | open, no test yet | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
 | E2 | open, no test yet | A disk that is only a little old passes for current. A deleted file is [noticed](store-2.md) | – | – |
 | C7 | open, no test yet | By arithmetic, a storm at 40 PB asks more of hard disks than they give. The [lookups](ledger-5.md) and the [scans](change-7.md) are fixed | – | – |
-| D13 | open, no test yet | Unexplained: a coordinator that vanished, refused connections after a restore, and a failure whose record was lost | – | – |
 | E8 | open, no test yet | On crowded machines repair's traffic passes 1.25 times, and the grid reads too much for small ranges | – | – |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
@@ -170,3 +169,4 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D4](D4.md) | no promise broken | Stalls of 7 to 17 s on slow disks and after a power cut. One on a saturated machine is [C6](C6.md) | – | – |
 | [D5](D5.md) | no promise broken | A failover can outlast the 15 s that uploads wait | – | – |
 | [D12](D12.md) | no promise broken | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
+| [D13](D13.md) | no fault found | A coordinator vanished, connections were refused after a restore, and a failure's record was lost. Each likely cause has been mended | `a_gateway_keeps_its_port_or_says_that_it_has_moved` | – |
