@@ -7,11 +7,11 @@ kept its memory while it waited for more, so enough of them waited for each othe
 
 **Fix.** A transfer that has been let in waits for its turn, and nobody can pass it. It gives up only if nobody in its queue has been served for 60 s, which outlasts
 a stripe that waits for both the nodes and the ledger. An upload gives back what it has of a pool before it waits for more.
+S3's 120 s for a silent upload no longer count the wait for memory of a signed chunk, or of a part that is being copied.
 Work that loses nothing by a refusal still waits 20 s: XML that hasn't been read, listings, large answers, checks of health and calls to a coordinator.
 
-**Tests.** `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves`, `uploads_that_have_filled_the_pool_do_not_wait_for_each_other`, `nobody_waits_for_ever_in_a_queue_that_stands_still`.
+**Tests.** `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves`, `uploads_that_have_filled_the_pool_do_not_wait_for_each_other`, `nobody_waits_for_ever_in_a_queue_that_stands_still`, `only_an_editors_own_silence_ends_an_upload`.
 
 **Cost.** Beyond f, when each stripe takes 20 s to fail, an upload at the back of a queue gets its 503 later. While an upload waits, up to 64 KB of it is outside `--memory`.
 
-**Left.** Clients that hold a whole pool and send nothing still fail those that wait, after 60 s. And S3 takes an upload for silent if it waits 120 s for memory
-for a signed chunk of over 256 KiB, or for a piece of a part that it is copying.
+**Left.** Clients that hold a whole pool and send nothing still fail those that wait, after 60 s.

@@ -8,10 +8,11 @@
 //! huge one is refused. An unsigned one is cut into smaller ones, since some SDKs send a whole
 //! object as one.
 
+use axum::http::HeaderMap;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use crate::body::SMALL;
+use crate::{body::SMALL, terms::header};
 
 /// SDKs sign chunks of 64 KiB to 1 MiB.
 const MOST_SIGNED: u64 = 8 << 20;
@@ -24,6 +25,11 @@ pub const TOO_LARGE: &str = "a signed chunk has at most 8 MiB";
 pub const NO_MEMORY: &str = "the gateway has no memory for such large chunks";
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
+
+/// Whether a request's body is made of them.
+pub fn are_in(headers: &HeaderMap) -> bool {
+    header(headers, "x-amz-content-sha256").is_some_and(|it| it.starts_with("STREAMING-"))
+}
 
 /// `reserve` waits for memory, which is held until the body ends or a larger chunk comes.
 pub fn bounded<E: Into<Error>, Permit, Reserving: Future<Output = Option<Permit>>>(

@@ -17,7 +17,7 @@ use telemetry::RequestContext;
 use crate::{
     Domains,
     body::HeldBody,
-    charge_answer, chunks, head, signing,
+    charge_answer, chunks, head, incoming, signing,
     terms::{CONTENT_ID, Error, header, set},
 };
 
@@ -106,13 +106,13 @@ async fn forward(
     }
     signing::check(&head)?;
 
-    let payload = header(&head.headers, "x-amz-content-sha256").unwrap_or_default();
-    if payload.starts_with("STREAMING-") && !body.is_end_stream() {
+    if chunks::are_in(&head.headers) && !body.is_end_stream() {
         let reserve = move |bytes| {
             let client = client.clone();
             async move { client.reserve_for_chunk(bytes).await.ok() }
         };
-        body = Body::from_stream(chunks::bounded(body.into_data_stream(), reserve));
+        body =
+            Body::from_stream(chunks::bounded(incoming::timed(body.into_data_stream()), reserve));
     }
     let (held, body) = HeldBody::hold(body);
     head.extensions.insert(held);

@@ -1,15 +1,18 @@
 //! A body on its way in. It is checked against its length, its `Content-MD5` and its checksum,
 //! in a header or a trailer, before anything is made of it.
 
-use std::time::Duration;
+use std::{result, time::Duration};
 
 use axum::http::HeaderMap;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use futures::{StreamExt, stream::BoxStream};
+use futures::{
+    Stream, StreamExt,
+    stream::{self, BoxStream},
+};
 use md5::{Digest, Md5};
 use protocol::catalog::{Algorithm, Checksum, Multipart};
-use s3s::{S3Error, S3ErrorCode, TrailingHeaders, dto::StreamingBlob, s3_error};
+use s3s::{S3Error, S3ErrorCode, StdError, TrailingHeaders, dto::StreamingBlob, s3_error};
 use tokio::{sync::mpsc, task::JoinHandle, time::timeout};
 
 use crate::{
@@ -20,6 +23,7 @@ use crate::{
 
 /// An upload that sends nothing for this long is abandoned.
 const SILENCE: Duration = Duration::from_secs(120);
+const SILENT: &str = "the upload stopped sending";
 
 /// MD5 is slower than all else that is done to a body, so it runs on another thread, and may lag
 /// by twice this many pieces. Those are mostly in the upload's memory too.
@@ -62,8 +66,10 @@ impl Incoming {
         let size = header(headers, "x-amz-decoded-content-length");
         let size = size.or(header(headers, "content-length")).and_then(|size| size.parse().ok());
         let size = size.ok_or(s3_error!(MissingContentLength, "the request gives no length"))?;
-        let body = futures::stream::iter(body).flatten().map(|next| next.map_err(explain));
-        let incoming = Incoming::of(body.boxed(), size)?;
+        let body = stream::iter(body).flatten();
+        // Chunks are timed as they arrive, since they may then have to wait for memory.
+        let body = if chunks::are_in(headers) { body.boxed() } else { timed(body) };
+        let incoming = Incoming::of(body.map(|next| next.map_err(explain)).boxed(), size)?;
         let claims = Claims::of(headers)?;
         let digester = Digester::new(claims.checksum.as_ref().map(|(algorithm, _)| *algorithm));
         Ok(Incoming { claims, trailers, digester, ..incoming })
@@ -88,10 +94,7 @@ impl Incoming {
     }
 
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
-        let silent = |_| s3_error!(RequestTimeout, "the upload stopped sending");
-        let Some(bytes) = timeout(SILENCE, self.body.next()).await.map_err(silent)? else {
-            return Ok(None);
-        };
+        let Some(bytes) = self.body.next().await else { return Ok(None) };
         let bytes = bytes?;
         let long = || s3_error!(IncompleteBody, "the body is longer than its request says");
         self.left = self.left.checked_sub(bytes.len() as u64).ok_or_else(long)?;
@@ -169,8 +172,19 @@ impl Claims {
     }
 }
 
+/// Fails if the editor falls silent.
+pub fn timed<E: Into<StdError>>(
+    body: impl Stream<Item = result::Result<Bytes, E>> + Send + Unpin + 'static,
+) -> BoxStream<'static, result::Result<Bytes, StdError>> {
+    let pieces = stream::try_unfold(body, |mut body| async move {
+        let next = timeout(SILENCE, body.next()).await.map_err(|_| SILENT)?;
+        next.map(|bytes| Ok((bytes.map_err(Into::into)?, body))).transpose()
+    });
+    pieces.boxed()
+}
+
 /// The errors of `s3s`'s streams are private types, so only their words tell them apart.
-fn explain(error: Box<dyn std::error::Error + Send + Sync>) -> Error {
+fn explain(error: StdError) -> Error {
     let why = error.to_string();
     let (code, why) = if why.contains("SignatureMismatch") {
         (S3ErrorCode::SignatureDoesNotMatch, "a chunk doesn't match its signature".into())
@@ -179,6 +193,8 @@ fn explain(error: Box<dyn std::error::Error + Send + Sync>) -> Error {
         let mut error = S3Error::with_message(code, "the body is not the one that was signed");
         error.set_status_code(axum::http::StatusCode::BAD_REQUEST);
         return error.into();
+    } else if why.contains(SILENT) {
+        (S3ErrorCode::RequestTimeout, SILENT.into())
     } else if why.contains(chunks::TOO_LARGE) {
         (S3ErrorCode::EntityTooLarge, chunks::TOO_LARGE.into())
     } else if why.contains(chunks::NO_MEMORY) {
@@ -187,4 +203,33 @@ fn explain(error: Box<dyn std::error::Error + Send + Sync>) -> Error {
         (S3ErrorCode::IncompleteBody, why)
     };
     S3Error::with_message(code, why).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_editors_own_silence_ends_an_upload() {
+        let late = || stream::once(sleep(2 * SILENCE)).map(|()| Bytes::from("a"));
+        let refusal = async |incoming: Result<Incoming>| {
+            let next = incoming.ok().unwrap().next().await;
+            next.err().map(|error| error.0.code().as_str().to_owned()).unwrap_or_default()
+        };
+        let sent = |payload, body| {
+            let headers = [("content-length", "1"), ("x-amz-content-sha256", payload)];
+            let headers =
+                headers.map(|(name, v): (&str, &str)| (name.parse().unwrap(), v.parse().unwrap()));
+            Incoming::sent(Some(body), &HeaderMap::from_iter(headers), None)
+        };
+        let slow = || StreamingBlob::wrap(late().map(Ok::<_, Infallible>));
+        assert_eq!(refusal(sent("UNSIGNED-PAYLOAD", slow())).await, "RequestTimeout");
+        // A chunk, and a piece of a copy, that wait for memory.
+        assert_eq!(refusal(sent("STREAMING-AWS4-HMAC-SHA256-PAYLOAD", slow())).await, "");
+        assert_eq!(refusal(Incoming::of(late().map(Ok).boxed(), 1)).await, "");
+    }
 }
