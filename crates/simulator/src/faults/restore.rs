@@ -68,12 +68,14 @@ impl Faults {
             self.kill_a_rebuild(&machine).await;
         }
         let process = machine.start_process();
-        eventually("a restored ledger can be recovered", 10.0, async || {
+        let report = eventually("a restored ledger can be recovered", 10.0, async || {
             let rebuilt = process.spawn(rebuild(cluster, |_| {}));
             rebuilt.await.expect("nothing kills it").map_err(|why| format!("{why:#}"))
         })
         .await;
         process.kill();
+        // The rebuild never saw the disks that these had before, which would rightly be turned away.
+        self.snapshots.borrow_mut().retain(|it, _| !report.empty_nodes.contains(it));
         cluster.truth.note_recovery(cluster);
         tracing::info!("healed: the ledger is recovered");
         cluster.record(Event::Recovered { backup: backup.taken, at: now() });
