@@ -19,6 +19,7 @@ on_both_databases!(
     coordinators_that_start_together_found_one_cluster,
     the_format_of_0_1_is_refused,
     a_newer_format_is_refused,
+    a_dump_of_6b9345b_is_migrated_though_its_restore_leaves_the_newer_tables,
     transactions_run_one_at_a_time,
     a_failed_transaction_leaves_nothing,
     a_write_that_fails_at_the_commit_leaves_nothing,
@@ -83,6 +84,13 @@ async fn a_newer_format_is_refused(db: &Scratch) {
     db.execute("INSERT INTO migrations SELECT max(version) + 1 FROM migrations");
     let error = try_open(&db.url()).await.err().unwrap();
     assert!(matches!(&error, Error::Unusable(why) if why.contains("upgrade")), "{error}");
+}
+
+/// `pg_restore --clean` drops only what the dump has.
+async fn a_dump_of_6b9345b_is_migrated_though_its_restore_leaves_the_newer_tables(db: &Scratch) {
+    open(db).await.close().await;
+    db.execute("DELETE FROM migrations WHERE version > 6");
+    Remains::open(&db.url()).await.unwrap();
 }
 
 async fn transactions_run_one_at_a_time(db: &Scratch) {
