@@ -9,6 +9,10 @@ use tokio::time::Instant;
 
 use crate::{Commits, Instance, Result, leases::LeaseRow, live_sets::LiveSets, txn::Head};
 
+/// A commit holds the lock, so nothing ages while it takes its time. But an answer that is later than
+/// this may have lain in the socket of a coordinator that was frozen.
+const SLOW_COMMIT: Duration = Duration::from_secs(1);
+
 /// The ledger as of one committed transaction. It may be old, but it was true.
 pub struct LedgerCache {
     pub(crate) head: Head,
@@ -27,6 +31,8 @@ pub struct Update {
     pub backlog: LiveSets,
     /// The leases that have changed since.
     pub leases: Vec<LeaseRow>,
+    /// When it asked to commit.
+    pub ended: Instant,
 }
 
 impl LedgerCache {
@@ -40,8 +46,10 @@ impl LedgerCache {
         }
     }
 
-    pub(crate) fn apply(&mut self, Update { head, view, commits, backlog, mut leases }: Update) {
-        (self.head, self.view, self.updated) = (head, view, Instant::now());
+    pub(crate) fn apply(&mut self, update: Update) {
+        let Update { head, view, commits, backlog, mut leases, ended } = update;
+        let updated = Instant::now().min(ended + SLOW_COMMIT);
+        (self.head, self.view, self.updated) = (head, view, updated);
         self.commits = commits;
         self.live_sets.merge(backlog);
         leases.sort_by_key(|row| row.commit_number);
