@@ -105,7 +105,9 @@ pub fn lost_stripes(liveness: &Liveness, nodes: &[NodeStatus]) -> BTreeSet<Strip
 
 pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {
     let (fleet, now) = (&cache.view().fleet, cache.now());
-    let is_behind = |node, volume| liveness.evidence.is_behind(node, volume);
+    let is_behind = |node, volume| {
+        liveness.evidence.is_behind(node, volume) || liveness.evidence.is_unanswered(node)
+    };
     let lasted = |member: &Member| Some(now.saturating_sub(member.diagnosis?.since));
     let disk = |node| vitals(liveness)(node)?.space;
     let nodes = fleet.nodes().zip(fleet.shares()).map(|((node, member), share)| NodeStatus {
@@ -137,7 +139,7 @@ pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {
 fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) -> Status {
     let (fleet, now) = (&cache.view().fleet, cache.now());
     let ((blobs, bytes), nodes) = (cache.totals(), nodes(cache, liveness));
-    let is_behind = |node, slice| liveness.evidence.is_behind_with(node, slice);
+    let is_behind = |node, slice| liveness.evidence.may_be_behind_with(node, slice);
     let (margin_shards, nodes_can_fail) =
         (fleet.margin_without(is_behind), fleet.nodes_can_fail(is_behind));
     let mut warnings = Vec::from_iter(warnings::margin(fleet, margin_shards, nodes_can_fail));

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    CommitNumber,
+    CommitNumber, HighWaterMark,
     catalog::Idempotent,
-    fleet::Readiness,
-    to_coordinator::{Advance, Heartbeat, Retire, Watch},
+    fleet::{Fleet, Readiness},
+    to_coordinator::{Advance, GetStatus, Heartbeat, Retire, Watch},
 };
 use tokio::time::{Instant, sleep};
 
@@ -15,6 +15,7 @@ use crate::rig::{Desk, NEVER, NODES, cluster, eventually, heartbeat};
 
 on_both_databases!(
     a_heartbeat_from_before_a_nodes_death_does_not_revive_it,
+    a_node_that_is_heard_and_gets_no_answers_counts_against_f,
     no_word_from_before_the_ledgers_clock_stood_still_releases_anything
 );
 
@@ -43,6 +44,27 @@ async fn a_heartbeat_from_before_a_nodes_death_does_not_revive_it(db: &Scratch) 
     eventually(async || {
         beat(beat(last_heard).await.now).await;
         !is_dead().await
+    })
+    .await;
+}
+
+/// As behind a coordinator that lags. Meanwhile it may miss uploads that go through another.
+async fn a_node_that_is_heard_and_gets_no_answers_counts_against_f(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let Fleet { cluster, code, epoch, .. } = desk.fleet().await;
+    let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+    let mark = HighWaterMark { cluster, code, epoch, commit_number: view.commit_number };
+    let joined = desk.join(0, Some(mark)).await.unwrap();
+    let margin = async || desk.call(&GetStatus).await.ok().map(|it| it.margin_shards);
+    eventually(async || margin().await == Some(2)).await;
+    eventually(async || {
+        desk.call(&Heartbeat { sent_after: Duration::ZERO, ..heartbeat(joined) }).await.ok();
+        margin().await == Some(1)
+    })
+    .await;
+    eventually(async || {
+        desk.heartbeat(joined).await.ok();
+        margin().await == Some(2)
     })
     .await;
 }

@@ -30,6 +30,9 @@ const IN_TOUCH: Duration = Duration::from_secs(2);
 /// out, and for the backoff before the next.
 const RECONNECT: Duration = Duration::from_secs(5);
 
+/// As long as a node may lack an upload before it counts against f.
+const UNANSWERED_AFTER: Duration = Duration::from_secs(5);
+
 /// What a node says of its own condition, in each heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Condition {
@@ -118,6 +121,9 @@ struct Record {
     /// For how much of its present silence no other node was heard either.
     #[serde(default)]
     unheard_for: Duration,
+    /// Its latest heartbeats, between which it got no answer.
+    #[serde(default)]
+    unanswered: Option<Streak>,
 }
 
 /// Events of one kind, with nothing between them that showed the node to be well.
@@ -164,7 +170,10 @@ impl Evidence {
         match seen {
             Observation::Heartbeat { .. } if at < record.heard_at => {}
             Observation::Heartbeat { condition, high_water, word } => {
-                record.word = Some(Word { sent_after: word.sent_after.min(at), ..word });
+                let sent_after = word.sent_after.min(at);
+                let last = record.word.replace(Word { sent_after, ..word });
+                record.unanswered.take_if(|_| last.is_none_or(|it| it.sent_after != sent_after));
+                Streak::extend(&mut record.unanswered, at);
                 let gap = at - record.heard_at;
                 let is_to_blame = gap <= IN_TOUCH && condition.disk == DiskCondition::default();
                 record.stalled_for = match condition.stalled {
@@ -246,6 +255,17 @@ impl Evidence {
     pub fn is_behind_with(&self, node: NodeId, slice: Slice) -> bool {
         self.is_behind(node, slice.volume)
             && self.nodes[node.index()].condition.up_to_date.binary_search(&slice).is_err()
+    }
+
+    /// Whether its heartbeats are heard, but have long been refused. Only their answers would tell it
+    /// what it has missed.
+    pub fn is_unanswered(&self, node: NodeId) -> bool {
+        self.of(node).and_then(|it| it.unanswered?.start_if_longer_than(UNANSWERED_AFTER)).is_some()
+    }
+
+    /// For the margin.
+    pub fn may_be_behind_with(&self, node: NodeId, slice: Slice) -> bool {
+        self.is_behind_with(node, slice) || self.is_unanswered(node)
     }
 
     /// With so many nodes in trouble, the cause is likelier the network or the observer.
