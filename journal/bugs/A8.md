@@ -23,7 +23,7 @@ S3's listing has no field for it. To leave the key out would deny it, and `sync 
 that it is held and lost, and then the hold. The judged ones allow 15 s for that, as they did for the success.
 
 **Cost.** None within f. Otherwise each such request asks the blob's nodes, and a page of a listing also looks up each of its blobs. They get 503 if too few nodes answer to tell.
-While an object is lost, its page can't be listed and a sync over it fails, until it is uploaded again or deleted. `--start-after` and prefixes reach the other keys.
+While an object is lost, its page can't be listed and a sync over it fails, until it is uploaded again or deleted. `--start-after` and prefixes reach the other keys, and [a reader gets the whole page](A8b.md).
 
 **An independent check** broke the first fix, which listed a lost object as of 1970 so that a sync would send it again. A blob also seems lost while its nodes are away or their disks unmounted.
 `aws s3 sync` then put last year's file in the place of the newer master, and a script that expires old objects would have deleted them all. The page is now refused, and the first test tries that sync.

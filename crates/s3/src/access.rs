@@ -53,6 +53,7 @@ impl S3Access for Keys {
         let (_, token, Grant { name, role }) = self.find(&signer.access_key).await?;
         let connection = request.extensions_mut().get::<Arc<Ticket>>().map(Arc::as_ref);
         self.client.authenticate(token, connection);
+        request.extensions_mut().insert(role);
         let asked = request.s3_op().name();
         let Some(operation) = operations::find(asked) else {
             fail!(NotImplemented, "{asked} is not supported");

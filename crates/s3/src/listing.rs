@@ -1,7 +1,11 @@
 //! The four lists of a bucket, which are one walk in different words.
 
+use axum::http::Extensions;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use protocol::catalog::{self, ListMultiparts, ListObjects, PAGE, Page, Walk};
+use protocol::{
+    Role,
+    catalog::{self, ListMultiparts, ListObjects, PAGE, Page, Walk},
+};
 use s3s::{S3Request, S3Response, dto::*, s3_error};
 
 use crate::{
@@ -90,43 +94,57 @@ impl Listing {
     }
 }
 
-fn object(key: Option<String>, object: catalog::Object, owner: Option<Owner>) -> Object {
+struct Listed {
+    object: catalog::Object,
+    is_lost: bool,
+}
+
+/// `GLACIER` is S3's word for an object that exists and can't be read. A lost one has no ETag, so that
+/// no copy of it compares as equal.
+fn object(key: Option<String>, Listed { object, is_lost }: Listed, owner: Option<Owner>) -> Object {
+    let class = if is_lost { ObjectStorageClass::GLACIER } else { ObjectStorageClass::STANDARD };
     Object {
         key,
         size: Some(object.size as i64),
-        e_tag: etag(&object.etag),
+        e_tag: etag(&object.etag).filter(|_| !is_lost),
         last_modified: Some(to_the_second(object.modified).into()),
         checksum_algorithm: object.checksum.as_ref().map(|c| vec![checksum::name_of(c.algorithm)]),
         checksum_type: object.checksum.map(|c| checksum::kind(c.parts.is_some())),
-        storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+        storage_class: Some(ObjectStorageClass::from_static(class)),
         owner,
         restore_status: None,
     }
 }
 
 impl Archive {
-    /// A page with a lost object is refused, since any answer would mislead a tool that syncs by it.
-    /// It would skip the object if that were listed, and delete its own copy if it were left out.
-    async fn objects(&self, listing: &Listing) -> Result<Page<catalog::Object>> {
+    /// A page with a lost object is refused to a writer, since any answer would mislead a tool that
+    /// syncs by it. It would skip the object if that were listed, and delete its own copy if it were
+    /// left out. A reader can only sync the other way, which is how the rest is rescued.
+    async fn objects(&self, listing: &Listing, request: &Extensions) -> Result<Page<Listed>> {
         let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
         let blobs = || page.entries.iter().filter_map(|(key, it)| Some((key, it.as_ref()?.blob)));
         let lost = self.client.lost_blobs(blobs().map(|(_, blob)| blob).collect()).await?;
-        if let Some((key, _)) = blobs().find(|(_, blob)| lost.contains(blob)) {
+        if request.get() != Some(&Role::Read)
+            && let Some((key, _)) = blobs().find(|(_, blob)| lost.contains(blob))
+        {
             let why = format!(
                 "too few nodes have the bytes of {key:?}; unless they come back, upload it again \
-                 or delete it"
+                 or delete it; a token with the role `read` can list and copy the rest"
             );
             return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
         }
-        Ok(page)
+        let listed =
+            |object: catalog::Object| Listed { is_lost: lost.contains(&object.blob), object };
+        let entries = page.entries.into_iter().map(|(key, it)| (key, it.map(listed))).collect();
+        Ok(Page { entries, truncated: page.truncated })
     }
 
     pub async fn list_objects(
         &self,
-        S3Request { input, .. }: S3Request<ListObjectsInput>,
+        S3Request { input, extensions, .. }: S3Request<ListObjectsInput>,
     ) -> Reply<ListObjectsOutput> {
         let listing = listing!(input, after: input.marker, limit: input.max_keys);
-        let page = self.objects(&listing).await?;
+        let page = self.objects(&listing, &extensions).await?;
         let shown = listing.show(page, |key, found| object(key, found, owner()));
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(input.bucket),
@@ -145,7 +163,7 @@ impl Archive {
 
     pub async fn list_objects_v2(
         &self,
-        S3Request { input, .. }: S3Request<ListObjectsV2Input>,
+        S3Request { input, extensions, .. }: S3Request<ListObjectsV2Input>,
     ) -> Reply<ListObjectsV2Output> {
         let after = match input.continuation_token.as_ref().filter(|token| !token.is_empty()) {
             None => input.start_after.clone(),
@@ -155,7 +173,7 @@ impl Archive {
             },
         };
         let listing = listing!(input, after: after, limit: input.max_keys);
-        let page = self.objects(&listing).await?;
+        let page = self.objects(&listing, &extensions).await?;
         let (count, owner) =
             (page.entries.len(), owner().filter(|_| input.fetch_owner == Some(true)));
         let shown = listing.show(page, |key, found| object(key, found, owner.clone()));
@@ -179,16 +197,23 @@ impl Archive {
     /// In a bucket without versions, each object is its own version `null`.
     pub async fn list_object_versions(
         &self,
-        S3Request { input, .. }: S3Request<ListObjectVersionsInput>,
+        S3Request { input, extensions, .. }: S3Request<ListObjectVersionsInput>,
     ) -> Reply<ListObjectVersionsOutput> {
         if !["", "null"].contains(&input.version_id_marker.as_deref().unwrap_or("")) {
             fail!(InvalidArgument, "the only version is null");
         }
         let listing = listing!(input, after: input.key_marker, limit: input.max_keys);
-        let page = self.objects(&listing).await?;
+        let page = self.objects(&listing, &extensions).await?;
         let shown = listing.show(page, |key, found| {
             let Object {
-                key, size, e_tag, last_modified, checksum_algorithm, checksum_type, ..
+                key,
+                size,
+                e_tag,
+                last_modified,
+                checksum_algorithm,
+                checksum_type,
+                storage_class,
+                ..
             } = object(key, found, None);
             ObjectVersion {
                 key,
@@ -199,7 +224,7 @@ impl Archive {
                 checksum_type,
                 version_id: Some("null".into()),
                 is_latest: Some(true),
-                storage_class: Some(ObjectVersionStorageClass::STANDARD.to_owned().into()),
+                storage_class: storage_class.map(|it| it.as_str().to_owned().into()),
                 owner: owner(),
                 restore_status: None,
             }

@@ -362,3 +362,27 @@ fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
     assert!(listed_as_lost().is_empty() && s3(&cluster, sync).is_empty());
     cluster.read_back(&[blob]);
 }
+
+#[test]
+fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
+    let cluster = Cluster::up(SMALL);
+    s3(&cluster, "aws s3 mb s3://reels; echo last copy >b; aws s3 cp b s3://reels/b");
+    cluster.wipe(&nodes(0..3));
+    cluster.start(&nodes(0..3));
+    eventually("it is named", || !cluster.status().lost_blobs.is_empty());
+    let sound = Blob::random(1000);
+    eventually("uploads work", || cluster.try_put(&sound).is_ok_and(|it| it.status() == 201));
+    let script = r#"
+        echo sound >a; aws s3 cp a s3://reels/a; aws s3 cp a s3://reels/c
+        refused ServiceUnavailable aws s3api list-objects-v2 --bucket reels
+        token=$(shardtide token create rescue --role read)
+        eval "$(SHARDTIDE_TOKEN=$token shardtide token s3)"
+        mkdir rescued; cp b rescued
+        aws s3 sync s3://reels rescued --delete || true
+        cmp a rescued/a; cmp b rescued/b; cmp a rescued/c
+        if aws s3 sync s3://reels elsewhere 2>said; then exit 1; fi
+        grep s3://reels/b said; test "$(ls elsewhere | xargs)" = "a c"
+        aws s3api list-objects-v2 --bucket reels --query 'Contents[1].[StorageClass, ETag]' --output text"#;
+    let said = s3(&cluster, script);
+    assert!(said.ends_with("GLACIER\tNone\n"), "{said}");
+}
