@@ -25,4 +25,9 @@ What it found and mended, each with a test that failed first:
 
 It added `an_answer_covers_all_that_a_killed_gateway_had_committed` and `each_of_a_hundred_edits_that_share_rounds_is_on_the_nodes_when_it_is_answered`, which found nothing.
 The patch excuses only names that the original did. `a_blob_of_900_mb_takes_at_most_4_kb` rightly leaves the record out, which doesn't grow with the archive, and now limits that separately.
-Two lesser things are [left](../record-of-edits.md#what-is-left): the bound of a rebuild's own change, and an empty bucket that a second rebuild can bring back. Full disks were only read about, and not tried.
+Two lesser things were mended later: [the bound of a rebuild's own change](recovery-6c.md), and [an empty bucket](recovery-6b.md) that a second rebuild brought back.
+
+`full_disks_go_on_taking_deletions_and_none_is_confirmed_that_they_have_no_room_for` and `a_rebuild_that_starts_over_after_its_takeover_loses_nothing` came later too, and found nothing.
+
+**With the replay switched off,** all six of the cluster's `lost_edits` fail, and eight of the fifteen `edits` of `recovery`. Six of the others are about refusing, dropping, expiring or the bound.
+The seventh, `a_record_of_many_pages_is_replayed_in_order`, looked only at keys that the backup had right, and now has one that it lacks. With no rows sent to the nodes, the three tests of what they have at an answer fail.

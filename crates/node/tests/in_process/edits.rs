@@ -8,22 +8,24 @@ use std::{
 
 use client::Client;
 use futures::future::join_all;
+use node::Node;
 use protocol::{
-    Purpose,
+    Cause, Purpose,
     catalog::{Bucket, CreateBucket, DeleteObjects, Edit, Expect, Idempotent, NewKey},
     edits::{Outcome, Place, Row},
     encoding,
     to_coordinator::PlanEpoch,
 };
-use store::Store;
+use store::{Store, memory::MemoryDisk};
 use tempfile::TempDir;
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
+use wire::Network;
 
-use crate::rig::with_stores;
+use crate::rig::{SECRET, change, place_node, start_coordinator, with_stores};
 
 async fn start() -> (TempDir, Vec<Store>, Arc<Client>) {
     let dir = tempfile::tempdir().unwrap();
@@ -117,4 +119,48 @@ async fn the_bound_grows_with_the_record() {
         }
     };
     timeout(Duration::from_secs(60), grown).await.expect("it has 0.2 s for each MB");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_disks_go_on_taking_deletions_and_none_is_confirmed_that_they_have_no_room_for() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let (network, _running) = (Network::new(&SECRET.into()), stop.clone().drop_guard());
+    let direct = start_coordinator(dir.path(), Duration::from_secs(3600), &network, &stop).await;
+    let (disks, mut stores) = ([0, 1, 2, 3].map(MemoryDisk::new), vec![]);
+    for (nth, disk) in disks.iter().enumerate() {
+        let (config, listener) =
+            place_node(dir.path(), format!("node-{nth}"), direct.clone()).await;
+        let config = node::Config { capacity: Some(1 << 40), ..config };
+        let node = Node::open_on(disk.clone(), config, &SECRET.into(), network.clone()).unwrap();
+        tokio::spawn(node.clone().run(listener, stop.clone()));
+        node.wait_until_joined().await;
+        stores.push(node.store().clone());
+    }
+    let client = Client::new(network, &direct, 1 << 28);
+    change(&client).await;
+    client.refresh_view().await.unwrap();
+    client.create_bucket(bucket()).await.unwrap();
+    for mut disk in disks.iter().map(MemoryDisk::state) {
+        disk.room = disk.blocks_used();
+    }
+
+    let mut confirmed = vec![];
+    for nth in 0..20 {
+        confirmed.push(format!("take-{nth}"));
+        client.delete_objects(delete(&confirmed[nth..])).await.unwrap();
+    }
+    let refused = loop {
+        let keys = Vec::from_iter((0..100).map(|nth| format!("{:01000}", confirmed.len() + nth)));
+        match client.delete_objects(delete(&keys)).await {
+            Ok(_) => confirmed.extend(keys),
+            Err(why) => break (why.cause(), keys),
+        }
+        assert!(confirmed.len() < 10_000, "the disks take 10 MB");
+    };
+    assert_eq!(refused.0, Cause::Nodes);
+    assert_saved(&stores, &confirmed).await;
+
+    disks.iter().for_each(|disk| disk.state().room = usize::MAX);
+    client.delete_objects(delete(&["last".into()])).await.unwrap();
+    assert_saved(&stores, &[confirmed, refused.1].concat()).await;
 }

@@ -16,6 +16,7 @@ ledger::on_both_databases!(
     the_later_of_two_edits_in_one_transaction_stands_and_so_does_all_else,
     a_backup_that_had_gone_back_is_merged_with_the_history_that_it_lost,
     a_second_rebuild_from_the_same_backup_loses_nothing_nor_does_a_killed_one,
+    a_rebuild_that_starts_over_after_its_takeover_loses_nothing,
     a_name_that_was_revoked_last_has_no_token_of_a_lost_history,
     a_gap_stops_the_rebuild_and_then_costs_the_older_tokens,
     a_rebuild_that_has_passed_a_gap_hides_it_from_no_later_one,
@@ -244,6 +245,27 @@ async fn a_second_rebuild_from_the_same_backup_loses_nothing_nor_does_a_killed_o
     rig.assert_names(&[("a", Some(1)), ("b", Some(0)), ("c", Some(2))]).await;
 }
 
+/// By then the ledger has the new fleet, and has lost the backup's stripes and its commit number.
+async fn a_rebuild_that_starts_over_after_its_takeover_loses_nothing(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Put("old", 0), Put("gone", 0), Hold(1, "bo"), Create("ada", "stolen")]).await;
+    rig.edit(&[Create("bo", "kept")]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("new", 2), Delete("gone"), Revoke("ada"), Create("ada", "new")]).await;
+    for stage in 4..=7 {
+        db.restore();
+        while rebuild(db, &rig.archive.addresses, 1).await.unwrap_err() < stage {}
+        rig.archive.set_commit_number(stage as u64);
+        let rebuilt = rebuild_with(db, &rig.archive.addresses, Consent::default()).await;
+        let (report, _) = rebuilt.unwrap();
+        assert_eq!((report.resumed, report.lacks_edits, report.blobs), (false, false, 3));
+        rig.assert_names(&[("old", Some(0)), ("gone", None), ("new", Some(2))]).await;
+        assert_eq!(rig.tokens(&["stolen", "kept", "new"]).await, ["kept", "new"]);
+        let holds = rig.ask(|txn| txn.references(blob_id(1)).boxed()).await.holds;
+        assert!(holds.contains(&"bo".into()), "{holds:?}");
+    }
+}
+
 /// The backup already has the later token as revoked, when the replay comes to its grant.
 async fn a_name_that_was_revoked_last_has_no_token_of_a_lost_history(db: &Scratch) {
     let rig = Rig::start(db).await;
@@ -405,14 +427,15 @@ async fn a_record_of_many_pages_is_replayed_in_order(db: &Scratch) {
     let rig = Rig::start(db).await;
     rig.edit(&[]).await;
     rig.back_up().await;
-    let lost = [vec![Put("a", 0), Put("b", 0)], vec![Large("a", 1); 22]].concat();
+    let lost =
+        [vec![Put("a", 0), Put("b", 0)], vec![Large("a", 1); 22], vec![Put("c", 0)]].concat();
     let pages = rig.pages_of(&lost, SECRET).await;
     assert_eq!(pages.len(), 3);
     pages.into_iter().for_each(|page| rig.archive.stores[3].add_edits(page).unwrap());
     db.restore();
     rig.edit(&[vec![Large("b", 1); 10], vec![Put("a", 2), Put("b", 2)]].concat()).await;
     rig.rebuild(Consent::default()).await.unwrap();
-    rig.assert_names(&[("a", Some(2)), ("b", Some(2))]).await;
+    rig.assert_names(&[("a", Some(2)), ("b", Some(2)), ("c", Some(0))]).await;
 }
 
 async fn rows_expire_after_a_month_but_not_the_newest(db: &Scratch) {

@@ -1,10 +1,10 @@
 //! `status` counts what the disks lack, and not only which processes are running.
 
-use std::thread::sleep;
+use std::{fs, thread::sleep};
 
 use protocol::report::NodeState;
 
-use crate::harness::{Blob, Cluster, DEAD_AFTER, eventually, nodes};
+use crate::harness::{Blob, Cluster, DEAD_AFTER, SMALL, eventually, files, nodes};
 
 #[test]
 fn a_node_that_has_missed_uploads_counts_against_f_until_it_has_caught_up() {
@@ -156,4 +156,31 @@ fn the_log_follows_a_change_with_a_crash() {
     ] {
         cluster.assert_logged("coordinator-0", &words);
     }
+}
+
+/// Its identity files have the newest mark, so nothing shows at the join that it lacks an upload.
+#[test]
+fn a_disk_that_is_only_a_little_old_counts_against_f_until_it_has_healed() {
+    let (cluster, node) = (Cluster::up(&format!("{SMALL} --dead-after 1h")), nodes(0..1));
+    let (old, blobs) = (cluster.path("old"), [Blob::random(40_000_000)]);
+    cluster.snapshot(&node[0], &old);
+    cluster.put(&blobs[0]);
+    cluster.await_healed(&blobs);
+    cluster.operate("repair-rate 20KB").ok();
+    cluster.freeze(&node);
+    let mut identities = files(&cluster.process(&node[0]).data_dir);
+    identities.retain(|it| it.file_name().unwrap().to_string_lossy().starts_with("identity"));
+    assert_eq!(identities.len(), 2);
+    for identity in identities {
+        fs::copy(&identity, old.join(identity.file_name().unwrap())).unwrap();
+    }
+    cluster.swap_disk(&node[0], &old);
+    cluster.start(&node);
+
+    eventually("it counts", || cluster.status().margin_shards == 0);
+    assert_eq!(cluster.fsck().degraded, 1);
+    assert_eq!(cluster.status().margin_shards, 0);
+    cluster.operate("repair-rate 50MB").ok();
+    eventually("it has healed", || cluster.status().margin_shards == 1);
+    assert_eq!(cluster.fsck().degraded, 0);
 }
