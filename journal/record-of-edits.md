@@ -54,13 +54,13 @@ By arithmetic, at 576,000 edits a day and 300 bytes each: 5 GB in the ledger. A 
 each switch and start, and a new holder fetches 5 GB from the ledger, for which the [bound](../docs/guarantees.md#changing-the-fleet) allows. Nodes report their copies' sizes. A rebuild reads every holder's copy, receives 0.3 TB for each day of the backup's age,
 and keeps 50 bytes in memory for each row since. None of that was run at size.
 
-Deleting, and changing buckets, tokens or retention, now get 503 unless the holders of 2f + 1 shards can write. They take effect all the same. Names and metadata are on the nodes' disks, for a month after a node has left too.
+Deleting, and changing buckets, tokens or retention, now get 503 unless the holders of 2f + 1 shards can write, and [n − 2f can be heard](bugs/recovery-8d.md). They take effect all the same. Names and metadata are on the nodes' disks, for a month after a node has left too.
 
 ## What is left
 
 - **An edit that got 503 or no answer may stand or not,** even if a reader saw it.
 - **Edits before the first committee** reach the nodes when they first fetch. So does a [token made with the join secret](bugs/first-token.md) while too few are up, which says so.
 - **With more than 2f shards of volume 0 given up,** the last rows may be missing with no gap to show it.
-- **Two histories are ordered by their coordinators' clocks,** and keys that both wrote aren't listed.
+- **Two histories are ordered by their coordinators' clocks** in the [few cases](bugs/recovery-8d.md) in which both confirm edits, and keys that both wrote aren't listed.
 - **`status` doesn't show how far back the record reaches.**
 - Blobs come back with the hold `(rebuilt)`, which no replay drops. Unfinished multipart uploads are lost.

@@ -42,7 +42,7 @@ A flood of denials waits in the gateway, and in a lane that uploads don't use (`
 
 ## Names, tokens and uploads
 
-Those take a round too, which makes do with fewer nodes if it must: see [recovery-8b](bugs/recovery-8b.md).
+Those take a round too, which makes do with fewer nodes if it must: see [recovery-8b](bugs/recovery-8b.md), [8c](bugs/recovery-8c.md) and [8d](bugs/recovery-8d.md).
 
 ## Deletion
 

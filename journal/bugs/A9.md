@@ -8,7 +8,7 @@ In the same way, an upload of a blob that was lost unnoticed was dropped as a du
 **Cause.** The gateway asked the nodes only if the ledger's view gave a reason to. A disk that is only a little old passes for current, and readiness covers only the stripes of earlier epochs.
 
 **Fix.** It always asks: about an upload's earlier stripes, about parts, and about the blob that an upload or a copy repeats. Going by restarts would miss a disk that loses files under a running node.
-Nodes that don't answer in 5 s are no reason to refuse, unless the volume is in doubt or the others' answers show more than f shards lacking.
+Nodes that don't answer in 5 s are no reason to refuse, unless the fleet is [beyond f](A9b.md) or the others' answers show more than f shards lacking.
 The answers come from the nodes' indexes, so rot that no node has met is still not seen.
 
 **Tests.** `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole`, `uploading_a_blob_again_brings_it_back_though_its_loss_has_not_shown`.

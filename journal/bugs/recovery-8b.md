@@ -19,14 +19,14 @@ What a gateway or a coordinator remembers is no help: one that has just started 
 
 **Cost.** An S3 read and an upload each wait for a shared round, which needs no disk, and may wait up to 100 ms for it to begin: 5 ms on 20 nodes. So does one lookup by ID a second.
 While over f shards are down and don't count as dead yet, a round takes a second, so a lookup by ID takes one and an S3 read two.
-With over 2f shards of volume 0 down, S3 reads get 503, `HEAD` too. So they do if those are newcomers, whose predecessors still have the data.
+With over 2f shards of volume 0 down, S3 reads get 503, `HEAD` too. So they do if those are newcomers, whose predecessors still have the data ([why](recovery-8e.md)).
 
 **An independent check** froze nodes of ten in a slow change, before they counted as dead. With f shards frozen, S3 reads, reads by ID and uploads took 10 to 20 ms, as with none. With 2f, every read got 200.
 It found that a gateway which had had a blob's mark stored gave the certificate without hearing any node, and so to a revoked token. That now takes the same check as a read by ID (`nor_is_its_certificate_given`).
 By reading, it found the documents too sure in two places, and corrected them:
 
-- The check of tokens lets a read go on if it gets no answer in 4 s. Refusing would stop reads of the other volumes whenever over 2f shards of volume 0 are down.
-- Two copies that have each made a switch have different committees, whose quorums need not meet. A rebuild recovers the uploads of both.
+- The check of tokens let a read go on if it got no answer in 4 s. That is [fixed](recovery-8c.md).
+- Two copies that have each made a switch have different committees, whose quorums need not meet. [No design avoids that,](recovery-8d.md#what-no-design-could-avoid) and a rebuild recovers the uploads of both.
 
 ## What no design could avoid
 

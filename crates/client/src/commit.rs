@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use protocol::{
     Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
     catalog::{
@@ -9,7 +10,7 @@ use protocol::{
         DeleteObjects, Duplicate, Edit, Idempotent, NewKey, Question, Reference, Source,
     },
     edits::FindEdit,
-    to_coordinator::{Certify, GetCertificate},
+    to_coordinator::{Certify, GetCertificate, RevokeToken},
 };
 
 use crate::{
@@ -100,7 +101,11 @@ impl Client {
         match self.call_with_retries(&FindEdit { key: edit.0 }).await? {
             // There is nobody to ask. The first committee fetches the record as soon as it is formed.
             Some(Moment { epoch: Epoch(0), .. }) => {}
-            Some(moment) => self.replicate_mark(moment.commit_number).await?,
+            Some(moment) if E::KIND == RevokeToken::KIND => {
+                self.replicate_revocation(moment.commit_number).await?
+            }
+            // Only their clocks could order the edits of two copies of the ledger.
+            Some(moment) => self.replicate_mark_of_the_only_ledger(moment.commit_number).await?,
             None if outcome.is_ok() => {
                 return Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit"));
             }
@@ -154,13 +159,13 @@ impl Client {
 
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
         let get = GetCertificate(id);
-        let (found, ()) = futures::try_join!(self.call(&get), self.check_tokens())?;
+        let (found, checked) = futures::try_join!(self.call(&get), self.check_tokens().map(Ok))?;
         let Some((certificate, moment)) = found else {
             return Err(self.why_absent(id).await);
         };
         // The gateway that had it recorded may have stopped before it got this far.
         self.replicate_mark(moment.commit_number).await?;
-        Ok(certificate)
+        checked.map(|()| certificate)
     }
 }
 

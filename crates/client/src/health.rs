@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use protocol::{
-    Axis, Blob, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
+    Axis, Blob, Cause, ContentId, NodeId, Shard, StripeId, StripeSet, Volume,
     catalog::Duplicate,
     fleet::{Assignment, Fleet},
     report::{BlobHealth, StripeHealth},
@@ -16,7 +16,7 @@ use protocol::{
 };
 
 use crate::{
-    Client, Result,
+    Client, Error, Result,
     audit::{Holdings, Until},
     failures::NodeFailures,
     with_retries,
@@ -46,7 +46,13 @@ enum Silent {
 impl Client {
     /// Goes by the nodes' indexes. Only `fsck` and the scrub read the bytes.
     pub async fn health(self: &Arc<Self>, id: ContentId) -> Result<BlobHealth> {
-        let stripes = stripes_of(&*self.find(id).await?);
+        let stripes = match self.find(id).await {
+            // As `status` is, this is needed most when too few nodes are up to vouch for anything.
+            Err(unvouched @ Error::Unavailable(Cause::Nodes, _)) => {
+                stripes_of(&self.call(&Lookup(id)).await?.ok_or(unvouched)?)
+            }
+            found => stripes_of(&*found?),
+        };
         let place = self.health_checks.take(1).await?;
         let (client, fleet) = (self.clone(), self.view()?.fleet);
         // It keeps its place until the nodes have answered, even if nobody waits for it.
@@ -80,7 +86,9 @@ impl Client {
         &self,
         stripes: &[StripeId],
     ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
-        self.lost_or_suspect(stripes, Fleet::is_in_doubt).await
+        // Any switch raises doubt, but within f it is no more reason to distrust silence than before.
+        let is_suspect = |fleet: &Fleet, volume| fleet.is_in_doubt(volume) && fleet.margin() < 0;
+        self.lost_or_suspect(stripes, is_suspect).await
     }
 
     /// The same, with another rule for the volumes in which silence is a reason to fail.

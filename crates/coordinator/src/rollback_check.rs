@@ -13,7 +13,7 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use ledger::{Instance, LedgerCache, Prefetch, Txn};
 use protocol::{
     CommitNumber, Epoch, Marks, RpcError,
-    to_coordinator::{Attest, Attested, Testimony},
+    to_coordinator::{Attest, Attested, CheckMarks, Testimony},
 };
 use tokio::time::{Instant, sleep};
 
@@ -121,6 +121,13 @@ impl Coordinator {
         let answer = answer.await?;
         // Only now, since the answer's transaction may be the first to find a switch.
         Ok((self.ledger.cache().view().fleet.epoch == epoch).then_some(answer))
+    }
+
+    pub(crate) async fn check_marks(self: Arc<Self>, call: CheckMarks) -> Result<bool, RpcError> {
+        if self.ledger.cache().is_restored() {
+            return Err(ledger::Error::Restored.into());
+        }
+        Ok(self.vouched(call.testimony, ready(Ok(()))).await?.is_some())
     }
 
     /// Fails if somebody has seen a commit that the ledger doesn't have. The ledger then refuses

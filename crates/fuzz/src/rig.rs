@@ -16,7 +16,7 @@ use protocol::{
     catalog::{self, Edit},
     encoding,
     fleet::Settings,
-    to_coordinator::{Advance, Attest, GetStatus, Heartbeat, Join, Renew, Vouched},
+    to_coordinator::{Advance, Attest, CheckMarks, GetStatus, Heartbeat, Join, Renew, Vouched},
     to_node::{Put, StoreMark},
     to_survivor::AddUp,
 };
@@ -146,6 +146,9 @@ fn claims_a_later_commit(kind: u8, head: &[u8]) -> bool {
         Attest::KIND => encoding::decode(head)
             .ok()
             .and_then(|it: Attest| it.marks.iter().chain([it.commit_number]).max()),
+        CheckMarks::KIND => {
+            encoding::decode(head).ok().and_then(|it: CheckMarks| it.testimony.marks.iter().max())
+        }
         Vouched::<catalog::GetObject>::KIND => encoding::decode(head)
             .ok()
             .and_then(|it: Vouched<catalog::GetObject>| it.testimony.marks.iter().max()),

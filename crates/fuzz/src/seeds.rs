@@ -219,6 +219,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', GetCertificate(BLOB)),
         spell(b'c', Attest { commit_number, marks: marks(), saved: Some(row) }),
         spell(b'c', FindEdit { key: Idempotent::new(CancelFsck { id: 1 }).0 }),
+        spell(b'c', CheckMarks { testimony: Testimony { cluster, epoch, marks: marks() } }),
         spell(b'c', GetUnsaved {}),
         spell(b'c', CopyEdits { seen: commit_number, rebuilt: commit_number, after: row }),
         spell(b'n', ListEdits { after: row, from: Place::default() }),

@@ -35,6 +35,7 @@ calls! {
     24: Lookup => Option<Blob>, Control;
     25: GetCertificate => Option<(Certificate, Moment)>, Control;
     26: Attest => Attested, Control;
+    29: CheckMarks => bool, Control;
     // From gateways, for operators.
     40: GetStatus => Status, Control;
     41: PlanEpoch => Forecast, Control;
@@ -284,6 +285,13 @@ impl<C: Call> Call for Vouched<C> {
     const KIND: u8 = C::KIND + 50;
     const PURPOSE: Purpose = C::PURPOSE;
     type Reply = Option<C::Reply>;
+}
+
+/// The check of a [`Vouched`] alone, which takes no transaction if the coordinator knows the marks.
+/// The answer is whether those were the right nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckMarks {
+    pub testimony: Testimony,
 }
 
 /// What a gateway needs to know.

@@ -8,11 +8,12 @@ use futures::{
     future::{join, join_all, try_join_all},
 };
 use protocol::{
-    Blob, Cause, ClusterId, Code, CommitNumber, ContentId, Grant, NodeId, Role, RpcError,
+    Blob, Cause, ClusterId, Code, CommitNumber, ContentId, Grant, Marks, NodeId, Role, RpcError,
     TokenHash,
     catalog::{ChangeRetention, DropHolds, GetBucket},
-    fleet::{Assignment, Contents, Fleet},
-    to_coordinator::{GrantToken, Lookup, Renew, RevokeToken, View, Watch},
+    fleet::{Assignment, Contents, Fleet, Profile},
+    to_coordinator::{CheckMarks, GrantToken, Lookup, Renew, RevokeToken, View, Watch},
+    to_node::GetMarks,
 };
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -39,6 +40,10 @@ async fn without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is
     let proxy = proxy.call(async |state, lookup: Lookup| match state.1.is_cancelled() {
         true => Err(RpcError::unavailable("the ledger is unreachable")),
         false => state.0.call(&lookup).await.map_err(RpcError::unavailable),
+    });
+    let proxy = proxy.call(async |state, check: CheckMarks| match state.1.is_cancelled() {
+        true => Err(RpcError::unavailable("the ledger is unreachable")),
+        false => state.0.call(&check).await.map_err(RpcError::unavailable),
     });
     let gateway = Client::new(network, &serve(proxy.build()).await, 1 << 28);
     gateway.assume(view);
@@ -131,15 +136,28 @@ async fn before_a_ledger_that_hangs() -> (Arc<Client>, CancellationToken) {
             Err(RpcError::unavailable("the ledger is unreachable"))
         })
         .call(async |_, _: GetBucket| Ok(Ok(())))
+        .call(async |_, _: CheckMarks| Ok(true))
         .call(|_, _: Watch| pending());
     let gateway = Client::new(Network::new(&SECRET.into()), &serve(router.build()).await, 1 << 28);
-    gateway.assume(view_of(empty_fleet()));
+    gateway.assume(view_of(fleet_that_vouches().await));
     let running = gateway.clone();
     tokio::spawn(async move { running.run().await });
     gateway.find(KNOWN).await.unwrap();
     lookups_hang.cancel();
     sleep(Duration::from_millis(1100)).await;
     (gateway, renewals_fail)
+}
+
+/// Its one node has every shard, and answers nothing but the question for its marks.
+async fn fleet_that_vouches() -> Fleet {
+    let node = Router::new(Arc::new(())).call(async |_, _: GetMarks| Ok(Marks::default()));
+    let (mut fleet, address) = (empty_fleet(), serve(node.build()).await.remove(0));
+    let (holder, _) =
+        fleet.join(Profile { name: "node".into(), domain: "node".into(), address, capacity: 1 });
+    let (since, contents, reading) = (fleet.epoch, Contents::Complete, Default::default());
+    let assignment = Assignment { reading, holder, since, contents, previous_holders: vec![] };
+    fleet.committee = vec![vec![assignment; 4]];
+    fleet
 }
 
 fn empty_fleet() -> Fleet {

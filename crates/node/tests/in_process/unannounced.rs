@@ -7,10 +7,11 @@ use futures::future::join_all;
 use ledger::testing::Scratch;
 use node::Node;
 use protocol::{
-    Code, CommitNumber, ContentId, HighWaterMark, RESTORED, RpcError,
-    catalog::{CatalogError, GetReferences, ListBlobs},
+    Cause, Code, CommitNumber, ContentId, Grant, HighWaterMark, RESTORED, Role, RpcError,
+    TokenHash,
+    catalog::{CatalogError, DropHolds, GetReferences, ListBlobs},
     fleet::Settings,
-    to_coordinator::Retire,
+    to_coordinator::{GrantToken, Retire, RevokeToken},
     to_node::GetMarks,
 };
 use store::{Store, memory::MemoryDisk};
@@ -173,6 +174,84 @@ async fn nor_is_an_older_blob_read_by_its_id() {
     .await;
 }
 
+fn older() -> ContentId {
+    ContentId(blake3::hash(&[0; 1000]).into())
+}
+
+fn store_a_foreign_mark(store: &Store) {
+    let (mark, commit_number) = (store.high_water_mark().unwrap(), CommitNumber(1 << 60));
+    store.record_high_water_mark(HighWaterMark { commit_number, ..mark }).unwrap();
+}
+
+/// A gateway that can't call the nodes from this one on.
+async fn cut_off_from(first: usize, coordinators: &[String]) -> Arc<Client> {
+    let mut view = Client::new(network(), coordinators, 1 << 28).refresh_view().await.unwrap();
+    let members = &mut Arc::make_mut(&mut view.fleet).members[first..];
+    members.iter_mut().for_each(|it| it.profile.address = "127.0.0.1:1".into());
+    let client = Client::new(network(), coordinators, 1 << 28);
+    client.assume(view);
+    client
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_while_too_few_nodes_answer_to_show_that() {
+    lose_a_blob(async |coordinators, _| {
+        let client = cut_off_from(0, coordinators).await;
+        assert_eq!(client.find(older()).await.unwrap_err().cause(), Cause::Nodes);
+        assert_eq!(client.certificate(older()).await.unwrap_err().cause(), Cause::Nodes);
+        assert!(!client.health(older()).await.unwrap().is_readable());
+    })
+    .await;
+}
+
+/// Every mark replica is a newcomer, and silent. The old holders still have the blob.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_nodes_that_have_a_blob_are_enough_to_read_it_and_have_every_revocation() {
+    let (db, dir, stop) =
+        (Scratch::sqlite(), tempfile::tempdir().unwrap(), CancellationToken::new());
+    let (_nodes, coordinator) = (stop.clone().drop_guard(), Coordinator::open(&db).await);
+    let (first, running) = coordinator.run().await;
+    let (newcomers, hearing_newcomers) = Coordinator::open(&db).await.run().await;
+    let (client, mut stores) = (Client::new(network(), &first, 1 << 28), vec![]);
+    for nth in 0..8 {
+        let theirs = if nth < 4 { first.clone() } else { newcomers.clone() };
+        let (config, listener) = place_node(dir.path(), format!("node-{nth}"), theirs).await;
+        let node = Node::open(config, &SECRET.into(), network()).unwrap();
+        tokio::spawn(node.clone().run(listener, stop.clone()));
+        node.wait_until_joined().await;
+        stores.push(node.store().clone());
+        if nth == 3 {
+            client.call(&ADVANCE).await.unwrap();
+            await_status(&client, |status| !status.changing).await;
+        }
+    }
+    save(&first, 0).await.unwrap();
+    let names = (0..4).map(|nth| format!("node-{nth}")).collect();
+    client.command(Retire { names, undo: false }).await.unwrap();
+    // So the change can't finish.
+    pause(hearing_newcomers).await;
+    client.call(&ADVANCE).await.unwrap();
+    while !client.refresh_view().await.unwrap().fleet.outgoing.is_empty() {
+        sleep(Duration::from_millis(50)).await;
+    }
+    // From here on the nodes hear only from gateways.
+    pause(running).await;
+    let (second, _running) = coordinator.run().await;
+    let client = Client::new(network(), &second, 1 << 28);
+    assert!(client.refresh_view().await.unwrap().fleet.change().is_some());
+    let grant = Grant { name: "leaked".into(), role: Role::Read };
+    client.command(GrantToken::new(TokenHash::of("leaked"), grant)).await.unwrap();
+    let granted = client.refresh_view().await.unwrap().commit_number;
+    client.command(RevokeToken("leaked".into())).await.unwrap();
+
+    stores.truncate(4);
+    stores.retain(|store| store.high_water_mark().unwrap().commit_number > granted);
+    assert!(stores.len() >= 3, "{} old holders have the revocation", stores.len());
+    cut_off_from(4, &second).await.find(older()).await.unwrap();
+    stores.iter().for_each(store_a_foreign_mark);
+    assert_noticed(cut_off_from(4, &second).await.find(older()).await);
+}
+
 /// The gateway has had the blob's mark stored already, so it has no other cause to call a node.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn nor_is_its_certificate_given() {
@@ -207,10 +286,31 @@ async fn nor_is_its_certificate_given() {
     assert_noticed(client.certificate(id).await);
 }
 
-/// Another copy has stored its mark on 2f + 1 shards of 24, of which f have lost their disks. Three
-/// times in four the 2f + 1 that store this copy's mark are others.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_second_copy_of_the_ledger_confirms_no_upload() {
+    beside_another_copy(async |client, other_copy_confirms| {
+        let mut upload = client.upload().await.unwrap();
+        upload.write(vec![1; 1000].into()).await.unwrap();
+        let staged = upload.stage(None).await.unwrap();
+        other_copy_confirms();
+        assert_noticed(staged.hold("editor".into()).await);
+    })
+    .await;
+}
+
+/// A rebuild could order it and the other copy's edits only by their coordinators' clocks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_any_deletion() {
+    beside_another_copy(async |client, other_copy_confirms| {
+        other_copy_confirms();
+        assert_noticed(client.edit(DropHolds(older(), None)).await);
+    })
+    .await;
+}
+
+/// Another copy stores its mark on 2f + 1 shards of 24, of which f lose their disks. Three times in
+/// four the 2f + 1 that store this copy's mark are others.
+async fn beside_another_copy(confirm: impl AsyncFn(&Arc<Client>, &dyn Fn())) {
     for _ in 0..3 {
         let (db, dir, stop) =
             (Scratch::sqlite(), tempfile::tempdir().unwrap(), CancellationToken::new());
@@ -240,15 +340,8 @@ async fn a_second_copy_of_the_ledger_confirms_no_upload() {
         let client = Client::new(network(), &second, 1 << 28);
         let confirm = async {
             client.refresh_view().await.unwrap();
-            let mut upload = client.upload().await.unwrap();
-            upload.write(vec![1; 1000].into()).await.unwrap();
-            let staged = upload.stage(None).await.unwrap();
-            for store in nodes[..2].iter().map(|node| node.store()) {
-                let (mark, commit_number) =
-                    (store.high_water_mark().unwrap(), CommitNumber(1 << 60));
-                store.record_high_water_mark(HighWaterMark { commit_number, ..mark }).unwrap();
-            }
-            assert_noticed(staged.hold("editor".into()).await);
+            let other_copy = || nodes[..2].iter().for_each(|it| store_a_foreign_mark(it.store()));
+            confirm(&client, &other_copy).await
         };
         tokio::select! { () = confirm => {}, () = client.run() => unreachable!() }
     }

@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use client::Client;
 use futures::future::{join_all, try_join_all};
 use protocol::{
-    Axis, Code, Grant, Role, Stripe, TokenHash, fleet::Contents, to_coordinator::GrantToken,
+    Axis, Code, Grant, Role, Stripe, TokenHash,
+    fleet::Contents,
+    to_coordinator::{GrantToken, Lookup, View, Watch},
 };
 use store::Store;
 use tokio::{
@@ -13,10 +15,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
-use wire::Network;
+use wire::{Network, Router};
 
 use crate::rig::{
-    ADVANCE, SECRET, await_status, change, save, start_coordinator, start_node, with_stores,
+    ADVANCE, SECRET, await_status, change, formed, save, serve, start_coordinator, start_node,
+    with_stores,
 };
 
 async fn empty(stores: &[Store]) {
@@ -135,5 +138,30 @@ async fn a_change_is_no_reason_to_refuse_an_upload_whose_holders_are_slow_to_say
         biased;
         saved = staged.hold("editor".into()) => drop(saved.unwrap()),
         _ = run => unreachable!(),
+    }
+}
+
+/// Copies and lists of parts ask the nodes in the same way.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_to_refuse_a_duplicate_unless_the_fleet_is_beyond_f() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (direct, client) = formed(&dir, &stop).await;
+    let id = save(&client, vec![7; 1000]).await;
+    for (contents, is_within_f) in [(Contents::Unconfirmed, true), (Contents::Lacking, false)] {
+        let mut view = client.refresh_view().await.unwrap();
+        let fleet = Arc::make_mut(&mut view.fleet);
+        fleet.committee.iter_mut().flatten().for_each(|it| it.contents = contents);
+        fleet.members.iter_mut().for_each(|it| it.profile.address = "127.0.0.1:1".into());
+        let watch = async |view: Arc<View>, _: Watch| Ok(Some(View::clone(&view)));
+        let peer = Network::new(&SECRET.into()).peer(&direct[0]);
+        let proxy = Router::new(Arc::new(view)).call(watch).call(move |_, lookup: Lookup| {
+            let peer = peer.clone();
+            async move { Ok(peer.call(&lookup).await?) }
+        });
+        let gateway =
+            Client::new(Network::new(&SECRET.into()), &serve(proxy.build()).await, 1 << 28);
+        let verdict = gateway.examine(id).await;
+        assert_eq!(verdict.is_ok(), is_within_f, "{verdict:?}");
     }
 }

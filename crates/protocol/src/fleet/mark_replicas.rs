@@ -15,7 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::Fleet;
+use super::{Assignment, Fleet};
 use crate::{CommitNumber, NodeId};
 
 /// Mark replicas (nodes that store the high-water mark), with how many shards each counts for.
@@ -61,6 +61,13 @@ impl Hearing {
     }
 }
 
+/// Takes the node of each shard.
+fn count_shards(nodes: impl Iterator<Item = NodeId>) -> ReplicaSet {
+    let mut replica_set = ReplicaSet::new();
+    nodes.for_each(|node| *replica_set.entry(node).or_default() += 1);
+    replica_set
+}
+
 fn shards_of(replica_set: &ReplicaSet, like: impl Fn(NodeId) -> bool) -> usize {
     replica_set.iter().filter(|(node, _)| like(**node)).map(|(_, shards)| shards).sum()
 }
@@ -96,11 +103,30 @@ impl Fleet {
 
     /// The holders of the first volume, which every backup has.
     fn replica_set(&self) -> ReplicaSet {
-        let mut replica_set = ReplicaSet::new();
-        for assignment in self.committee.first().into_iter().flatten() {
-            *replica_set.entry(assignment.holder).or_default() += 1;
-        }
-        replica_set
+        count_shards(self.committee.first().into_iter().flatten().map(|it| it.holder))
+    }
+
+    /// Each volume's holders, and in a change those that they are taking over from. A revocation is
+    /// stored on a quorum of every set. So a read can check its token with n − 2f shards of any one,
+    /// and needs no other nodes than those that have its blob.
+    pub fn revocation_replicas(&self) -> BTreeSet<ReplicaSet> {
+        // After the finish, those that are kept for a lost blob may be gone for good.
+        let is_changing = self.change().is_some();
+        let earliest = |it: &Assignment| {
+            *it.previous_holders.first().filter(|_| is_changing).unwrap_or(&it.holder)
+        };
+        let both = self.committee.iter().flat_map(|volume| {
+            let holders = volume.iter().map(|it| it.holder);
+            [count_shards(holders), count_shards(volume.iter().map(earliest))]
+        });
+        both.collect()
+    }
+
+    /// One for each of those sets. Any of them will do.
+    pub fn hearings_of_revocations(&self) -> Vec<Hearing> {
+        let needed = self.code.shards() + 1 - self.mark_quorum();
+        let hearing = |replica_set| Hearing { quotas: vec![(replica_set, needed)] };
+        self.revocation_replicas().into_iter().map(hearing).collect()
     }
 
     fn living(&self, replica_set: &ReplicaSet) -> usize {

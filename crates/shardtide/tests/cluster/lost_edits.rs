@@ -113,6 +113,49 @@ fn an_answer_that_changed_nothing_covers_the_edits_that_were_never_answered() {
     assert!(!works(&cluster, &leaked) && works(&cluster, &direct));
 }
 
+/// Each copy has half of the nodes, and replaces the other half. Both lease the same stripe numbers.
+#[test]
+fn a_rebuild_recovers_what_two_copies_of_the_ledger_confirmed_after_different_switches() {
+    let (db, cluster) = up(Ledger::Sqlite, "");
+    let mut blobs = vec![Blob::random(100_000)];
+    cluster.put(&blobs[0]);
+    put(&cluster, "", "reels");
+    cluster.await_healed(&blobs);
+    cluster.add(4);
+    kill_all(&cluster);
+    db.back_up();
+    let halves = [[nodes(0..2), nodes(4..6)].concat(), [nodes(2..4), nodes(6..8)].concat()];
+    for (side, other) in [(0, 1), (1, 0)] {
+        db.restore();
+        cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
+        cluster.start(&halves[side]);
+        cluster.await_state(&halves[other], NodeState::Dead);
+        cluster.change();
+        let blob = Blob::random(100_000);
+        wait_for("it is saved", || {
+            cluster.try_put(&blob).ok().filter(|it| it.status().is_success())
+        });
+        blobs.push(blob);
+        put(&cluster, &format!("-d take-{side}"), &format!("reels/{side}"));
+        kill_all(&cluster);
+    }
+
+    restore_and_rebuild(&db, &cluster);
+    let all_is_there = || {
+        cluster.read_back(&blobs);
+        for side in 0..2 {
+            assert_eq!(s3(&cluster, "", &format!("reels/{side}")), (200, format!("take-{side}")));
+        }
+    };
+    all_is_there();
+    cluster.await_finish();
+    wait_for("fsck is clean", || {
+        Some(cluster.fsck()).filter(|it| it.degraded + it.unreadable == 0)
+    });
+    cluster.kill(&nodes(0..1));
+    all_is_there();
+}
+
 /// No node that a gateway gave the rows to is left, and the last change has only just finished.
 #[test]
 fn edits_outlast_the_nodes_that_first_stored_them() {

@@ -1,0 +1,19 @@
+# recovery-8c: a read by ID went on unchecked if the nodes were silent
+
+**Seen.** By reading, and then in a test. The ledger goes back unannounced and loses a revocation. If the mark replicas then gave no answer in 4 s, the revoked token could read.
+
+**Cause.** The [check of tokens](recovery-8b.md) let a read pass unless it had shown the loss. Refusing would have stopped reads of every volume whenever over 2f shards of volume 0 were down,
+and reads from previous holders whenever their successors were.
+
+**Fix.** The check must pass, and any volume's nodes will do for it.
+
+- A revocation is confirmed only once its mark is on 2f + 1 shards of [every volume's holders, and in a change of those that they are taking over from](../../crates/protocol/src/fleet/mark_replicas.rs).
+- If volume 0's holders are overdue, the gateway asks the whole fleet, until it has heard n − 2f shards of any one of those sets. That meets the mark, and the read needs as many nodes anyway.
+- The coordinator checks their marks from memory (`CheckMarks`), so reads don't come to depend on its getting the ledger's lock.
+
+If the ledger has lost a switch too, it names an older committee, whose nodes show that they heard of the switch. If too many never did, that is [A3](A3.md).
+
+**Tests.** `nor_while_too_few_nodes_answer_to_show_that`, `the_nodes_that_have_a_blob_are_enough_to_read_it_and_have_every_revocation`.
+
+**Cost.** A new call, which saves a transaction a second on each gateway. A revocation takes a round for each volume, and two in a change. If one of those sets has under 2f + 1 shards that can write it gets 503, and takes effect all the same.
+With over 2f shards down in every volume, `HEAD`, a certificate and an empty blob get 503 too: after 2 s, or 10 to 20 if the nodes are frozen. A blob's health is still given.
