@@ -22,9 +22,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-22](change-22.md) | open | A helper whose disk is never idle doesn't read back by the bound | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | no fix tried |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | no fix made; freeing a few blocks ends it |
 | | | **Open, with no test yet** | | |
-| B4 | open, no test yet | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads. Names, holds and tokens are [fixed](recovery-6.md) | – | – |
-| B5 | open, no test yet | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
-| E2 | open, no test yet | A disk that is only a little old passes for current. A deleted file is [noticed](store-2.md) | – | – |
 | C7 | open, no test yet | By arithmetic, a storm at 40 PB asks more of hard disks than they give. The [lookups](ledger-5.md) and the [scans](change-7.md) are fixed | – | – |
 | E8 | open, no test yet | On crowded machines repair's traffic passes 1.25 times, and the grid reads too much for small ranges | – | – |
 | | | **Fixed: lost or denied data** | | |
@@ -50,6 +47,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-6](recovery-6.md), A4 | fixed | A restore lost names, and revived tokens | `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` | **every edit waits for the nodes;** a migration |
 | [recovery-8](recovery-8.md), check-1, check-2, A1 | fixed | A ledger that went back denied and deleted blobs | `a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob` | **a round to the nodes for each denial,** or 503; a migration |
 | [recovery-8b](recovery-8b.md) | fixed | Such a ledger served a name's old value | `a_name_does_not_show_its_old_value_before_any_node_is_heard` | a shared round for each S3 read and upload |
+| [recovery-8c](recovery-8c.md) | fixed | A read by ID went on unchecked if the nodes were silent | `nor_while_too_few_nodes_answer_to_show_that` | a revocation goes to every volume; a new call |
+| [recovery-8d](recovery-8d.md) | fixed; the rest has a proof | Two copies of the ledger both confirmed edits | `nor_any_deletion` | a shared round for each edit |
+| [upgrade-1](upgrade-1.md) | fixed | A dump of 6b9345b couldn't be restored after the upgrade | `a_dump_of_6b9345b_is_migrated_though_its_restore_leaves_the_newer_tables` | none |
 | [recovery-11](recovery-11.md), check-3, A2 | fixed | An upload was answered across a restore | `an_upload_is_not_answered_across_a_restore` | a transaction for each upload |
 | [recovery-12](recovery-12.md), A4 | fixed | A listing that met a restore lacked objects | `a_listing_that_meets_a_restore_fails` | a lookup for each page |
 | [recovery-13](recovery-13.md) | fixed | An edit that came an hour late was applied again | `a_copy_that_comes_after_its_key_is_forgotten_is_refused` | a call for each edit |
@@ -76,6 +76,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-7](recovery-7.md), B2 | fixed | Certificates didn't verify after a rebuild | `a_certificate_from_before_the_secret_was_changed_verifies_after_a_rebuild_without_a_backup` | 503 until a weak blob has healed |
 | [recovery-9](recovery-9.md), B1, B3 | fixed | A rebuild kept failed uploads' stripes for good | `stripes_that_no_blob_needs_are_kept_for_as_long_as_an_unfinished_uploads` | what it gave up goes after a week |
 | [recovery-6b](recovery-6b.md) | fixed | A second rebuild brought back a deleted bucket | `a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted` | none |
+| [ledger-7](ledger-7.md) | fixed | A thawed coordinator took an old cache for fresh | `a_commit_that_is_heard_of_only_after_a_freeze_does_not_pass_for_recent` | slow commits age the cache |
+| [ledger-8](ledger-8.md) | fixed | A node that was heard but refused didn't count against f | `a_node_that_is_heard_and_gets_no_answers_counts_against_f` | no margin while all heartbeats are refused |
 | [check-7](check-7.md), B1 | fixed | Failed uploads became lost blobs | `every_stripe_that_is_kept_gets_a_quorum_on_sqlite` | a longer rebuild |
 | [change-6](change-6.md) | fixed | A verdict of "lost" outlived the outage | `a_verdict_of_lost_ends_when_a_node_that_was_away_is_back` | a query at each return, during a loss |
 | [change-9](change-9.md) | fixed | Nodes that peers couldn't call left the margin full | `a_newcomer_that_no_other_node_can_call_is_given_nothing_until_they_can` | seven more connections a node |
@@ -126,6 +128,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [gateway-10](gateway-10.md) | fixed | A read was refused after a missed change | `a_gateway_that_has_missed_a_whole_change_reads_a_blob_from_before_it` | a transaction before a refusal |
 | [gateway-11](gateway-11.md) | fixed | Unread answers were outside `--memory` | `large_answers_keep_their_memory_until_they_are_sent_and_few_wait_for_it` | more pages for long keys |
 | [gateway-12](gateway-12.md) | fixed | S3 uploads didn't wait for the ledger | `s3_uploads_wait_for_a_coordinator_that_is_away` | their 503 comes after 15 s |
+| [A8b](A8b.md) | fixed | One lost object kept a sync from rescuing the rest | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | it takes a token with the role `read` |
+| [A9b](A9b.md) | fixed | In a change, slow nodes got a duplicate or a copy refused | `nor_to_refuse_a_duplicate_unless_the_fleet_is_beyond_f` | none within f |
 | [gateway-13](gateway-13.md) | fixed | `get` hung behind a load balancer | `put_and_get_try_again_when_their_own_connection_stalls` | under 10 KB/s passes for stalled |
 | [gateway-14](gateway-14.md) | fixed | A header panicked | `test_metadata_that_only_looks_encoded` | none |
 | [gateway-17](gateway-17.md) | fixed | boto3's default presigned URLs got 501 if they had a content type | `test_a_default_link_may_have_a_content_type_metadata_and_an_md5` | none |
@@ -170,3 +174,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D5](D5.md) | no promise broken | A failover can outlast the 15 s that uploads wait | – | – |
 | [D12](D12.md) | no promise broken | A node's live sets grow for ever, and the margin is negative while a whole fleet loads them | – | – |
 | [D13](D13.md) | no fault found | A coordinator vanished, connections were refused after a restore, and a failure's record was lost. Each likely cause has been mended | `a_gateway_keeps_its_port_or_says_that_it_has_moved` | – |
+| [B4](B4.md) | no promise broken | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads | – | – |
+| [B5](B5.md) | no promise broken | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
+| [E2](E2.md) | no promise broken | A disk that is only a little old counts against f from its first report, and not from its join | `a_disk_that_is_only_a_little_old_counts_against_f_until_it_has_healed` | – |
+| [recovery-8e](recovery-8e.md) | no promise broken | S3 reads get 503 while over 2f shards of volume 0 are on dead newcomers | – | – |
