@@ -158,13 +158,15 @@ impl Client {
     }
 
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
-        let get = GetCertificate(id);
-        let (found, checked) = futures::try_join!(self.call(&get), self.check_tokens().map(Ok))?;
-        let Some((certificate, moment)) = found else {
-            return Err(self.why_absent(id).await);
+        let get = async {
+            let Some((certificate, moment)) = self.call(&GetCertificate(id)).await? else {
+                return Err(self.why_absent(id).await);
+            };
+            // The gateway that had it recorded may have stopped before it got this far.
+            self.replicate_mark(moment.commit_number).await?;
+            Ok(certificate)
         };
-        // The gateway that had it recorded may have stopped before it got this far.
-        self.replicate_mark(moment.commit_number).await?;
+        let (certificate, checked) = futures::try_join!(get, self.check_tokens().map(Ok))?;
         checked.map(|()| certificate)
     }
 }
