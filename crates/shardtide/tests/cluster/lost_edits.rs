@@ -8,7 +8,7 @@ use rand::{random, random_range};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::harness::{Blob, Cluster, Ledger, SMALL, nodes, shell, wait_for};
+use crate::harness::{Blob, Cluster, Ledger, SMALL, eventually, nodes, shell, wait_for};
 
 on_both_ledgers!(every_acknowledged_edit_stands_and_no_refused_one);
 
@@ -130,7 +130,12 @@ fn a_rebuild_recovers_what_two_copies_of_the_ledger_confirmed_after_different_sw
         cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
         cluster.start(&halves[side]);
         cluster.await_state(&halves[other], NodeState::Dead);
-        cluster.change();
+        // After a restart of everything, a node is due for replacement a little later than it is dead.
+        eventually("they are replaced", || {
+            cluster.operate("epoch advance --supersede").ok();
+            halves[other].iter().all(|name| cluster.node(name).unready_slices == 0)
+        });
+        cluster.await_finish();
         let blob = Blob::random(100_000);
         wait_for("it is saved", || {
             cluster.try_put(&blob).ok().filter(|it| it.status().is_success())
