@@ -178,8 +178,10 @@ impl Change {
         tokio::spawn(async move { gateway.run().await });
 
         let (mut blobs, mut moving) = (vec![], vec![]);
-        for byte in 0..24 {
-            blobs.push(save(&client, vec![byte; 10_000]).await);
+        // So many that each node is a decoder of some of those that it describes.
+        for round in 0..16 {
+            let saves = (0..8).map(|nth| save(&client, vec![8 * round + nth; 10_000]));
+            blobs.extend(join_all(saves).await);
         }
         for id in blobs {
             let stripe = client.find(id).await.unwrap().stripes[0].stripe;
@@ -190,7 +192,7 @@ impl Change {
             // Repairs are held up, so one that has missed the upload never gets it.
             moving.extend(read().map(|bytes| Sliver { stripe, shard, axis, bytes }));
         }
-        assert!(moving.len() >= 12);
+        assert!(moving.len() >= 64);
         if leaver == Leaver::Lies {
             let (store, Sliver { stripe, shard, axis, .. }) = (&nodes[0].store, moving[0].clone());
             store.remove(stripe.id.slice(shard), [stripe.id.number].into()).await.unwrap();
