@@ -26,7 +26,7 @@ And a shard is copied from its own previous holder, before any other node that c
 | Over f shards agree on each root | A hundred times the describers' seeks, and a liar needs no wrong root. |
 
 **The other calls** that a node may make were read for the same mistake. None stores or deletes on its caller's word: a fetch drops a sliver only if that fails its checksum under its own root and lengths,
-and reports and scrub records count only for the caller's own slices. A node can have `status` name any blob as lost, but gateways ask the holders before they refuse it. Half-sent frames are [F1e](F1e.md).
+`Recheck` replaces one only with what the holder has itself decoded, and reports and scrub records count only for the caller's own slices. A node can have `status` name any blob as lost, but gateways ask the holders before they refuse it. Half-sent frames are [F1e](F1e.md).
 
 **Tests.** `one_working_nodes_secret_loses_no_blob_in_a_change`, which now forges under the right root too; [forgeries.rs](../../crates/node/tests/in_process/forgeries.rs);
 `a_shard_is_copied_from_its_previous_holder_whoever_else_claims_it`. Each was seen to fail with the fix switched off.

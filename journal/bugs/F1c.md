@@ -2,7 +2,7 @@
 
 **How it shows.** A node that lies hands over a wrong sliver of its own shard, or spoils one that is being rebuilt: as a decoder, a maker of sums, the holder of a term, a Red Stuff helper,
 or by claiming to have a copy of a lost shard. The new holder takes it, and the scrub and `fsck` pass it. No wrong byte is served, since reads check the root.
-But the shard has failed without `status` knowing, and later changes copy the forgery on.
+But the shard has failed without `status` knowing, and later changes copy the forgery on, until a read or a decode [meets it](A6.md).
 
 Since [F1b](F1b.md) a liar reaches only its own shards, and slivers of which no previous holder gives a copy. Within f, that is at most f shards of a stripe in one change, unless it also floods previous holders
 until they seem to have failed. Over several changes it adds up, and blobs can be lost. It takes malice and a secret that works. The brief's threat is "crashes and churn, not lying nodes", and the guarantees have always assumed that members don't lie.
