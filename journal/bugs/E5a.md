@@ -17,4 +17,5 @@ The judge no longer excuses a node that an operator's change replaces in an outa
 
 **Cost.** If machines with over 2f shards lose power together, they must be retired before a change lets uploads work again. `status` says so. In an outage `epoch plan` and `epoch advance` take up to a second more. A field in the fleet's record, with a default.
 
-**What remains.** A firewall that rejects packets, where most drop them, looks like a crash.
+**What remains.** A firewall that rejects packets, where most drop them, looks like a crash. And a node whose own fault had lasted dead-after before the outage is replaced if it hasn't been heard since, though it may be well again.
+One seed showed that: the change came 0.4 s after a ledger outage of 12 s. The judge now leaves outages out of the time since such a fault, but only for one of a whole dead-after.

@@ -59,6 +59,7 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
                     run.recoveries().any(|(backup, at)| backup <= to && held.asked <= at);
                 let had_cause = forgotten
                     || had_failed(run, node, from, to)
+                    || had_failed_before_an_outage(run, node, notice, held.asked)
                     || had_no_room(run, node, from, seen.replaced_by)
                     || had_crash_loop(run, node, from, to)
                     || may_have_been_cut_off(run, from, to);
@@ -104,6 +105,16 @@ fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
         _ => 0.0,
     });
     lengths.sum::<f64>() >= run.setup.dead_after / 2.0
+}
+
+/// Nobody can learn in an outage that a node is well again, so a fault of a whole dead-after that
+/// ended in one, or just before, still shows when that ends.
+fn had_failed_before_an_outage(run: &Run, node: &Node, notice: f64, held: Moment) -> bool {
+    let may_show =
+        |it: &&Fault| it.to <= held && run.excused.seconds_outside(it.to, held) <= notice;
+    let faults = run.faults_of(&node.name).iter().filter(may_show);
+    let replaceable = faults.filter(|it| !matches!(it.kind, Kind::Clock | Kind::FullDisk));
+    replaceable.map(|it| it.to - it.from).sum::<f64>() >= run.setup.dead_after
 }
 
 /// A change moves shards off a disk that has no room for them at the switch, however new that is.

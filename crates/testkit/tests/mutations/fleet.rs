@@ -235,6 +235,10 @@ fn a_healthy_node_that_is_replaced() {
         |to| [partly(), fault("d", Role::Coordinator, Kind::Kill, 16.0, to)].concat();
     assert_eq!(replaced(Joining, and_no_other(19.0)), []);
     assert_eq!(replaced(Joining, sick("n0", Kind::Freeze, 15.0, 18.0)), []);
+    let before_an_outage =
+        |from| [sick("n0", Kind::Freeze, from, 9.0), no_ledger(9.0, 19.0)].concat();
+    assert_eq!(replaced(Joining, before_an_outage(2.0)), []);
+    assert_eq!(replaced(Joining, before_an_outage(7.5)), [HealthyNodesStay]);
     let freeze = || sick("n0", Kind::Freeze, 17.5, 18.0);
     let early_restart = |at| sick("n0", Kind::Restart, 1.0 + f64::from(at), 1.1 + f64::from(at));
     let early_restarts = || Vec::from_iter((0..4).flat_map(early_restart));
