@@ -21,5 +21,8 @@ Sampling the directories showed up to 7 MB of it just after the `fsck`, and none
 The test judges the whole directory again, beside the log: a twentieth, and a block for each slice file. That block is no waste. The harmed nodes have flushed their newest entries, and the others have yet to.
 A twentieth alone is 1.6 MB of these small directories, and those blocks are 2.4 MB. In between, the limit had come to 7.9 MB.
 
+Of 24 runs since, on a machine with ten times more work than cores, 21 passed. The harmed logs were at most 0.2 MB above the others', and the directories 2.9 MB, of 4.0 allowed.
+The three failures came with six or seven copies at once. In one `fsck` wasn't clean within 90 s, one failed while its tokens were being made, and the message of the third was lost.
+
 **An audit step that kept failing** used up the writer's turn after every put, so checkpoints waited until they were overdue, and puts then waited for them. A failed step now leaves the turn to the checkpoint
 (`an_audit_that_keeps_failing_holds_no_checkpoint_off`).
