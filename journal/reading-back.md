@@ -26,9 +26,12 @@ A stripe that the disk refuses stays unread, and is tried again after the rest. 
 Until the bound is near ([change-19](bugs/change-19.md)), the reads spend only the part of the repair rate that has expired unused. Waiting for repair to be idle would starve them on a node that always has a little to do,
 and taking turns would have spent the two seconds that Red Stuff's helpers save up. But a step does wait until no read for repair is under way, since a hard disk is scarcer than the rate ([change-18](bugs/change-18.md)).
 
-On the grid with flash, once the reading would take half of the time that is left, a read for repair goes around the page cache and counts as reading back ([change-19b](bugs/change-19b.md)).
+Under Red Stuff a helper's scan goes around the page cache, and counts as reading back for its axis ([storm-1](bugs/storm-1.md)). What lies ahead of a scan is left to it.
+Only sound slivers count so: damage stays unread, and is counted when reading back comes to it. The store's tables, and on flash its headers, may come from memory for all these reads, since a step of their own checks them on the disk.
 
-While it is due, only `Fleet::blocker` and the time left look at it, so a healthy change keeps its margin. A holder that has only reading left, or that stays and has found damage, is waited for until the bound, and beyond that only if more than f shards would be lacking.
+On flash, once the reading would take half of the time that is left, a read for repair goes around the page cache and counts as reading back ([change-19b](bugs/change-19b.md)).
+
+While it is due, only `Fleet::blocker` and the time left look at it, so a healthy change keeps its margin. A holder that has failed, or that stays and has found damage, is waited for until the bound, and one that is only slow [until twice that](bugs/change-22.md). Beyond, it is waited for only if more than f shards would be lacking.
 Then its slices are *overdue*, and count against f, through any later switch or handoff, until they are read. So do those of a node that returns with an old disk.
 
 The ledger keeps which slices are done, and takes none for done while it is known to be lacking. So a restart repeats only those, and those under way: a sixteenth of a node in the archive, and up to 16 slices of one volume on flash.
@@ -53,4 +56,4 @@ With real processes, once each, at a reduced size, and on six cores of a machine
 
 ## What it leaves
 
-A sliver that the gateway got wrong before it made its checksum [passes](bugs/A6.md). Reading back doesn't date a blob's fixity, and the routine scrub goes on beside it.
+A sliver that the gateway got wrong before it made its checksum [passes](bugs/A6.md). Reading back doesn't date a blob's fixity, so the routine scrub is still needed. It waits while a change is waiting for this reading.

@@ -10,4 +10,5 @@
 
 **Cost.** A disk has one figure, so one that is slow only to write lengthens all of T, and not just the filling.
 
-**An independent check** found the tests as strict as the expected failures that they were. The figure for repair's writes changes only with more of them, so a disk that was slow in one change keeps it until it next stores repairs, or its node restarts.
+**An independent check** found the tests as strict as the expected failures that they were. The figure for repair's writes changed only with more of them, so a disk that was slow in one change kept it, and lengthened later bounds.
+Now it is forgotten once a speed test is twice as fast as those of its time: `slow_writes_count_only_until_the_disk_has_recovered`.

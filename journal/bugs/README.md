@@ -17,13 +17,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
 | [change-19b](change-19b.md) | open on hard disks | Healing two epochs' rot outlasts the bound | `healing_two_epochs_of_rot_at_once_makes_no_change_late` | on flash, some reads bypass the cache |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
-| [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | – |
+| [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | a fix didn't help |
 | [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
-| [change-22](change-22.md) | open | A helper whose disk is never idle doesn't read back by the bound | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | no fix tried |
+| [C7](C7.md) | open | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | no fix built |
+| [E8](E8.md) | open | On crowded machines repair's traffic passes 1.25 times | none of its own: C5's has its probable cause | it didn't show in the simulator |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | no fix made; freeing a few blocks ends it |
 | | | **Open, with no test yet** | | |
-| C7 | open, no test yet | By arithmetic, a storm at 40 PB asks more of hard disks than they give. The [lookups](ledger-5.md) and the [scans](change-7.md) are fixed | – | – |
-| E8 | open, no test yet | On crowded machines repair's traffic passes 1.25 times, and the grid reads too much for small ranges | – | – |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
 | [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | fields in seven messages |
@@ -144,19 +143,22 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
 | [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |
-| C3 | probably [change-8](change-8.md) | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as that |
+| [C3](C3.md) | fixed, by inference | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as change-8 |
+| [change-8b](change-8b.md) | fixed | Reading back could end too near the bound for a fault to show | `reading_goes_ahead_of_repair_only_when_it_must_and_while_that_keeps_the_bound` | it goes first 3 s sooner |
 | [change-7](change-7.md), simulator-4 | fixed | Under Red Stuff each later crash cost a scan | `leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has` | rebuilders that are ahead wait |
 | [change-7b](change-7b.md) | fixed | The same, with several volumes | `leavers_that_crash_one_by_one_cost_no_more_scans_with_several_volumes` | a storm took 112 s, from 105 |
+| [change-7d](change-7d.md) | fixed | Rebuilders that had restarted cost a scan each | `rebuilders_that_have_restarted_still_share_a_scan` | a byte in each call for symbols |
 | [scan-spin](scan-spin.md) | fixed | Two callers could spin on a helper's lock | `the_first_hundred_seeds_keep_every_promise` | none |
 | [change-17](change-17.md) | fixed | After the rate was lowered, the scrub held up repair | `a_share_that_is_paid_after_the_rate_has_fallen_holds_up_nobody` | none |
 | [change-18](change-18.md) | fixed | Reading back starved the rebuild on hard disks | `reading_back_leaves_the_disk_to_a_repair_that_is_reading` | 16 MB of memory |
 | [change-19](change-19.md) | fixed | Healing left no time for reading back | `healing_rot_leaves_the_helpers_time_to_read_back` | near the bound, repair has a tenth of the rate |
+| [change-22](change-22.md) | fixed | Sound holders were given up on for want of time to read back | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | a slow disk that stays can make a change late |
 | [simulator-1](simulator-1.md) | fixed | A busy helper forgot its symbols | `a_helper_is_idle_only_from_the_end_of_its_last_call` | none |
 | [simulator-6](simulator-6.md) | fixed | New holders received 1.3 times what they stored | `new_holders_receive_little_more_than_they_store_whichever_leavers_crash` | one more term on the network |
 | [simulator-6b](simulator-6b.md) | fixed | The same, at a few KB/s | `new_holders_receive_little_more_than_they_store_however_low_the_rate` | none from 64 KB/s |
 | [store-7](store-7.md) | fixed | Flash opened as `hdd` stopped repairing | `a_release_does_not_stop_repairs_after_a_change_from_flash_to_hdd` | holes are punched back to back |
 | [store-9](store-9.md) | fixed | On hard disks deletions held repair up | `repairs_wait_neither_for_removals_of_other_slivers_nor_for_their_space` | an upload waits behind a step of each |
-| [storm-1](storm-1.md) | fixed; two workloads have yet to pass | On hard disks Red Stuff missed its bound | `a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents` | editors wait behind repair more often |
+| [storm-1](storm-1.md) | fixed; slow-disks under Red Stuff and hard-disks have yet to pass | On hard disks Red Stuff missed its bound | `a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents` | editors wait behind repair more often |
 | [storm-2](storm-2.md) | fixed | The bound took an untimed disk for fast | `the_disks_have_been_timed_before_a_change_with_data_is_planned` | 1.6% more I/O; longer bounds on slow disks |
 | [C4](C4.md) | fixed | The bound went by no disk's writes | `a_disk_is_timed_by_the_repairs_that_it_stores` | slow writes lengthen all of T |
 | [recovery-6c](recovery-6c.md) | fixed; not run at size | A rebuild's change had no time for the record of edits | `the_change_that_a_rebuild_begins_has_time_for_the_record` | a longer bound; a scan of the record |

@@ -15,6 +15,6 @@ On a hard disk a step is up to 16 MB, still in requests of 2 MB, and a scrub's s
 
 **Tests.** `reading_back_leaves_the_disk_to_a_repair_that_is_reading`, and `a_hard_disk_is_read_back_in_long_requests_and_no_byte_twice`, which read 1.21 times the bytes without the fix.
 
-**Cost.** Up to 16 MB of a node's memory for a step, and more for what it passes over. A disk that repair never leaves idle is read back only afterwards.
+**Cost.** Up to 16 MB of a node's memory for a step, and more for what it passes over. A disk that repair never left idle was read back only afterwards: [change-22](change-22.md).
 
 **What was left** is in [storm-1](storm-1.md) and [storm-2](storm-2.md). [change-4](change-4.md#measured) has the figures.

@@ -13,7 +13,7 @@ The bound is as it was.
 **Tests.** `on_flash_healing_two_epochs_of_rot_at_once_makes_no_change_late` and `on_flash_healing_rot_while_f_shards_are_down_makes_no_change_late`.
 Without the fix two of the first's eight seeds took 194 and 196 s, and one of the second's 165.5.
 
-**Cost.** Those reads aren't served from memory, and each reads its table and header again.
+**Cost.** Those reads aren't served from memory.
 
 **What is left.** On a hard disk a decode's read pulls its extent into the page cache, for the decoders of the next stripes. Going around that would cost seeks for every sliver, in every storm.
 Tried there all the same, it kept the bound on eight seeds, but the simulator has no seeks. The node would have to keep the extents that it has verified in its own memory, about 100 MB of them.

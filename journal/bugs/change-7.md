@@ -37,11 +37,11 @@ Repairs that no change waits for have every other turn, and still cost a scan ea
 
 - A successor that lost its disk every 0.4 T was always furthest behind, and the sound ones took 461 s where 178 are promised. Now a node that has failed during the change is no part of the scan: its work has
   every other turn, with the other repairs. They take 101 s. Test: `a_successor_that_keeps_losing_its_disk_holds_up_no_other`.
-  Cost: the roster lists such nodes. One that has merely restarted is among them, and shares the scan only while it is within a cache of it.
+  Cost: the roster lists such nodes.
 - New stripes that had lost over f shards waited until the scan got to them, 241 to 315 s with a T of 240 s. Now they go before all of the scan, at both ends, and are within f in 84 s.
   Test: `stripes_that_have_lost_over_f_shards_do_not_wait_for_the_scan`. Cost: a point has 15 bits for the place, where it had 16.
 
 It did not accept 2.5 in place of 2.0. The bound has two scans, and in one seed the busiest helper passes that too, so it is not only helpers with rate to spare. The old limit is back, as the test of [change-7c](change-7c.md), for both figures.
-The ordinary test of that model has 2.5 for both, and the change's bound, since with 2 it would fail by chance.
+The ordinary test of that model has 2 for the mean of its seeds, and for each 2.5 and the change's bound.
 
-**Open, from reading.** A rebuilder that has failed during the change leaves the scan, and any restart counts as that. So after a rolling restart none shares it. How late that makes a change is not measured.
+That any restart took a rebuilder out of the scan became [change-7d](change-7d.md).

@@ -42,7 +42,7 @@ with partial partitions, hung and failing newcomers, rotten stayers and a slow d
 **Cost.** A field in `Member` and one in the heartbeat, both with defaults. One more rewrite of the fleet for each node that fails in a change. The store times each write.
 A holder that had one blip and is also slow is given up on at the bound, and counts against f from then.
 
-**What it leaves.** A fault shows only after some seconds. If one begins in the last 5 s or so, to a successor that is still at work, the change ends when it shows.
+**What it leaves.** A fault shows only after some seconds: [change-8b](change-8b.md).
 
 **An independent check** broke nothing here. It had a successor freeze for 2 s at a time, with 0.3 s or 0.03 s between. It cut one off from 1, 2, 6 or all of 20 nodes for 3 s at a time, and from 2, 3 or 6 for good.
 Each change kept its bound, and gave up on no sound node, on one seed each. By reading, a sign only brings the giving up forward: the count against f and the release of old copies don't look at it.

@@ -26,4 +26,5 @@ If only one has, nothing comes, and after 3 s the ledger settles it. A node whos
 
 **An independent check** found one gap, and closed it. A node learns of a rebuild from its first heartbeat's answer, and between joining and that it described unchecked roots.
 Now it refuses: `a_node_describes_nothing_until_it_knows_whether_its_roots_need_a_check`. The tests that refuse all lookups show that none is needed, and the unit test that none is made, so together they are as strict as the count was.
-By reading only: a describer's seeks go round its disk's scheduler, and where every blob is small a page has 64 calls, so one frozen describer delays nearly every page until the next pass after it counts as dead.
+By reading only: a describer's seeks go round its disk's scheduler. And where every blob is small a page has 64 calls, so one frozen describer delayed nearly every page by 1 s until it counted as dead.
+Now one that is too late is asked no more in that pass (`a_describer_that_is_too_late_is_asked_no_more`), which leaves its share to the other holders.

@@ -13,4 +13,4 @@ so the busiest helpers looked idle. A rebuilder sends that list once a pass, so 
 
 **An independent check** ran this storm and `survivors-fail` at a tenth of the rate, with T = 600 s, and both read what they do at T = 60 s. By reading it found another way to the same loss. A helper
 that has answered is truly idle while its rebuilders wait 30 s for a slower one, so it forgets the list, and they did not send it again within the pass. A rebuilder now repeats the list to a helper that it has not
-asked for 15 s (`a_helper_that_may_have_forgotten_the_lost_shards_is_told_again`). Neither storm showed a difference. A helper that restarts unnoticed between two calls still waits for the next pass, or for each rebuilder's first call.
+asked for 15 s (`a_helper_that_may_have_forgotten_the_lost_shards_is_told_again`). Neither storm showed a difference. A helper that had restarted unnoticed between two calls still waited for the next pass. Now its answer says that it has no list, and the next call brings one (`a_helper_that_has_restarted_asks_for_the_lost_shards`). That is a byte in each answer.

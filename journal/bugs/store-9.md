@@ -8,7 +8,7 @@ On flash too, a repair waited for every removal before it, and for the space of 
 **Fix.** A repair passes every removal but one of its own stripe, as an upload does, and doesn't wait for the reclaimer. A turn has a step of each kind.
 Taking both in order would not have done: 400 removals would still have been 10 s.
 
-**Tests.** `repairs_wait_neither_for_removals_of_other_slivers_nor_for_their_space`, which counts turns where the earlier test timed them, and `a_removal_passes_no_put`. [storm-1](storm-1.md#runs) has the runs.
+**Tests.** `repairs_wait_neither_for_removals_of_other_slivers_nor_for_their_space`, which counts turns where the earlier test timed them, and `a_removal_passes_no_put`. [storm-1](storm-1.md#earlier-runs) has the runs.
 
 **Cost.** An upload can wait behind a step of repairs and a step of removals, where it was one or the other. On a disk that is all but full, a repair can be refused just before a removal would have made room, and is tried again.
 

@@ -15,10 +15,33 @@ The disks are then 89% busy, so the rest is real work: a helper reads its 880 MB
 
 **Cost.** An editor's request waits behind one of repair's more often. On a disk that editors saturate, repair and scrubbing can have a quarter each.
 
-**What is left** is speed. A helper's scan checks the very bytes that it then reads back, and could count for that. As it is, the change outlasts what two workloads allow for, though not its bound:
-hard-storm's uploads reach their cap after 70 s, and slow-disks gives a change 120 s.
+## Reading once
 
-## Runs
+The change then kept its bound, but outlasted what two workloads allow for: hard-storm's uploads reach their cap after 70 s, and slow-disks gives a change 120 s. Three things read the same bytes again.
+
+- **A helper's scan, and then reading back.** A scan of unread slivers now goes around the page cache and [counts as that](../reading-back.md), and reading back leaves to it what lies ahead.
+- **On flash, tables and headers.** Each step of reading back read them anew for each of its slices. They now have a step of their own, and otherwise come from memory.
+- **The routine scrub,** whose twentieth of the rate was a third of what these disks had to spare. It waits while a change waits for the node's reading.
+
+Tests: `what_a_helper_has_scanned_is_not_read_again`, `a_scan_hides_no_rot_from_reading_back`, `what_lies_ahead_of_a_scan_is_left_to_it_until_it_ends_or_time_is_short`,
+`slivers_are_verified_without_their_lists_and_those_on_the_disk_though_memory_has_them`. The scrub's wait has none.
+Cost: a helper's first scan is never served from memory, and its lookups take no turn at the scheduler. Fixity dates stand still while a node reads back. The bound is unchanged.
+
+At full size, and slow-disks without its grace, with the change and its bound in seconds. The machine's load was 180 to 360, and the runs had priority. Those *after* were not of release builds.
+
+| workload | code | before | after | the referee, after |
+| --- | --- | --- | --- | --- |
+| hard-storm | Red Stuff | 80 of 173, and the cap | 56 of 177, before the scrub waited | nothing |
+| hard-storm | grid | 27 of 58 | not run | |
+| slow-disks | grid | **75 of 74** | 49 of 69 | nothing |
+| slow-disks | Red Stuff | **unfinished at 120,** of 217 | **unfinished at 120,** of 195 before the scrub waited, and of 197 and 196 after | ended there |
+
+One more run, of half of slow-disks and with no priority, starved for processors: 171 requests gave up, and it showed nothing else.
+
+**Open: slow-disks under Red Stuff.** It is on course for its bound, and no request fails, but each successor stores only about 3.5 MB/s of its 407 MB. The counters point at the successors' writes:
+the one that copies slows from 9 MB/s to that while its source is idle, and the one that rebuilds stays 30 to 50 MB behind its helpers. Why was not traced.
+
+## Earlier runs
 
 Every run of the referee for this, [storm-2](storm-2.md) and [store-9](store-9.md). All were on five cores, shared with other work, of a machine with a load of 160 to 550. No run lost a blob.
 Only the first was of a release build, and none had the fix of [change-7](change-7.md). *Quarter* is slow-disks without its grace, and with a quarter of its disks' speed, repair rate and load, which those cores could carry.
@@ -39,7 +62,7 @@ Only the first was of a release build, and none had the fix of [change-7](change
 | quarter | Red Stuff | all | **unfinished at 120,** of 276 | ended there. The successors were ready, and the stayers' disks 96% busy |
 
 All but hard-storm on the grid and hard-disks had 2 ms for each blob, where the bound now has 3. hard-disks on the grid was begun, and stopped in its fill to free the cores.
-**slow-disks and hard-disks have yet to pass at full size:** they need a quiet machine.
+**hard-disks has yet to pass at full size.**
 
 **An independent check** read the scheduler and the long reads, and made no run of its own. An editor still waits behind one background read at most, and the locks are taken in one order.
 In the run of hard-disks, uploads failed nearly as often before the change (95 of 358, in a phase with no repair at all) as in it (76 of 229), so repair's new share is not what failed them.

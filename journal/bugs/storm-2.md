@@ -9,7 +9,7 @@
 The formula is the same, and T is now true. Those disks do 25 MB/s, and editors keep them 58% busy, which leaves at most 10.5. So to read the 420 MB of one node takes at least 40 s, where the bound had 8.4.
 
 **Tests.** `the_disks_have_been_timed_before_a_change_with_data_is_planned`, `an_empty_disk_is_timed_by_a_speed_test_that_leaves_nothing_behind`, `a_speed_test_that_is_cut_short_or_fails_at_any_step_harms_nothing`,
-and those in `store/src/speed.rs`. [storm-1](storm-1.md#runs) has the runs.
+and those in `store/src/speed.rs`. [storm-1](storm-1.md#earlier-runs) has the runs.
 
 **Cost.** Up to 1.6% more written and read, and uploads wait behind each test: three syncs, or about 60 ms of a hard disk. Where the disks are slower than the repair rate the bound is longer, and so is the wait for a holder that has failed.
 A machine whose processors are overloaded makes its disks look busier than they are.

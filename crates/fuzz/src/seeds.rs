@@ -74,6 +74,7 @@ fn to_node() -> Vec<Vec<u8>> {
         targets: vec![Shard(2)],
         lost: [3].into_iter().collect(),
         point: Some(protocol::to_node::ScanPoint(4)),
+        is_troubled: false,
     };
     let (terms, checksums_from) = (vec![(Shard(0), NodeId(0))], (Shard(1), NodeId(1)));
     let recipe = Recipe { stripe: stripe(), target: Shard(2), terms, checksums_from };

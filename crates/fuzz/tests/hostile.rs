@@ -121,6 +121,7 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
             checksums_from: vec![],
             lost,
             point: None,
+            is_troubled: false,
         }]);
         assert_invalid(rig.call(&rig.node, &call).unwrap().remove(0));
     }
@@ -136,6 +137,7 @@ fn a_small_call_cannot_make_a_node_do_unbounded_work() {
         checksums_from: vec![],
         lost: Runs::default(),
         point: None,
+        is_troubled: false,
     };
     assert_invalid(rig.call(&rig.node, &Many(vec![absent; 2048])));
     rig.assert_sound();

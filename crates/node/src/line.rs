@@ -5,6 +5,9 @@
 //! that is furthest behind goes first. Whoever is ahead waits for the rest, and then they go on as
 //! one scan. A leaver that crashes later has been copied further, so it never sets that scan back.
 //!
+//! A rebuilder that has failed during the change may be far behind, and again each time that it fails.
+//! The sound ones must not wait for that, so the troubled make a second scan among themselves.
+//!
 //! All other work goes in laps, with one turn for each volume and axis in a lap, and the lowest
 //! volume first. In order of arrival each rebuilder would begin somewhere else, and none could
 //! finish a batch until its helpers had read them all.
@@ -32,17 +35,25 @@ pub struct Line {
 
 #[derive(Default)]
 struct State {
-    in_scan: BTreeMap<Ticket, (ScanPoint, Lane, Instant)>,
+    sound: Scan,
+    troubled: Scan,
     /// With the lap of each.
     others: BTreeMap<Ticket, (u64, Lane)>,
     tickets: Ticket,
     turns_held: usize,
-    scan_turns: u64,
-    scan_went_last: bool,
+    sound_went_last: bool,
+    /// Of the rest.
+    troubled_went_last: bool,
     /// When a turn last ended. All who are woken by that must agree on who is next.
     changed: Option<Instant>,
     lap: u64,
     next_laps: BTreeMap<Lane, u64>,
+}
+
+#[derive(Default)]
+struct Scan {
+    waiting: BTreeMap<Ticket, (ScanPoint, Lane, Instant)>,
+    turns: u64,
 }
 
 /// A place in the line, and then a turn, until it is dropped.
@@ -58,9 +69,24 @@ impl Line {
 
     /// Waits until this work is next, and fewer than `at_once` have their turns.
     pub async fn turn(&self, lane: Lane, point: Option<ScanPoint>, at_once: usize) -> Turn<'_> {
+        self.wait(at_once, |state, ticket| match point {
+            Some(point) => state.sound.join(ticket, point, lane),
+            None => state.join_others(ticket, lane),
+        })
+        .await
+    }
+
+    /// The same in the second scan.
+    pub async fn troubled_turn(&self, lane: Lane, point: ScanPoint, at_once: usize) -> Turn<'_> {
+        self.wait(at_once, |state, ticket| state.troubled.join(ticket, point, lane)).await
+    }
+
+    async fn wait(&self, at_once: usize, join: impl FnOnce(&mut State, Ticket)) -> Turn<'_> {
         let (mut changes, mut ticket) = (self.state.subscribe(), 0);
         self.state.send_if_modified(|state| {
-            ticket = state.join(lane, point);
+            state.tickets += 1;
+            ticket = state.tickets;
+            join(state, ticket);
             false
         });
         let turn = Turn { line: self, ticket };
@@ -76,34 +102,28 @@ impl Line {
 }
 
 impl State {
-    fn join(&mut self, lane: Lane, point: Option<ScanPoint>) -> Ticket {
-        self.tickets += 1;
-        if let Some(point) = point {
-            self.in_scan.insert(self.tickets, (point, lane, Instant::now()));
-        } else {
-            let lap = self.lap.max(self.next_laps.get(&lane).copied().unwrap_or(0));
-            self.next_laps.insert(lane, lap + 1);
-            self.others.insert(self.tickets, (lap, lane));
-        }
-        self.tickets
+    fn join_others(&mut self, ticket: Ticket, lane: Lane) {
+        let lap = self.lap.max(self.next_laps.get(&lane).copied().unwrap_or(0));
+        self.next_laps.insert(lane, lap + 1);
+        self.others.insert(ticket, (lap, lane));
     }
 
     /// The scan and the rest alternate. A missed upload can't wait for a scan of days, and a change
-    /// shouldn't wait for every disk that was wiped.
+    /// shouldn't wait for every disk that was wiped. The rest's turns are shared in the same way.
     fn next(&self, patience: Duration) -> Option<Ticket> {
-        let overdue = self.in_scan.first_key_value().filter(|(_, (.., came))| {
-            (self.scan_turns + 1).is_multiple_of(LONGEST_WAIT_EVERY)
-                && self.changed.is_some_and(|now| now.duration_since(*came) >= patience)
-        });
-        let of_scan = overdue.map(|(&ticket, _)| ticket).or_else(|| least(&self.in_scan));
+        let [sound, troubled] =
+            [&self.sound, &self.troubled].map(|it| it.next(self.changed, patience));
         let other = least(&self.others);
-        if self.scan_went_last { other.or(of_scan) } else { of_scan.or(other) }
+        let rest = if self.troubled_went_last { other.or(troubled) } else { troubled.or(other) };
+        if self.sound_went_last { rest.or(sound) } else { sound.or(rest) }
     }
 
     fn begin(&mut self, ticket: Ticket) {
         self.turns_held += 1;
-        self.scan_went_last = self.in_scan.remove(&ticket).is_some();
-        self.scan_turns += u64::from(self.scan_went_last);
+        self.sound_went_last = self.sound.begin(ticket);
+        if !self.sound_went_last {
+            self.troubled_went_last = self.troubled.begin(ticket);
+        }
         if let Some((lap, _)) = self.others.remove(&ticket) {
             self.lap = lap;
         }
@@ -111,12 +131,37 @@ impl State {
 
     fn leave(&mut self, ticket: Ticket) {
         self.changed = Some(Instant::now());
-        if self.in_scan.remove(&ticket).is_none() && self.others.remove(&ticket).is_none() {
+        let [sound, troubled] = [&mut self.sound.waiting, &mut self.troubled.waiting];
+        if sound.remove(&ticket).or(troubled.remove(&ticket)).is_none()
+            && self.others.remove(&ticket).is_none()
+        {
             self.turns_held -= 1;
         }
-        if self.turns_held == 0 && self.in_scan.is_empty() && self.others.is_empty() {
+        if self.turns_held == 0 && sound.is_empty() && troubled.is_empty() && self.others.is_empty()
+        {
             *self = State::default();
         }
+    }
+}
+
+impl Scan {
+    fn join(&mut self, ticket: Ticket, point: ScanPoint, lane: Lane) {
+        self.waiting.insert(ticket, (point, lane, Instant::now()));
+    }
+
+    fn next(&self, now: Option<Instant>, patience: Duration) -> Option<Ticket> {
+        let overdue = self.waiting.first_key_value().filter(|(_, (.., came))| {
+            (self.turns + 1).is_multiple_of(LONGEST_WAIT_EVERY)
+                && now.is_some_and(|now| now.duration_since(*came) >= patience)
+        });
+        overdue.map(|(&ticket, _)| ticket).or_else(|| least(&self.waiting))
+    }
+
+    /// Says whether the ticket was one of its own.
+    fn begin(&mut self, ticket: Ticket) -> bool {
+        let is_own = self.waiting.remove(&ticket).is_some();
+        self.turns += u64::from(is_own);
+        is_own
     }
 }
 

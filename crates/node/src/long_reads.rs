@@ -16,7 +16,14 @@ pub fn suit(call: &Fetch) -> bool {
 }
 
 /// Each sliver that the call names, if it is here and verified, from one long read of each slice.
-pub fn read(store: &Store, code: Code, call: &Fetch, purpose: Purpose) -> Vec<Option<Bytes>> {
+/// With `from_disk` none comes from memory.
+pub fn read(
+    store: &Store,
+    code: Code,
+    call: &Fetch,
+    purpose: Purpose,
+    from_disk: bool,
+) -> Vec<Option<Bytes>> {
     let (axis, most_bytes) = (call.portion.axis(), call.bytes(code));
     let named = || call.wanted.iter().flat_map(|(it, shards)| shards.iter().map(move |&s| (it, s)));
     let mut wanted = BTreeMap::<Slice, StripeSet>::new();
@@ -27,7 +34,8 @@ pub fn read(store: &Store, code: Code, call: &Fetch, purpose: Purpose) -> Vec<Op
     for (slice, mut numbers) in wanted {
         // The store goes by estimates, and may stop short. The call may understate the lengths.
         while !numbers.is_empty() && bytes <= most_bytes {
-            let batch = store.read_slice(slice, axis, &numbers, most_bytes, purpose);
+            let read = if from_disk { Store::read_slice_from_disk } else { Store::read_slice };
+            let batch = read(store, slice, axis, &numbers, most_bytes, purpose);
             numbers =
                 numbers.iter().filter(|&it| batch.rest.is_some_and(|rest| it >= rest)).collect();
             for sliver in batch.slivers {
@@ -86,7 +94,7 @@ mod tests {
         let (call, before) =
             (Fetch { portion: Portion::Whole(axis), wanted }, disk.state().direct_reads);
         assert!(suit(&call));
-        for (at, found) in read(&store, code, &call, Purpose::Copy).into_iter().enumerate() {
+        for (at, found) in read(&store, code, &call, Purpose::Copy, false).into_iter().enumerate() {
             let is_sound = ![absent, wrong, of_another_root].contains(&at);
             assert_eq!(found.as_ref(), is_sound.then_some(&slivers[at].bytes), "sliver {at}");
         }

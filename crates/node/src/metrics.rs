@@ -80,7 +80,7 @@ impl Node {
             epoch,
             copied_bytes: healed[0] - before.1[0],
             rebuilt_bytes: healed[1] - before.1[1],
-            unread: state.unread.stripes() * self.axes().len() as u64,
+            unread: state.unread.slivers(),
             edits_bytes: state.edits_bytes,
         }
     }
@@ -106,8 +106,13 @@ impl Node {
             );
         }
         sink.gauge("missing_slivers", "Slivers to fetch before it is ready", missing as f64);
-        let reads = *self.repair_reads.borrow();
-        sink.gauge("repair_reads", "Reads for repair that wait for the disk", reads as f64);
+        let reads =
+            self.disk_turns.repairs() + usize::from(self.scrubber.is_reading_back.load(Relaxed));
+        sink.gauge(
+            "repair_reads",
+            "Reads for repair or reading back that wait for the disk",
+            reads as f64,
+        );
         let loading = self.state.lock().volumes_loading();
         sink.gauge("live_sets_loading", "Volumes whose live set is not yet whole", loading as f64);
         let disk = self.disk.condition();

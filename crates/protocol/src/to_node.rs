@@ -261,6 +261,9 @@ pub struct Symbols {
     /// Given if a change is waiting for these. The helper reads first for whoever is furthest behind.
     #[serde(default)]
     pub point: Option<ScanPoint>,
+    /// The caller has failed during the change, and may be far behind. Only its like wait for it.
+    #[serde(default)]
+    pub is_troubled: bool,
 }
 
 /// How far through its volume a stripe is. Volumes are scanned side by side, and their stripes'
@@ -288,6 +291,9 @@ pub struct Gave {
     pub absent: Vec<(StripeNumber, Shard)>,
     /// A checksum of the roots that the symbols belong to, which are too long to send.
     pub roots: u64,
+    /// It has had no list of [lost shards](Symbols::lost) since it started, or forgot them.
+    #[serde(default)]
+    pub lacks_lost: bool,
 }
 
 impl Gave {

@@ -32,9 +32,15 @@ const MEAN_OVER: (f64, f64, f64) = (50e6, 10.0, 3600.0);
 /// The figure stays until it is off by this factor, so that a plan and its change agree.
 const STEADY_WITHIN: f64 = 1.2;
 
+/// Only repairs time writes, and the next may be a year away. A disk that tests this many times
+/// faster than at the last has recovered from whatever slowed them.
+const RECOVERED_AT: f64 = 2.0;
+
 pub struct Speed {
     reads: Rate,
     writes: Rate,
+    /// The best test, when a write was last timed.
+    test_at_write: Option<f64>,
     /// Bytes a second, oldest first.
     tests: VecDeque<f64>,
     opened: Instant,
@@ -66,10 +72,10 @@ impl SpeedTest {
 
 impl Speed {
     pub fn new() -> Speed {
-        let (reads, writes, tests, tested, told) = Default::default();
+        let (reads, writes, test_at_write, tests, tested, told) = Default::default();
         let opened = Instant::now();
         let editors = Busy { is_busy: false, since: opened, busy: 0.0, all: 0.0, aged: opened };
-        Speed { reads, writes, tests, opened, tested, editors, told }
+        Speed { reads, writes, test_at_write, tests, opened, tested, editors, told }
     }
 
     /// Whether any editor's request is outstanding.
@@ -85,11 +91,19 @@ impl Speed {
     /// Without: it takes turns with their commits.
     pub fn note_write(&mut self, bytes: usize, took: Duration) {
         self.writes.add(bytes, took);
+        self.test_at_write = self.best_test();
     }
 
     pub fn note_test(&mut self, rate: f64) {
         self.tests.push_back(rate);
         self.tests.drain(..self.tests.len().saturating_sub(TESTS_KEPT));
+        if self.test_at_write.is_some_and(|then| rate >= RECOVERED_AT * then) {
+            self.writes = Rate::default();
+        }
+    }
+
+    fn best_test(&self) -> Option<f64> {
+        self.tests.iter().copied().reduce(f64::max)
     }
 
     /// Whether one is due, given all that editors have read and written. If so it counts as made.
@@ -108,7 +122,7 @@ impl Speed {
     pub fn rate(&mut self, stored_bytes: u64) -> Option<u64> {
         let over = (stored_bytes as f64 / MEAN_OVER.0).clamp(MEAN_OVER.1, MEAN_OVER.2);
         let left = (1.0 - self.editors.share(over)).max(SHARE);
-        let alone = [self.tests.iter().copied().reduce(f64::max), self.writes.get()];
+        let alone = [self.best_test(), self.writes.get()];
         let rates = alone.into_iter().flatten().map(|rate| rate * left).chain(self.reads.get());
         let rate = rates.reduce(f64::min)?;
         let is_near = |told: &f64| told.max(rate) < STEADY_WITHIN * told.min(rate);
@@ -211,6 +225,17 @@ mod tests {
             assert!((1.0 / 1.2..1.2).contains(&(rates[59] / expected)), "{rates:?}");
             rates.dedup();
             assert!(rates.len() < 10, "it wavers: {rates:?}");
+        }
+    }
+
+    #[test]
+    fn slow_writes_count_only_until_the_disk_has_recovered() {
+        let mut speed = Speed::new();
+        speed.note_test(20e6);
+        (0..300).for_each(|_| speed.note_write(2_000_000, 200 * MS));
+        for (test, expected) in [(25e6, 10.0), (100e6, 100.0)] {
+            speed.note_test(test);
+            assert_eq!((speed.rate(0).unwrap() as f64 / 1e6).round(), expected);
         }
     }
 

@@ -12,7 +12,7 @@ use crate::{
 
 pub struct Window<'a> {
     data_dir: &'a DataDir,
-    purpose: Purpose,
+    pub purpose: Purpose,
     /// For what the window doesn't have.
     pub cache: Cache,
     /// The file, the offset and the bytes. A bad sector leaves none, so that it costs only the

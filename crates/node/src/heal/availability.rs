@@ -92,9 +92,14 @@ impl Source {
         }
     }
 
+    /// It says that it has no such list, as after a restart.
+    pub fn tell_again(&self) {
+        *self.told.lock() = None;
+    }
+
     pub fn leave_out(&self, why: PeerHealth) {
         *self.peer_health.lock() = why;
-        *self.told.lock() = None;
+        self.tell_again();
     }
 }
 

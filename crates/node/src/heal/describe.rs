@@ -7,6 +7,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{Stream, StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
 use protocol::{
     NodeId, RpcError, Scheme, Shard, Slice, Stripe, StripeSet,
     fleet::{Assignment, Contents},
@@ -24,7 +25,7 @@ pub const PAGE: usize = 2048;
 /// Each extent may cost its describer a seek.
 pub const EXTENTS_A_CALL: usize = 32;
 
-/// A describer that is frozen or busy holds a page up for no longer than this.
+/// A describer that is frozen or busy holds a page up for no longer than this, and once in a pass.
 pub const ASK_LEDGER_AFTER: Duration = Duration::from_secs(1);
 
 /// Another node, and the shard by which it knows the volume's stripes.
@@ -97,7 +98,8 @@ impl Pass<'_> {
             after.iter().chain(before).find(|it| !it.peer.is_down())?.clone()
         };
         let call = DescribeHeld { node, slice: Slice { volume: self.volume, shard }, stripes };
-        let found = peer.call(&call).await.ok()?;
+        let found =
+            in_time(&self.describers, |it| it.node == node, peer.call(&call)).await?.ok()?;
         let was_asked = |it: &Stripe| {
             it.id.volume == self.volume
                 && call.stripes.contains(it.id.number)
@@ -128,6 +130,16 @@ impl Pass<'_> {
     }
 }
 
+/// Waits for a describer's answer. If that takes too long, all its shards leave the list.
+async fn in_time<D, T>(
+    describers: &Mutex<Vec<D>>,
+    is_asked: impl Fn(&D) -> bool,
+    answer: impl Future<Output = T>,
+) -> Option<T> {
+    let answer = timeout(ASK_LEDGER_AFTER, answer).await;
+    answer.inspect_err(|_| describers.lock().retain(|it| !is_asked(it))).ok()
+}
+
 /// Asks a peer about each part, and then the ledger about all that none has described in time.
 async fn peers_first<P, L>(
     parts: Vec<StripeSet>,
@@ -139,8 +151,8 @@ where
     L: Future<Output = Result<Vec<Stripe>, RpcError>>,
 {
     let mut rest = parts.iter().fold(StripeSet::new(), |all, part| all | part);
-    let answers = join_all(parts.into_iter().map(|it| timeout(ASK_LEDGER_AFTER, ask_peer(it))));
-    let mut found = Vec::from_iter(answers.await.into_iter().flatten().flatten().flatten());
+    let answers = join_all(parts.into_iter().map(ask_peer));
+    let mut found = Vec::from_iter(answers.await.into_iter().flatten().flatten());
     found.iter().for_each(|it| _ = rest.remove(it.id.number));
     if !rest.is_empty() {
         found.extend(ask_ledger(rest).await?);
@@ -170,7 +182,7 @@ mod tests {
         assert_eq!(peers_first(parts.clone(), prompt, never).await, Ok(described(all.clone())));
 
         let ailing = async |part: StripeSet| match part.min()?.extent().0 {
-            0 => std::future::pending().await,
+            0 => in_time(&Mutex::new(vec![()]), |()| true, std::future::pending()).await,
             1 => None,
             2 => Some(vec![]),
             _ => Some(described(part)),
@@ -180,6 +192,15 @@ mod tests {
             Ok(described(rest))
         };
         assert_eq!(peers_first(parts, ailing, ledger).await, Ok(described(all.clone())));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_describer_that_is_too_late_is_asked_no_more() {
+        let describers = Mutex::new(vec!["frozen", "prompt", "frozen"]);
+        for (name, takes) in [("prompt", ASK_LEDGER_AFTER / 2), ("frozen", 2 * ASK_LEDGER_AFTER)] {
+            in_time(&describers, |&it| it == name, sleep(takes)).await;
+        }
+        assert_eq!(*describers.lock(), ["prompt"]);
     }
 
     #[test]

@@ -53,8 +53,10 @@ pub struct Pass<'a> {
     /// explains.
     stalled: Duration,
     is_for_missed: bool,
-    /// It is part of a change's one [scan](crate::line).
+    /// It is part of a change's [scan](crate::line).
     is_in_scan: AtomicBool,
+    /// This node has failed during the change.
+    is_troubled: AtomicBool,
     ends: Mutex<Instant>,
     /// Something has failed, so the plan may be wrong.
     upset: AtomicBool,
@@ -87,6 +89,7 @@ impl<'a> Pass<'a> {
             stalled,
             is_for_missed,
             is_in_scan,
+            is_troubled: AtomicBool::new(false),
             ends,
             upset,
             misled,
@@ -132,13 +135,11 @@ impl<'a> Pass<'a> {
         };
         *self.describers.lock() =
             describers(&roster, missing.shards()).into_iter().map(describer).collect();
-        // It may be far behind, and again each time that it fails. The rest must not wait for that.
-        let is_troubled = roster.troubled.contains(&self.me);
+        self.is_troubled.store(roster.troubled.contains(&self.me), Relaxed);
         let mut availability = AvailabilityMap::new(self.volume, missing.stripes(), roster)
             .for_pass(self.repair.epoch, self.stalled < HURRY_FOR);
-        let is_handoff = !self.is_for_missed
-            && !is_troubled
-            && missing.shards().any(|it| availability.is_moving(it));
+        let is_handoff =
+            !self.is_for_missed && missing.shards().any(|it| availability.is_moving(it));
         self.is_in_scan.store(is_handoff && self.code.scheme() == Scheme::RedStuff, Relaxed);
 
         // A healthy handoff needs only the previous holders, and troubles nobody else.
@@ -325,6 +326,10 @@ impl<'a> Pass<'a> {
 
     pub fn is_stuck(&self) -> bool {
         self.stalled > COPY_TIMEOUT
+    }
+
+    pub fn is_troubled(&self) -> bool {
+        self.is_troubled.load(Relaxed)
     }
 
     /// Where a batch that begins with this stripe is in the change's scan, if it is part of that.

@@ -3,6 +3,8 @@
 //! A symbol takes a read of the whole sliver that it comes from. So the first rebuilder to ask
 //! about a stripe has symbols computed for all the lost shards, and the others, who walk the
 //! volume in the same order, find theirs waiting. The [line](crate::line) keeps them together.
+//!
+//! A change needs those slivers read back as well, and one read does for both.
 
 mod kept;
 mod scan;
@@ -15,11 +17,12 @@ use protocol::{
     to_node::{Gave, Symbols},
 };
 use store::DiskKind;
+use tokio::time::Instant;
 
 pub use self::kept::{IDLE_AFTER, Scans};
 use self::{
     kept::Slot,
-    scan::{Gift, Scan},
+    scan::{Gift, Scan, Slivers},
 };
 use crate::{
     Node,
@@ -76,6 +79,7 @@ impl Node {
         self.scans.note_lost(call.volume, lost.chain(call.targets.iter().copied()));
 
         let mut gift = Gift::new(&call);
+        gift.gave.lacks_lost = self.scans.lacks_lost(&call);
         let id = |number| StripeId { volume: call.volume, number };
         let reads_long =
             self.store.kind() == DiskKind::Hdd && self.reading.step_bytes() == LARGEST_BATCH;
@@ -108,7 +112,11 @@ impl Node {
         // At a low rate the main cost of a read is the wakeup, so reads are few and run one at a
         // time.
         let at_once = if self.reading.step_bytes() < LARGEST_BATCH { 1 } else { READS_AT_ONCE };
-        self.scans.line.turn((call.volume, call.axis), call.point, at_once).await
+        let (line, lane) = (&self.scans.line, (call.volume, call.axis));
+        match call.point {
+            Some(point) if call.is_troubled => line.troubled_turn(lane, point, at_once).await,
+            point => line.turn(lane, point, at_once).await,
+        }
     }
 
     /// Reads the first of these stripes, and adds them to the gift. Says how many. If another
@@ -142,9 +150,22 @@ impl Node {
             locked.push((*id, scan));
         }
 
-        let (store, axis, enough) = (self.store.clone(), call.axis, self.reading.step_bytes());
-        let read = move || Scan::read(&store, code, &ids, axis, &from, lost, enough);
+        let (axis, enough) = (call.axis, self.reading.step_bytes());
+        let (switches, from_disk) = {
+            let unread = &self.state.lock().unread;
+            let mut slivers = ids.iter().flat_map(|&id| from.iter().map(move |&it| (id, it)));
+            (unread.switches, slivers.any(|sliver| unread.has(axis.other(), sliver)))
+        };
+        let slivers = Slivers { store: self.store.clone(), code, from_disk };
+        let read = move || Scan::read(&slivers, &ids, axis, &from, lost, enough);
         let (scans, bytes) = self.read_for_repair(read).await?;
+        if from_disk {
+            let sound = Vec::from_iter(scans.iter().flatten().flat_map(Scan::slivers));
+            self.note_read_back(switches, axis.other(), &sound);
+            if let Some(&(last, _)) = sound.last().filter(|_| call.point.is_some()) {
+                self.state.lock().unread.note_scan(axis.other(), last, Instant::now());
+            }
+        }
         let count = scans.len();
         for ((id, mut slot), scan) in locked.into_iter().zip(scans) {
             if let Some(scan) = scan {

@@ -10,7 +10,10 @@ use protocol::{
 };
 use store::{DiskKind, Store};
 
-use crate::{long_reads, serve::read_verified};
+use crate::{
+    long_reads,
+    serve::{read_verified, read_verified_from_disk},
+};
 
 /// The symbols that one read of a stripe's slivers gave.
 pub struct Scan {
@@ -30,17 +33,25 @@ struct Given {
     checksums: Vec<u8>,
 }
 
+/// What a scan is read from.
+pub struct Slivers {
+    pub store: Store,
+    pub code: Code,
+    /// No sliver comes from memory, so that the scan can count as reading back.
+    pub from_disk: bool,
+}
+
 impl Scan {
     /// Scans the first of these stripes, until it has read `enough`. Says how much it did read.
     pub fn read(
-        store: &Store,
-        code: Code,
+        slivers: &Slivers,
         ids: &[StripeId],
         axis: Axis,
         from: &[Shard],
         lost: ShardSet,
         enough: usize,
     ) -> (Vec<Option<Scan>>, usize) {
+        let (store, code) = (&slivers.store, slivers.code);
         let (lost_shards, lost) = (Vec::from_iter(lost.iter()), Arc::new(lost));
         let (mut scans, mut bytes) = (vec![], 0);
         let scan = |id: StripeId| {
@@ -63,7 +74,7 @@ impl Scan {
         }
         let found =
             || scans.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?.stripe)));
-        let read = read_slivers(store, code, found().map(|it| it.1), axis.other(), from);
+        let read = slivers.read(found().map(|it| it.1), axis.other(), from);
         let named = found().flat_map(|(place, _)| from.iter().map(move |&shard| (place, shard)));
         let slivers = named.zip(read).filter_map(|((place, shard), it)| Some((place, shard, it?)));
         let slivers = Vec::from_iter(slivers);
@@ -87,6 +98,11 @@ impl Scan {
         }
         scans.iter_mut().flatten().for_each(|scan| scan.given.sort_by_key(|given| given.shard));
         (scans, bytes)
+    }
+
+    /// The slivers that it has read and verified.
+    pub fn slivers(&self) -> impl Iterator<Item = (StripeId, Shard)> {
+        self.given.iter().map(|given| (self.stripe.id, given.shard))
     }
 
     pub fn bytes(&self) -> usize {
@@ -126,20 +142,23 @@ impl Scan {
     }
 }
 
-/// These shards of each stripe in turn, read as they lie on the disk.
-fn read_slivers(
-    store: &Store,
-    code: Code,
-    stripes: impl Iterator<Item = Stripe>,
-    axis: Axis,
-    shards: &[Shard],
-) -> Vec<Option<Bytes>> {
-    if store.kind() == DiskKind::Hdd {
-        let wanted = stripes.map(|stripe| (stripe, shards.to_vec())).collect();
-        let all = Fetch { portion: Portion::Whole(axis), wanted };
-        return long_reads::read(store, code, &all, Purpose::Rebuild);
+impl Slivers {
+    /// These shards of each stripe in turn, read as they lie on the disk.
+    fn read(
+        &self,
+        stripes: impl Iterator<Item = Stripe>,
+        axis: Axis,
+        shards: &[Shard],
+    ) -> Vec<Option<Bytes>> {
+        let Slivers { ref store, code, from_disk } = *self;
+        if store.kind() == DiskKind::Hdd {
+            let wanted = stripes.map(|stripe| (stripe, shards.to_vec())).collect();
+            let all = Fetch { portion: Portion::Whole(axis), wanted };
+            return long_reads::read(store, code, &all, Purpose::Rebuild, from_disk);
+        }
+        let read = if from_disk { read_verified_from_disk } else { read_verified };
+        stripes.flat_map(|it| read(store, code, &it, axis, shards, Purpose::Rebuild)).collect()
     }
-    stripes.flat_map(|it| read_verified(store, code, &it, axis, shards, Purpose::Rebuild)).collect()
 }
 
 /// The answer to a call, so far.
@@ -213,7 +232,8 @@ mod tests {
         store.put(slivers, Purpose::Copy).await.unwrap();
 
         let (before, lost) = (disk.state().direct_reads, ShardSet::from_iter([Shard(0)]));
-        let (scans, _) = Scan::read(&store, code, &ids, axis.other(), &[shard], lost, usize::MAX);
+        let slivers = Slivers { store, code, from_disk: false };
+        let (scans, _) = Scan::read(&slivers, &ids, axis.other(), &[shard], lost, usize::MAX);
         assert_eq!(disk.state().direct_reads - before, 1);
         for (nth, scan) in scans.iter().enumerate() {
             assert_eq!(scan.as_ref().is_some_and(|it| it.given_by(shard).is_some()), nth != 5);

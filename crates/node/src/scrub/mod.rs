@@ -8,8 +8,12 @@
 mod read_back;
 mod runner;
 mod schedule;
+mod unread;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use protocol::{
@@ -23,8 +27,8 @@ use tokio::{
 };
 
 #[cfg(test)]
-pub(crate) use self::read_back::tests::{on_a_hard_disk, read_all_back};
-pub use self::{read_back::Unread, runner::run};
+pub(crate) use self::read_back::tests::on_a_hard_disk;
+pub use self::{runner::run, unread::Unread};
 use crate::{
     Node,
     serve::verified,
@@ -50,6 +54,8 @@ pub struct Scrubber {
     hurried: Notify,
     /// There are slices to read back.
     listed: Notify,
+    /// A step of that waits for the disk.
+    pub is_reading_back: AtomicBool,
     /// Every slice has had a pass that began at or after this commit number, and the ledger knows.
     scrubbed: watch::Sender<CommitNumber>,
     schedule: Mutex<schedule::Schedule>,
@@ -64,6 +70,7 @@ impl Scrubber {
             wanted: Mutex::default(),
             hurried: Notify::new(),
             listed: Notify::new(),
+            is_reading_back: AtomicBool::new(false),
             scrubbed: watch::Sender::default(),
             schedule: Mutex::default(),
             refused: Mutex::default(),
@@ -155,29 +162,31 @@ impl Node {
         unread: &mut StripeSet,
         bytes: usize,
     ) -> Result<Step, RpcError> {
-        let read = self.threads.clone().run(self.next_read(slices, unread, bytes)?);
+        let verify = move |store: &Store, slices: &[Slice], stripes: &_| match *slices {
+            [slice] => store.verify(slice, stripes, bytes),
+            _ => store.verify_across(slices, stripes, bytes),
+        };
+        let read = self.threads.clone().run(self.next_read(slices, unread, verify)?);
         let (step, read) = self.scrubber.reads.watch(read).await?;
         *unread -= &read;
         Ok(step)
     }
 
     /// That read, which blocks. It also gives the stripes that it has covered.
-    fn next_read(
+    fn next_read<V: FnOnce(&Store, &[Slice], &StripeSet) -> Verified>(
         &self,
         slices: &[Slice],
         unread: &StripeSet,
-        bytes: usize,
-    ) -> Result<impl FnOnce() -> (Step, StripeSet) + use<>, RpcError> {
+        verify: V,
+    ) -> Result<impl FnOnce() -> (Step, StripeSet) + use<V>, RpcError> {
         let (store, code, slices) = (self.store.clone(), self.joined()?.code, slices.to_vec());
         let axes = code.axes();
         let page = StripeSet::from_iter(unread.iter().take(STRIPES_A_READ));
         Ok(move || {
             // Beforehand, since one that is healed during the read may not have been read.
             let missing = incomplete(&store, axes, &slices, &page);
-            let Verified { bytes, sound, mut failed, mut refused, rest } = match slices[..] {
-                [slice] => store.verify(slice, &page, bytes),
-                _ => store.verify_across(&slices, &page, bytes),
-            };
+            let Verified { bytes, sound, mut failed, mut refused, rest } =
+                verify(&store, &slices, &page);
             for Sliver { stripe, shard, axis, bytes } in sound {
                 if verified(&store, code, &stripe, axis, shard, bytes).is_none() {
                     failed.insert(stripe.id.number);

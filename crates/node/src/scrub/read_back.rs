@@ -5,21 +5,22 @@
 //! whatever repair leaves of the repair rate and of the disk, until that would make the change late.
 //! The ledger keeps which slices are done, so a restart repeats only those that were under way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use protocol::{
-    Axis, Code, Cursor, Purpose, Shard, Slice, Stripe, StripeId, StripeSet,
+    Axis, Code, Cursor, Purpose, Shard, Stripe, StripeId, StripeSet,
     to_node::{Fetch, Fetched},
 };
 use store::DiskKind;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::STRIPES_A_READ;
+use super::unread::{Page, Part, Speeds};
 use crate::{
     Node,
     answer::Answer,
-    serve::{read, unblock, verified},
-    throttle::FIRST_SHARE,
+    local_state::LocalState,
+    serve::{read, read_verified_from_disk, unblock},
+    volume::FollowedVolume,
 };
 
 /// On flash a stripe's slivers lie side by side, so several slices take fewer reads together. But
@@ -33,141 +34,37 @@ const HARD_DISK_STEP: usize = 16 << 20;
 /// Before a read that the disk has refused, or has not answered, is made again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// For the last read's damage to be counted, and for the report to reach the ledger.
-const TIME_TO_REPORT: Duration = Duration::from_secs(5);
-
-/// What is left to read since the last switch. There is no I/O here.
-#[derive(Default)]
-pub struct Unread {
-    /// A read that began before a switch says nothing of the time after it.
-    switches: u64,
-    slices: BTreeMap<Slice, Left>,
-    /// When the running change is.
-    pub due: Option<Instant>,
-    /// The node's average when the slices were listed, for one stripe of one slice.
-    stripe_bytes: f64,
-}
-
-struct Left {
-    untried: StripeSet,
-    /// These are tried again once all else has been, so that they hold up no other slice.
-    refused: StripeSet,
-}
-
-/// The stripes for one read, and the slices of one volume that it is made in.
-struct Page {
-    switches: u64,
-    slices: Vec<Slice>,
-    stripes: StripeSet,
-    /// All that is left has been refused before.
-    begins_again: bool,
-}
-
-impl Unread {
-    pub fn begin_anew(&mut self) {
-        *self = Unread { switches: self.switches + 1, ..Unread::default() };
-    }
-
-    pub fn is_read(&self, slice: Slice) -> bool {
-        self.slices.get(&slice).is_some_and(|it| it.untried.is_empty() && it.refused.is_empty())
-    }
-
-    /// Added up over the slices.
-    pub fn stripes(&self) -> u64 {
-        self.slices.values().map(|it| it.untried.len() + it.refused.len()).sum()
-    }
-
-    /// Whether reading must now go ahead of repair. The change can give up on a holder that is healing
-    /// damage, but not on all the helpers that it keeps from reading. If it is too late anyway, repair
-    /// had better have the rate.
-    fn is_urgent(&self, debt: usize, rate: u64, now: Instant) -> bool {
-        let needed = self.seconds_needed(debt, rate);
-        let urgent = needed..needed / FIRST_SHARE + TIME_TO_REPORT.as_secs_f64();
-        self.seconds_left(now).is_some_and(|left| urgent.contains(&left))
-    }
-
-    /// Whether repair has kept it from reading for so long that the reading would take half of the
-    /// time that is left.
-    fn is_behind(&self, rate: u64, now: Instant) -> bool {
-        self.seconds_left(now).is_some_and(|left| left < 2.0 * self.seconds_needed(0, rate))
-    }
-
-    fn seconds_needed(&self, debt: usize, rate: u64) -> f64 {
-        (debt as f64 + self.stripes() as f64 * self.stripe_bytes) / rate as f64
-    }
-
-    fn seconds_left(&self, now: Instant) -> Option<f64> {
-        self.due.map(|due| due.saturating_duration_since(now).as_secs_f64())
-    }
-
-    fn has(&self, stripe: StripeId, shard: Shard) -> bool {
-        self.slices.get(&stripe.slice(shard)).is_some_and(|it| it.untried.contains(stripe.number))
-    }
-
-    /// Takes in slivers that were sound on the disk, in a read that began after so many switches.
-    fn note_sound(&mut self, switches: u64, slivers: impl Iterator<Item = (StripeId, Shard)>) {
-        for (stripe, shard) in slivers.filter(|_| switches == self.switches) {
-            if let Some(left) = self.slices.get_mut(&stripe.slice(shard)) {
-                left.untried.remove(stripe.number);
-            }
-        }
-    }
-
-    /// Fixes what has to be read of a slice, so that no amount of uploading or healing adds to it.
-    fn list(&mut self, slice: Slice, held: impl FnOnce() -> StripeSet) {
-        self.slices
-            .entry(slice)
-            .or_insert_with(|| Left { untried: held(), refused: StripeSet::new() });
-    }
-
-    fn next(&mut self, most_slices: usize) -> Option<Page> {
-        let begins_again = self.slices.values().all(|it| it.untried.is_empty());
-        if begins_again {
-            self.slices.values_mut().for_each(|it| it.untried = std::mem::take(&mut it.refused));
-        }
-        let left = || self.slices.iter().filter(|(_, it)| !it.untried.is_empty());
-        let (first, Left { untried, .. }) = left().next()?;
-        let stripes = StripeSet::from_iter(untried.iter().take(STRIPES_A_READ));
-        let alike = left().take_while(|(it, _)| it.volume == first.volume);
-        let alike = alike.filter(|(_, it)| !it.untried.is_disjoint(&stripes));
-        let slices = alike.map(|(&slice, _)| slice).take(most_slices).collect();
-        Some(Page { switches: self.switches, slices, stripes, begins_again })
-    }
-
-    fn note(&mut self, page: &Page, tried: &StripeSet, refused: &StripeSet) {
-        for slice in page.slices.iter().filter(|_| page.switches == self.switches) {
-            let left = self.slices.get_mut(slice).expect("only a switch takes one off the list");
-            left.refused |= refused & &left.untried;
-            left.untried -= tried;
-        }
-    }
-}
+/// While it leaves the disk to repair, it looks this often whether it still may.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 impl Node {
     /// To be called with each heartbeat response.
     pub(crate) fn list_unread(&self) {
-        let state = &mut *self.state.lock();
-        if state.unread.slices.is_empty() && !state.assignments.unread.is_empty() {
-            let slices = state.assignments.held.iter().chain(&state.assignments.kept);
-            let stripes: u64 = slices.map(|&it| self.store.held(it, Axis::Primary).len()).sum();
-            state.unread.stripe_bytes =
-                self.store.stats().stored_bytes as f64 / stripes.max(1) as f64;
+        let LocalState { unread, assignments, volumes, .. } = &mut *self.state.lock();
+        if !unread.is_listed() && !assignments.unread.is_empty() {
+            let held = |&slice| Axis::BOTH.map(|axis| self.store.held(slice, axis).len());
+            let slivers: u64 = self.store.slices().iter().flat_map(held).sum();
+            unread.sliver_bytes = self.store.stats().stored_bytes as f64 / slivers.max(1) as f64;
         }
-        for &slice in &state.assignments.unread {
-            state.unread.list(slice, || self.store.held(slice, Axis::Primary));
+        for &slice in &assignments.unread {
+            unread.list(slice, |axis| self.store.held(slice, axis));
             self.scrubber.listed.notify_one();
         }
+        unread.drop_garbage(|volume, stripes| garbage(volumes.get(&volume)?, stripes));
+    }
+
+    fn speeds(&self) -> Speeds {
+        Speeds { rate: self.reading.rate(), disk: self.store.background_rate() }
     }
 
     /// Whether a read for repair had better count as reading back too, since there may be no time to
     /// read its slivers twice. For that it must go around the page cache, which would cost a hard
-    /// disk a seek for each sliver. And under Red Stuff it would leave the other axis unread.
-    pub(crate) fn should_read_back(&self, code: Code, call: &Fetch) -> bool {
-        let unread = &self.state.lock().unread;
-        code.axes() == [call.portion.axis()]
-            && self.store.kind() == DiskKind::Flash
-            && unread.is_behind(self.reading.rate(), Instant::now())
-            && named(call).any(|(stripe, shard)| unread.has(stripe, shard))
+    /// disk a seek for each sliver.
+    pub(crate) fn should_read_back(&self, call: &Fetch) -> bool {
+        let (speeds, unread) = (self.speeds(), &self.state.lock().unread);
+        self.store.kind() == DiskKind::Flash
+            && named(call).any(|sliver| unread.has(call.portion.axis(), sliver))
+            && unread.is_behind(speeds, Instant::now())
     }
 
     pub(crate) async fn fetch_and_read_back(
@@ -177,45 +74,55 @@ impl Node {
         purpose: Purpose,
     ) -> Answer<Fetched> {
         let (store, switches) = (self.store.clone(), self.state.lock().unread.switches);
-        let slivers = Vec::from_iter(named(&call));
+        let (axis, slivers) = (call.portion.axis(), Vec::from_iter(named(&call)));
         let from_disk = move |stripe: &Stripe, axis, shards: &[Shard]| {
-            let found = shards.iter().zip(store.read_from_disk(stripe, axis, shards, purpose));
-            found.map(|(&shard, it)| verified(&store, code, stripe, axis, shard, it?)).collect()
+            read_verified_from_disk(&store, code, stripe, axis, shards, purpose)
         };
         let (fetched, body) = self.read_for_repair(move || read(code, &call, from_disk)).await??;
         let sound = slivers.into_iter().zip(&fetched.0).filter_map(|(it, len)| len.map(|_| it));
-        self.state.lock().unread.note_sound(switches, sound);
+        self.note_read_back(switches, axis, &Vec::from_iter(sound));
         Ok((fetched, body))
+    }
+
+    /// Takes in slivers that a read for repair has found sound on the disk itself. It began after so
+    /// many switches. What it found damaged is still unread, so reading back will count that.
+    pub(crate) fn note_read_back(&self, switches: u64, axis: Axis, sound: &[(StripeId, Shard)]) {
+        let unread = &mut self.state.lock().unread;
+        unread.note_sound(switches, axis, sound);
+        if unread.is_all_read() {
+            self.news.notify_one();
+        }
     }
 
     pub(crate) async fn read_back(&self) {
         // A hard disk has each slice in files of its own.
         let most_slices = if self.store.kind() == DiskKind::Hdd { 1 } else { SLICES_A_READ };
         // Paid after each read, since only the disk knows the slivers' sizes.
-        let mut debt = 0;
+        let (mut debt, mut switches) = (0, 0);
         loop {
-            let Some(page) = self.state.lock().unread.next(most_slices) else {
-                self.scrubber.listed.notified().await;
-                continue;
-            };
-            if page.begins_again {
-                sleep(RETRY_PAUSE).await;
-            }
-            while debt > 0 && self.state.lock().unread.switches == page.switches {
-                let (rate, now) = (self.reading.rate(), Instant::now());
-                if self.state.lock().unread.is_urgent(debt, rate, now) {
-                    self.reading.pay_first(&mut debt).await;
-                } else {
-                    self.reading.pay_from_spare(&mut debt).await;
+            let speeds = self.speeds();
+            let (is_done, is_urgent) = {
+                let unread = &self.state.lock().unread;
+                // What is left of it was an earlier change's, whose bound allowed for it.
+                if std::mem::replace(&mut switches, unread.switches) != switches {
+                    debt = 0;
                 }
-            }
-            // What is left of the debt was an earlier change's, whose bound allowed for it.
-            debt = 0;
-            // The disk's scheduler takes turns by the request, and a helper makes one for each
-            // sliver. With 2 MB of this between every two, its read would seem to have hung.
-            _ = self.repair_reads.subscribe().wait_for(|&reads| reads == 0).await;
-            if self.state.lock().unread.switches == page.switches {
-                debt = self.read_page(&page).await;
+                (unread.is_all_read(), unread.is_urgent(debt, speeds, Instant::now()))
+            };
+            self.disk_turns.put_reading_first(is_urgent);
+            if is_done {
+                self.scrubber.listed.notified().await;
+            } else if debt > 0 && is_urgent {
+                self.reading.pay_first(&mut debt).await;
+            } else if debt > 0 {
+                self.reading.pay_from_spare(&mut debt).await;
+            } else if timeout(LOOK_EVERY, self.disk_turns.until_repair_pauses()).await.is_ok() {
+                let page = self.state.lock().unread.next(most_slices, is_urgent, Instant::now());
+                match page {
+                    Some(page) if page.begins_again => sleep(RETRY_PAUSE).await,
+                    Some(page) => debt = self.read_page(&page).await,
+                    None => sleep(LOOK_EVERY).await,
+                }
             }
         }
     }
@@ -223,21 +130,27 @@ impl Node {
     /// Reads the first of its stripes, and gives the bytes.
     async fn read_page(&self, page: &Page) -> usize {
         let volume = page.slices[0].volume;
-        // Garbage may be kept for days, and the bound doesn't allow for it.
-        let garbage = match self.state.lock().volumes.get(&volume).map(|it| it.live_set()) {
-            Some(it) if matches!(it.cursor(), Cursor::Whole(_)) => it.garbage(&page.stripes),
-            _ => StripeSet::new(),
-        };
+        let garbage =
+            self.state.lock().volumes.get(&volume).and_then(|it| garbage(it, &page.stripes));
+        let garbage = garbage.unwrap_or_default();
         let read = async {
             let wanted = &page.stripes - &garbage;
-            let axes = self.joined()?.code.axes().len();
+            let axis =
+                |part: &Part| if let Part::Slivers(axis) = *part { Some(axis) } else { None };
+            let axes = Vec::from_iter(page.parts.iter().filter_map(axis));
             let bytes = match self.store.kind() {
-                DiskKind::Hdd => self.reading.step_up_to(HARD_DISK_STEP) / axes,
+                DiskKind::Hdd => self.reading.step_up_to(HARD_DISK_STEP) / page.parts.len(),
                 DiskKind::Flash => self.reading.step_bytes(),
+            };
+            let verify = move |store: &store::Store, slices: &[_], stripes: &_| match axes[..] {
+                [] => store.verify_lists(slices, stripes),
+                _ => store.verify_slivers(slices, &axes, stripes, bytes),
             };
             // For days on end it would hold one of the few threads that repair has. It computes
             // next to nothing, and the disk's scheduler puts it behind editors all the same.
-            let read = unblock(self.next_read(&page.slices, &wanted, bytes)?);
+            let read = unblock(self.next_read(&page.slices, &wanted, verify)?);
+            self.scrubber.is_reading_back.store(true, Relaxed);
+            scopeguard::defer! { self.scrubber.is_reading_back.store(false, Relaxed) }
             self.scrubber.reads.watch(read).await?
         };
         let Ok((step, read)) = read.await else {
@@ -252,11 +165,17 @@ impl Node {
         if let Some(followed) = state.volumes.get_mut(&volume) {
             followed.look_again(&tried, &self.lacking());
         }
-        if state.unread.slices.keys().all(|&slice| state.unread.is_read(slice)) {
+        if state.unread.is_all_read() {
             self.news.notify_one();
         }
         step.bytes
     }
+}
+
+/// It may be kept for days, and the bound doesn't allow for it. Only a whole live set can tell.
+fn garbage(volume: &FollowedVolume, stripes: &StripeSet) -> Option<StripeSet> {
+    let live_set = volume.live_set();
+    matches!(live_set.cursor(), Cursor::Whole(_)).then(|| live_set.garbage(stripes))
 }
 
 fn named(call: &Fetch) -> impl Iterator<Item = (StripeId, Shard)> {
@@ -268,9 +187,12 @@ pub(crate) mod tests {
     use std::sync::{Arc, mpsc};
 
     use erasure::WorkerPool;
+    use futures::FutureExt;
     use protocol::{
-        ClusterId, Code, CommitNumber, Extent, Incarnation, NodeId, Purpose, Sealed, Secret, Shard,
-        StripeId, StripeNumber, Volume, to_coordinator::Joined,
+        ClusterId, Code, CommitNumber, Extent, Incarnation, Many, NodeId, Purpose, Sealed, Secret,
+        Shard, Slice, StripeId, Volume,
+        to_coordinator::Joined,
+        to_node::{Gave, ScanPoint, Symbols},
     };
     use store::{Limits, Sliver, memory::MemoryDisk};
     use wire::Network;
@@ -282,87 +204,15 @@ pub(crate) mod tests {
         Slice { volume: Volume(volume), shard: Shard(shard) }
     }
 
-    fn stripes(numbers: std::ops::Range<u64>) -> StripeSet {
-        numbers.map(StripeNumber).collect()
-    }
-
-    #[test]
-    fn only_what_was_held_at_the_switch_is_read_and_a_volume_s_slices_share_reads() {
-        let mut unread = Unread::default();
-        assert!(!unread.is_read(slice(0, 0)), "it isn't listed yet");
-        for (slice, held) in
-            [(slice(0, 0), 0), (slice(0, 1), 4), (slice(0, 2), 4), (slice(1, 0), 4)]
-        {
-            unread.list(slice, || stripes(0..held));
-            unread.list(slice, || stripes(0..100));
-        }
-        assert!(unread.is_read(slice(0, 0)));
-        assert_eq!(unread.stripes(), 12);
-        for expected in [&[slice(0, 1), slice(0, 2)][..], &[slice(1, 0)]] {
-            let page = unread.next(16).unwrap();
-            assert_eq!((&page.slices[..], &page.stripes), (expected, &stripes(0..4)));
-            assert!(!unread.is_read(expected[0]));
-            unread.note(&page, &page.stripes, &StripeSet::new());
-            assert!(unread.is_read(expected[0]));
-        }
-        assert!(unread.next(16).is_none());
-    }
-
-    #[test]
-    fn a_refused_read_leaves_its_slice_unread_and_holds_up_no_other() {
-        let (mut unread, refused) = (Unread::default(), stripes(1..2));
-        (0..2).for_each(|shard| unread.list(slice(0, shard), || stripes(0..4)));
-        for refused in [&refused, &StripeSet::new(), &refused] {
-            let page = unread.next(1).unwrap();
-            unread.note(&page, &page.stripes, refused);
-        }
-        assert_eq!([0, 1].map(|shard| unread.is_read(slice(0, shard))), [false, true]);
-        let page = unread.next(1).unwrap();
-        assert_eq!(page.stripes, refused);
-        unread.note(&page, &refused, &StripeSet::new());
-        assert!(unread.is_read(slice(0, 0)));
-    }
-
-    #[test]
-    fn a_read_that_began_before_a_switch_does_not_count_after_it() {
-        let mut unread = Unread::default();
-        unread.list(slice(0, 0), || stripes(0..4));
-        let page = unread.next(1).unwrap();
-        unread.begin_anew();
-        unread.list(slice(0, 0), || stripes(0..4));
-        unread.note(&page, &page.stripes, &StripeSet::new());
-        assert_eq!(unread.stripes(), 4);
-    }
-
-    #[test]
-    fn reading_goes_ahead_of_repair_only_when_it_must_and_while_that_keeps_the_bound() {
-        let (mut unread, now) =
-            (Unread { stripe_bytes: 1000.0, ..Unread::default() }, Instant::now());
-        unread.list(slice(0, 0), || stripes(0..90));
-        assert!(!unread.is_urgent(0, 1000, now), "no change is running");
-        for (seconds_left, is_urgent) in [(106, false), (104, true), (91, true), (89, false)] {
-            unread.due = Some(now + Duration::from_secs(seconds_left));
-            assert_eq!(unread.is_urgent(0, 1000, now), is_urgent, "{seconds_left} s left");
-        }
-    }
-
-    #[test]
-    fn a_repair_s_read_counts_only_for_its_own_slivers_and_not_across_a_switch() {
-        let mut unread = Unread::default();
-        let first = || [(StripeId { volume: Volume(0), number: StripeNumber(0) }, Shard(0))];
-        unread.begin_anew();
-        (0..2).for_each(|shard| unread.list(slice(0, shard), || stripes(0..2)));
-        unread.note_sound(0, first().into_iter());
-        assert_eq!(unread.stripes(), 4);
-        unread.note_sound(1, first().into_iter());
-        assert_eq!(unread.stripes(), 3);
-    }
-
     /// A node with so many extents of one slice on a hard disk, 1 MB of each on either axis or a
     /// little less, and all of them unread.
     pub async fn on_a_hard_disk(extents: u64) -> (Arc<Node>, MemoryDisk) {
+        on_a_disk(Limits::HDD, Purpose::Copy, extents).await
+    }
+
+    async fn on_a_disk(limits: Limits, purpose: Purpose, extents: u64) -> (Arc<Node>, MemoryDisk) {
         let (disk, secrets) = (MemoryDisk::new(0), Secret([1; 32]).into());
-        disk.state().limits = Limits { commit_interval: Duration::ZERO, ..Limits::HDD };
+        disk.state().limits = Limits { commit_interval: Duration::ZERO, ..limits };
         let config = Config {
             name: "node".into(),
             data_dir: "node".into(),
@@ -395,13 +245,13 @@ pub(crate) mod tests {
         };
         for extent in (0..extents).map(Extent) {
             let both = |place| Axis::BOTH.map(|axis| sliver(extent.stripe(place), axis));
-            node.store.put((0..32).flat_map(both).collect(), Purpose::Copy).await.unwrap();
+            node.store.put((0..32).flat_map(both).collect(), purpose).await.unwrap();
         }
-        node.state.lock().unread.list(held, || node.store.held(held, Axis::Primary));
+        node.state.lock().unread.list(held, |axis| node.store.held(held, axis));
         (node, disk)
     }
 
-    pub async fn read_all_back(node: &Node) {
+    async fn read_all_back(node: &Node) {
         tokio::select! { () = node.read_back() => {}, () = node.news.notified() => {} }
         assert!(node.state.lock().unread.is_read(slice(0, 0)));
     }
@@ -433,5 +283,92 @@ pub(crate) mod tests {
         };
         let (_, (), requests) = futures::join!(repair, read_all_back(&node), meanwhile);
         assert_eq!(requests, 0);
+    }
+
+    /// The disk is what limits repair, so some read for it is always under way or waiting.
+    #[tokio::test]
+    async fn a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound() {
+        let (node, _) = on_a_hard_disk(1).await;
+        tokio::time::pause();
+        let bound = Duration::from_secs(600);
+        node.state.lock().unread.due = Some(Instant::now() + bound);
+        let repair = async |ms| {
+            loop {
+                let read = async { sleep(Duration::from_millis(ms)).map(Ok::<_, ()>).await };
+                node.disk_turns.for_repair(read).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = futures::future::join(repair(101), repair(103)) => {}
+            read = timeout(bound, read_all_back(&node)) => read.expect("it is unread at the bound"),
+        }
+    }
+
+    /// Has the node give symbols from all its slivers, to rebuild this axis.
+    async fn help(node: &Arc<Node>, axis: Axis, lost: &[u32]) -> Gave {
+        let call = Symbols {
+            volume: Volume(0),
+            axis,
+            stripes: node.store.held(slice(0, 0), axis.other()),
+            from: vec![Shard(0)],
+            targets: vec![Shard(1)],
+            checksums_from: vec![],
+            lost: lost.iter().copied().collect(),
+            point: Some(ScanPoint(0)),
+            is_troubled: false,
+        };
+        let (mut answers, _) =
+            node.clone().symbols(Many(vec![call]), Default::default()).await.unwrap();
+        answers.remove(0).unwrap().0
+    }
+
+    #[tokio::test]
+    async fn a_helper_that_has_restarted_asks_for_the_lost_shards() {
+        let (node, _) = on_a_hard_disk(1).await;
+        for (lost, asks) in [(&[][..], true), (&[1, 2], false), (&[], false)] {
+            assert_eq!(help(&node, Axis::Primary, lost).await.lacks_lost, asks);
+        }
+    }
+
+    #[tokio::test]
+    async fn what_a_helper_has_scanned_is_not_read_again() {
+        for limits in [Limits::HDD, Limits::FLASH] {
+            let (node, disk) = on_a_disk(limits, Purpose::Copy, 10).await;
+            let stored = node.store.stats().stored_bytes as usize;
+            help(&node, Axis::Primary, &[]).await;
+            let before = disk.state().direct_bytes;
+            read_all_back(&node).await;
+            let bytes = disk.state().direct_bytes - before;
+            assert!((stored / 3..stored * 2 / 3).contains(&bytes), "it read {bytes} of {stored}");
+        }
+    }
+
+    /// The slivers have just been written and read, so memory has sound copies of what it can.
+    #[tokio::test]
+    async fn a_scan_hides_no_rot_from_reading_back() {
+        let (copy, upload) = (Purpose::Copy, Purpose::Upload);
+        for (limits, purpose) in
+            [(Limits::HDD, upload), (Limits::HDD, copy), (Limits::FLASH, upload)]
+        {
+            let mut lost = vec![];
+            for is_scanned in [false, true] {
+                let (node, disk) = on_a_disk(limits, purpose, 2).await;
+                let held = || Axis::BOTH.map(|axis| node.store.held(slice(0, 0), axis).len());
+                for number in node.store.held(slice(0, 0), Axis::Primary) {
+                    node.store.describe(slice(0, 0), number).unwrap();
+                }
+                let files = disk.state().extents();
+                for (file, bytes) in files.into_iter().filter(|it| !it.0.starts_with("identity")) {
+                    bytes.step_by(10_000).for_each(|at| disk.state().rot(&file, at, 1));
+                }
+                for axis in Axis::BOTH.into_iter().filter(|_| is_scanned) {
+                    help(&node, axis, &[]).await;
+                }
+                read_all_back(&node).await;
+                lost.push(held());
+            }
+            assert_eq!(lost, [[0, 0]; 2], "{limits:?}");
+        }
     }
 }

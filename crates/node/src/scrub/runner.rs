@@ -7,7 +7,7 @@ use protocol::{
     fixity::{Date, Stamp, SyncScrubs},
 };
 use store::DiskKind;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{LONGEST_READ, Step, schedule::Duty};
 use crate::Node;
@@ -173,6 +173,10 @@ impl Runner<'_> {
         unread: &mut StripeSet,
     ) -> Result<Step, RpcError> {
         let (node, scrubber) = (self.node, &self.node.scrubber);
+        // A change is having everything read as it is, and may have no disk to spare for a second time.
+        while scrubber.wanted().is_none() && node.state.lock().unread.is_awaited() {
+            _ = timeout(RETRY_PAUSE, scrubber.hurried.notified()).await;
+        }
         self.check_assigned(slices)?;
         if self.synced.0.elapsed() > SAVE_EVERY {
             self.sync().await?;

@@ -378,8 +378,8 @@ impl Fleet {
             |node: &NodeId| !is_due || self.member(*node).failed_in != Some(self.epoch);
         let mut healing = vec![];
         for volume in self.volumes() {
-            // The troubled have yet to read back, or stay and have found damage. If that outlasts
-            // the bound, it is by their own fault.
+            // The troubled stay and have found damage, or already count against f for what they
+            // have not read back. If that outlasts the bound, it is by their own fault.
             let (mut failed, mut slow, mut troubled) = (vec![], vec![], vec![]);
             for assignment in self.assignments(volume) {
                 let holder = self.member(assignment.holder);
@@ -398,9 +398,9 @@ impl Fleet {
                     && assignment.previous_holders.is_empty()
                 {
                     troubled.push(assignment.holder);
-                } else if !assignment.is_healed() {
+                } else if !assignment.is_healed() || assignment.reading == Reading::Due {
                     slow.push(assignment.holder);
-                } else if assignment.reading != Reading::Done {
+                } else if assignment.reading == Reading::Overdue {
                     troubled.push(assignment.holder);
                 }
             }

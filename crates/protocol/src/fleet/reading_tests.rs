@@ -38,12 +38,28 @@ fn a_change_waits_for_the_slices_that_stay_to_be_read_and_keeps_its_margin_meanw
     assert_eq!((fleet.change(), fleet.margin()), (None, 4));
 }
 
+fn settle_at_twice_the_bound(fleet: &mut Fleet) {
+    fleet.settle(fleet.gives_up_at().unwrap(), in_touch);
+}
+
+#[test]
+fn a_holder_that_is_still_reading_is_given_up_on_at_the_bound_only_if_it_has_failed() {
+    let mut fleet = changing();
+    ready(&mut fleet, 2..=10);
+    complete_but_unread(&mut fleet, [1]);
+    settle_at_the_bound(&mut fleet);
+    assert!(fleet.change().is_some(), "it gave up on a sound holder");
+    fleet.note_failure(NodeId(1));
+    settle_at_the_bound(&mut fleet);
+    assert_eq!(fleet.changes.last().unwrap().gave_up_on, ["n1"]);
+}
+
 #[test]
 fn a_holder_that_is_too_slow_to_be_read_counts_against_f_until_it_has_been() {
     let mut fleet = changing();
     ready(&mut fleet, 2..=10);
     complete_but_unread(&mut fleet, [1]);
-    settle_at_the_bound(&mut fleet);
+    settle_at_twice_the_bound(&mut fleet);
     assert_eq!(fleet.changes.last().unwrap().gave_up_on, ["n1"]);
     for _ in 0..2 {
         complete_but_unread(&mut fleet, [1]);
@@ -87,7 +103,7 @@ fn the_unread_and_the_failed_are_together_at_most_f() {
     fleet.settle(Duration::from_secs(1 << 30), in_touch);
     assert!(fleet.change().is_some());
     ready(&mut fleet, [1]);
-    settle_at_the_bound(&mut fleet);
+    settle_at_twice_the_bound(&mut fleet);
     assert_eq!((fleet.change(), fleet.margin()), (None, 0));
 }
 
@@ -96,7 +112,7 @@ fn a_successor_that_is_unread_releases_nobody_and_its_own_successor_inherits_the
     let mut fleet = changing();
     ready(&mut fleet, 1..=9);
     complete_but_unread(&mut fleet, [10]);
-    settle_at_the_bound(&mut fleet);
+    settle_at_twice_the_bound(&mut fleet);
     assert_eq!((fleet.change(), fleet.shares()[0].kept), (None, fleet.shares()[10].held));
 
     // The slices go back to the previous holder, whose copies may have rotted meanwhile.

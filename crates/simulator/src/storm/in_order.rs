@@ -29,6 +29,19 @@ pub const MOST_SCANS: f64 = 2.0;
 
 /// `most_scans` limits the helpers' reads: the busiest one's, and all taken together.
 pub async fn one_by_one(shape: Shape, scheme: Scheme, most_scans: f64) -> Option<Failure> {
+    crash_one_by_one(shape, scheme, most_scans, false).await
+}
+
+pub async fn rolling_restart(shape: Shape, scheme: Scheme) -> Option<Failure> {
+    crash_one_by_one(shape, scheme, MOST_SCANS, true).await
+}
+
+async fn crash_one_by_one(
+    shape: Shape,
+    scheme: Scheme,
+    most_scans: f64,
+    restarts: bool,
+) -> Option<Failure> {
     // There is room in f for many crashes.
     let scenario = shape.scenario_with_f(shape.shards * 5 / 16, scheme);
     let code = scenario.code;
@@ -40,6 +53,11 @@ pub async fn one_by_one(shape: Shape, scheme: Scheme, most_scans: f64) -> Option
     let stored = stores.map(|store| store.stats().stored_bytes).sum::<u64>() as f64;
 
     let began = advance_once(&change.cluster, &mut None).await;
+    for node in change.stayers.iter().chain(&change.newcomers).filter(|_| restarts) {
+        node.stop();
+        node.start(&change.cluster);
+        sleep(seconds(0.1)).await;
+    }
     let mut failed = vec![];
     for leaver in &change.leavers {
         failed.push(leaver.name());
@@ -49,13 +67,14 @@ pub async fn one_by_one(shape: Shape, scheme: Scheme, most_scans: f64) -> Option
         leaver.stop();
         sleep(seconds(0.04 * scan)).await;
     }
-    let bound = change.finish().await.changes.last().expect("it was made").bound_seconds;
+    let finished = change.finish().await.changes.pop().expect("it was made");
     let reads = Vec::from_iter(change.stayers.chunks(1).map(|node| Counters::of(node).read));
     let most = reads.iter().copied().fold(0.0, f64::max);
     judge(&[
         ("times T for which the busiest helper read", most / fullest, most_scans),
         ("scans by the helpers", reads.iter().sum::<f64>() / stored, most_scans),
-        ("seconds until the change finished", now() - began, bound),
+        ("seconds until the change finished", now() - began, finished.bound_seconds),
+        ("holders given up on", finished.gave_up_on.len() as f64, 0.0),
     ])
 }
 

@@ -113,6 +113,26 @@ fn a_scrub_of_flash_reads_many_headers_at_once() {
 }
 
 #[test]
+fn slivers_are_verified_without_their_lists_and_those_on_the_disk_though_memory_has_them() {
+    let disk = disk_of(Flash, 0);
+    disk.state().limits = Limits { tail_slivers: 200, ..Limits::FLASH };
+    let store = Stepped::open(&disk);
+    let alone = Vec::from_iter((0..200).map(|extent| key(extent, 0)));
+    store.wait(store.put(alone.iter().copied().map(plain).collect(), Purpose::Upload)).unwrap();
+    store.finish_chores();
+    let (slices, stripes) = ([slice(0)], set(&alone));
+    let sound = || store.verify_slivers(&slices, &Axis::BOTH, &stripes, usize::MAX).sound.len();
+    assert_eq!((sound(), store.verify_lists(&slices, &stripes).failed.len()), (200, 0));
+
+    let files = disk.state().extents();
+    for (file, bytes) in files.into_iter().filter(|it| it.0.starts_with("slice")) {
+        bytes.step_by(16).for_each(|at| disk.state().rot(&file, at, 1));
+    }
+    assert_eq!(sound(), 200);
+    assert_eq!(store.verify_lists(&slices, &stripes).failed.len(), 200);
+}
+
+#[test]
 fn only_uploads_to_a_hard_disk_are_written_twice() {
     for (kind, purpose, times) in [
         (Flash, Purpose::Upload, 1),

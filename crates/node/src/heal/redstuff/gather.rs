@@ -120,6 +120,7 @@ impl Batch<'_> {
                 checksums_from: carriers.iter().copied().collect(),
                 lost: source.news_of(self.lost),
                 point: self.point,
+                is_troubled: self.pass.is_troubled(),
             };
             let answer = node.healing.symbols.ask(source.node, &source.peer, schedule, call);
             answers.push(async move { (place, jobs, carriers, answer.await) });
@@ -127,6 +128,9 @@ impl Batch<'_> {
         while let Some((place, jobs, carriers, answer)) = answers.next().await {
             let source = &availability.sources()[place];
             reservation.arrived(answer.as_ref().map_or(0, |(_, body)| body.len()));
+            if answer.as_ref().is_ok_and(|(gave, _)| gave.lacks_lost) {
+                source.tell_again();
+            }
             match answer {
                 Ok((gave, body))
                     if self.take(place, &jobs, &carriers, &gave, body.as_ref()).is_some() => {}
