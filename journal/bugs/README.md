@@ -15,6 +15,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
 | [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
+| [change-23](change-23.md) | open at a limited rate | Under Red Stuff, the loss of a whole column makes a change late | `the_loss_of_a_whole_column_makes_no_change_late` | a fix helps only small stripes |
 | [change-19b](change-19b.md) | open on hard disks | Healing two epochs' rot outlasts the bound | `healing_two_epochs_of_rot_at_once_makes_no_change_late` | on flash, some reads bypass the cache |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | a fix didn't help |

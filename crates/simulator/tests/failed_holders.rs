@@ -28,6 +28,7 @@ tests! {
     a_successor_that_cannot_call_some_nodes_makes_no_change_late: "partly-cut-off",
     a_successor_whose_disk_hangs_makes_no_change_late: "hangs",
     healing_rot_leaves_the_helpers_time_to_read_back: "rots-twice",
+    small_stripes_that_have_lost_a_whole_column_make_no_change_late: "loses-column",
 }
 
 #[test]
@@ -47,6 +48,14 @@ fn on_flash_healing_rot_while_f_shards_are_down_makes_no_change_late() {
 
 mod known_bugs {
     use testkit::known_bug::expect_failure;
+
+    #[test]
+    fn the_loss_of_a_whole_column_makes_no_change_late() {
+        super::simulate(1, "loses-column-at-rate", &[]);
+        expect_failure("change-23", "seconds until", || {
+            super::simulate(1, "loses-column-at-rate", &["--red-stuff"]);
+        });
+    }
 
     /// About one seed in three shows it, and the first that does ends the test.
     #[test]

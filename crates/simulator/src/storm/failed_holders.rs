@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use clap::ValueEnum;
 use protocol::{
-    Scheme,
+    Scheme, Shard,
     report::{NodeState, Status},
     to_coordinator::Retire,
 };
@@ -46,6 +46,10 @@ pub enum FailedHolder {
     RotsOnFlash,
     /// They crash while those are healing, on flash
     RotsAndCrashes,
+    /// Five leavers crash that carry each other's checksums. Stripes are many, and the repair rate is no limit
+    LosesColumn,
+    /// The same with few stripes, at the usual rate. Under Red Stuff that shows change-23, which is still open
+    LosesColumnAtRate,
 }
 
 impl FailedHolder {
@@ -53,6 +57,9 @@ impl FailedHolder {
         use FailedHolder::*;
         if let RotsTwice | RotsOnBusyDisks | RotsOverlap | RotsOnFlash | RotsAndCrashes = self {
             return rots_twice(scheme, self).await;
+        }
+        if let LosesColumn | LosesColumnAtRate = self {
+            return loses_column(scheme, self).await;
         }
         let (nodes, leavers) = if let Returns | Thaws = self { (50, 4) } else { (20, 1) };
         let shape = Shape { nodes, leavers, blobs: 40, ..Storm::AtOnce.shape() };
@@ -133,6 +140,37 @@ async fn rots_twice(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
     }
     nodes[2..4].iter().for_each(|node| if how == RotsAndCrashes { node.stop() } else { rot(node) });
     judge_finish(&await_status(&cluster, |it| !it.changing).await, &nodes[..4])
+}
+
+/// No checksum is left for what the successors rebuild, so they must go by the stripes' roots.
+async fn loses_column(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
+    let is_limited = how == FailedHolder::LosesColumnAtRate;
+    let mut shape = Shape { nodes: 50, shards: 50, blobs: 40, ..Storm::AtOnce.shape() };
+    if !is_limited {
+        (shape.blobs, shape.blob_bytes, shape.stripe_size) = (1, 2_000_000, 4000);
+    }
+    let mut scenario = shape.scenario(scheme);
+    if !is_limited {
+        scenario.settings.repair_rate = Some(1 << 30);
+    }
+    let cluster = Cluster::start(scenario);
+    let stripe = shape.fill(&cluster).await[0];
+    let view = cluster.ask(async |client| client.refresh_view().await).await.expect("all is well");
+    let (fleet, code) = (&view.fleet, view.fleet.code);
+    let column = code.column_of(stripe.sliver_on(code, Shard(0)));
+    let holder = |it| fleet.assignments(stripe.id.volume)[stripe.shard_of(code, it).index()].holder;
+    let holders = Vec::from_iter(column.map(|it| Some(holder(it))));
+    let mut leavers = cluster.all(Role::Node);
+    leavers.retain(|it| holders.contains(&fleet.find(it.name())));
+
+    leavers.iter().for_each(|_| _ = cluster.add_node());
+    await_status(&cluster, |it| it.nodes.len() == shape.nodes + leavers.len()).await;
+    let retire = Retire { names: leavers.iter().map(|it| it.name().into()).collect(), undo: false };
+    cluster.ask(async |client| client.command(retire).await).await.expect("all is well");
+    leavers.iter().for_each(|it| it.stop());
+    advance_once(&cluster, &mut None).await;
+    await_status(&cluster, |it| it.changing).await;
+    judge_finish(&await_status(&cluster, |it| !it.changing).await, &leavers)
 }
 
 fn judge_finish(status: &Status, failed: &[Rc<Server>]) -> Option<Failure> {

@@ -9,7 +9,7 @@ mod gather;
 use std::collections::BTreeMap;
 
 use erasure::Plan;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{Axis, Code, Purpose, RpcError, Runs, Shard, ShardSet, Stripe, StripeSet};
 
 use self::gather::{Batch, Job, Rebuilt, decode};
@@ -32,6 +32,10 @@ const BYTES_PER_HELPER: usize = 3600;
 /// How often a batch that is short of helpers waits for silent ones, rather than waste the symbols
 /// that it has. A primary needs nearly every helper, and congestion silences a few each time.
 const RECALLS: usize = 3;
+
+/// Each whole decode waits for a round of calls and for a write, which small stripes must share.
+/// Large ones are held back by the bytes that they reserve.
+const DECODES_AT_ONCE: usize = 16;
 
 impl Pass<'_> {
     pub(super) async fn rebuild_from_symbols(
@@ -143,14 +147,13 @@ impl Pass<'_> {
             tracing::warn!(stripes = wrong.len(), first = %first.id, "rebuilt slivers failed their checksums");
         }
         let actions = self.actions(availability);
-        for (stripe, targets) in wrong.into_iter().chain(short) {
-            if actions.full_decode
-                || actions.decode_unverified && has_helpers(code, availability, axis, &stripe)
-            {
-                self.full_decode(availability, stripe, axis, targets).await?;
-            }
-        }
-        Ok(())
+        let may_decode = |(stripe, _): &(Stripe, _)| {
+            actions.full_decode
+                || actions.decode_unverified && has_helpers(code, availability, axis, stripe)
+        };
+        let decode = |(stripe, targets)| self.full_decode(availability, stripe, axis, targets);
+        let left = Vec::from_iter(wrong.into_iter().chain(short).filter(may_decode));
+        stream::iter(left).map(Ok).try_for_each_concurrent(DECODES_AT_ONCE, decode).await
     }
 }
 
