@@ -38,6 +38,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [store-6](store-6.md), A7 | fixed | A bad sector in a table cost the file | `a_bad_sector_in_a_table_costs_only_what_lies_in_that_sector` | none |
 | [store-10](store-10.md) | fixed | A bad sector in a header cost all its slivers | `a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector` | 110 bytes a sliver on hard disks |
 | [zeros](zeros.md) | fixed | A disk that gave zeros for a while lost its slivers | `a_disk_that_gives_zeros_for_a_while_loses_nothing` | three more reads for each of zeros |
+| [zeros-b](zeros-b.md) | fixed | Such a disk passed its spot checks | `a_disk_that_gives_zeros_fails_its_spot_check_though_it_has_no_sliver_to_read` | one more read for each check |
 | [recovery-1](recovery-1.md) | fixed | A rebuild gave a blob weaker stripes | `no_blob_is_left_with_weaker_stripes_than_it_had` | more shared stripes |
 | [recovery-2](recovery-2.md) | fixed | A rebuild that lacked nodes deleted the archive | `it_changes_nothing_without_more_than_f_shards_unless_their_volumes_are_given_up` | a memo on each node; `--abandon-volumes` |
 | [recovery-2b](recovery-2b.md) | fixed | A node that missed a switch hid its successor | `in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_for_its_shards` | a larger identity file in a change |

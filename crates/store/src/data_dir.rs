@@ -163,10 +163,13 @@ impl DataDir {
         self.unless_lost(|| self.read_once(name, range.start, len as usize, cache, purpose))
     }
 
-    fn check_for_zeros(&self) -> io::Result<()> {
+    /// Fails if an identity file gives zeros, and neither gives anything else.
+    pub fn check_for_zeros(&self) -> io::Result<()> {
         let read =
             |side| self.read_once(Name::Identity(side), 0, 16, Cache::Bypass, Purpose::Control);
-        match (0..2).all(|side| read(side).is_ok_and(|bytes| is_zeros(&bytes))) {
+        let mut found =
+            (0..2).filter_map(|side| read(side).ok()).filter(|it| !it.is_empty()).peekable();
+        match found.peek().is_some() && found.all(|bytes| is_zeros(&bytes)) {
             true => Err(io::Error::other("the disk gives nothing but zeros")),
             false => Ok(()),
         }

@@ -131,6 +131,35 @@ impl State {
         }
     }
 
+    pub fn sizes(&self) -> Vec<(String, u64)> {
+        self.names.iter().map(|(name, &at)| (name.clone(), self.inodes[at].cache.size)).collect()
+    }
+
+    /// Like rot, this and the next two happen behind the store's back, and are durable.
+    pub fn lose_file(&mut self, name: &str) {
+        self.names.remove(name);
+        self.durable_names.remove(name);
+    }
+
+    pub fn cut_file(&mut self, name: &str, size: u64) {
+        self.zero(name, size..u64::MAX);
+        let Inode { cache, platter, dirty, .. } = &mut self.inodes[self.names[name]];
+        dirty.split_off(&size.div_ceil(BLOCK));
+        for image in [cache, platter] {
+            image.blocks.split_off(&size.div_ceil(BLOCK));
+            image.size = image.size.min(size);
+        }
+    }
+
+    /// Holes stay holes.
+    pub fn zero(&mut self, name: &str, range: Range<u64>) {
+        let Inode { cache, platter, .. } = &mut self.inodes[self.names[name]];
+        for (number, block) in cache.blocks.iter_mut().chain(&mut platter.blocks) {
+            let within = |offset: u64| offset.saturating_sub(number * BLOCK).min(BLOCK) as usize;
+            Arc::make_mut(block)[within(range.start)..within(range.end)].fill(0);
+        }
+    }
+
     pub fn cut_power(&mut self) {
         for inode in &mut self.inodes {
             let chance = [0.0, 0.5, 0.95, 1.0][self.rng.random_range(0..4)];

@@ -185,6 +185,28 @@ fn a_disk_that_gives_zeros_for_a_while_loses_nothing() {
 }
 
 #[test]
+fn nor_if_one_of_its_identity_files_is_empty_meanwhile() {
+    for disk in KINDS.map(used) {
+        let store = Stepped::open(&disk);
+        disk.state().cut_file("identity-0", 0);
+        disk.state().reads_zeros = true;
+        store.scrub(1 << 20);
+        store.finish_chores();
+        disk.state().reads_zeros = false;
+        assert_eq!(assert_truthful(&store, &all()), all().len());
+    }
+}
+
+#[test]
+fn a_disk_that_gives_zeros_fails_its_spot_check_though_it_has_no_sliver_to_read() {
+    let disk = MemoryDisk::new(0);
+    let store = Stepped::open(&disk);
+    assert!(store.check_reads());
+    disk.state().reads_zeros = true;
+    assert!(!store.check_reads());
+}
+
+#[test]
 fn nor_does_one_that_begins_to_once_a_segment_has_been_found_blank() {
     let (all, disk) = one_long_segment(12);
     let store = Stepped::open(&disk);
