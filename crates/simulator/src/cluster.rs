@@ -45,6 +45,8 @@ pub struct Cluster {
     pub last_saved: Cell<Moment>,
     /// When a fault first took more data than the promises allow for.
     pub data_lost_at: Cell<Option<Moment>>,
+    /// The addresses that nodes have moved away from, and that no other has taken.
+    pub vacancies: RefCell<Vec<String>>,
     servers: RefCell<BTreeMap<String, Rc<Server>>>,
     nodes_added: Cell<usize>,
     history: RefCell<Vec<Event>>,
@@ -62,6 +64,7 @@ impl Cluster {
             activity: Notify::new(),
             last_saved: Cell::new(0.0),
             data_lost_at: Cell::new(None),
+            vacancies: RefCell::default(),
             servers: RefCell::default(),
             nodes_added: Cell::new(0),
             history: RefCell::default(),
@@ -83,6 +86,10 @@ impl Cluster {
 
     fn add(self: &Rc<Self>, name: String, program: Program) -> Rc<Server> {
         let server = Server::new(Machine::new(&self.world, &name), program);
+        if let Some(address) = self.vacancies.borrow_mut().pop() {
+            server.address.replace(address);
+            server.has_taken_an_address.set(true);
+        }
         self.servers.borrow_mut().insert(name, server.clone());
         server.start(self);
         server
@@ -92,7 +99,7 @@ impl Cluster {
     pub fn unplug(&self, node: &Server) {
         node.stop();
         self.servers.borrow_mut().remove(node.name());
-        self.world.network.forget(&address_of(node.name()));
+        self.world.network.forget(&node.address.borrow());
     }
 
     pub fn server(&self, name: &str) -> Option<Rc<Server>> {

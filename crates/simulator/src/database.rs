@@ -5,6 +5,7 @@ use std::{cell::Cell, fs, path::PathBuf, time::Duration};
 use rusqlite::{
     Connection,
     backup::{Backup, StepResult},
+    types::Value,
 };
 use testkit::history::Moment;
 use tokio::time::sleep;
@@ -25,6 +26,13 @@ pub struct Database {
 pub struct Snapshot {
     pub taken: Moment,
     copy: Connection,
+}
+
+impl Snapshot {
+    /// For an operator who has no backup.
+    pub fn empty() -> Snapshot {
+        Snapshot { taken: 0.0, copy: Connection::open_in_memory().expect("memory") }
+    }
 }
 
 impl Database {
@@ -73,6 +81,36 @@ impl Database {
             sleep(Duration::from_millis(3)).await;
         }
         self.restored_until.set(Moment::INFINITY);
+    }
+
+    /// As when a virtual machine is rolled back: nothing but the rows shows it.
+    pub async fn go_back(&self, snapshot: &Snapshot) {
+        let version = self.open().pragma_query_value(None, "schema_version", |row| row.get(0));
+        let version: i64 = version.expect("a reader never waits");
+        self.restore(snapshot).await;
+        self.open().pragma_update(None, "schema_version", version).expect("nobody has run since");
+    }
+
+    /// Every row but the clock, as text.
+    pub fn rows(&self) -> Vec<String> {
+        let db = self.open();
+        let select = |sql: &str| -> rusqlite::Result<Vec<Vec<Value>>> {
+            let mut statement = db.prepare(sql)?;
+            let names = statement.column_names().into_iter().enumerate();
+            let columns = names.filter(|(_, it)| !matches!(*it, "wall_ms" | "clock_ms"));
+            let columns = Vec::from_iter(columns.map(|(at, _)| at));
+            statement
+                .query_map([], |row| columns.iter().map(|&at| row.get(at)).collect())?
+                .collect()
+        };
+        let tables = select("SELECT name FROM sqlite_schema WHERE type = 'table'").expect("a list");
+        let mut rows = vec![];
+        for table in tables.iter().flatten() {
+            let Value::Text(table) = table else { unreachable!("a name is text") };
+            let all = select(&format!("SELECT * FROM {table}")).expect("a reader never waits");
+            rows.extend(all.iter().map(|row| format!("{table}: {row:?}")));
+        }
+        rows
     }
 
     /// Puts a new file in the place of the old. The coordinators must have stopped.

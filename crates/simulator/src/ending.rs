@@ -6,7 +6,7 @@ use client::Client;
 use futures::future::join_all;
 use protocol::{
     Extent, Shard, StripeId,
-    catalog::{ChangeRetention, DropHolds},
+    catalog::{ChangeRetention, DropHolds, GetReferences},
     fixity::GetFixity,
     fleet::Fleet,
     fsck::{Fsck, FsckScope},
@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use crate::{
     cluster::{Cluster, eventually},
     operator::Operator,
+    report::fail,
     truth::{Key, slivers_in},
     workload::Blob,
     world::{now, seconds},
@@ -53,10 +54,9 @@ pub async fn check(cluster: &Rc<Cluster>, operator: &Operator, blobs: Vec<Rc<Blo
     .await;
     cluster.record(Event::Fsck { blobs: count, degraded, unreadable });
     let (kept, dropped): (Vec<_>, Vec<_>) = blobs.iter().partition(|blob| blob.is_kept());
-    let is_certain = |blob: &&&Rc<Blob>| !(blob.predates_recovery() && blob.was_released());
-    join_all(kept.iter().filter(is_certain).map(|blob| blob.read(Effort::Audit))).await;
-    join_all(dropped.iter().filter(|it| !it.predates_recovery()).map(|it| it.audit_release()))
-        .await;
+    join_all(kept.iter().map(|blob| blob.read(Effort::Audit))).await;
+    join_all(kept.iter().map(|blob| check_holds(cluster, blob))).await;
+    join_all(dropped.iter().map(|blob| blob.audit_release())).await;
 
     // A running gateway may leave a little garbage under its open leases.
     for gateway in cluster.all(Role::Gateway) {
@@ -68,6 +68,16 @@ pub async fn check(cluster: &Rc<Cluster>, operator: &Operator, blobs: Vec<Rc<Blo
     // It takes a minute of every node's time.
     if rand::random_bool(0.2) {
         await_routine_scrub(cluster).await;
+    }
+}
+
+/// A rebuild's own hold would keep a blob whose editors' holds it had lost.
+async fn check_holds(cluster: &Cluster, blob: &Blob) {
+    let id = blob.id();
+    let ask = async || cluster.ask(async move |it| it.ask(&GetReferences(id)).await).await;
+    let holds = eventually(HEALS, WITHIN, ask).await.holds;
+    if let Some(lost) = blob.sure_holders().find(|it| !holds.contains(it)) {
+        fail("every acknowledged hold stands", format!("blob {id} has {holds:?}, without {lost}"));
     }
 }
 

@@ -199,13 +199,12 @@ impl Monitor {
         }
     }
 
-    /// For runs that deal no faults but to their leavers.
+    /// For runs that deal no faults but to their leavers and the ledger.
     fn check_false_deaths(&self, status: &Status) {
         let cluster = &*self.cluster;
         let is_well = |name| cluster.server(name).is_some_and(|it| !it.was_impaired_after(0.0));
         let mut dead = status.nodes.iter().filter(|node| node.state == NodeState::Dead);
         if cluster.scenario.faults.kinds.is_empty()
-            && cluster.scenario.faults.restores == 0
             && let Some(node) = dead.find(|node| is_well(&node.name))
         {
             report::fail("load alone makes no node dead", format!("{} counts as dead", node.name));

@@ -6,7 +6,10 @@ use protocol::{Code, PageSize, Quorum, Scheme, fleet::Settings};
 use rand::{random_bool, random_range, seq::IndexedRandom};
 use testkit::fault::Kind;
 
-use crate::world::{Latency, Timing, seconds};
+use crate::{
+    faults::Restoring,
+    world::{Latency, Timing, seconds},
+};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -69,17 +72,19 @@ pub struct FaultMix {
     pub lasting: f64,
     /// How often the ledger is restored from a backup.
     pub restores: usize,
+    pub restoring: Restoring,
     /// Whether a node is wiped the moment that the ledger has been recovered.
     pub wipes_after_recovery: bool,
     /// Whether an operator has each node that rots checked by an `fsck`.
     pub fscks_rot: bool,
 }
 
-const KINDS: [Kind; 19] = {
+const KINDS: [Kind; 21] = {
     use Kind::*;
     [
         Kill, PowerCut, Freeze, Restart, CrashLoop, Wipe, Rollback, Rot, SlowDisk, FullDisk,
-        NoWrites, NoReads, Partition, OneWay, Uncallable, Split, BadLink, Clock, Stale,
+        NoWrites, NoReads, Partition, OneWay, Uncallable, Split, BadLink, Clock, Stale, LostFiles,
+        Moved,
     ]
 };
 
@@ -191,6 +196,7 @@ impl Scenario {
                 lasting: one_of(&[0.0, 0.0, 0.3]),
                 // A rebuild would give up the blobs that are lost.
                 restores: if loses_data { 0 } else { one_of(&[0, 0, 0, 1, 2]) },
+                restoring: Restoring::DRAWN,
                 wipes_after_recovery: false,
                 fscks_rot: false,
             },

@@ -70,6 +70,11 @@ pub struct Server {
     pub will_return: Cell<bool>,
     /// The node that a gateway's latest bad link was to.
     pub bad_link_to: RefCell<String>,
+    pub address: RefCell<String>,
+    /// It is, or has been, at one that was another node's.
+    pub has_taken_an_address: Cell<bool>,
+    /// Its identity has rotted or a rebuild has left it out, and it has not joined since.
+    pub is_estranged: Cell<bool>,
     program: Program,
     process: RefCell<Option<Arc<Process>>>,
     /// Set by each process, once it has opened them.
@@ -81,6 +86,8 @@ pub struct Server {
     ended: RefCell<BTreeMap<Kind, Moment>>,
     /// Its disk may have lost bytes, so its store may lose slivers at any later time.
     damaged: Cell<bool>,
+    /// And only reading them would show it.
+    spoiled: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -99,6 +106,11 @@ struct Handles {
     store: Option<Store>,
     metrics: Registry,
     client: Option<Arc<Client>>,
+    /// How many processes have opened the store.
+    openings: u64,
+    is_open: bool,
+    /// The node has joined, or the coordinator has opened the ledger.
+    has_started: bool,
 }
 
 impl Server {
@@ -107,6 +119,10 @@ impl Server {
         let (process, handles, faults, ended, damaged, will_return) = Default::default();
         let stops = Cell::new(1);
         Rc::new(Server {
+            address: address_of(&machine.name).into(),
+            has_taken_an_address: Cell::new(false),
+            is_estranged: Cell::new(false),
+            spoiled: Cell::new(false),
             machine,
             will_return,
             bad_link_to: RefCell::default(),
@@ -139,6 +155,20 @@ impl Server {
     /// That of the last process, which still shows what was durable when that ended.
     pub fn store(&self) -> Option<Store> {
         self.handles.lock().store.clone()
+    }
+
+    pub fn openings(&self) -> u64 {
+        self.handles.lock().openings
+    }
+
+    /// Whether the process that is running has opened its store.
+    pub fn is_open(&self) -> bool {
+        self.handles.lock().is_open
+    }
+
+    /// Whether the process that is running has got through its start.
+    pub fn has_started(&self) -> bool {
+        self.handles.lock().has_started
     }
 
     /// A running node's, as Prometheus would get them.
@@ -209,6 +239,14 @@ impl Server {
         self.damaged.set(true);
     }
 
+    pub fn is_spoiled(&self) -> bool {
+        self.spoiled.get()
+    }
+
+    pub fn note_spoiled(&self) {
+        self.spoiled.set(true);
+    }
+
     /// It must have been stopped.
     pub fn replace_disk(&self, disk: MemoryDisk) {
         self.handles.lock().store = None;
@@ -219,6 +257,10 @@ impl Server {
     /// Kills the process, and keeps it from being started again.
     pub fn stop(&self) {
         self.stops.set(self.stops.get() + 1);
+        if std::mem::take(&mut self.handles.lock().has_started) {
+            self.is_estranged.set(false);
+        }
+        self.handles.lock().is_open = false;
         self.handles.lock().client = None;
         self.handles.lock().metrics = Registry::default();
         if let Some(process) = self.process.take() {
@@ -238,27 +280,55 @@ impl Server {
         let process = self.machine.start_process();
         let main = process.spawn(self.main(cluster, process.clone()));
         self.process.replace(Some(process));
-        let (this, cluster) = (self.clone(), cluster.clone());
+        let (this, cluster, launched) = (self.clone(), cluster.clone(), now());
         spawn_local(async move {
             // If it was killed, then whoever did that sees to the rest.
             let Ok(ended) = main.await else { return };
+            let had_started = this.has_started();
             this.stop();
-            this.explain_exit(&cluster, ended);
-            sleep(RESTART_AFTER).await;
+            let how = ended.err().map_or("it stopped".into(), |error| format!("{error:#}"));
+            tracing::info!("{} has exited: {how}", this.name());
+            if this.may_be_turned_away(&cluster) && how.contains("empty") {
+                this.turn_away(&cluster, launched).await;
+            } else {
+                if !this.may_exit(&cluster, had_started) {
+                    cluster.record(Event::Crashed { name: this.name().into(), how });
+                }
+                sleep(RESTART_AFTER).await;
+            }
             this.start(&cluster);
         });
     }
 
-    fn explain_exit(&self, cluster: &Cluster, ended: Result<()>) {
-        let how = ended.err().map_or("it stopped".into(), |error| format!("{error:#}"));
-        tracing::info!("{} has exited: {how}", self.name());
+    /// No fault ends a process that has started, but for the crash that halts its disk.
+    fn may_exit(&self, cluster: &Cluster, had_started: bool) -> bool {
+        let disk = self.machine.disk.state();
         let disk_fails = |kind| matches!(kind, Kind::FullDisk | Kind::NoWrites | Kind::NoReads);
-        let excused = self.has_fault(disk_fails)
-            || self.machine.disk.state().halt_at.is_some()
-            || cluster.ledger.is_restored();
-        if !excused {
-            cluster.record(Event::Crashed { name: self.name().into(), how });
+        let cannot_start = match self.role() {
+            Role::Node => self.has_fault(disk_fails) || disk.fail_at.is_some(),
+            _ => cluster.ledger.is_restored(),
+        };
+        disk.is_halted() || !had_started && cannot_start
+    }
+
+    /// Nothing shows whose directory it is, or that the last rebuild had it.
+    fn may_be_turned_away(&self, cluster: &Cluster) -> bool {
+        self.is_estranged.get() && (self.is_damaged() || cluster.ledger.was_restored_after(0.0))
+    }
+
+    /// The operator does as the refusal says, unless the node is no longer part of the cluster.
+    async fn turn_away(&self, cluster: &Cluster, at: Moment) {
+        self.is_estranged.set(false);
+        if cluster.server(self.name()).is_none() {
+            return std::future::pending().await;
         }
+        let (name, kind) = (String::from(self.name()), Kind::Wipe);
+        tracing::info!("{name} is emptied");
+        cluster.truth.note_destroyed(cluster, self);
+        self.replace_disk(MemoryDisk::drawn(rand::random()));
+        cluster.record(Event::Fault { at, name: name.clone(), role: Role::Node, kind });
+        self.ended.borrow_mut().insert(kind, now());
+        cluster.record(Event::Healed { at: now(), name, kind });
     }
 
     fn main(
@@ -270,8 +340,9 @@ impl Server {
             (self.program.clone(), self.machine.clone(), self.handles.clone());
         let Scenario { code, settings, symbol_cache, .. } = cluster.scenario;
         let (ledger, coordinators) = (cluster.ledger.url(), cluster.coordinator_addresses());
+        let address = self.address.borrow().clone();
         async move {
-            let (name, address) = (machine.name.clone(), address_of(&machine.name));
+            let name = machine.name.clone();
             let is_node = matches!(program, Program::Node { .. });
             let secrets = if is_node { secrets_of_node(&name) } else { secrets() };
             let (network, never) = (Network::new(&secrets), CancellationToken::new());
@@ -292,11 +363,20 @@ impl Server {
                     symbol_cache.inspect(|&bytes| node.scale_symbol_cache(bytes));
                     handles.lock().store = Some(node.store().clone());
                     node.register(&mut handles.lock().metrics);
+                    handles.lock().openings += 1;
+                    handles.lock().is_open = true;
+                    let joining = node.clone();
+                    host::spawn(async move {
+                        joining.wait_until_joined().await;
+                        handles.lock().has_started = true;
+                    });
                     node.run(listener, never).await
                 }
                 Program::Coordinator => {
                     let config = coordinator::Config { ledger, code, settings };
-                    Coordinator::open(config, &secrets, network).await?.run(listener, never).await
+                    let coordinator = Coordinator::open(config, &secrets, network).await?;
+                    handles.lock().has_started = true;
+                    coordinator.run(listener, never).await
                 }
                 Program::Gateway => {
                     let client = Client::new(network, &coordinators, GATEWAY_MEMORY);

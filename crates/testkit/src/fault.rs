@@ -58,6 +58,12 @@ pub enum Kind {
     /// A node is killed, and loses what it hadn't synced. Only a simulated disk can do this.
     #[value(skip)]
     PowerCut,
+    /// Some of a node's files are deleted or cut short. It lasts until the node must have noticed.
+    #[value(skip)]
+    LostFiles,
+    /// A node comes back at another address. It lasts until the ledger has let it join there.
+    #[value(skip)]
+    Moved,
 }
 
 impl fmt::Display for Role {
@@ -95,7 +101,7 @@ impl Kind {
     /// Whether it ends with a new process.
     pub fn restarts(self) -> bool {
         use Kind::*;
-        matches!(self, Kill | PowerCut | Restart | CrashLoop | Overstay | Wipe | Rollback)
+        matches!(self, Kill | PowerCut | Restart | CrashLoop | Overstay | Wipe | Rollback | Moved)
     }
 
     /// Whether the evidence of another fault of the same node has to be gathered anew when this
@@ -122,7 +128,8 @@ impl Kind {
             // A disk that hangs gives no error.
             NoReads | NoWrites if self == SlowDisk => true,
             CrashLoop => {
-                self.is_silent() || matches!(self, Wipe | Rollback | SlowDisk | Partition | OneWay)
+                self.is_silent()
+                    || matches!(self, Wipe | Rollback | Moved | SlowDisk | Partition | OneWay)
             }
             _ => self.is_silent() || self.restarts() || matches!(self, Partition | OneWay),
         }
@@ -136,6 +143,11 @@ impl Kind {
 
 impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.pad(self.to_possible_value().as_ref().map_or("power-cut", |value| value.get_name()))
+        let value = self.to_possible_value();
+        f.pad(match self {
+            Kind::LostFiles => "lost-files",
+            Kind::Moved => "moved",
+            _ => value.as_ref().map_or("power-cut", |value| value.get_name()),
+        })
     }
 }

@@ -57,7 +57,7 @@ pub fn needs(kind: Kind) -> Option<(&'static str, &'static str)> {
             ("nft and root", "nft list ruleset && setpriv --regid 61000 --keep-groups true")
         }
         Kind::Clock => ("faketime", "faketime -m -f +0 true"),
-        Kind::PowerCut => ("a simulated disk", "false"),
+        Kind::PowerCut | Kind::LostFiles | Kind::Moved => ("the simulator", "false"),
         _ => return None,
     })
 }
@@ -118,7 +118,8 @@ impl Faults {
                 }
                 Kind::Uncallable => return Ok(Box::new(Firewall::deafen(process)?)),
                 Kind::Clock => self.skew(name, dice)?,
-                Kind::Split | Kind::BadLink | Kind::Stale | Kind::PowerCut => {
+                Kind::PowerCut | Kind::LostFiles | Kind::Moved => bail!("it takes the simulator"),
+                Kind::Split | Kind::BadLink | Kind::Stale => {
                     bail!("it takes more than one process")
                 }
             }

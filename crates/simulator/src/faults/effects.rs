@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use protocol::fsck::FsckScope;
-use rand::{random, random_bool, random_range, seq::IndexedRandom};
+use rand::{random, random_bool, random_range};
 use rustix::io::Errno;
 use store::memory::MemoryDisk;
 use testkit::{
@@ -21,7 +21,7 @@ use crate::{
 
 /// Whether it can take slivers off a disk.
 pub fn destroys(kind: Kind) -> bool {
-    matches!(kind, Kind::Wipe | Kind::Rollback | Kind::Rot)
+    matches!(kind, Kind::Wipe | Kind::Rollback | Kind::Rot | Kind::LostFiles)
 }
 
 /// A disk has one of these at a time.
@@ -55,11 +55,18 @@ pub async fn aim(victim: &Server, kind: Kind) {
 
 impl Faults {
     /// Returns once the fault has been healed.
-    pub(super) async fn inflict(&self, victim: &Rc<Server>, kind: Kind, mut term: Term) {
+    pub(super) async fn inflict(self: &Rc<Self>, victim: &Rc<Server>, kind: Kind, mut term: Term) {
         let (machine, name) = (&victim.machine, String::from(victim.name()));
         match kind {
             Kind::Kill | Kind::Overstay => self.keep_down(victim, term.over()).await,
-            Kind::Restart => self.keep_down(victim, sleep(Duration::from_millis(20))).await,
+            Kind::Restart => {
+                // The next process may take its disk for one of the other kind.
+                if random_bool(0.3) {
+                    let limits = MemoryDisk::drawn(random()).state().limits;
+                    machine.disk.state().limits = limits;
+                }
+                self.keep_down(victim, sleep(Duration::from_millis(20))).await;
+            }
             Kind::PowerCut => {
                 // Unlike a process that dies, it tells none of its peers.
                 let silence = self.cut(victim, |_| true);
@@ -90,11 +97,15 @@ impl Faults {
                 machine.thaw();
             }
             Kind::Wipe => self.swap_disk(victim, None, term).await,
+            // Its marks are lost, so to the ledger it is an old disk.
+            Kind::Rollback if random_bool(0.25) => self.rot_identity(victim, term).await,
             Kind::Rollback => {
                 let old = self.snapshots.borrow_mut().remove(&name);
                 self.swap_disk(victim, old, term).await;
             }
             Kind::Rot => self.rot(victim, term).await,
+            Kind::LostFiles => self.lose_files(victim, term).await,
+            Kind::Moved => self.move_away(victim, term).await,
             Kind::SlowDisk => {
                 match one_of(&[30, 300, 2000, 0]) {
                     0 => machine.condition().disk_hangs = true,
@@ -116,6 +127,11 @@ impl Faults {
                 machine.disk.state().fails_writes = true;
                 term.over().await;
                 machine.disk.state().fails_writes = false;
+            }
+            Kind::NoReads if random_bool(0.3) => {
+                machine.disk.state().reads_zeros = true;
+                term.over().await;
+                machine.disk.state().reads_zeros = false;
             }
             Kind::NoReads => {
                 // The first is also what a bad sector gives.
@@ -183,11 +199,19 @@ impl Faults {
         }
     }
 
-    fn cut(&self, victim: &Server, blocks: impl Fn(&Route) -> bool + Send + 'static) -> Cut {
+    pub(super) fn cut(
+        &self,
+        victim: &Server,
+        blocks: impl Fn(&Route) -> bool + Send + 'static,
+    ) -> Cut {
         self.cluster.world.network.cut(victim.name(), blocks)
     }
 
-    async fn keep_down<T>(&self, victim: &Rc<Server>, meanwhile: impl Future<Output = T>) -> T {
+    pub(super) async fn keep_down<T>(
+        &self,
+        victim: &Rc<Server>,
+        meanwhile: impl Future<Output = T>,
+    ) -> T {
         victim.stop();
         let done = meanwhile.await;
         victim.start(&self.cluster);
@@ -205,16 +229,8 @@ impl Faults {
     }
 
     /// As a rule nobody looks for it, so it counts against f until a later change has finished.
-    async fn rot(&self, node: &Server, term: Term) {
-        self.cluster.truth.check_disks(&self.cluster);
-        node.note_damaged();
-        let extents = node.machine.disk.state().extents();
-        let extents = extents.iter().filter(|(_, bytes)| !bytes.is_empty());
-        let extents: Vec<_> = extents.filter(|(file, _)| !file.starts_with("identity")).collect();
-        for (file, bytes) in extents.sample(&mut rand::rng(), one_of(&[1, 5, 50])) {
-            let (offset, bit) = (random_range(bytes.clone()), 1 << random_range(0..8));
-            node.machine.disk.state().rot(file, offset, bit);
-        }
+    async fn rot(self: &Rc<Self>, node: &Rc<Server>, term: Term) {
+        self.spoil(node).await;
         term.over().await;
         match self.cluster.scenario.faults.fscks_rot {
             true => term.healed.run_until_cancelled(self.scrub_until_read(node)).await,

@@ -1,7 +1,10 @@
 //! When faults are dealt, and to whom. They overlap freely, on one machine too.
 
 mod budget;
+mod damage;
 mod effects;
+mod left_out;
+mod moves;
 mod restore;
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
@@ -16,7 +19,10 @@ use tokio::time::{sleep, timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::budget::Losses;
-pub use self::budget::{RECOVERY, failed_shards};
+pub use self::{
+    budget::{RECOVERY, failed_shards},
+    restore::Restoring,
+};
 use crate::{
     cluster::Cluster,
     report,

@@ -3,8 +3,8 @@
 
 use std::{rc::Rc, sync::Arc, time::Duration};
 
-use protocol::to_coordinator::GetStatus;
-use rand::{random, random_range};
+use protocol::{fleet::Fleet, to_coordinator::GetStatus};
+use rand::{random, random_bool, random_range};
 use recovery::{Consent, Report, Status};
 use testkit::{
     fault::{Kind, Role},
@@ -19,21 +19,61 @@ use crate::{
     database::Snapshot,
     report,
     scenario::one_of,
-    server::{address_of, secrets},
-    world::{Machine, now, seconds},
+    server::{Server, secrets},
+    world::{Machine, Route, now, seconds},
 };
+
+/// The chances of what makes a restore harder.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Restoring {
+    /// The database doesn't say that it has gone back.
+    pub unannounced: f64,
+    /// A rebuild is first tried without more than f shards, and then made without up to f.
+    pub lacks_nodes: f64,
+    /// It begins with an empty database.
+    pub lacks_backup: f64,
+}
+
+impl Restoring {
+    pub const DRAWN: Restoring =
+        Restoring { unannounced: 0.5, lacks_nodes: 0.5, lacks_backup: 0.2 };
+}
 
 impl Faults {
     pub async fn restore_ledger(self: &Rc<Self>) {
-        let (cluster, backup) = (&self.cluster, self.cluster.ledger.back_up());
-        sleep(seconds(random_range(0.0..one_of(&[0.3, 3.0, 20.0])))).await;
+        let (cluster, mix) = (&self.cluster, &self.cluster.scenario.faults);
+        let age = seconds(random_range(0.0..one_of(&[0.3, 3.0, 20.0])));
+        let is_unannounced = random_bool(mix.restoring.unannounced);
+        // A coordinator that has seen any of what is lost notices by itself.
+        let mut sleepers = vec![one_of(&cluster.all(Role::Coordinator))];
+        sleepers.retain(|it| is_unannounced && mix.every_role && !it.has_fault(|_| true));
+        for sleeper in &sleepers {
+            self.begin(sleeper.clone(), Kind::Freeze, Some(age + seconds(random_range(0.1..1.0))));
+            sleep(Duration::from_millis(1)).await;
+        }
+        let backup = cluster.ledger.back_up();
+        sleep(age).await;
 
         // With nothing stopped, with the coordinators stopped, or with everything.
-        let stopped = one_of(&[vec![], cluster.all(Role::Coordinator), cluster.servers()]);
+        let mut stopped = one_of(&[vec![], cluster.all(Role::Coordinator), cluster.servers()]);
+        // Often nobody is left who remembers but the nodes, and no coordinator can hear those.
+        let mut deafness = vec![];
+        if !sleepers.is_empty() && random_bool(0.7) {
+            let coordinators = cluster.all(Role::Coordinator);
+            let is_nodes = |it: &Route| it.from.starts_with('n') || it.to.starts_with('n');
+            deafness.extend(coordinators.iter().map(|it| self.cut(it, is_nodes)));
+            stopped =
+                [coordinators, cluster.all(Role::Gateway), vec![cluster.console.clone()]].concat();
+        }
+        stopped.retain(|it| sleepers.iter().all(|sleeper| sleeper.name() != it.name()));
+        let lost_fleet = cluster.fleet();
         stopped.iter().for_each(|server| server.stop());
-        cluster.ledger.restore(&backup).await;
+        match is_unannounced {
+            true => cluster.ledger.go_back(&backup).await,
+            false => cluster.ledger.restore(&backup).await,
+        }
         let (restored, lacks_a_blob) = (now(), cluster.last_saved.get() > backup.taken);
-        tracing::info!("fault: the ledger is back at {:.3}", backup.taken);
+        tracing::info!(is_unannounced, "fault: the ledger is back at {:.3}", backup.taken);
         report::count(|counts| counts.faults += 1);
         cluster.record(Event::Recovered { backup: backup.taken, at: restored });
         let returns = stopped.iter().map(async |server| {
@@ -42,18 +82,25 @@ impl Faults {
             server.start(cluster);
         });
         futures::future::join_all(returns).await;
-        sleep(seconds(random_range(0.0..8.0))).await;
+        sleep(seconds(random_range(0.0..4.0))).await;
+        drop(deafness);
+        sleep(seconds(random_range(0.0..4.0))).await;
         if lacks_a_blob {
             let conditions = Conditions::LedgerBehind;
             cluster.record(Event::Period { from: restored, to: now(), conditions });
         }
-        self.recover(&backup).await;
+        let backup =
+            if random_bool(mix.restoring.lacks_backup) { Snapshot::empty() } else { backup };
+        self.recover(&backup, lost_fleet).await;
     }
 
-    async fn recover(self: &Rc<Self>, backup: &Snapshot) {
+    async fn recover(self: &Rc<Self>, backup: &Snapshot, lost_fleet: Option<Arc<Fleet>>) {
         let cluster = &self.cluster;
         let _no_faults = self.dealing.lock().await;
         tokio::join!(self.passing.heal(), self.lasting.heal());
+        let fleets = Vec::from_iter(
+            lost_fleet.into_iter().flat_map(|it| [Some(it), cluster.fleet()]).flatten(),
+        );
         let mut everybody = cluster.servers();
         everybody.push(cluster.console.clone());
         everybody.iter().for_each(|server| server.stop());
@@ -64,12 +111,17 @@ impl Faults {
             everybody.into_iter().partition(|server| server.role() == Role::Node);
         nodes.iter().for_each(|node| node.start(cluster));
         let machine = Machine::new(&cluster.world, "rebuild");
+        let mut left_out = vec![];
+        if random_bool(cluster.scenario.faults.restoring.lacks_nodes) {
+            self.rebuild_without_too_many(&machine).await;
+            left_out = self.leave_out(&fleets);
+        }
         for _ in 0..one_of(&[0, 1, 3]) {
             self.kill_a_rebuild(&machine).await;
         }
         let process = machine.start_process();
         let report = eventually("a restored ledger can be recovered", 10.0, async || {
-            let rebuilt = process.spawn(rebuild(cluster, |_| {}));
+            let rebuilt = process.spawn(rebuild(cluster, &cluster.all(Role::Node), |_| {}));
             rebuilt.await.expect("nothing kills it").map_err(|why| format!("{why:#}"))
         })
         .await;
@@ -82,15 +134,18 @@ impl Faults {
         cluster.ledger.note_rebuilt();
         others.iter().for_each(|server| server.start(cluster));
         if cluster.scenario.faults.wipes_after_recovery {
-            self.begin(one_of(&nodes), Kind::Wipe, Some(Duration::ZERO));
+            self.begin(one_of(&cluster.all(Role::Node)), Kind::Wipe, Some(Duration::ZERO));
         }
+        futures::future::join_all(left_out.iter().map(|node| self.bring_back_in_vain(node))).await;
     }
 
     /// Kills a rebuild in some stage. An operator may then start the coordinators by mistake.
     async fn kill_a_rebuild(&self, machine: &Arc<Machine>) {
         let (cluster, process) = (&self.cluster, machine.start_process());
         let ((tell, mut stage), doomed) = (watch::channel(0), random_range(1..=Status::STAGES));
-        process.spawn(rebuild(cluster, move |status| _ = tell.send_replace(status.stage)));
+        process.spawn(rebuild(cluster, &cluster.all(Role::Node), move |status| {
+            _ = tell.send_replace(status.stage)
+        }));
         stage.wait_for(|&stage| stage >= doomed).await.ok();
         sleep(seconds(random_range(0.0..one_of(&[0.001, 0.05])))).await;
         process.kill();
@@ -115,13 +170,14 @@ impl Faults {
     }
 }
 
-fn rebuild<S: FnMut(Status) + Send>(
+pub(super) fn rebuild<S: FnMut(Status) + Send>(
     cluster: &Cluster,
+    nodes: &[Rc<Server>],
     show: S,
 ) -> impl Future<Output = anyhow::Result<Report>> + Send + use<S> {
     let config = recovery::Config {
         ledger: cluster.ledger.url(),
-        nodes: cluster.all(Role::Node).iter().map(|it| address_of(it.name())).collect(),
+        nodes: nodes.iter().map(|it| it.address.borrow().clone()).collect(),
         settings: cluster.scenario.settings,
         consent: Consent { fragments: true, ..Consent::default() },
     };

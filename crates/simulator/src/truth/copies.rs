@@ -43,6 +43,8 @@ struct Disk {
     /// The disk's count of changes when these were listed.
     version: Option<u64>,
     slivers: BTreeSet<Key>,
+    /// Those that were meant for the node whose address it has taken. No certificate counts them.
+    strays: BTreeSet<Key>,
 }
 
 impl Key {
@@ -117,7 +119,7 @@ impl Copies {
             self.epoch = fleet.epoch;
             for (name, disk) in &self.disks {
                 disk.slivers
-                    .iter()
+                    .difference(&disk.strays)
                     .for_each(|&key| note_tenure(&mut self.held_in, fleet, key, name));
             }
         }
@@ -132,6 +134,7 @@ impl Copies {
                 .remove_entry(node.name())
                 .unwrap_or((node.name().into(), Disk::default()));
             let slivers = slivers_in(&store);
+            let mut strays = &before.strays & &slivers;
             for &key in slivers.difference(&before.slivers) {
                 tracing::trace!("{name} has {key}");
                 self.holders_mut(key).push(name.clone());
@@ -139,12 +142,14 @@ impl Copies {
                 note_tenure(&mut self.held_in, fleet, key, &name);
                 if is_holder(fleet, key.slice, &name) {
                     self.destroyed.remove(&key);
+                } else if node.has_taken_an_address.get() {
+                    strays.insert(key);
                 }
             }
             for &key in before.slivers.difference(&slivers) {
                 self.drop_copy(key, &name, node.is_damaged());
             }
-            self.disks.insert(name, Disk { version, slivers });
+            self.disks.insert(name, Disk { version, slivers, strays });
             changed = true;
         }
         changed

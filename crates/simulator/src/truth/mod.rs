@@ -10,7 +10,7 @@ mod margin;
 use std::{cell::RefCell, collections::BTreeMap};
 
 use protocol::{
-    Blob, Certificate, CertifiedStripe, Code, ContentId, Shard, StripeId,
+    Blob, Certificate, CertifiedStripe, Code, ContentId, Purpose, Shard, StripeId,
     fleet::{Assignment, Fleet},
     report::Status,
 };
@@ -114,6 +114,28 @@ impl Truth {
                 fail("every sliver has the right bytes", format!("of stripe {}, {how}", stripe.id));
             }
         }
+    }
+
+    /// A node that has had time to miss its files must be able to read all that it still claims.
+    pub fn check_claims(&self, node: &Server) {
+        let Some(store) = node.store() else { return };
+        let watched = self.watched.borrow();
+        let stripes = watched.values().flatten().map(|it| (it.stripe.id, &it.stripe));
+        let stripes = BTreeMap::from_iter(stripes);
+        for key in slivers_in(&store) {
+            let Some(stripe) = stripes.get(&key.stripe()) else { continue };
+            if store.read(stripe, key.axis, &[key.slice.shard], Purpose::Scrub)[0].is_none() {
+                fail("a node notices a lost file", format!("{} claims {key}", node.name()));
+            }
+        }
+    }
+
+    /// Of the stripe with the most, how many primary slivers only these nodes have.
+    pub fn most_only_on(&self, like: impl Fn(&str) -> bool) -> usize {
+        let (copies, watched) = (self.copies.borrow(), self.watched.borrow());
+        let only_on =
+            |id| copies.primaries_on(id, |_| true) - copies.primaries_on(id, |it| !like(it));
+        watched.values().flatten().map(|it| only_on(it.stripe.id)).max().unwrap_or(0)
     }
 
     /// Whether n − 2f of a stripe's primary slivers are left, on nodes that aren't gone for good.

@@ -87,6 +87,10 @@ impl Blob {
         !self.sure_holders.borrow().is_empty()
     }
 
+    pub fn sure_holders(&self) -> impl Iterator<Item = String> {
+        self.sure_holders.borrow().clone().into_iter().map(name_of)
+    }
+
     pub fn was_released(&self) -> bool {
         self.was_released.get()
     }

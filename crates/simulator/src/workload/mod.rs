@@ -72,7 +72,8 @@ impl Workload {
         let is_mutable = |blob: &&Rc<Blob>| !blob.predates_recovery();
         let releasable: Vec<_> =
             blobs[MASTERS..].iter().filter(is_mutable).filter(|it| it.is_kept()).collect();
-        let kept: Vec<_> = blobs.iter().filter(|it| it.is_kept() && !it.was_released()).collect();
+        let is_steady = |blob: &&Rc<Blob>| !blob.was_released() || blob.predates_recovery();
+        let kept: Vec<_> = blobs.iter().filter(is_steady).filter(|it| it.is_kept()).collect();
         let recent: Vec<_> = blobs.iter().rev().take(RECENT).filter(is_mutable).collect();
         let pick = |among: &[&Rc<Blob>]| among.choose(&mut rand::rng()).map(|&blob| blob.clone());
         let is_crowded = releasable.len() > self.cluster.scenario.load.blobs_kept;

@@ -27,7 +27,10 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
                 let gone = outcome == Outcome::Gone && *ended < life.released;
                 let forgotten = *ended >= life.released && was_recovered_before(run, *ended);
                 let denied = outcome == Outcome::NotFound && !forgotten;
-                expect(Promise::NoFalseNotFound, !gone && !denied);
+                // `models` stops at a recovery, but an acknowledged hold outlasts that.
+                let is_absent = matches!(outcome, Outcome::NotFound | Outcome::Gone);
+                let unheld = forgotten && is_absent && is_surely_held(run, &call);
+                expect(Promise::NoFalseNotFound, !gone && !denied && !unheld);
             } else if outcome == Outcome::Gone {
                 expect(Promise::NoFalseNotFound, *ended >= life.released);
             }
@@ -81,6 +84,25 @@ fn is_first_offered_in(spans: &Spans, offered: f64, ended: f64) -> bool {
 /// A recovered ledger may not know that a deleted blob ever was.
 fn was_recovered_before(run: &Run, moment: f64) -> bool {
     run.recoveries().any(|(_, at)| at <= moment)
+}
+
+/// Whether its blob had an acknowledged hold before this began, which nobody had tried to release.
+fn is_surely_held(run: &Run, call: &Call) -> bool {
+    let same = |it: &Call| it.request.blob() == call.request.blob();
+    let is_released = |held: &String| {
+        run.calls().filter(same).any(|it| {
+            matches!(it.request, Request::Release { holder, .. } if holder == held)
+                && it.attempt.began <= call.attempt.ended
+        })
+    };
+    run.calls().filter(same).any(|it| match it.request {
+        Request::Upload { holder, .. } | Request::Hold { holder, .. } => {
+            it.outcome() == Outcome::Done
+                && it.attempt.ended < call.attempt.began
+                && !is_released(holder)
+        }
+        _ => false,
+    })
 }
 
 /// Whether this request can ever end so. `models` says whether it could at that moment.

@@ -53,8 +53,11 @@ fn check_audits<'a>(run: &Run<'a>, verdict: &mut Verdict) -> BTreeSet<&'a str> {
         let answer = &op.last().answer;
         let (promise, kept) = match &op.request {
             Request::Release { blob, .. } => {
-                let never_saved = run.life(&blob.id).certified.is_infinite();
-                let absent = answer.outcome == Outcome::NotFound && never_saved;
+                let life = run.life(&blob.id);
+                // A recovered ledger may not know that a deleted blob ever was.
+                let unknown = life.certified.is_infinite()
+                    || run.recoveries().any(|(_, at)| life.released <= at);
+                let absent = answer.outcome == Outcome::NotFound && unknown;
                 (Promise::DroppedBlobsGo, answer.outcome == Outcome::Gone || absent)
             }
             Request::ReadName { .. } => {

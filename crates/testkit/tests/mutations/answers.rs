@@ -208,6 +208,22 @@ fn blobs_and_ranges_that_are_not_read_back() {
 }
 
 #[test]
+fn a_recovery_may_forget_a_released_blob_but_not_one_that_was_held_again() {
+    let hold = Request::Hold { blob: blob("b"), holder: "bob".into() };
+    for outcome in [NotFound, Gone] {
+        let released = [
+            once(2.0, 3.0, upload("b"), saved("b")),
+            once(4.0, 4.1, release("b"), done()),
+            Event::Recovered { backup: 3.5, at: 9.0 },
+            once(10.0, 11.0, read("b"), refusal(outcome)),
+        ];
+        assert_eq!(broken_by(released.clone()), []);
+        let held = released.into_iter().chain([once(4.2, 4.3, hold.clone(), done())]);
+        assert_eq!(broken_by(held), [NoFalseNotFound]);
+    }
+}
+
+#[test]
 fn a_blob_that_nothing_keeps_must_go() {
     let ends_as = |answer| {
         let audit = op(Effort::Audit, release("b"), vec![attempt(8.0, 9.0, answer)]);
