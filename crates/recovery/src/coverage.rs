@@ -126,10 +126,24 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     volumes.extend(away.iter().filter(|it| !it.1.is_empty()).map(|it| it.0.volume));
 
     // A node takes uploads for a slice before it hears that it has it, and older ones wrote no memo.
-    let has_a_copy = |slice| {
+    // But in a volume that is no newer than its memo, another node had the slice, and this one has
+    // only the latest uploads.
+    let mut known_by = BTreeMap::new();
+    for memo in &memos {
+        memo.slices
+            .values()
+            .flatten()
+            .for_each(|it| _ = known_by.entry(it.volume).or_insert(memo.epoch));
+    }
+    let is_late = |memo: &Memo, volume| {
+        memo.epoch >= finished && known_by.get(&volume).is_some_and(|&epoch| epoch <= memo.epoch)
+    };
+    let has_a_copy = |slice: Slice| {
         let copies = nodes.copies.get(&slice).into_iter().flatten();
         let mut having = copies.map(|copy| &nodes.all[copy.node.index()]);
-        having.any(|node| is_informed(node) && !mentions(&node.memo, slice))
+        having.any(|node| {
+            is_informed(node) && !mentions(&node.memo, slice) && !is_late(&node.memo, slice.volume)
+        })
     };
     let presumed = presumed.iter().filter(|(name, _)| listed.contains(name));
     let presumed = BTreeSet::from_iter(presumed.flat_map(|(_, slices)| slices));

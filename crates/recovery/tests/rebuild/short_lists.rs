@@ -46,6 +46,26 @@ async fn a_copy_that_is_released_or_half_handed_over_does_not_stand_for_its_shar
     assert!(why.contains("lack 2 of the 4 shards") && why.contains("leaver"), "{why}");
 }
 
+/// Gateways heard of a switch, and no node did. The previous holders of two shards aren't listed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_that_has_uploads_and_never_heard_of_its_slice_does_not_stand_for_it() {
+    let archive = Archive::start().await;
+    archive.add(0..1, content).await;
+    let rebuild_with_memos_of = async |epoch| {
+        for store in &archive.stores[..2] {
+            store.record_memo(Memo { epoch, ..Memo::default() }).unwrap();
+        }
+        rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await
+    };
+    for store in &archive.stores[2..] {
+        store.record_memo(Memo { epoch: Epoch(2), ..store.memo() }).unwrap();
+    }
+    let why = rebuild_with_memos_of(Epoch(2)).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+    // The volume may be newer than these memos, and then they are its first holders.
+    rebuild_with_memos_of(Epoch(1)).await.unwrap();
+}
+
 /// Two nodes were switched off, and are on the list with the memos that they had then.
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards() {
