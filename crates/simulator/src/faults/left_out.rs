@@ -11,6 +11,7 @@ use protocol::{
     fleet::{Contents, Fleet},
 };
 use rand::seq::SliceRandom;
+use store::Store;
 use testkit::{
     fault::{Kind, Role},
     history::Event,
@@ -64,8 +65,12 @@ impl Faults {
         let cluster = &self.cluster;
         let (mut nodes, mut left_out) = (cluster.all(Role::Node), vec![]);
         nodes.shuffle(&mut rand::rng());
-        let has_mark = |node: &Server| node.store().and_then(|it| it.high_water_mark()).is_some();
-        let is_sound = |node: &Rc<Server>| has_mark(node) && !self.losses.includes(node);
+        // One that was away for a whole change has failed in this committee too.
+        let finished = nodes.iter().filter_map(|it| Some(it.store()?.memo().finished)).max();
+        let epoch_of = |store: Store| Some(store.high_water_mark()?.epoch.max(store.memo().epoch));
+        let is_sound = |node: &Rc<Server>| {
+            node.store().and_then(epoch_of) >= finished && !self.losses.includes(node)
+        };
         let (sound, harmed): (Vec<_>, Vec<_>) = nodes.into_iter().partition(is_sound);
         let mut missing = BTreeSet::from_iter(harmed.iter().flat_map(|it| slices_of(it, fleets)));
         for fleet in fleets {
