@@ -96,7 +96,7 @@ impl Database {
         let db = self.open();
         let select = |sql: &str| -> rusqlite::Result<Vec<Vec<Value>>> {
             let mut statement = db.prepare(sql)?;
-            let names = statement.column_names().into_iter().enumerate();
+            let names = statement.column_names().enumerate();
             let columns = names.filter(|(_, it)| !matches!(*it, "wall_ms" | "clock_ms"));
             let columns = Vec::from_iter(columns.map(|(at, _)| at));
             statement

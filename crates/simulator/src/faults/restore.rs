@@ -28,7 +28,9 @@ use crate::{
 pub struct Restoring {
     /// The database doesn't say that it has gone back.
     pub unannounced: f64,
-    /// A rebuild is first tried without more than f shards, and then made without up to f.
+    /// A rebuild is first tried without more than f shards.
+    pub lacks_too_many: f64,
+    /// It is made without up to f. Only a case does that, since it is now and then refused.
     pub lacks_nodes: f64,
     /// It begins with an empty database.
     pub lacks_backup: f64,
@@ -36,7 +38,7 @@ pub struct Restoring {
 
 impl Restoring {
     pub const DRAWN: Restoring =
-        Restoring { unannounced: 0.5, lacks_nodes: 0.5, lacks_backup: 0.2 };
+        Restoring { unannounced: 0.5, lacks_too_many: 0.5, lacks_nodes: 0.0, lacks_backup: 0.2 };
 }
 
 impl Faults {
@@ -112,8 +114,10 @@ impl Faults {
         nodes.iter().for_each(|node| node.start(cluster));
         let machine = Machine::new(&cluster.world, "rebuild");
         let mut left_out = vec![];
-        if random_bool(cluster.scenario.faults.restoring.lacks_nodes) {
+        if random_bool(cluster.scenario.faults.restoring.lacks_too_many) {
             self.rebuild_without_too_many(&machine).await;
+        }
+        if random_bool(cluster.scenario.faults.restoring.lacks_nodes) {
             left_out = self.leave_out(&fleets);
         }
         for _ in 0..one_of(&[0, 1, 3]) {
