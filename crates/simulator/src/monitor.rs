@@ -104,8 +104,10 @@ impl Monitor {
         {
             Some(Conditions::Degraded)
         } else {
+            let is_calm =
+                |it: &Rc<Server>| it.role() == Role::Node || !it.was_impaired_after(lately);
             let is_gentle =
-                !cluster.scenario.faults.every_role && cluster.data_lost_at.get().is_none();
+                cluster.servers().iter().all(is_calm) && cluster.data_lost_at.get().is_none();
             is_gentle.then_some(Conditions::Gentle)
         }
     }

@@ -68,6 +68,10 @@ pub struct FaultMix {
     /// Whether more than f shards may be down at once, and whether so many may lose their data.
     pub beyond_f: bool,
     pub loses_data: bool,
+    /// Whether the old committee and the new may each lose f shards, and not only f between them.
+    pub f_in_each_committee: bool,
+    /// The chance that a fault goes on for minutes, and so outlasts the product's timeouts.
+    pub long: f64,
     /// The chance that a fault which disables a node is never healed.
     pub lasting: f64,
     /// How often the ledger is restored from a backup.
@@ -193,6 +197,8 @@ impl Scenario {
                 every_role: random_bool(0.7),
                 beyond_f,
                 loses_data,
+                f_in_each_committee: false,
+                long: 0.0,
                 lasting: one_of(&[0.0, 0.0, 0.3]),
                 // A rebuild would give up the blobs that are lost.
                 restores: if loses_data { 0 } else { one_of(&[0, 0, 0, 1, 2]) },

@@ -157,9 +157,10 @@ impl Faults {
             return;
         }
         self.losses.forget_old(&self.cluster);
-        let is_within_f = role != Role::Node
-            || kind == Kind::Clock
-            || failed_shards(&self.cluster, also_failed).in_all <= self.tolerance();
+        let failed = failed_shards(&self.cluster, also_failed);
+        tracing::debug!(failed.in_one_committee, failed.in_all, "with {kind} on {}", victim.name());
+        let failed = if mix.f_in_each_committee { failed.in_one_committee } else { failed.in_all };
+        let is_within_f = role != Role::Node || kind == Kind::Clock || failed <= self.tolerance();
         let may_exceed = if effects::destroys(kind) { mix.loses_data } else { mix.beyond_f };
         if !(is_within_f || may_exceed && random_bool(0.3)) {
             return;
@@ -196,7 +197,11 @@ impl Faults {
 
     /// Often close to dead-after, on either side.
     fn draw_time(&self) -> Duration {
-        let dead_after = self.cluster.scenario.settings.dead_after;
+        let (dead_after, long) =
+            (self.cluster.scenario.settings.dead_after, self.cluster.scenario.faults.long);
+        if long > 0.0 && random_bool(long) {
+            return seconds(random_range(25.0..200.0));
+        }
         dead_after.mul_f64(random_range(0.0..one_of(&[0.05, 0.5, 0.5, 1.5, 1.5, 5.0])))
     }
 
