@@ -28,6 +28,9 @@ pub struct Liveness {
     /// The newest that enough of them have.
     #[serde(default)]
     pub vouched: CommitNumber,
+    /// The ledger's time at the last update.
+    #[serde(default)]
+    pub updated: Duration,
 }
 
 /// What this coordinator has seen since its last liveness update.
@@ -80,6 +83,7 @@ pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> 
     let now = txn.now();
     let mut liveness = read(txn).await?;
     liveness.add(txn, seen, now);
+    liveness.updated = now;
     txn.fleet_mut().diagnose(&mut liveness.evidence, now);
     let vouched = txn.fleet().vouched(|node| liveness.vouched_by[node.index()]);
     if let Some(vouched) = vouched.filter(|&it| it > liveness.vouched) {

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use ledger::{LedgerCache, Owner};
 use protocol::{
     NodeId, RpcError, Space, StripeId,
@@ -16,7 +17,7 @@ use protocol::{
 
 use crate::{
     Coordinator,
-    liveness::Liveness,
+    liveness::{self, Liveness},
     processes, space,
     warnings::{self, names},
 };
@@ -35,7 +36,13 @@ impl Coordinator {
             let status = status(cache, &liveness, self.progress(cache, &liveness));
             (status, cache.view().clone(), space::usage(cache, &liveness), cache.now(), liveness)
         };
-        let (mut status, view, usage, now, liveness) = self.current(look).await?;
+        let (mut status, view, usage, now, mut liveness) = self.current(look).await?;
+        // Another coordinator may just have finished a change, on hearing that a stripe is lost.
+        if view.fleet.changes.iter().any(|change| change.finished >= Some(liveness.updated)) {
+            let read =
+                self.ledger.transact(vec![liveness::prefetch()], |txn| liveness::read(txn).boxed());
+            liveness = Arc::new(read.await?);
+        }
         status.warnings.splice(..0, space::warnings(&view.fleet, &liveness, status.fill));
         status.warnings.extend(self.rehearsal.warning(view, usage, now).await);
         self.name_lost_stripes(&liveness, &mut status).await;

@@ -183,3 +183,44 @@ impl Node {
         Ok(count)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join;
+    use protocol::{Axis, Extent, Runs, Volume};
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::scrub::on_a_hard_disk;
+
+    #[tokio::test]
+    async fn two_callers_that_wait_for_a_third_ones_read_are_both_served() {
+        let (node, _) = on_a_hard_disk(1).await;
+        let id = StripeId { volume: Volume(0), number: Extent(0).stripe(0) };
+        let call = Symbols {
+            volume: id.volume,
+            axis: Axis::Primary,
+            stripes: [id.number].into(),
+            from: vec![Shard(0)],
+            targets: vec![Shard(1)],
+            checksums_from: vec![],
+            lost: Runs::default(),
+            point: None,
+            is_troubled: false,
+        };
+        let ask = async || node.give_symbols(call.clone()).await.unwrap().1;
+        let symbols = ask().await;
+        assert!(!symbols[0].is_empty());
+
+        // The third has yet to let go of what it has read, so both take a turn and queue for it.
+        let (_, slot) = node.scans.slots(&[id], call.axis).remove(0).unwrap();
+        let reading = slot.lock().await;
+        let mut both = std::pin::pin!(join(ask(), ask()));
+        assert!(futures::poll!(&mut both).is_pending());
+        drop(reading);
+        let both = timeout(Duration::from_secs(20), both).await;
+        assert_eq!(both.expect("they hand the lock to and fro"), (symbols.clone(), symbols));
+    }
+}

@@ -197,3 +197,6 @@ impl Node {
         Ok(rosters[&volume].1.clone())
     }
 }
+
+#[cfg(test)]
+mod tests;

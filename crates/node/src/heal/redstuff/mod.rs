@@ -164,3 +164,73 @@ fn has_helpers(code: Code, availability: &AvailabilityMap, axis: Axis, stripe: &
     let has = |_, index| shards.contains(stripe.shard_of(code, index));
     matches!(stripe.layout(code).plan(axis, &[], has), Plan::Symbols(_))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        sync::{
+            Arc,
+            atomic::{AtomicUsize, Ordering::Relaxed},
+        },
+        time::Duration,
+    };
+
+    use bytes::Bytes;
+    use erasure::redstuff::Rebuild;
+    use protocol::{
+        Epoch, Many,
+        to_node::{Gave, Symbols},
+    };
+    use tokio::time::timeout;
+    use wire::Router;
+
+    use super::*;
+    use crate::{
+        answer::each,
+        heal::{
+            log::RepairLog,
+            stand_in::{self, ME},
+        },
+    };
+
+    /// The batch lacks one symbol, and each helper that it turns to has just deleted the stripe.
+    #[tokio::test]
+    async fn helpers_that_stand_in_for_others_are_not_asked_a_time_slot_apart() {
+        let (code, axis, lost) = (Code::red_stuff(301, 100).unwrap(), Axis::Secondary, Shard(0));
+        let (stripe, _) = stand_in::stripe(code);
+        let (layout, asked) = (stripe.layout(code), Arc::new(AtomicUsize::new(0)));
+        let givers = Rebuild::new(layout, axis, 1).missing() - 1;
+        let give = move |asked: &AtomicUsize, call: Symbols| {
+            if asked.fetch_add(1, Relaxed) >= givers {
+                let absent = vec![(stripe.id.number, call.from[0])];
+                return (Gave { absent, ..Gave::default() }, vec![]);
+            }
+            let len = stripe.not_empty(code, axis.other(), &call.from).count()
+                * layout.symbol_len()
+                + call.checksums_from.len() * code.checksums_len();
+            (Gave { roots: Gave::tally(0, &stripe), ..Gave::default() }, vec![vec![0; len].into()])
+        };
+        let symbols = move |asked: Arc<AtomicUsize>, calls: Many<Symbols>, _: Bytes| {
+            each(calls, move |call| std::future::ready(Ok(give(&asked, call))))
+        };
+        let helpers = Router::new(asked.clone()).exchange(symbols).build();
+        let address = stand_in::serve(helpers).await;
+        let node = stand_in::node(code, "127.0.0.1:1".into());
+        node.receiving.set_rate(1 << 20);
+
+        let (volume, roster) = (stripe.id.volume, stand_in::first_roster(code, &address));
+        let mut availability = AvailabilityMap::new(volume, [stripe.id.number].into(), roster);
+        availability.query_unsettled(&node, &ShardSet::default(), &[ME].into()).await;
+        let repair = RepairLog::default().begin(volume, Epoch(1), &MissingSet::default());
+        let pass = &Pass::new(&node, node.joined().unwrap(), &repair, Duration::ZERO, false);
+        let (availability, shards, lost) = (&availability, vec![lost], &Runs::default());
+        let batch = Batch { pass, availability, axis, shards, lost, point: None, jobs: vec![] };
+        let turn = node.healing.scheduler.line.turn((volume, axis), None, 1).await;
+
+        // It takes one period, and would take over a hundred.
+        let limit = 40 * pass.schedule(availability).period();
+        let rebuilt = timeout(limit, pass.rebuild_batch(batch, vec![stripe], turn)).await;
+        rebuilt.expect("it waits for each helper's time slot").unwrap();
+        assert!(asked.load(Relaxed) > givers + 150, "it gave up early");
+    }
+}

@@ -1,0 +1,117 @@
+use std::future::ready;
+
+use bytes::Bytes;
+use protocol::{
+    Epoch, Many, Shard,
+    fleet::Contents,
+    to_coordinator::Describe,
+    to_node::{FetchForDecode, Fetched, Holding, InventoryQuery},
+    to_survivor::Delivered,
+};
+use tokio::time::timeout_at;
+use wire::Router;
+
+use super::*;
+use crate::{answer::each, heal::stand_in};
+
+/// In the second epoch these shards have new holders, whose numbers are `NEW` higher.
+const LOST: std::ops::Range<u16> = 10..20;
+const NEW: u32 = 100;
+
+/// All the other nodes, and the coordinator.
+struct Others {
+    primaries: Vec<Bytes>,
+    /// The coordinator gives each once, and the last from then on.
+    rosters: Mutex<Vec<Roster>>,
+    /// The holders that have been sent their slivers, and how many of them may store those.
+    sent_to: watch::Sender<usize>,
+    may_store: Semaphore,
+}
+
+async fn roster(others: Arc<Others>, _: GetRoster) -> Result<Roster, RpcError> {
+    let mut rosters = others.rosters.lock();
+    Ok(if rosters.len() > 1 { rosters.remove(0) } else { rosters[0].clone() })
+}
+
+fn holding(InventoryQuery { node, stripes, .. }: InventoryQuery) -> Vec<Holding> {
+    let shards = vec![Shard((node.0 % NEW) as u16)];
+    let lacks_primary = if node.0 >= NEW { stripes } else { StripeSet::new() };
+    vec![Holding { shards, lacks_primary, lacks_secondary: StripeSet::new() }]
+}
+
+/// A decoder, its peers, and a new holder's call.
+async fn decoder(may_store: usize) -> (Arc<Node>, Arc<Others>, Decode) {
+    let code = Code::grid(50, 10, 5).unwrap();
+    let (stripe, primaries) = stand_in::stripe(code);
+    let (rosters, sent_to) = Default::default();
+    let others =
+        Arc::new(Others { primaries, rosters, sent_to, may_store: Semaphore::new(may_store) });
+    let describe = move |_, _: Describe| ready(Ok(vec![stripe]));
+    let coordinator = Router::new(others.clone()).call(roster).call(describe).build();
+    let peers = Router::new(others.clone())
+        .exchange(|_, calls: Many<InventoryQuery>, _| {
+            each(calls, |call| ready(Ok((holding(call), vec![]))))
+        })
+        .exchange(async |others: Arc<Others>, FetchForDecode(fetch), _| {
+            let shards = fetch.wanted[0].1.iter();
+            let body = Vec::from_iter(shards.map(|it| others.primaries[it.index()].clone()));
+            Ok((Fetched(body.iter().map(|it| Some(it.len() as u32)).collect()), body))
+        })
+        .call(async |others: Arc<Others>, _: Deliver| {
+            others.sent_to.send_modify(|count| *count += 1);
+            others.may_store.acquire().await.unwrap().forget();
+            Ok(Delivered {})
+        });
+    let address = stand_in::serve(peers.build()).await;
+    let node = stand_in::node(code, stand_in::serve(coordinator).await);
+    node.reading.set_rate(1 << 30);
+
+    let first = stand_in::first_roster(code, &address);
+    let mut second = Roster { epoch: Epoch(2), ..first.clone() };
+    for shard in LOST {
+        let (holder, it) =
+            (NodeId(NEW + u32::from(shard)), &mut second.assignments[usize::from(shard)]);
+        (it.holder, it.since, it.contents) = (holder, Epoch(2), Contents::Lacking);
+        second.addresses.insert(holder, address.clone());
+        second.readable.insert(holder);
+    }
+    let call = Decode {
+        epoch: second.epoch,
+        stripe,
+        caller: second.assignments[usize::from(LOST.start)].holder,
+        wanted: vec![Shard(LOST.start)],
+        lost: LOST.map(Shard).collect(),
+        silent: [].into(),
+    };
+    *others.rosters.lock() = vec![second];
+    // So that no later wait includes a handshake.
+    node.coordinators.call(&GetRoster(stripe.id.volume)).await.unwrap();
+    others.rosters.lock().insert(0, first);
+    (node, others, call)
+}
+
+#[tokio::test]
+async fn a_decoder_whose_coordinator_has_yet_to_hear_of_the_switch_serves_the_new_holders() {
+    let (node, others, call) = decoder(LOST.len()).await;
+    let decoded = node.decode(call, Party::Cluster).await;
+    assert!(decoded.expect("the caller is left to try another decoder").sent_to_caller);
+    others.sent_to.subscribe().wait_for(|&count| count == LOST.len()).await.unwrap();
+}
+
+#[tokio::test]
+async fn one_slow_holder_of_ten_does_not_hold_up_the_answer_but_two_do() {
+    let (node, others, call) = decoder(LOST.len() - 2).await;
+    others.rosters.lock().remove(0);
+    let (given_up, mut sent_to) = (Instant::now() + DELIVER_WITHIN, others.sent_to.subscribe());
+    let mut answer = std::pin::pin!(node.decode(call, Party::Cluster));
+    let two_are_slow = async {
+        drop(sent_to.wait_for(|&count| count == LOST.len()).await);
+        sleep(Duration::from_millis(500)).await;
+    };
+    tokio::select! {
+        early = &mut answer => panic!("the caller runs ahead of two holders: {early:?}"),
+        () = two_are_slow => others.may_store.add_permits(1),
+    }
+    let decoded = timeout_at(given_up, answer).await.expect("it waits for the one slow holder");
+    assert!(decoded.unwrap().sent_to_caller);
+}
