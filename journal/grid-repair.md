@@ -44,7 +44,7 @@ short change it makes the rebuild late instead.
 | Sparing leavers, when all leave | 93 s | 67 s |
 | The decoder's wait for nine tenths | 54 s, no second decode | the same |
 
-The last guards against a holder that is 128 MB behind, and no test is that large.
+The last guards against a holder that is 128 MB behind, and no storm is that large. It has [a test of its own](bugs/untested-fixes.md).
 
 ## Measured
 

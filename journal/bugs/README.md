@@ -5,6 +5,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 
 `cargo test NAME` runs a test. Those that begin with `test_` are Python, in [tests/s3](../../crates/shardtide/tests/s3). An open bug's test asserts the right behaviour, and is
 [expected to fail](../../CONTRIBUTING.md#tests-that-are-expected-to-fail). [cost-of-the-fixes](../cost-of-the-fixes.md) has what the fixes cost together, as measured.
+[untested-fixes](untested-fixes.md) has the tests of older fixes that had none.
 
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
@@ -86,6 +87,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-9](change-9.md) | fixed | Nodes that peers couldn't call left the margin full | `a_newcomer_that_no_other_node_can_call_is_given_nothing_until_they_can` | seven more connections a node |
 | [change-13](change-13.md) | fixed | The margin was far too low in a rebuild | `only_the_slices_that_a_node_is_behind_with_count_against_f` | a field in heartbeats |
 | [change-15](change-15.md) | fixed | A successor was slow to show a missed upload | `a_successor_that_restarts_in_a_slow_handoff_counts_against_f_for_the_uploads_that_it_missed` | none |
+| [change-30](change-30.md) | fixed | A change was shown as finished before its lost blob was named | `the_first_status_after_a_change_names_the_blob_that_it_finished_without` | a stored field |
 | [E1](E1.md) | fixed | A previous holder forgot its rot at a restart | `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart` | two stored fields |
 | | | **Fixed: access** | | |
 | [F1](F1.md) | fixed | Any node's files were a key to the archive | `a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell` | **a secret for each node** |
@@ -152,7 +154,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-7](change-7.md), simulator-4 | fixed | Under Red Stuff each later crash cost a scan | `leavers_that_crash_one_by_one_cost_no_more_scans_than_the_bound_has` | rebuilders that are ahead wait |
 | [change-7b](change-7b.md) | fixed | The same, with several volumes | `leavers_that_crash_one_by_one_cost_no_more_scans_with_several_volumes` | a storm took 112 s, from 105 |
 | [change-7d](change-7d.md) | fixed | Rebuilders that had restarted cost a scan each | `rebuilders_that_have_restarted_still_share_a_scan` | a byte in each call for symbols |
-| [scan-spin](scan-spin.md) | fixed | Two callers could spin on a helper's lock | `the_first_hundred_seeds_keep_every_promise` | none |
+| [scan-spin](scan-spin.md) | fixed | Two callers could spin on a helper's lock | `two_callers_that_wait_for_a_third_ones_read_are_both_served` | none |
 | [change-17](change-17.md) | fixed | After the rate was lowered, the scrub held up repair | `a_share_that_is_paid_after_the_rate_has_fallen_holds_up_nobody` | none |
 | [change-18](change-18.md) | fixed | Reading back starved the rebuild on hard disks | `reading_back_leaves_the_disk_to_a_repair_that_is_reading` | 16 MB of memory |
 | [change-19](change-19.md) | fixed | Healing left no time for reading back | `healing_rot_leaves_the_helpers_time_to_read_back` | near the bound, repair has a tenth of the rate |

@@ -8,6 +8,6 @@ It came with the long reads of [storm-1](storm-1.md), and was never in a release
 
 **Fix.** The caller takes the symbols while it has the lock (5f49548).
 
-**Test.** None of its own. `the_first_hundred_seeds_keep_every_promise` showed it, but other code draws other interleavings.
+**Test.** `two_callers_that_wait_for_a_third_ones_read_are_both_served`, which spins without the fix.
 
 **Cost.** None.
