@@ -37,10 +37,11 @@ pub async fn run(scenario: Scenario) -> Option<Failure> {
 
     let workload = Workload::begin(&cluster).await;
     let changes = async {
-        tokio::join!(operator.make_changes(&faults), restore(&cluster, &monitor, &faults))
+        tokio::join!(operator.make_changes(&faults), restore(&cluster, &monitor, &faults));
+        faults.await_the_long().await;
     };
     tokio::select! {
-        _ = changes => {}
+        () = changes => {}
         () = workload.run() => {}
         () = faults.deal() => {}
     }

@@ -7,7 +7,12 @@ mod left_out;
 mod moves;
 mod restore;
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    time::Duration,
+};
 
 use rand::{random, random_bool, random_range, seq::IndexedRandom};
 use store::memory::MemoryDisk;
@@ -39,6 +44,8 @@ pub struct Faults {
     losses: Losses,
     /// An old copy of some nodes' disks.
     snapshots: RefCell<BTreeMap<String, MemoryDisk>>,
+    /// When the faults of minutes that have been drawn so far will have ended.
+    long_until: Cell<f64>,
     /// While somebody holds this, no fault is dealt.
     dealing: tokio::sync::Mutex<()>,
 }
@@ -72,9 +79,9 @@ impl Term {
 
 impl Faults {
     pub fn new(cluster: &Rc<Cluster>) -> Rc<Faults> {
-        let (passing, lasting, losses, snapshots, dealing) = Default::default();
+        let (passing, lasting, losses, snapshots, long_until, dealing) = Default::default();
         let cluster = cluster.clone();
-        Rc::new(Faults { cluster, passing, lasting, losses, snapshots, dealing })
+        Rc::new(Faults { cluster, passing, lasting, losses, snapshots, long_until, dealing })
     }
 
     /// Deals faults until it is dropped.
@@ -97,6 +104,13 @@ impl Faults {
                 1 if mix.every_role && mix.beyond_f => self.cut_all_power(),
                 _ => self.deal_one(one_of(&mix.kinds)),
             }
+        }
+    }
+
+    /// The changes are often over sooner, and the end of the run would cut these short.
+    pub async fn await_the_long(&self) {
+        if self.long_until.get() > now() {
+            sleep(seconds(self.long_until.get() - now())).await;
         }
     }
 
@@ -200,7 +214,9 @@ impl Faults {
         let (dead_after, long) =
             (self.cluster.scenario.settings.dead_after, self.cluster.scenario.faults.long);
         if long > 0.0 && random_bool(long) {
-            return seconds(random_range(25.0..200.0));
+            let time = random_range(25.0..200.0);
+            self.long_until.set(self.long_until.get().max(now() + time));
+            return seconds(time);
         }
         dead_after.mul_f64(random_range(0.0..one_of(&[0.05, 0.5, 0.5, 1.5, 1.5, 5.0])))
     }
