@@ -71,6 +71,7 @@ impl Operator {
             let returning = leavers.first().filter(|_| random_bool(undoing));
             returning.inspect(|node| node.will_return.set(true));
             self.advance().await;
+            faults.strike_both_committees(&leavers);
             for leaver in leavers.iter().take(crashes) {
                 faults.crash_for_good(leaver.clone(), seconds(random_range(0.0..0.5)));
             }

@@ -9,6 +9,7 @@ mod restore;
 
 use std::{
     cell::{Cell, RefCell},
+    cmp::Reverse,
     collections::BTreeMap,
     rc::Rc,
     time::Duration,
@@ -154,6 +155,18 @@ impl Faults {
     pub fn offer(self: &Rc<Self>, victim: &Rc<Server>, kind: Kind) {
         if self.cluster.scenario.faults.kinds.contains(&kind) && self.dealing.try_lock().is_ok() {
             self.deal_to(victim.clone(), kind);
+        }
+    }
+
+    /// Offers a fault to each of a change's leavers and then to each other node, newest first. Faults
+    /// that are dealt one by one seldom fill both committees' f.
+    pub fn strike_both_committees(self: &Rc<Self>, leavers: &[Rc<Server>]) {
+        let (mix, mut others) = (&self.cluster.scenario.faults, self.cluster.all(Role::Node));
+        let kinds = Vec::from_iter(mix.kinds.iter().copied().filter(|it| it.suits(Role::Node)));
+        if mix.f_in_each_committee && !kinds.is_empty() {
+            others.retain(|node| leavers.iter().all(|it| it.name() != node.name()));
+            others.sort_by_key(|it| Reverse((it.name().len(), it.name().to_owned())));
+            leavers.iter().chain(&others).for_each(|node| self.offer(node, one_of(&kinds)));
         }
     }
 

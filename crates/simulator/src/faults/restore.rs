@@ -13,7 +13,7 @@ use testkit::{
 use tokio::{sync::watch, time::sleep};
 use wire::{AnyOf, Network};
 
-use super::Faults;
+use super::{Faults, RECOVERY};
 use crate::{
     cluster::{Cluster, eventually},
     database::Snapshot,
@@ -78,6 +78,10 @@ impl Faults {
         tracing::info!(is_unannounced, "fault: the ledger is back at {:.3}", backup.taken);
         report::count(|counts| counts.faults += 1);
         cluster.record(Event::Recovered { backup: backup.taken, at: restored });
+        // These can't heal without a ledger, so no other node may lose its disk meanwhile.
+        let nodes = cluster.all(Role::Node);
+        let shaken = nodes.iter().filter(|it| it.was_impaired_after(restored - RECOVERY));
+        shaken.for_each(|node| self.losses.note(cluster, node));
         let returns = stopped.iter().map(async |server| {
             let is_quick = server.role() != Role::Node && random();
             sleep(seconds(random_range(0.0..if is_quick { 0.1 } else { 5.0 }))).await;
