@@ -145,9 +145,26 @@ An independent review found that eight allowances went further than they must. A
 | a dead node that wasn't counted, for as long as it was also partitioned | from when the partition heals, since a heartbeat may arrive then |
 | after a recovery, any previous holder that was kept | one that has lost a disk, for a stripe that the recovery found weak |
 | a late change, for any node's partition | for a partial one |
-| timing, when the old and the new committee's failures together passed f | when either's do. Faults are still dealt by both together |
+| timing, when the old and the new committee's failures together passed f | when either's do. Faults are still dealt by both together, except in `each-committee` |
 
 The partial partition was a miss of the product until [change-8](bugs/change-8.md) was mended, and is no longer excused.
+
+## Longer faults, and f in each committee
+
+`nothing-refused` used to apply only to the 30% of seeds in which coordinators and gateways never fail. It now applies to every seed, from 2.5 s after their last fault.
+A read that races a write to the same blob or name is still excused, if its 503 says so. All these runs had the stricter check. They were on 792a0ca with these changes to the simulator, except where a row says otherwise.
+
+| case | seeds | failed | |
+| --- | --- | --- | --- |
+| none | 173, from 9600100 | 1 | below |
+| `minutes` | 133, from 9600200 | 0 | At first the end of a run cut the long faults short. 100 seeds passed so. The run now waits for them |
+| `each-committee`, with faults dealt one by one | 100, from 9600000 | 0 | In the one seed that was looked at, only 2 of 72 faults would have been held back by the old count |
+| `each-committee`, with faults dealt at the switch, on 81d8dd1 | 104, from 9600400 | 0 | |
+| `instant-restores`, `rotten-leavers` | 30 each | 0 | These and the next had been dropped, and are back |
+| `deleted-in-rebuild` | 6 | 0 | A seed takes minutes |
+
+In seed 9600175 a rebuild refused to go on without 17 shards of 50, where f was 10. One node had come back from an old disk and a power cut just before the restore, and another lost its disk after it.
+That is beyond f, and the simulator had counted only the second. It now counts a node that had a fault just before a restore, since that can't heal without a ledger. The cause is read from the log, and not proved.
 
 ## Planted bugs
 
