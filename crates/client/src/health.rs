@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
@@ -29,7 +29,7 @@ const AUDIT_WITHIN: Duration = Duration::from_secs(5);
 /// leave nearly all of a link's places to those.
 pub const CHECKS_AT_ONCE: usize = 16;
 
-/// What the living nodes have said of some stripes.
+/// What the nodes have said of some stripes.
 struct Findings<'a> {
     fleet: &'a Fleet,
     stripes: Vec<StripeId>,
@@ -140,10 +140,13 @@ impl Client {
         for id in &stripes {
             volumes.entry(id.volume).or_default().insert(id.number);
         }
+        let is_beyond_f = LazyLock::new(|| fleet.margin() < 0);
         let audits = volumes.into_iter().map(async |(volume, stripes)| {
+            // Dead means only that no coordinator has heard it, and beyond f that may be their fault.
+            let asks_all = fleet.is_in_doubt(volume) && *is_beyond_f;
             let nodes = fleet.assignments(volume).iter().flat_map(Assignment::nodes);
-            let living = nodes.filter(|&node| !fleet.member(node).is_dead()).collect();
-            (volume, self.audit(fleet, living, volume, &stripes, AUDIT_WITHIN, until).await)
+            let asked = nodes.filter(|&node| asks_all || !fleet.member(node).is_dead()).collect();
+            (volume, self.audit(fleet, asked, volume, &stripes, AUDIT_WITHIN, until).await)
         });
         let holdings = join_all(audits).await.into_iter().collect();
         Findings { fleet, stripes, holdings }

@@ -14,7 +14,8 @@ use protocol::{
     fixity::{GetFixity, ListFixity},
     processes::Announce,
     to_coordinator::{
-        Attest, Certify, GetCertificate, GetStatus, OnBehalf, PlanEpoch, Renew, RevokeToken,
+        Attest, Certify, GetCertificate, GetStatus, OnBehalf, PlanEpoch, PreviewEpoch, Renew,
+        RevokeToken,
     },
 };
 use wire::AnyOf;
@@ -67,7 +68,7 @@ impl Lane {
             | GetCertificate::KIND
             | GetFixity::KIND => Lane::Listings,
             GetMultipart::KIND => Lane::Parts,
-            ListFixity::KIND | PlanEpoch::KIND => Lane::Reports,
+            ListFixity::KIND | PlanEpoch::KIND | PreviewEpoch::KIND => Lane::Reports,
             _ => Lane::Other,
         }
     }

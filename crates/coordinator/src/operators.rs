@@ -10,7 +10,8 @@ use protocol::{
     fleet::{Evidence, Fleet},
     report::Forecast,
     to_coordinator::{
-        Advance, GetLive, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken, SetRepairRate,
+        Advance, GetLive, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
+        SetRepairRate,
     },
 };
 
@@ -24,7 +25,17 @@ use crate::{
 
 impl Coordinator {
     pub(crate) async fn plan_epoch(self: Arc<Self>, _: PlanEpoch) -> Result<Forecast, RpcError> {
-        let mut snapshot = self.snapshot_to_tell().await?;
+        self.forecast(self.snapshot_to_tell().await?).await
+    }
+
+    pub(crate) async fn preview_epoch(
+        self: Arc<Self>,
+        _: PreviewEpoch,
+    ) -> Result<Forecast, RpcError> {
+        self.forecast(self.snapshot().await?).await
+    }
+
+    async fn forecast(&self, mut snapshot: Snapshot) -> Result<Forecast, RpcError> {
         self.find_the_gone(&mut snapshot).await;
         Ok(snapshot.plan().await?.map_err(RpcError::invalid)?.forecast)
     }

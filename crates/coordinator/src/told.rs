@@ -1,4 +1,4 @@
-//! The disks' figures that the last `epoch plan` went by.
+//! The disks' figures that an admin's last `epoch plan` went by.
 //!
 //! They move all the time, so a change that went by newer ones would have another bound than the
 //! one that was told. They are kept in the ledger, since any coordinator may begin the change.

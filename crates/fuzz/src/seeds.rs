@@ -237,6 +237,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         ),
         spell(b'c', GetStatus),
         spell(b'c', PlanEpoch),
+        spell(b'c', PreviewEpoch {}),
         spell(b'c', Advance { supersede: true, ..Advance::default() }),
         edit(Retire { names: vec![name()], undo: false }),
         spell(b'c', OnBehalf(operator(), Advance::default())),

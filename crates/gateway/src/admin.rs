@@ -5,10 +5,11 @@ use axum::{
     http::HeaderMap,
 };
 use protocol::{
-    AccessKey, ContentId, Grant, TokenHash, new_token,
+    AccessKey, ContentId, Grant, Role, TokenHash, new_token,
     report::{Advanced, BlobHealth, Created, Forecast, Status},
     to_coordinator::{
-        Advance, GetStatus, GrantToken, Maintain, PlanEpoch, Retire, RevokeToken, SetRepairRate,
+        Advance, GetStatus, GrantToken, Maintain, PlanEpoch, PreviewEpoch, Retire, RevokeToken,
+        SetRepairRate,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -33,8 +34,11 @@ pub async fn status(State(gateway): Via, _: Reader) -> Answer<Status> {
 
 /// See what the next change would do
 #[utoipa::path(get, path = "/v1/epoch/plan", responses((status = 200, body = Forecast)))]
-pub async fn plan(State(gateway): Via, _: Reader) -> Answer<Forecast> {
-    Ok(Json(gateway.client.call(&PlanEpoch).await?))
+pub async fn plan(State(gateway): Via, reader: Reader) -> Answer<Forecast> {
+    Ok(Json(match reader.0.role {
+        Role::Admin => gateway.client.call(&PlanEpoch).await?,
+        Role::Read | Role::Write => gateway.client.call(&PreviewEpoch {}).await?,
+    }))
 }
 
 /// Start a change

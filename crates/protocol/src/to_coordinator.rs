@@ -41,6 +41,7 @@ calls! {
     41: PlanEpoch => Forecast, Control;
     42: Advance => Epoch, Control;
     47: GetLive => (StripeSet, Option<Extent>), Control;
+    48: PreviewEpoch => Forecast, Control;
 }
 
 /// A node's first call after it starts. If it doesn't name the node's next incarnation, it does
@@ -368,8 +369,13 @@ pub struct GetCertificate(pub ContentId);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetStatus;
 
+/// The next change will go by the same figures of the disks, and so have the bound that this tells.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PlanEpoch;
+
+/// What a change would do now, for those who may not begin one. It decides nothing.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PreviewEpoch {}
 
 /// An operator's command, with who gave it, for the coordinator's log.
 #[derive(Debug, Serialize, Deserialize)]

@@ -128,8 +128,8 @@ impl Archive {
             && let Some((key, _)) = blobs().find(|(_, blob)| lost.contains(blob))
         {
             let why = format!(
-                "too few nodes have the bytes of {key:?}; unless they come back, upload it again \
-                 or delete it; a token with the role `read` can list and copy the rest"
+                "too few nodes have the bytes of {key:?}; unless they come back, upload it again; \
+                 a token with the role `read` can list and copy the rest"
             );
             return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
         }

@@ -7,7 +7,9 @@ use ledger::testing::Scratch;
 use protocol::{
     ContentId,
     fleet::Fleet,
-    to_coordinator::{Advance, GetStatus, Heartbeat, Joined, Lookup, PlanEpoch, Vitals},
+    to_coordinator::{
+        Advance, GetStatus, Heartbeat, Joined, Lookup, PlanEpoch, PreviewEpoch, Vitals,
+    },
     to_node::Probe,
 };
 use tokio::net::TcpListener;
@@ -15,7 +17,7 @@ use wire::{Network, Router};
 
 use crate::rig::{Desk, NEVER, NODES, NODES_ADDRESS, SECRET, cluster, eventually, heartbeat};
 
-/// Between the two commands nothing changes but the disks' figures.
+/// Between the two commands nothing changes but the disks' figures, and a reader looks at the plan.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_change_has_the_bound_that_its_plan_told() {
     let db = Scratch::sqlite();
@@ -43,12 +45,14 @@ async fn a_change_has_the_bound_that_its_plan_told() {
     report(2).await;
     let told = desk.ask(&PlanEpoch).await.bound_seconds;
     report(1).await;
+    let shown = desk.ask(&PreviewEpoch {}).await.bound_seconds;
     let epoch = other.ask(&Advance { supersede: true, ..Advance::default() }).await;
     eventually(async || desk.fleet().await.epoch == epoch).await;
 
     let change = desk.fleet().await.changes.pop().unwrap();
     let bound = (change.due - change.began).as_secs_f64();
     assert!((bound - told).abs() < 1.0, "the bound is {bound} s, and the plan told {told}");
+    assert!((bound - shown).abs() < 1.0, "the bound is {bound} s, and a reader saw {shown}");
     assert!(desk.ask(&PlanEpoch).await.bound_seconds > told + 1.0, "the next goes by new figures");
 }
 

@@ -3,7 +3,7 @@
 //! A pass's verdict may not stand. A node that has just restarted, or been cut off, finds nobody
 //! with the stripes that were deleted meanwhile, and its peers may be about to return.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use protocol::StripeId;
 use tokio::time::Instant;
@@ -13,24 +13,25 @@ const STANDS_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct LossLog {
-    /// The first lost stripe, and since when it has been, until that is logged.
-    first: Option<(StripeId, Option<Instant>)>,
+    /// Since when each of those few stripes has been lost, until that is logged.
+    lost: BTreeMap<StripeId, Option<Instant>>,
 }
 
 impl LossLog {
     /// Takes in the lost stripes that a heartbeat has named, once it has been answered.
     pub fn note(&mut self, lost: &[StripeId]) {
-        if let Some(first) = self.due(lost.first().copied(), Instant::now()) {
+        if let Some(first) = self.due(lost, Instant::now()) {
             tracing::error!(%first, "too few nodes have these stripes to repair them");
         }
     }
 
-    fn due(&mut self, first: Option<StripeId>, now: Instant) -> Option<StripeId> {
-        if self.first.map(|it| it.0) != first {
-            self.first = first.map(|first| (first, Some(now)));
-        }
-        let (first, since) = self.first.as_mut()?;
-        since.take_if(|since| now >= *since + STANDS_AFTER).map(|_| *first)
+    fn due(&mut self, lost: &[StripeId], now: Instant) -> Option<StripeId> {
+        let since = |id| self.lost.get(id).copied().unwrap_or(Some(now));
+        self.lost = lost.iter().map(|id| (*id, since(id))).collect();
+        let due = self.lost.iter_mut().filter_map(|(&id, since)| {
+            since.take_if(|since| now >= *since + STANDS_AFTER).map(|_| id)
+        });
+        due.min()
     }
 }
 
@@ -52,8 +53,19 @@ mod tests {
             (30, true, true),
             (60, true, false),
         ] {
-            let due = log.due(is_lost.then_some(stripe), start + Duration::from_secs(second));
+            let due =
+                log.due(is_lost.then_some(stripe).as_slice(), start + Duration::from_secs(second));
             assert_eq!(due.is_some(), is_logged, "at {second}");
         }
+    }
+
+    #[test]
+    fn one_loss_hides_no_other() {
+        let (mut log, start) = (LossLog::default(), Instant::now());
+        let [a, b, c] =
+            [1, 2, 3].map(|it| StripeId { volume: Volume(it), number: StripeNumber(7) });
+        let mut due = |second, lost: &[_]| log.due(lost, start + Duration::from_secs(second));
+        assert_eq!([due(0, &[b]), due(5, &[a, b]), due(10, &[b])], [None, None, Some(b)]);
+        assert_eq!([due(20, &[b, c]), due(30, &[b, c]), due(40, &[b, c])], [None, Some(c), None]);
     }
 }

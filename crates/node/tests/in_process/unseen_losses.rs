@@ -6,7 +6,8 @@ use client::Client;
 use futures::future::{join_all, try_join_all};
 use protocol::{
     Axis, Code, Grant, Role, Stripe, TokenHash,
-    fleet::Contents,
+    catalog::Duplicate,
+    fleet::{Contents, Diagnosis, Fault},
     to_coordinator::{GrantToken, Lookup, View, Watch},
 };
 use store::Store;
@@ -27,6 +28,17 @@ async fn empty(stores: &[Store]) {
         store.slices().into_iter().map(|it| store.remove(it, store.held(it, Axis::Primary)))
     });
     try_join_all(removals).await.unwrap();
+}
+
+/// It can look blobs up, but hears of no other view.
+async fn gateway_that_sees(view: View, coordinator: &str) -> Arc<Client> {
+    let watch = async |view: Arc<View>, _: Watch| Ok(Some(View::clone(&view)));
+    let peer = Network::new(&SECRET.into()).peer(coordinator);
+    let proxy = Router::new(Arc::new(view)).call(watch).call(move |_, lookup: Lookup| {
+        let peer = peer.clone();
+        async move { Ok(peer.call(&lookup).await?) }
+    });
+    Client::new(Network::new(&SECRET.into()), &serve(proxy.build()).await, 1 << 28)
 }
 
 /// As when its holders come back with disks that are too little older to be told from their own.
@@ -153,15 +165,23 @@ async fn nor_to_refuse_a_duplicate_unless_the_fleet_is_beyond_f() {
         let fleet = Arc::make_mut(&mut view.fleet);
         fleet.committee.iter_mut().flatten().for_each(|it| it.contents = contents);
         fleet.members.iter_mut().for_each(|it| it.profile.address = "127.0.0.1:1".into());
-        let watch = async |view: Arc<View>, _: Watch| Ok(Some(View::clone(&view)));
-        let peer = Network::new(&SECRET.into()).peer(&direct[0]);
-        let proxy = Router::new(Arc::new(view)).call(watch).call(move |_, lookup: Lookup| {
-            let peer = peer.clone();
-            async move { Ok(peer.call(&lookup).await?) }
-        });
-        let gateway =
-            Client::new(Network::new(&SECRET.into()), &serve(proxy.build()).await, 1 << 28);
+        let gateway = gateway_that_sees(view, &direct[0]).await;
         let verdict = gateway.examine(id).await;
         assert_eq!(verdict.is_ok(), is_within_f, "{verdict:?}");
     }
+}
+
+/// As in the moment after a partition of the coordinators, before they have heard the nodes again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_blob_is_not_called_lost_because_the_view_calls_its_nodes_dead() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (direct, client) = formed(&dir, &stop).await;
+    let id = save(&client, vec![7; 1000]).await;
+    let mut view = client.refresh_view().await.unwrap();
+    let silent = Diagnosis { fault: Fault::Silent, since: Duration::ZERO };
+    Arc::make_mut(&mut view.fleet).members.iter_mut().for_each(|it| it.diagnosis = Some(silent));
+    let gateway = gateway_that_sees(view, &direct[0]).await;
+    let verdict = gateway.examine(id).await.unwrap();
+    assert!(matches!(verdict, Duplicate::Readable), "{verdict:?}");
 }

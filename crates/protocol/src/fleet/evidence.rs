@@ -90,6 +90,9 @@ pub struct Evidence {
     /// How far [`deafness`] has been counted.
     #[serde(default)]
     deaf_until: Duration,
+    /// When each heartbeat since the last diagnosis came. A record has only its node's latest.
+    #[serde(skip)]
+    heartbeats: Vec<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -184,6 +187,7 @@ impl Evidence {
                 (record.heard_at, record.condition, record.high_water) =
                     (at, condition, high_water);
                 record.unheard_for = Duration::ZERO;
+                self.heartbeats.push(at);
             }
             Observation::ProbePassed(epoch) => {
                 (record.probed_in, record.failed_probes) =

@@ -355,6 +355,9 @@ fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
     let said = s3(&cluster, &format!("{older}; aws s3 sync old s3://reels 2>&1 || echo failed"));
     assert!(said.contains("ServiceUnavailable") && said.ends_with("failed\n"), "{said}");
     assert!(said.contains("\"master\"") && !said.contains("upload:"), "{said}");
+    // The same is said while nodes are only away, and a deletion would outlast that.
+    let advice = said + &cluster.status().warnings.concat();
+    assert!(!advice.contains("delete it"), "{advice}");
     s3(&cluster, "aws s3api list-objects-v2 --bucket reels --start-after master");
 
     s3(&cluster, &format!("aws s3 cp tapes/master s3://reels/master; {head}"));

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use super::{
     FULL_FOR, Promise, Verdict,
     run::{Fault, Run},
+    spans::Spans,
 };
 use crate::{
     fault::{Kind, Role},
@@ -107,14 +108,15 @@ fn had_failed(run: &Run, node: &Node, from: Moment, to: Moment) -> bool {
     lengths.sum::<f64>() >= run.setup.dead_after / 2.0
 }
 
-/// Nobody can learn in an outage that a node is well again, so a fault of a whole dead-after that
-/// ended in one, or just before, still shows when that ends.
+/// Nobody can learn in an outage that a node is well again, so a fault that lasted dead-after
+/// without a break, and ended in one or just before, still shows when that ends.
 fn had_failed_before_an_outage(run: &Run, node: &Node, notice: f64, held: Moment) -> bool {
     let may_show =
         |it: &&Fault| it.to <= held && run.excused.seconds_outside(it.to, held) <= notice;
     let faults = run.faults_of(&node.name).iter().filter(may_show);
     let replaceable = faults.filter(|it| !matches!(it.kind, Kind::Clock | Kind::FullDisk));
-    replaceable.map(|it| it.to - it.from).sum::<f64>() >= run.setup.dead_after
+    let spells = Spans::from_iter(replaceable.map(|it| (it.from, it.to)));
+    spells.all().any(|(from, to)| to - from >= run.setup.dead_after)
 }
 
 /// A change moves shards off a disk that has no room for them at the switch, however new that is.

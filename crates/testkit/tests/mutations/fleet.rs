@@ -239,6 +239,12 @@ fn a_healthy_node_that_is_replaced() {
         |from| [sick("n0", Kind::Freeze, from, 9.0), no_ledger(9.0, 19.0)].concat();
     assert_eq!(replaced(Joining, before_an_outage(2.0)), []);
     assert_eq!(replaced(Joining, before_an_outage(7.5)), [HealthyNodesStay]);
+    let blips = |second| {
+        let blip = |(kind, from)| sick("n0", kind, from, from + 1.5);
+        [blip((Kind::Freeze, 7.5)), blip(second), no_ledger(9.0, 19.0)].concat()
+    };
+    assert_eq!(replaced(Joining, blips((Kind::Partition, 7.5))), [HealthyNodesStay]);
+    assert_eq!(replaced(Joining, blips((Kind::Freeze, 12.0))), [HealthyNodesStay]);
     let freeze = || sick("n0", Kind::Freeze, 17.5, 18.0);
     let early_restart = |at| sick("n0", Kind::Restart, 1.0 + f64::from(at), 1.1 + f64::from(at));
     let early_restarts = || Vec::from_iter((0..4).flat_map(early_restart));

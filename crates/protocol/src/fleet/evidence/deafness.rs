@@ -4,7 +4,7 @@
 //! bound. It delays no diagnosis for silence, which would overstate the margin if every node had
 //! really gone.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use super::{Evidence, RECONNECT, Record};
 use crate::fleet::{Diagnosis, Fault, Fleet};
@@ -19,8 +19,13 @@ impl Evidence {
         let usual = 2 * settings.heartbeat() + TO_RECORD;
         let heard = || self.nodes.iter().map(|record| record.heard_at);
         let (before, latest) = (self.last_heard, heard().max().unwrap_or(now));
-        let ended = heard().filter(|&at| at > before).min().map(|at| (before, at));
-        for (from, to) in ended.into_iter().chain([(latest, now)]) {
+        let mut times = mem::take(&mut self.heartbeats);
+        times.extend(heard());
+        times.retain(|&at| at > before);
+        times.push(before);
+        times.sort_unstable();
+        let ended = || times.windows(2).map(|pair| (pair[0], pair[1]));
+        for (from, to) in ended().chain([(latest, now)]) {
             if to > from + usual {
                 let time = to.saturating_sub(from.max(self.deaf_until));
                 self.nodes.iter_mut().for_each(|it| it.excuse(from, to, time, settings.dead_after));
@@ -28,7 +33,7 @@ impl Evidence {
             }
         }
         // An earlier version's record has no such time. The last seconds may be the nodes' own.
-        if let Some((from, to)) = ended.filter(|_| !before.is_zero()) {
+        for (from, to) in ended().filter(|_| !before.is_zero()) {
             fleet.leave_out_of_change(from + usual + RECONNECT, to);
         }
         self.last_heard = latest;

@@ -61,6 +61,11 @@ impl Watch {
     }
 
     fn step(&mut self, behaviour: impl Fn(NodeId) -> Behaviour) {
+        self.observe(behaviour);
+        self.fleet.diagnose(&mut self.evidence, self.now);
+    }
+
+    fn observe(&mut self, behaviour: impl Fn(NodeId) -> Behaviour) {
         self.now += SECOND;
         let Watch { fleet, evidence, now } = self;
         for node in (0..fleet.members.len() as u32).map(NodeId) {
@@ -95,7 +100,6 @@ impl Watch {
             }
         }
         evidence.note_gateways(|node| behaviour(node) != Behaviour::CutOffFromGateways, *now);
-        fleet.diagnose(evidence, *now);
     }
 
     fn fault(&self) -> Option<Fault> {
@@ -388,6 +392,20 @@ fn short_outages_do_not_put_off_the_replacement_of_a_dead_node_for_ever() {
         watch.run(3, 12, Behaviour::Silent);
     }
     assert_eq!(watch.replaced(), 1);
+}
+
+/// The others are heard every second, but that reaches the ledger only every fourth.
+#[test]
+fn a_busy_ledger_does_not_put_off_the_replacement_of_a_failed_node() {
+    for behaviour in [Behaviour::Silent, Behaviour::Uncallable] {
+        let mut watch = Watch::new();
+        let acts = |node: NodeId| if node.0 == 0 { behaviour } else { Behaviour::Well };
+        for _ in 0..3 {
+            (0..3).for_each(|_| watch.observe(acts));
+            watch.step(acts);
+        }
+        assert_eq!(watch.replaced(), 1, "{:?}", watch.fault());
+    }
 }
 
 /// All are ready but two, which are silent for a little longer than the rest.
