@@ -13,3 +13,7 @@ against f after dead-after, since every node may really have gone. The judge no 
 **Cost.** A dead node is replaced that much later. Three fields in the liveness record, with defaults.
 
 **What remains.** A gap of under two heartbeats and a quarter of a second can't be told from the usual ones, and still counts.
+
+**An independent check** found that the fix put off replacements behind a busy ledger. It looked for gaps between each node's *latest* heartbeats, so if liveness was updated only every 4 s, most of that time passed for
+deafness, though nodes were heard every second. A dead node was then replaced several times later, or never if the others called in step, and one that couldn't be called was named as late. The gaps are now those
+between all the heartbeats of an update (`a_busy_ledger_does_not_put_off_the_replacement_of_a_failed_node`). Of heartbeats that a coordinator refuses it still keeps only each node's latest.

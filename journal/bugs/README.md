@@ -68,6 +68,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [last-back](last-back.md) | fixed | A change finished without the last nodes back from a partition | `a_change_waits_for_the_last_nodes_back_from_a_partition_of_the_coordinators` | up to 5 s after an outage |
 | [slow-writes](slow-writes.md) | fixed | A disk that was only slow was called hung | `a_node_whose_writes_are_only_slow_is_not_called_hung` | none |
 | [false-alarm](false-alarm.md) | fixed | The log called stripes lost that were not | `a_loss_is_an_error_only_once_it_has_stood_and_only_once` | the alarm is 10 s later |
+| [called-lost](called-lost.md) | fixed | After a partition of the coordinators, sound blobs were called lost, with advice to delete them | `a_blob_is_not_called_lost_because_the_view_calls_its_nodes_dead` | beyond f, up to 5 s for a verdict |
 | [A8](A8.md) | fixed | A lost blob passed for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | its page of an S3 listing gets 503 |
 | [A10](A10.md) | fixed | Without the ledger a gateway served deleted blobs | `without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted` | a round trip in an outage |
 | [gateway-3](gateway-3.md) | fixed | `put -r` left files out | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | a second `stat` of each file |

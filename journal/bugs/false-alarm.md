@@ -9,3 +9,6 @@
 **Test.** `a_loss_is_an_error_only_once_it_has_stood_and_only_once`. It tests the new rule alone: the false alarm itself was not staged.
 
 **Cost.** A true alarm is 10 s later in the log. `status` is as prompt as it was.
+
+**An independent check** found that only a node's first lost stripe was watched. So a second loss was never logged while the first stood, and a verdict that came and went hid one that stood. Each named stripe is now
+timed by itself (`one_loss_hides_no_other`). `status` advised deleting a blob on the same early verdicts, and [no longer does](called-lost.md).

@@ -10,3 +10,5 @@ but for its first 5 s and two heartbeats. The upload's message is now given only
 **Test.** `a_change_waits_for_the_last_nodes_back_from_a_partition_of_the_coordinators`. It was not staged on real processes.
 
 **Cost.** After an outage a change may finish 5 s later. Its time in `status`, and the schedule, leave out such a partition, as they do a time with no coordinator.
+
+**An independent check** found that the upload's message still counted nodes that were called dead as empty, without asking them. That is [fixed](called-lost.md), as is [a fault in finding the time to leave out](E5b.md).

@@ -9,3 +9,5 @@
 **Test.** `a_node_whose_writes_are_only_slow_is_not_called_hung`.
 
 **Cost.** None.
+
+**An independent check** read it for a hang that would now go unnamed. Every call that writes is timed, as is every read, so one of them that hangs shows as before. A hung `stat` shows only if no write ends meanwhile.

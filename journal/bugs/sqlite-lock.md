@@ -14,3 +14,6 @@ move on now [goes to every coordinator](../../crates/wire/src/any_of.rs), and wh
 Seed 207 can't be replayed on other code, so the longest time for which the ledger had no word of a well node was measured in each run of `busy-ledger`, where 2 s makes it dead. It was 1.05 to 1.68 s in six seeds before, and 0.65 to 1.30 s in 46 with the turns at the lock alone. Those runs are shorter too, as their changes finish sooner.
 
 **Cost.** On SQLite only: a saturated coordinator is idle for about a twentieth of the time, and a waiting one makes up to 500 tries a second. On any ledger, a node that changes coordinators sends one heartbeat to each of the rest.
+
+**An independent check** read the turns against a frozen or killed coordinator, and found nothing. Neither the pause nor a waiter holds anything, and a frozen writer is still [ended](recovery-10.md) before a waiter gives up.
+A later stall with `database is locked` was [the disk's](D4.md#a-stall-of-17-s-with-database-is-locked).

@@ -115,8 +115,10 @@ fn had_failed_before_an_outage(run: &Run, node: &Node, notice: f64, held: Moment
         |it: &&Fault| it.to <= held && run.excused.seconds_outside(it.to, held) <= notice;
     let faults = run.faults_of(&node.name).iter().filter(may_show);
     let replaceable = faults.filter(|it| !matches!(it.kind, Kind::Clock | Kind::FullDisk));
-    let spells = Spans::from_iter(replaceable.map(|it| (it.from, it.to)));
-    spells.all().any(|(from, to)| to - from >= run.setup.dead_after)
+    // No heartbeat need fall in a shorter break.
+    let unseen = run.setup.dead_after / 8.0;
+    let spells = Spans::from_iter(replaceable.map(|it| (it.from, it.to + unseen)));
+    spells.all().any(|(from, to)| to - unseen - from >= run.setup.dead_after)
 }
 
 /// A change moves shards off a disk that has no room for them at the switch, however new that is.

@@ -1,0 +1,14 @@
+# called-lost: sound blobs were called lost, with advice to delete them
+
+**How it showed.** In the independent check's `control`, on 792a0ca, for a second after the coordinators' partition had healed. `HEAD`, certificates and listings got 503, `too few nodes have the blob's bytes`,
+and a listing advised `or delete it`. No node had a fault. An upload of the same bytes would have replaced the sound stripes, and cut off their readers.
+
+**Cause.** The view still called the nodes dead, and a gateway [asked](../../crates/client/src/health.rs) only the living what they had. But dead means only that no coordinator has heard a node.
+
+**Fix.** Beyond f the dead are asked too, as a read would ask them. Within f they can't change the verdict, and are still left alone.
+
+Nodes that really don't answer may be back tomorrow, and a deletion would outlast that. So neither a refused listing nor `status` advises one any more. [Operating](../../docs/operating.md#a-lost-blob) says when it is safe.
+
+**Tests.** `a_blob_is_not_called_lost_because_the_view_calls_its_nodes_dead`, and for the advice `a_blob_that_status_names_as_lost_does_not_pass_for_saved`.
+
+**Cost.** Beyond f, the verdict on a blob that can't be read, and any blob's `health`, may wait 5 s for dead nodes.
