@@ -33,6 +33,23 @@ And a shard is copied from its own previous holder, before any other node that c
 
 **Cost.** No format or message changes.
 
-- A delivery waits up to 6 s for its holder's own pass to begin. One that is refused may have to be decoded again.
+- A delivery that comes before its holder's own pass has begun is refused, and sent once more if that begins within 6 s. One that is refused for good may have to be decoded again.
 - A holder that is behind asks for roots ahead of its pass, at 50 bytes a stripe. It asks a previous holder that is alive before it takes a sliver that its pass didn't find lost.
 - The ledger gets a lookup for about one delivery in a thousand at 1,000 holders, and for more in a small cluster. A decoder reads one more entry from its disk.
+
+**An independent check** found that the fix stalled honest repair, and mended that. An early delivery waited 6 s at its holder, and a decode's callers wait for its deliveries.
+
+- A successor that answered its peers, but had not heard of the switch, held up the others in every decode.
+- A switch during decodes made a circle: the delivery waited for the holder's next pass, and that for the last one, which was waiting for the decode. After 6 s the slivers were thrown away.
+
+| simulated, six seeds, 40 stripes to decode, T = 3 s | with the wait | now |
+| --- | --- | --- |
+| healed, beside a successor that is unaware | 8.0 to 10.5 s | 3.5 to 5.8 s |
+| healed, after a second switch | 8.8 to 14.5 s | 3.3 to 4.3 s |
+| decodes, with a second switch | 58 to 67 | 40 to 42 |
+
+No change was seen to be late. Now the holder refuses at once. The decoder answers its callers, asks with an empty `Deliver` to be told when the holder is healing, and sends again.
+The tests are `a_successor_that_has_not_heard_of_the_switch_holds_up_no_decode` and `a_switch_during_decodes_stalls_no_successor`.
+
+The rest was only read. Holders whose views of the decoders differ refuse each other's deliveries until their next pass, which costs a sum or a second decode. While the ledger is away,
+the one delivery in a thousand that needs it is refused, and decoded again. No further way was found to have a sliver stored or dropped, beyond F1c.

@@ -63,6 +63,8 @@ pub struct Decoded {
 
 /// Stores decoded slivers, at the repair rate. The body is those of these shards, in order. A holder
 /// takes only those that it would have asked the caller for.
+///
+/// With no body it stores nothing, and is answered once the holder has begun to heal those shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Deliver {
     pub stripe: Stripe,

@@ -32,6 +32,16 @@ tests! {
 }
 
 #[test]
+fn a_successor_that_has_not_heard_of_the_switch_holds_up_no_decode() {
+    simulate(1, "unaware", &[]);
+}
+
+#[test]
+fn a_switch_during_decodes_stalls_no_successor() {
+    simulate(1, "superseded", &[]);
+}
+
+#[test]
 fn time_at_the_disk_does_not_keep_the_helpers_from_reading_back() {
     (1..=3).for_each(|seed| simulate(seed, "rots-on-busy-disks", &[]));
 }

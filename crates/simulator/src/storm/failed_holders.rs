@@ -7,20 +7,23 @@ use clap::ValueEnum;
 use protocol::{
     Scheme, Shard,
     report::{NodeState, Status},
-    to_coordinator::Retire,
+    to_coordinator::{Advance, Retire},
 };
+use rand::seq::IndexedRandom;
 use store::{DiskKind, Limits};
 use testkit::fault::Role;
 use tokio::time::sleep;
 
-use super::{SCAN_SECONDS, Shape, Storm, advance_once, await_status, judge};
+use super::{
+    Counters, SCAN_SECONDS, Shape, Storm, advance_once, await_status, judge, needs_decode,
+};
 use crate::{
     cluster::Cluster,
     report::Failure,
     rot::rot,
     scenario::{Scenario, code},
     server::Server,
-    world::{Route, seconds},
+    world::{Route, now, seconds},
 };
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -50,6 +53,10 @@ pub enum FailedHolder {
     LosesColumn,
     /// The same with few stripes, at the usual rate. Under Red Stuff that shows change-23, which is still open
     LosesColumnAtRate,
+    /// Leavers with f shards crash, and a successor that answers its peers never hears of the switch
+    Unaware,
+    /// They crash, and the change is superseded while their shards are being rebuilt
+    Superseded,
 }
 
 impl FailedHolder {
@@ -60,6 +67,9 @@ impl FailedHolder {
         }
         if let LosesColumn | LosesColumnAtRate = self {
             return loses_column(scheme, self).await;
+        }
+        if let Unaware | Superseded = self {
+            return in_a_storm(scheme, self).await;
         }
         let (nodes, leavers) = if let Returns | Thaws = self { (50, 4) } else { (20, 1) };
         let shape = Shape { nodes, leavers, blobs: 40, ..Storm::AtOnce.shape() };
@@ -113,6 +123,52 @@ impl FailedHolder {
         judge_finish(&status, &successors)
             .or_else(|| judge(&[("leavers retired", retired as f64, leavers as f64 - 1.0)]))
     }
+}
+
+/// On the grid each decode is for several successors, and none of them may keep the rest waiting.
+async fn in_a_storm(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
+    const SCAN: f64 = 3.0;
+    const DEAD_AFTER: f64 = 2.0;
+    let shape = Shape { leavers: 5, blobs: 40, ..Storm::AtOnce.shape() };
+    let mut scenario = shape.scenario(scheme);
+    let rate = (shape.rate(scenario.code) as f64 * SCAN_SECONDS / SCAN) as u64;
+    (scenario.settings.repair_rate, scenario.settings.dead_after) =
+        (Some(rate), seconds(DEAD_AFTER));
+    let cluster = Cluster::start(scenario);
+    let stripes = shape.fill(&cluster).await;
+    let (fleet, nodes) = (cluster.fleet().expect("it has uploaded"), cluster.all(Role::Node));
+    let decodes = |leavers: &Vec<&Rc<Server>>| {
+        let names = Vec::from_iter(leavers.iter().map(|it| it.name()));
+        stripes.iter().filter(|it| needs_decode(&fleet, it, &names)).count()
+    };
+    let draw = |_| Vec::from_iter(nodes.sample(&mut rand::rng(), shape.leavers));
+    let leavers = (0..100).map(draw).max_by_key(decodes).expect("some were drawn");
+    let successors = Vec::from_iter(leavers.iter().map(|_| cluster.add_node()));
+    await_status(&cluster, |it| it.nodes.len() == shape.nodes + shape.leavers).await;
+    let retire = Retire { names: leavers.iter().map(|it| it.name().into()).collect(), undo: false };
+    cluster.ask(async |client| client.command(retire).await).await.expect("all is well");
+
+    let (failed, sound) = successors.split_at(usize::from(how == FailedHolder::Unaware));
+    let coordinators = cluster.all(Role::Coordinator);
+    let coordinators = Vec::from_iter(coordinators.iter().map(|it| it.name().to_owned()));
+    let to_coordinators = move |it: &Route| coordinators.iter().any(|name| name == it.server);
+    let _cut = failed.first().map(|it| cluster.world.network.cut(it.name(), to_coordinators));
+    leavers.iter().for_each(|it| it.stop());
+    let mut began = advance_once(&cluster, &mut None).await;
+    if how == FailedHolder::Superseded {
+        while Counters::of(sound).rebuilt == 0.0 {
+            sleep(seconds(0.05)).await;
+        }
+        let again = Advance { supersede: true, ..Advance::default() };
+        began = now();
+        cluster.ask(async move |client| client.call(&again).await).await.expect("all is well");
+    }
+    sleep(seconds((began + DEAD_AFTER + SCAN + 2.5 - now()).max(0.0))).await;
+    let in_time = Counters::of(sound).rebuilt;
+    let status = await_status(&cluster, |it| !it.changing).await;
+    judge_finish(&status, failed).or_else(|| {
+        judge(&[("bytes rebuilt after a stall", Counters::of(sound).rebuilt - in_time, 0.0)])
+    })
 }
 
 /// Healing either rot takes all of the helpers' repair rate.

@@ -21,9 +21,9 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit, watch},
     time::{Instant, sleep, timeout},
 };
-use wire::Peer;
+use wire::{Error, Peer};
 
-use super::state_of;
+use super::{inbox::too_early, state_of};
 use crate::{Node, background, heal::availability::AvailabilityMap};
 
 /// What a survivor may have fetched for others. In a storm that is about three stripes, at times
@@ -154,26 +154,33 @@ impl Node {
             answered: availability.answered().clone(),
             sent_to: by_holder.keys().copied().collect(),
         };
-        let mut deliveries =
-            FuturesUnordered::from_iter(by_holder.into_iter().map(|(holder, slivers)| {
-                self.send(self.peer(holder, availability.address(holder)), *stripe, slivers)
-            }));
-        while deliveries.len() > served.sent_to.len() / 10 {
-            deliveries.next().await;
-        }
-        drop(memory);
-        answer(served);
-        deliveries.count().await;
+        let awaited = watch::Sender::new(by_holder.len());
+        let deliveries = by_holder.into_iter().map(|(holder, slivers)| {
+            let peer = self.peer(holder, availability.address(holder));
+            self.send(peer, *stripe, slivers, || awaited.send_modify(|it| *it -= 1))
+        });
+        tokio::join!(FuturesUnordered::from_iter(deliveries).count(), async {
+            _ = awaited.subscribe().wait_for(|&it| it <= served.sent_to.len() / 10).await;
+            drop(memory);
+            answer(served);
+        });
         Ok(())
     }
 
-    /// A holder that doesn't get its slivers goes on lacking them, and asks again.
-    async fn send(&self, peer: Peer, stripe: Stripe, slivers: Vec<Sliver>) {
-        let (shards, body) = slivers.into_iter().map(|it| (it.shard, it.bytes)).unzip();
+    /// A holder that doesn't get its slivers goes on lacking them, and asks again. One that has yet
+    /// to begin healing is sent them once more if it soon does, but nobody waits for that.
+    async fn send(&self, peer: Peer, stripe: Stripe, slivers: Vec<Sliver>, tried: impl FnOnce()) {
+        let (shards, body): (_, Vec<_>) =
+            slivers.into_iter().map(|it| (it.shard, it.bytes)).unzip();
         let call = Deliver { stripe, shards };
-        timeout(DELIVER_WITHIN + self.network.timeout_allowance(), peer.exchange(&call, body))
-            .await
-            .ok();
+        let deliver = |body| {
+            timeout(DELIVER_WITHIN + self.network.timeout_allowance(), peer.exchange(&call, body))
+        };
+        let is_early = matches!(deliver(body.clone()).await, Ok(Err(Error::Refused(why))) if why == too_early());
+        tried();
+        if is_early && matches!(deliver(vec![]).await, Ok(Ok(_))) {
+            deliver(body).await.ok();
+        }
     }
 
     /// An earlier epoch's roster doesn't name the new holders. The caller would go on to the next

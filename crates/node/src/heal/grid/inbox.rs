@@ -28,9 +28,15 @@ use crate::{
     volume::FollowedVolume,
 };
 
-/// A decoder may have heard of a switch, or have found the losses, before this node has. A delivery
-/// waits this long for that, since one that is refused may have to be decoded again.
+/// A decoder may have heard of a switch, or have found the losses, before this node has. It keeps the
+/// slivers this long for that, since they might otherwise have to be decoded again.
 const CATCH_UP: Duration = Duration::from_secs(6);
+
+/// The refusal of a delivery that can't be judged yet. It is given at once, since a decode's callers
+/// wait for its deliveries, and this node's own last pass may be one of them.
+pub(super) fn too_early() -> RpcError {
+    RpcError::unavailable("the holder is not healing those shards")
+}
 
 pub struct Inbox {
     /// The bytes of deliveries that are waiting for the repair rate or the disk. A holder that keeps
@@ -97,6 +103,12 @@ impl Node {
         let code = self.grid()?;
         let Deliver { stripe, shards } = call;
         super::check_shards(code, &shards)?;
+        if body.is_empty() {
+            let mut outlooks = self.healing.inbox.outlooks.subscribe();
+            let is_open = outlooks.wait_for(|it| self.outlook_for(it, stripe, &shards).is_some());
+            timeout(CATCH_UP, is_open).await.map(drop).map_err(|_| too_early())?;
+            return Ok((Delivered {}, vec![]));
+        }
         let permit = self.healing.inbox.room.try_acquire_many(body.len() as u32);
         let _permit = permit.map_err(|_| RpcError::unavailable("the holder is behind"))?;
         let mut slivers = vec![];
@@ -132,7 +144,8 @@ impl Node {
         shards: &[Shard],
         from: &Party,
     ) -> Result<Vec<Shard>, RpcError> {
-        let (outlook, shards) = self.outlook_for(stripe, shards).await?;
+        let found = self.outlook_for(&self.healing.inbox.outlooks.borrow(), stripe, shards);
+        let (outlook, shards) = found.ok_or_else(too_early)?;
         let (Outlook { availability, .. }, number) = (&*outlook, stripe.id.number);
         let is_live = |it: &FollowedVolume| it.live_set().live().contains(number);
         if !self.state.lock().volumes.get(&stripe.id.volume).is_some_and(is_live) {
@@ -159,25 +172,18 @@ impl Node {
         Ok(lost)
     }
 
-    /// Waits until a pass of this epoch has looked at the volume, and gives the shards that are this
-    /// node's.
-    async fn outlook_for(
+    /// What a pass of this epoch has found, and those of the shards that are this node's, if any are.
+    fn outlook_for(
         &self,
+        outlooks: &BTreeMap<Volume, Arc<Outlook>>,
         stripe: Stripe,
         shards: &[Shard],
-    ) -> Result<(Arc<Outlook>, Vec<Shard>), RpcError> {
-        let (mut outlooks, mut found) = (self.healing.inbox.outlooks.subscribe(), None);
-        let is_current = |outlooks: &BTreeMap<Volume, Arc<Outlook>>| {
-            let assignments = &self.state.lock().assignments;
-            let is_held = |shard: &Shard| assignments.held.contains(&stripe.id.slice(*shard));
-            let held = Vec::from_iter(shards.iter().copied().filter(is_held));
-            let outlook = outlooks.get(&stripe.id.volume);
-            let outlook = outlook.filter(|it| it.epoch == assignments.epoch && !held.is_empty());
-            found = outlook.map(|it| (it.clone(), held));
-            found.is_some()
-        };
-        _ = timeout(CATCH_UP, outlooks.wait_for(is_current)).await;
-        found.ok_or_else(|| RpcError::unavailable("the holder is not healing those shards"))
+    ) -> Option<(Arc<Outlook>, Vec<Shard>)> {
+        let assignments = &self.state.lock().assignments;
+        let is_held = |shard: &Shard| assignments.held.contains(&stripe.id.slice(*shard));
+        let held = Vec::from_iter(shards.iter().copied().filter(is_held));
+        let outlook = outlooks.get(&stripe.id.volume)?;
+        (outlook.epoch == assignments.epoch && !held.is_empty()).then(|| (outlook.clone(), held))
     }
 
     /// Whether a previous holder has the sliver now. The pass may be far behind, and a leaver may
