@@ -33,3 +33,10 @@ Putting retirements in the record of edits would mend it, but then `retire` woul
 
 The promise is that the secret of a node *that has retired* opens nothing, and an admin's `--undo` says that it hasn't. The node that is taken back and a thief have the same files, so nothing can tell them apart,
 and `a_node_that_retires_while_it_is_off_cleans_up_and_can_be_taken_back` needs the first. A new secret that joins under the name ends the old one for good (`a_new_secret_for_a_name_ends_the_old_one`), so the guide has that done first.
+
+## An independent check
+
+It read both fixes, and found no way round them. A retired mark replica's heartbeats still bring its mark, also after a restart.
+
+For the open case it weighed one more fix, and coded none: refuse a left-out node's secret until an operator admits it. That would add a step for every honest node that was down in a rebuild,
+and still miss a secret that is newer than the backup. The case needs the ledger to lose a commit, which the guarantees assume it doesn't, within seconds of a retirement. By itself it loses no data and gives no wrong answer.

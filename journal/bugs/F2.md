@@ -13,3 +13,5 @@
 | D7: thousands of dials a second delay everybody | A stated condition of the promise, to be filtered in the network. |
 | A version 2 link to a listing doesn't sign its `prefix` | That is version 2's design, on S3 too. Its signer could list the whole bucket. |
 | The fixity CSV gives a key such as `=1+1` as it is | It is data for programs, and must name the key exactly. |
+
+**An independent check** read these against the brief and the promises of 6b9345b, and agrees. It ran nothing.

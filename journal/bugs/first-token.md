@@ -11,3 +11,5 @@
 **Test.** `a_token_that_the_join_secret_has_made_is_on_the_nodes_when_it_is_printed`.
 
 **Cost.** The command calls the nodes, and waits 10 s for those that are frozen or behind a firewall.
+
+**An independent check** read the fix, and found nothing.

@@ -9,6 +9,7 @@ mod flood;
 mod forgeries;
 mod hung_disk;
 mod lookups;
+mod lying_leaver;
 mod many_sums;
 mod refused;
 mod rig;
