@@ -57,3 +57,6 @@ With real processes, once each, at a reduced size, and on six cores of a machine
 ## What it leaves
 
 A sliver that the gateway got wrong before it made its checksum [passes](bugs/A6.md). Reading back doesn't date a blob's fixity, so the routine scrub is still needed. It waits while a change is waiting for this reading.
+
+**An independent check** read how a scan counts, and found no way to finish on unread bytes: by the page cache, the symbol cache, the other axis, a read from before the switch, compaction or a restart.
+Rot in three epochs running lost nothing with real processes, on either code.

@@ -121,7 +121,7 @@ Most failures were the checks' own. The judge was written for drills, whose faul
 - A read may be cut when its blob's grace period ends.
 - A restart, a partition or a hang hides a node's other faults, whose evidence is gathered anew. Four restarts are a crash loop, however short each is.
 - A disk that is full at a switch loses its shards. A sick node stays if the others have no room.
-- A slow disk may make a change late, by twice the time for which repair waited for it, and up to twice the bound. One that hangs may not.
+- A slow disk may make a change late, by twice the time for which repair waited for it, and up to twice the bound. Its reading back counts too, but only if the change was still waiting for that. One that hangs may not.
 - A node can't be seen to restart while its disk keeps it from joining, though it is then silent, or during an outage. An outage that is too short to be noticed adds to its silence.
 - A part may be told that there is no such upload, if the ledger goes back while it is being sent.
 - `status` doesn't tell a holder from a previous one, so the simulator's samples do. They also say how many shards it holds, since old copies don't weigh.

@@ -1,12 +1,17 @@
 # E8: on crowded machines Red Stuff's repair took more than 1.25 times the traffic
 
-**Open,** and the simulator doesn't show it.
+**Open.** No fix was built.
 
 **How it showed.** With 2,000 nodes of about 45 MB each, 9 or 17 to a core, rebuilders [received](../../docs/benchmarks-machines.md#2000-nodes-on-machines-of-one-core) 1.29 and 1.83 bytes for each that they rebuilt.
 
 **Cause,** by inference. Each of some 1,800 helpers then gives only about 25 KB, and handshakes, inventory queries and calls that are made again after a timeout don't shrink with that. It is [C5](C5.md) in a milder form, and has the same fix to try.
 
 **What was tried.** C5's scenario with blobs of 1 MB, counting what the successors received. With 20 blobs it was 1.05 on a free machine, and 1.05 and 1.20 on the crowded one. With 3 it was 1.09 to 1.19, on five seeds.
-With a third fewer packets the successors were never ready, which is C5's own test. No setting gave the symptom between the two, so there is no test.
+With a third fewer packets the successors were never ready, which is C5's own test. No setting gave the symptom between the two.
+
+**An independent check** got it with more helpers, and no crowd. With 100 nodes and one blob of 1 MB it is 1.48, with three 1.27, and crowding changes neither by over 0.01. With 50 nodes and one blob it is 1.12.
+So what each helper costs, whatever it gives, is enough. Whether crowding added to it on the real machines is not shown.
+
+**Test.** `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size`, which is expected to fail, or `scripts/simulate 1 --red-stuff --crowd small-nodes`.
 
 **The entry's other two parts break no promise.** The guarantees at 6b9345b give no figure for what a small range reads on the grid, nor say that repair's writes pass the disk's scheduler. Those writes are [timed](C4.md) now.

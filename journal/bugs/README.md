@@ -22,7 +22,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | a fix didn't help |
 | [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [C7](C7.md) | open | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | no fix built |
-| [E8](E8.md) | open | On crowded machines repair's traffic passes 1.25 times | none of its own: C5's has its probable cause | it didn't show in the simulator |
+| [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | no fix was built |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | no fix made; freeing a few blocks ends it |
 | | | **Open, with no test yet** | | |
 | | | **Fixed: lost or denied data** | | |

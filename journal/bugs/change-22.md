@@ -18,4 +18,12 @@ The bound is unchanged.
 **Tests.** `a_holder_that_is_still_reading_is_given_up_on_at_the_bound_only_if_it_has_failed`, `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound`, `garbage_needs_no_time`,
 `reading_goes_ahead_of_repair_only_when_it_must_and_while_that_keeps_the_bound`. The second used to pin a counter for repair's reads, and now makes overlapping ones. The simulator's disks have no speed, so no storm shows it.
 
-**Cost.** One disk that really is too slow now makes a change late, also if its node only stays. `shardtide_repair_reads` counts a step of reading back too, so the judges excuse the time for which a change waited for such a disk's reading.
+**Cost.** One disk that really is too slow now makes a change late, also if its node only stays. The judges excuse that, by the metrics `shardtide_reading_back` and `shardtide_unread_slivers`.
+
+**An independent check** found two things.
+
+- The judges excused any change in which a slow disk had read back, which every holder does, even if it was done long before. Now it counts only until 3 s after that node has read all: `a_slow_reader_excuses_only_a_change_that_waited_for_it`.
+- A stayer whose disk hung passed for a sound reader in the simulator: 559 s, of a bound of 280. Its spot check of reads never ended, so none of writes followed. They now go on meanwhile: `a_stayer_whose_disk_hangs_makes_no_change_late`.
+  A real store also times each read, so by reading it would have shown there.
+
+A stayer that refused reads, and one that was frozen, were given up on in time. Seeds 9700000..9700100 of `--rot` passed, and no ordinary one of them was late.

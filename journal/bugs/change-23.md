@@ -18,3 +18,6 @@ Keeping unchecked slivers would be punctual, and could store wrong ones. Sharing
 **Tests.** `small_stripes_that_have_lost_a_whole_column_make_no_change_late`, and `the_loss_of_a_whole_column_makes_no_change_late`, which is expected to fail.
 
 **Cost.** None known. The bytes in flight are reserved as before.
+
+**An independent check** read the fix. The decodes are polled together, and none waits for a second reservation while it has one, so they can't deadlock. What they make fits the batch's memory permit.
+One that fails ends the others of its batch, which wastes up to 12 MiB of the rate. The first committee gives each node a run of shards, so no one node starts with a whole column.

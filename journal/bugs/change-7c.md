@@ -23,3 +23,5 @@ The bound has three readings of a helper: two scans, and reading back. The first
 
 **Tests.** `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` is expected to fail. No single seed can be held to 2.0 without failing by chance, since any change to the code draws its timing anew, and about one draw in ten is over.
 So `rebuilders_keep_together_with_next_to_no_cache` holds the mean of its four seeds to 2.0, on both figures, and each to 2.5, to the bound, and to giving up on nobody.
+
+**An independent check** finds that weaker than 2.0 for each seed, and stricter than the 2.5 that it replaced. Only the test that is expected to fail has the right limit.

@@ -159,23 +159,38 @@ impl DiskHealth {
 
     pub async fn run_spot_checks(&self, threads: &Arc<Threads>) {
         loop {
-            let (every, reads, writes) = {
+            let (every, reads) = {
                 let state = self.state.lock();
                 let every = state.dead_after.min(CHECK_EVERY);
-                (every, state.reads.needs_check(every), state.writes.needs_check(every))
+                (every, state.reads.needs_check(every))
             };
-            if writes {
-                let store = self.store.clone();
-                let check = self.writes.watch(async move { store.check_writes().await });
-                check.await.iter().for_each(|outcome| self.note_write(outcome));
-            }
+            self.check_writes(every).await;
             // Real reads don't stand in for this one, since the page cache may have served them.
             if reads {
                 let store = self.store.clone();
-                let worked = threads.clone().run(move || store.check_reads()).await;
+                // It may never end, and a node that only reads back has no other writes.
+                let meanwhile = async {
+                    loop {
+                        sleep(every / 8).await;
+                        self.check_writes(every).await;
+                    }
+                };
+                let worked = tokio::select! {
+                    biased;
+                    worked = threads.clone().run(move || store.check_reads()) => worked,
+                    never = meanwhile => never,
+                };
                 self.state.lock().note_read(worked);
             }
             sleep((every / 8).mul_f64(rand::random_range(0.5..1.0))).await;
+        }
+    }
+
+    async fn check_writes(&self, every: Duration) {
+        if self.state.lock().writes.needs_check(every) {
+            let store = self.store.clone();
+            let check = self.writes.watch(async move { store.check_writes().await });
+            check.await.iter().for_each(|outcome| self.note_write(outcome));
         }
     }
 }

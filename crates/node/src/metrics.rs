@@ -106,13 +106,16 @@ impl Node {
             );
         }
         sink.gauge("missing_slivers", "Slivers to fetch before it is ready", missing as f64);
-        let reads =
-            self.disk_turns.repairs() + usize::from(self.scrubber.is_reading_back.load(Relaxed));
+        let reads = self.disk_turns.repairs();
+        sink.gauge("repair_reads", "Reads for repair that wait for the disk", reads as f64);
+        let (reads, unread) =
+            (self.scrubber.is_reading_back.load(Relaxed), self.state.lock().unread.slivers());
         sink.gauge(
-            "repair_reads",
-            "Reads for repair or reading back that wait for the disk",
-            reads as f64,
+            "reading_back",
+            "Whether it waits for the disk to read back",
+            u8::from(reads).into(),
         );
+        sink.gauge("unread_slivers", "Slivers to read back for a change", unread as f64);
         let loading = self.state.lock().volumes_loading();
         sink.gauge("live_sets_loading", "Volumes whose live set is not yet whole", loading as f64);
         let disk = self.disk.condition();

@@ -16,7 +16,7 @@ use protocol::{
 };
 use testkit::{
     fault::{Kind, Role},
-    history::{self, Conditions, Event, Moment, Sample},
+    history::{self, Conditions, DiskWatch, Event, Moment, Sample},
 };
 use tokio::time::sleep;
 
@@ -74,7 +74,7 @@ impl Monitor {
     }
 
     async fn keep_looking(&self) {
-        let cluster = &*self.cluster;
+        let (cluster, mut watches) = (&*self.cluster, BTreeMap::new());
         loop {
             cluster.truth.check_disks(cluster);
             let (servers, since) = (cluster.servers(), now() - LOOK_EVERY.as_secs_f64());
@@ -89,7 +89,7 @@ impl Monitor {
             }
             self.enter(self.conditions());
             self.note_bad_links(since);
-            self.note_slow_disks(since);
+            self.note_slow_disks(&mut watches, since);
             sleep(LOOK_EVERY).await;
         }
     }
@@ -130,12 +130,13 @@ impl Monitor {
         }
     }
 
-    fn note_slow_disks(&self, from: Moment) {
+    fn note_slow_disks(&self, watches: &mut BTreeMap<String, DiskWatch>, from: Moment) {
         for node in self.cluster.all(Role::Node) {
             let is_slow = !node.machine.condition().disk_slowness.is_zero();
-            if is_slow && history::waits_for_disk(&node.metrics()) {
-                let name = node.name().into();
-                self.cluster.record(Event::WaitedForDisk { from, to: now(), name });
+            if is_slow || watches.get(node.name()).is_some_and(DiskWatch::is_reading) {
+                let watch = watches.entry(node.name().into()).or_default();
+                let events = watch.look(node.name(), &node.metrics(), is_slow, (from, now()));
+                events.into_iter().for_each(|event| self.cluster.record(event));
             }
         }
     }

@@ -27,6 +27,7 @@ tests! {
     a_successor_that_can_call_no_node_makes_no_change_late: "cut-off",
     a_successor_that_cannot_call_some_nodes_makes_no_change_late: "partly-cut-off",
     a_successor_whose_disk_hangs_makes_no_change_late: "hangs",
+    a_stayer_whose_disk_hangs_makes_no_change_late: "stayer-hangs",
     healing_rot_leaves_the_helpers_time_to_read_back: "rots-twice",
     small_stripes_that_have_lost_a_whole_column_make_no_change_late: "loses-column",
 }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, seq::IndexedRandom};
 use testkit::{
     fault::{Kind, Role},
-    history::{self, Event},
+    history::DiskWatch,
 };
 
 use self::{
@@ -218,11 +218,13 @@ impl Faults {
 
     fn watch_slow_disk(&self, node: Process) -> Repeated {
         let (recorder, mut looked) = (self.cluster.recorder.clone(), now());
+        let mut watch = DiskWatch::default();
         Repeated::every(LOOK_EVERY, move || {
-            let waits = node.read_metrics().is_ok_and(|page| history::waits_for_disk(&page));
+            let page = node.read_metrics();
             let from = std::mem::replace(&mut looked, now());
-            if waits {
-                recorder.record(Event::WaitedForDisk { from, to: looked, name: node.name.clone() });
+            if let Ok(page) = page {
+                let events = watch.look(&node.name, &page, true, (from, looked));
+                events.into_iter().for_each(|event| recorder.record(event));
             }
         })
     }

@@ -8,7 +8,7 @@ use protocol::{Scheme, fleet::Fleet, report::NodeState, to_coordinator::Retire};
 use testkit::fault::Role;
 use tokio::time::sleep;
 
-use super::{Shape, Storm, advance_once, await_status, judge};
+use super::{Counters, Shape, Storm, advance_once, await_status, judge};
 use crate::{cluster::Cluster, report::Failure, server::Server, world::seconds};
 
 const NODES: usize = 50;
@@ -24,15 +24,19 @@ pub enum Crowd {
     Rebuilders,
     /// change-5b: a few nodes share a machine, and rebuild one's slivers of many small blobs
     SmallBlobs,
+    /// E8: each of many helpers has little to give. That takes no crowd
+    SmallNodes,
 }
 
 impl Crowd {
     pub async fn run(self, scheme: Scheme) -> Option<Failure> {
         let (nodes, shards, blobs, rate) = match self {
             Crowd::SmallBlobs => (11, 100, 400, 50 << 20),
+            Crowd::SmallNodes => (100, 100, 1, 1 << 20),
             _ => (NODES, NODES, 10, 1 << 20),
         };
-        let shape = Shape { nodes, shards, blobs, blob_bytes: 10_000, ..Storm::AtOnce.shape() };
+        let blob_bytes = if let Crowd::SmallNodes = self { 1_000_000 } else { 10_000 };
+        let shape = Shape { nodes, shards, blobs, blob_bytes, ..Storm::AtOnce.shape() };
         let mut scenario = shape.scenario(scheme);
         scenario.settings.repair_rate = Some(rate);
         let cluster = Cluster::start(scenario);
@@ -56,6 +60,7 @@ impl Crowd {
             }
             Crowd::Rebuilders => rebuilders(&cluster, &nodes[..f]).await,
             Crowd::SmallBlobs => small_blobs(&cluster, &nodes).await,
+            Crowd::SmallNodes => small_nodes(&cluster, &nodes[..f]).await,
         }
     }
 }
@@ -77,12 +82,26 @@ async fn most_failed(cluster: &Cluster, within: f64) -> f64 {
     most as f64
 }
 
-async fn rebuilders(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Option<Failure> {
+/// Retires these, and gives their successors.
+async fn replace(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Vec<Rc<Server>> {
     let newcomers = Vec::from_iter(leavers.iter().map(|_| cluster.add_node()));
-    await_status(cluster, |it| it.nodes.len() == NODES + newcomers.len()).await;
+    await_status(cluster, |it| it.nodes.len() == cluster.all(Role::Node).len()).await;
     let retire = Retire { names: leavers.iter().map(|it| it.name().into()).collect(), undo: false };
     cluster.ask(async |client| client.command(retire).await).await.expect("all is well");
-    crowd(cluster, &newcomers);
+    newcomers
+}
+
+async fn small_nodes(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Option<Failure> {
+    let newcomers = replace(cluster, leavers).await;
+    leavers.iter().for_each(|leaver| leaver.stop());
+    advance_once(cluster, &mut None).await;
+    await_status(cluster, |it| it.changes.len() > 1 && !it.changing).await;
+    let Counters { received, rebuilt, .. } = Counters::of(&newcomers);
+    judge(&[("bytes received for each byte rebuilt", received / rebuilt, 1.25)])
+}
+
+async fn rebuilders(cluster: &Rc<Cluster>, leavers: &[Rc<Server>]) -> Option<Failure> {
+    crowd(cluster, &replace(cluster, leavers).await);
     leavers.iter().for_each(|leaver| leaver.stop());
     advance_once(cluster, &mut None).await;
     let status = await_status(cluster, |it| it.changes.len() > 1).await;

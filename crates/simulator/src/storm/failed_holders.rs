@@ -39,6 +39,8 @@ pub enum FailedHolder {
     PartlyCutOff,
     /// Its disk hangs
     Hangs,
+    /// A holder that stays, and has only to read back, has a disk that hangs
+    StayerHangs,
     /// Holders of f shards rotted in the last epoch, and f more rot once those have healed
     RotsTwice,
     /// The same, and a disk takes a quarter of the time that the repair rate allows for a sliver
@@ -70,6 +72,9 @@ impl FailedHolder {
         }
         if let Unaware | Superseded = self {
             return in_a_storm(scheme, self).await;
+        }
+        if let StayerHangs = self {
+            return stayer_hangs(scheme).await;
         }
         let (nodes, leavers) = if let Returns | Thaws = self { (50, 4) } else { (20, 1) };
         let shape = Shape { nodes, leavers, blobs: 40, ..Storm::AtOnce.shape() };
@@ -169,6 +174,20 @@ async fn in_a_storm(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
     judge_finish(&status, failed).or_else(|| {
         judge(&[("bytes rebuilt after a stall", Counters::of(sound).rebuilt - in_time, 0.0)])
     })
+}
+
+/// It must not pass for a sound reader, which is awaited for twice the bound.
+async fn stayer_hangs(scheme: Scheme) -> Option<Failure> {
+    let shape = Shape { nodes: 20, blobs: 40, ..Storm::AtOnce.shape() };
+    let mut scenario = shape.scenario(scheme);
+    scenario.settings.dead_after = seconds(2.0 * SCAN_SECONDS);
+    let cluster = Cluster::start(scenario);
+    shape.fill(&cluster).await;
+    let stayers = &cluster.all(Role::Node)[..1];
+    advance_once(&cluster, &mut None).await;
+    await_status(&cluster, |it| it.changing).await;
+    stayers[0].machine.condition().disk_hangs = true;
+    judge_finish(&await_status(&cluster, |it| !it.changing).await, stayers)
 }
 
 /// Healing either rot takes all of the helpers' repair rate.

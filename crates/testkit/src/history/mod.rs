@@ -40,11 +40,22 @@ pub enum Event {
         name: String,
         kind: Kind,
     },
-    /// For this long a node's disk was slow, though it didn't hang, and [repair waited](waits_for_disk)
+    /// For this long a node's disk was slow, though it didn't hang, and [repair waited](DiskWatch)
     /// for it.
     WaitedForDisk {
         from: Moment,
         to: Moment,
+        name: String,
+    },
+    /// The same, where it was the node's reading back that waited.
+    ReadBackSlowly {
+        from: Moment,
+        to: Moment,
+        name: String,
+    },
+    /// Such a node has nothing left to read back.
+    ReadAllBack {
+        at: Moment,
         name: String,
     },
     /// For this long, more than f shards had failed or were behind this gateway's bad link.
@@ -171,13 +182,45 @@ pub enum NodeState {
     Dead,
 }
 
-/// Whether a node's metrics show that it has slivers to fetch, or is reading for a repair.
-pub fn waits_for_disk(metrics: &str) -> bool {
-    let mut series = metrics.lines().filter_map(|line| line.rsplit_once(' '));
-    series.any(|(name, value)| {
-        matches!(name.trim_start_matches("shardtide_"), "missing_slivers" | "repair_reads")
-            && value.parse().is_ok_and(|value: f64| value > 0.0)
-    })
+/// Turns a node's metrics into the events that may excuse a change for its slow disk.
+#[derive(Default)]
+pub struct DiskWatch {
+    /// It has been seen reading back slowly, and not yet to have read all.
+    is_reading: bool,
+}
+
+impl DiskWatch {
+    /// Whether it has to be looked at though the disk is no longer slow.
+    pub fn is_reading(&self) -> bool {
+        self.is_reading
+    }
+
+    pub fn look(
+        &mut self,
+        name: &str,
+        metrics: &str,
+        is_slow: bool,
+        (from, to): (Moment, Moment),
+    ) -> Vec<Event> {
+        let has = |wanted: &str| {
+            let mut series = metrics.lines().filter_map(|line| line.rsplit_once(' '));
+            series.any(|(name, value)| {
+                name.trim_start_matches("shardtide_") == wanted
+                    && value.parse().is_ok_and(|value: f64| value > 0.0)
+            })
+        };
+        let mut events = vec![];
+        if is_slow && (has("missing_slivers") || has("repair_reads")) {
+            events.push(Event::WaitedForDisk { from, to, name: name.into() });
+        }
+        if is_slow && has("reading_back") {
+            self.is_reading = true;
+            events.push(Event::ReadBackSlowly { from, to, name: name.into() });
+        } else if !has("unread_slivers") && std::mem::take(&mut self.is_reading) {
+            events.push(Event::ReadAllBack { at: to, name: name.into() });
+        }
+        events
+    }
 }
 
 pub fn operations(events: &[Event]) -> impl Iterator<Item = &Operation> {

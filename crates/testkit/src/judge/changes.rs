@@ -6,6 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Promise, Verdict, run::Run, spans::Spans};
 use crate::history::{self, Event, Moment, Node, NodeState, Sample};
 
+/// Seconds from the last holder's last read to the finish, at most.
+const TO_FINISH: f64 = 3.0;
+
 /// What was seen of one change.
 #[derive(Clone, Copy)]
 struct Change {
@@ -18,28 +21,39 @@ struct Change {
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
     let changes = changes(run, verdict);
-    let wait = |event: &Event| match *event {
-        Event::WaitedForDisk { from, to, .. } => Some((from, to)),
-        _ => None,
-    };
-    let slowed: Spans = run.events.iter().filter_map(wait).collect();
     for (epoch, change) in &changes {
         let took = run.excused.seconds_outside(change.began.1, change.still);
         let bound = change.bound.unwrap_or(0.0);
-        let limit = limit(&slowed, bound, change.began.0, change.still);
+        let limit = limit(run, bound, change.began.0, change.still);
         verdict.expect(Promise::ChangeWithinBound, took <= limit, || {
             format!("the change to epoch {epoch} still ran after {took:.1} s of {bound:.1}")
         });
     }
     if let Some(notice) = run.setup.notice {
-        check_successors(run, &changes, &slowed, notice, verdict);
+        check_successors(run, &changes, notice, verdict);
     }
     check_retirements(run, verdict);
 }
 
 /// The bound takes disks that keep up. A change may lose the time for which it waited for one that
 /// didn't, and as much again in timeouts. It gives up at twice the bound.
-fn limit(slowed: &Spans, bound: f64, from: Moment, to: Moment) -> f64 {
+fn limit(run: &Run, bound: f64, from: Moment, to: Moment) -> f64 {
+    // Every holder reads back in every change. That holds nobody else up, so it is no excuse once
+    // it is done.
+    let (mut waits, mut reading) = (vec![], BTreeMap::<&str, Vec<_>>::new());
+    for event in run.events {
+        match event {
+            Event::WaitedForDisk { from, to, .. } => waits.push((*from, *to)),
+            Event::ReadBackSlowly { from, to, name } => {
+                reading.entry(name).or_default().push((*from, *to));
+            }
+            Event::ReadAllBack { at, name } if run.excused.seconds_outside(*at, to) > TO_FINISH => {
+                reading.remove(&**name);
+            }
+            _ => {}
+        }
+    }
+    let slowed: Spans = waits.into_iter().chain(reading.into_values().flatten()).collect();
     let lost: f64 = slowed.between(from, to).map(|(a, b)| b - a).sum();
     bound + (2.0 * lost).min(bound + 1.0)
 }
@@ -83,7 +97,6 @@ fn changes(run: &Run, verdict: &mut Verdict) -> BTreeMap<u64, Change> {
 fn check_successors(
     run: &Run,
     changes: &BTreeMap<u64, Change>,
-    slowed: &Spans,
     notice: f64,
     verdict: &mut Verdict,
 ) {
@@ -112,9 +125,9 @@ fn check_successors(
                 .map(|it| if it.kind.lingers() { it.to.max(found_by(it.from)) } else { it.to });
             let well_since = ends.fold(Moment::NEG_INFINITY, f64::max) + notice;
             let waited = run.excused.seconds_outside(well_since.max(change.began.1), sample.asked);
-            let overdue = change
-                .bound
-                .is_some_and(|bound| waited > limit(slowed, bound, change.began.0, sample.asked));
+            let overdue = change.bound.is_some_and(|bound| {
+                waited > bound && waited > limit(run, bound, change.began.0, sample.asked)
+            });
             // Nodes that no coordinator could hear may count as failed.
             let disturbed = run.excused.overlap(change.began.0 - notice, sample.answered);
             let passed_over = !sample.changing && well_since < change.began.0 && !disturbed;

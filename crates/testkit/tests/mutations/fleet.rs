@@ -1,6 +1,9 @@
 //! What `status` says of changes and of health. There are 40 shards on ten nodes, and f is 8.
 
-use testkit::{history::NodeState::*, judge::Promise::*};
+use testkit::{
+    history::{DiskWatch, NodeState::*},
+    judge::Promise::*,
+};
 
 use super::*;
 
@@ -63,6 +66,23 @@ fn a_change_that_overruns() {
     assert_eq!(running_until(52.0, waited_for("n0", 12.0, 40.0)), [ChangeWithinBound]);
     let planned = Event::Planned { epoch: 2, bound_seconds: 15.0 };
     assert_eq!(running_until(29.0, vec![planned]), [ChangeWithinBound]);
+}
+
+#[test]
+fn a_slow_reader_excuses_only_a_change_that_waited_for_it() {
+    let with_reading_done_at = |done: Option<Moment>| {
+        let (mut watch, mut events) =
+            (DiskWatch::default(), sick("n0", Kind::SlowDisk, 12.0, 20.0));
+        events.extend(watch.look("n0", "reading_back 1\nunread_slivers 9", true, (12.0, 20.0)));
+        events.extend(watch.look("n0", "reading_back 1\nunread_slivers 5", false, (20.0, 21.0)));
+        if let Some(at) = done {
+            events.extend(watch.look("n0", "reading_back 0\nunread_slivers 0", false, (at, at)));
+        }
+        broken_by_samples(&[sample(10.0, 2, true, &[]), sample(35.0, 2, true, &[])], events)
+    };
+    assert_eq!(with_reading_done_at(None), []);
+    assert_eq!(with_reading_done_at(Some(34.0)), []);
+    assert_eq!(with_reading_done_at(Some(25.0)), [ChangeWithinBound]);
 }
 
 #[test]
