@@ -97,3 +97,27 @@ async fn a_node_passes_neither_for_a_coordinator_nor_for_another_node() {
         assert_eq!(expecting(1).call(&probe()).await, Ok(()));
     }
 }
+
+/// The first machine loses power, so its connection stays open, and another gets its address.
+#[tokio::test]
+async fn a_node_can_be_called_at_the_address_of_one_that_went_silently() {
+    let servers = [serve(node(1), true).await.0, serve(node(2), true).await.0];
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        for server in servers.iter().chain(std::iter::repeat(&servers[1])) {
+            let (mut from, _) = listener.accept().await.unwrap();
+            let mut to = tokio::net::TcpStream::connect(server).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut from, &mut to).await });
+        }
+    });
+    let caller = member();
+    let [old, new] = [1, 2].map(|number| caller.peer(&address).expecting(Some(serial(number))));
+    assert_eq!(old.call(&probe()).await, Ok(()));
+    soon(async {
+        while new.call(&probe()).await.is_err() {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+}
