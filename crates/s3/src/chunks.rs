@@ -11,8 +11,13 @@
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 
-use crate::{body::SMALL, terms::header};
+use crate::{
+    body::SMALL,
+    incoming::{SILENCE, SILENT},
+    terms::header,
+};
 
 /// SDKs sign chunks of 64 KiB to 1 MiB.
 const MOST_SIGNED: u64 = 8 << 20;
@@ -69,11 +74,22 @@ where
             self.permit = Some((self.reserve)(size).await.ok_or(NO_MEMORY)?);
             self.reserved = size;
         }
-        match self.body.next().await {
-            Some(bytes) => self.state.pass(bytes.map_err(Into::into)?).map(Some),
-            None if matches!(self.state, State::Trailers) => Ok(None),
+        // For the whole of a signed chunk, or one that dribbles in would keep its memory for ever.
+        timeout(SILENCE, self.read()).await.map_err(|_| SILENT)?
+    }
+
+    /// Until there is something to pass on. A signed chunk's first line is that.
+    async fn read(&mut self) -> Result<Option<Vec<Bytes>>, Error> {
+        while let Some(bytes) = self.body.next().await {
+            let passed = self.state.pass(bytes.map_err(Into::into)?)?;
+            if !passed.is_empty() {
+                return Ok(Some(passed));
+            }
+        }
+        match self.state {
+            State::Trailers => Ok(None),
             // To `s3s`, a body that stops between two chunks looks whole.
-            None => Err("the last chunk is missing".into()),
+            _ => Err("the last chunk is missing".into()),
         }
     }
 }
@@ -148,10 +164,22 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use futures::executor::block_on;
+    use std::time::Duration;
+
+    use futures::FutureExt;
     use proptest::prelude::*;
+    use tokio::{runtime::Builder, time::sleep};
 
     use super::*;
+
+    fn block_on<T>(work: impl Future<Output = T>) -> T {
+        Builder::new_current_thread()
+            .enable_time()
+            .start_paused(true)
+            .build()
+            .unwrap()
+            .block_on(work)
+    }
 
     /// With memory for a chunk of twice `SMALL`.
     fn pass(body: &str, step: usize) -> Result<String, String> {
@@ -192,6 +220,21 @@ mod tests {
         let bytes = b"3;s=1\r\nabc\r\n0\r\n".chunks(1).map(Bytes::from_static).map(Ok::<_, Error>);
         let passed = bounded(stream::iter(bytes), async |_| Some(())).try_collect::<Vec<_>>();
         assert_eq!(block_on(passed).unwrap(), ["3;s=1\r\n", "abc\r\n", "0\r\n"]);
+    }
+
+    #[test]
+    fn a_chunk_has_two_minutes_to_arrive_once_it_has_its_memory() {
+        // It waits an hour for that, and then comes in four pieces.
+        let outcome = |seconds_apart| {
+            let reserve = async |_| sleep(Duration::from_secs(3600)).map(Some).await;
+            let line = format!("{:x};s=1\r\n", 4 * SMALL - 2);
+            let late = |piece| sleep(Duration::from_secs(seconds_apart)).map(|()| piece);
+            let data = stream::repeat("a".repeat(SMALL)).take(4).then(late);
+            let body = stream::iter([line]).chain(data).chain(stream::iter(["0\r\n".into()]));
+            let body = Box::pin(body.map(Bytes::from).map(Ok::<_, Error>));
+            block_on(bounded(body, reserve).try_collect::<Vec<_>>()).err().map(|it| it.to_string())
+        };
+        assert_eq!([29, 31].map(outcome), [None, Some(SILENT.into())]);
     }
 
     #[test]

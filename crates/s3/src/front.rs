@@ -17,7 +17,7 @@ use telemetry::RequestContext;
 use crate::{
     Domains,
     body::HeldBody,
-    charge_answer, chunks, head, incoming, signing,
+    charge_answer, chunks, head, signing,
     terms::{CONTENT_ID, Error, header, set},
 };
 
@@ -111,8 +111,7 @@ async fn forward(
             let client = client.clone();
             async move { client.reserve_for_chunk(bytes).await.ok() }
         };
-        body =
-            Body::from_stream(chunks::bounded(incoming::timed(body.into_data_stream()), reserve));
+        body = Body::from_stream(chunks::bounded(body.into_data_stream(), reserve));
     }
     let (held, body) = HeldBody::hold(body);
     head.extensions.insert(held);

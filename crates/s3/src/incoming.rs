@@ -22,8 +22,8 @@ use crate::{
 };
 
 /// An upload that sends nothing for this long is abandoned.
-const SILENCE: Duration = Duration::from_secs(120);
-const SILENT: &str = "the upload stopped sending";
+pub const SILENCE: Duration = Duration::from_secs(120);
+pub const SILENT: &str = "the upload stopped sending";
 
 /// MD5 is slower than all else that is done to a body, so it runs on another thread, and may lag
 /// by twice this many pieces. Those are mostly in the upload's memory too.
@@ -67,7 +67,7 @@ impl Incoming {
         let size = size.or(header(headers, "content-length")).and_then(|size| size.parse().ok());
         let size = size.ok_or(s3_error!(MissingContentLength, "the request gives no length"))?;
         let body = stream::iter(body).flatten();
-        // Chunks are timed as they arrive, since they may then have to wait for memory.
+        // Chunks are timed by their own reader, which knows when they wait for memory.
         let body = if chunks::are_in(headers) { body.boxed() } else { timed(body) };
         let incoming = Incoming::of(body.map(|next| next.map_err(explain)).boxed(), size)?;
         let claims = Claims::of(headers)?;
@@ -173,7 +173,7 @@ impl Claims {
 }
 
 /// Fails if the editor falls silent.
-pub fn timed<E: Into<StdError>>(
+fn timed<E: Into<StdError>>(
     body: impl Stream<Item = result::Result<Bytes, E>> + Send + Unpin + 'static,
 ) -> BoxStream<'static, result::Result<Bytes, StdError>> {
     let pieces = stream::try_unfold(body, |mut body| async move {
