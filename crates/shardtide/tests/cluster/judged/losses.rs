@@ -16,8 +16,9 @@ use drill::clients::{
 use nix::{sys::signal::Signal, unistd::Pid};
 use protocol::{catalog::SavedPart, report::NodeState};
 use reqwest::Method;
-use testkit::history::{
-    Answer, Blob, Body, Conditions, Effort, Manner, Outcome, Request, Span, operations,
+use testkit::{
+    history::{Answer, Blob, Body, Conditions, Effort, Manner, Outcome, Request, Span, operations},
+    judge::{Promise, Verdict},
 };
 
 use super::eventually;
@@ -71,6 +72,18 @@ const WAYS_TO_UPLOAD: [fn(&Judged, &Blob) -> bool; 4] = [
 fn answer_within(limit: Duration, cluster: &Judged, request: Request) -> Answer {
     let answer = || Some(cluster.once(request.clone()).answer).filter(|it| !it.is_retryable());
     within(limit, "an answer", answer)
+}
+
+/// Successors can't be ready while they lack stripes that are lost. Nothing else is excused, so the
+/// run is judged once before this period is on its record.
+fn until_sent_again(cluster: &Judged, work: impl FnOnce()) {
+    cluster.run.period(Conditions::Degraded, || {
+        work();
+        let verdict = Verdict::of(&cluster.driver.recorder.events(), MAX_STALL);
+        // Nothing has been read back yet.
+        let excused = [Promise::SuccessorsReady, Promise::ReadableAtEnd];
+        assert!(verdict.broken().iter().all(|it| excused.contains(it)), "{verdict}");
+    });
 }
 
 fn new_name() -> String {
@@ -179,26 +192,31 @@ fn parts_are_asked_for_again(loss: Loss) {
             "{references:?}"
         );
     });
-    for (blob, lost) in &uploads {
-        let kept: Vec<_> = (1..=PARTS).filter(|number| !lost.contains(number)).collect();
-        send(blob, &kept);
-        let complete = || cluster.once(upload(blob, Manner::Parts)).answer;
-        let list = || cluster.once(Request::ListParts { blob: blob.clone() }).answer;
-        if loss == Loss::Replaced {
-            // The dead may yet return, so nothing may be certified, listed or called lost.
-            for answer in (0..15).flat_map(|_| [complete(), list()]) {
-                assert_eq!(answer.outcome, Outcome::Unavailable);
+    until_sent_again(&cluster, || {
+        for (blob, lost) in &uploads {
+            let kept: Vec<_> = (1..=PARTS).filter(|number| !lost.contains(number)).collect();
+            send(blob, &kept);
+            let complete = || cluster.once(upload(blob, Manner::Parts)).answer;
+            let list = || cluster.once(Request::ListParts { blob: blob.clone() }).answer;
+            if loss == Loss::Replaced {
+                // The dead may yet return, so nothing may be certified, listed or called lost.
+                for answer in (0..15).flat_map(|_| [complete(), list()]) {
+                    assert_eq!(answer.outcome, Outcome::Unavailable);
+                }
+                (lost.len() == 3).then(|| cluster.must(Request::Abort { blob: blob.clone() }));
+            } else {
+                let verdict = answer_within(PUT_OFF, &cluster, upload(blob, Manner::Parts));
+                assert_eq!(verdict.http.unwrap().status, 409);
+                assert_eq!(
+                    list().body,
+                    Body::Parts(kept.iter().map(|&it| (it, 5 << 20)).collect())
+                );
             }
-            (lost.len() == 3).then(|| cluster.must(Request::Abort { blob: blob.clone() }));
-        } else {
-            let verdict = answer_within(PUT_OFF, &cluster, upload(blob, Manner::Parts));
-            assert_eq!(verdict.http.unwrap().status, 409);
-            assert_eq!(list().body, Body::Parts(kept.iter().map(|&it| (it, 5 << 20)).collect()));
+            send(blob, lost);
+            cluster.must(upload(blob, Manner::Parts));
         }
-        send(blob, lost);
-        cluster.must(upload(blob, Manner::Parts));
-    }
-    cluster.must(upload(&source, Manner::Plain));
+        cluster.must(upload(&source, Manner::Plain));
+    });
     cluster.run.audit().unwrap();
     cluster.judge_as_it_is();
 }
@@ -276,28 +294,36 @@ fn s3_parts_are_asked_for_again(loss: Loss) {
         lose_five_nodes(&cluster, loss);
         cluster.save(1000);
     });
-    for (mut upload, lost, kept) in uploads {
-        upload.send(kept);
-        let complete = || upload.ask(upload.completion());
-        if loss == Loss::Replaced {
-            for reply in (0..15).flat_map(|_| [complete(), upload.ask(upload.wire(Method::GET))]) {
-                assert_eq!(reply.answer.outcome, Outcome::Unavailable);
+    until_sent_again(&cluster, || {
+        for (mut upload, lost, kept) in uploads {
+            upload.send(kept);
+            let complete = || upload.ask(upload.completion());
+            if loss == Loss::Replaced {
+                for reply in
+                    (0..15).flat_map(|_| [complete(), upload.ask(upload.wire(Method::GET))])
+                {
+                    assert_eq!(reply.answer.outcome, Outcome::Unavailable);
+                }
+                if kept.is_empty() {
+                    upload.insist(upload.wire(Method::DELETE));
+                    upload = Multipart::begin(&cluster, upload.blob);
+                }
+            } else {
+                let verdict = || Some(complete()).filter(|it| !it.answer.is_retryable());
+                assert_eq!(
+                    within(PUT_OFF, "a verdict", verdict).element("Code"),
+                    Some("InvalidPart")
+                );
+                let listing = upload.insist(upload.wire(Method::GET)).text;
+                let is_listed =
+                    |it: &u64| listing.contains(&format!("<PartNumber>{it}</PartNumber>"));
+                assert_eq!(Vec::from_iter((1..=3).filter(is_listed)), kept);
             }
-            if kept.is_empty() {
-                upload.insist(upload.wire(Method::DELETE));
-                upload = Multipart::begin(&cluster, upload.blob);
-            }
-        } else {
-            let verdict = || Some(complete()).filter(|it| !it.answer.is_retryable());
-            assert_eq!(within(PUT_OFF, "a verdict", verdict).element("Code"), Some("InvalidPart"));
-            let listing = upload.insist(upload.wire(Method::GET)).text;
-            let is_listed = |it: &u64| listing.contains(&format!("<PartNumber>{it}</PartNumber>"));
-            assert_eq!(Vec::from_iter((1..=3).filter(is_listed)), kept);
+            upload.send(lost);
+            let completion = Ask::retried(put_name(&upload.name, &upload.blob));
+            assert!(cluster.ask(completion.sent_as(upload.completion())).is_success());
         }
-        upload.send(lost);
-        let completion = Ask::retried(put_name(&upload.name, &upload.blob));
-        assert!(cluster.ask(completion.sent_as(upload.completion())).is_success());
-    }
+    });
     cluster.run.audit().unwrap();
     cluster.judge_as_it_is();
 }
