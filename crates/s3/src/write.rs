@@ -1,9 +1,10 @@
 //! Putting, copying and deleting objects.
 
+use axum::http::HeaderMap;
 use futures::{StreamExt, stream};
 use protocol::catalog::{
-    self, Answer, CatalogError, CommitBlob, DeleteObjects, Duplicate, Expect, GetBucket, GetObject,
-    Name, Naming, PAGE, Reference,
+    self, Answer, Attributes, CatalogError, CommitBlob, DeleteObjects, Duplicate, Expect,
+    GetBucket, GetObject, Name, Naming, PAGE, Reference,
 };
 use s3s::{S3Request, S3Response, dto::*};
 
@@ -73,11 +74,31 @@ impl Archive {
         request: S3Request<CopyObjectInput>,
     ) -> Reply<CopyObjectOutput> {
         let S3Request { input, headers, .. } = request;
-        let (name, mut expect) =
-            (terms::name(&input.bucket, &input.key)?, terms::expect(&headers)?);
-        let (from, source, attributes) = self.source(&input.copy_source, &headers).await?;
+        let mut failed = None;
+        // The source's bytes may have gone only because it has just been deleted or replaced.
+        loop {
+            let source = self.source(&input.copy_source, &headers).await?;
+            let version = (source.1.blob, source.1.modified);
+            if let Some((_, why)) = failed.filter(|(tried, _)| *tried == version) {
+                return Err(terms::Error::from(why));
+            }
+            match self.copy(&input, &headers, source).await? {
+                Ok(answer) => return Ok(answer),
+                Err(why) => failed = Some((version, why)),
+            }
+        }
+    }
+
+    /// The inner error says that the source's bytes have gone, and that nothing was done.
+    async fn copy(
+        &self,
+        input: &CopyObjectInput,
+        headers: &HeaderMap,
+        (from, source, attributes): (Name, catalog::Object, Attributes),
+    ) -> Result<client::Result<S3Response<CopyObjectOutput>>> {
+        let (name, mut expect) = (terms::name(&input.bucket, &input.key)?, terms::expect(headers)?);
         let attributes = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
-            Some(MetadataDirective::REPLACE) => terms::attributes(&headers, input.metadata)?,
+            Some(MetadataDirective::REPLACE) => terms::attributes(headers, input.metadata.clone())?,
             None | Some(MetadataDirective::COPY) if from != name => attributes,
             None | Some(MetadataDirective::COPY) => {
                 fail!(InvalidRequest, "a copy of an object onto itself must replace its metadata")
@@ -93,7 +114,7 @@ impl Archive {
 
         if let Duplicate::Lost(_) = self.client.examine(source.blob).await? {
             let why = "too few nodes have the source's bytes";
-            return Err(client::Error::unavailable(protocol::Cause::Nodes, why).into());
+            return Ok(Err(client::Error::unavailable(protocol::Cause::Nodes, why)));
         }
 
         // Or it would bring back the old bytes, if a put or a delete has come in between.
@@ -116,9 +137,11 @@ impl Archive {
             Err(client::Error::Denied(CatalogError::Unexpected)) if onto_itself => {
                 fail!(ServiceUnavailable, "the object was replaced meanwhile")
             }
+            Err(gone @ client::Error::Denied(CatalogError::Deleted)) => return Ok(Err(gone)),
             kept => _ = kept?,
         }
-        Ok(about(id, CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
+        let output = CopyObjectOutput { copy_object_result: Some(result), ..Default::default() };
+        Ok(Ok(about(id, output)))
     }
 
     pub async fn delete_object(

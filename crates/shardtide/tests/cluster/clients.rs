@@ -51,6 +51,13 @@ fn a_parts_copy_waits_for_a_ledger_that_fails_when_it_looks_its_source_up() {
 }
 
 #[test]
+fn a_copy_that_races_the_deletion_of_its_source_is_not_put_off() {
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    let script = format!("shardtide retention --grace 0s; python3 -B '{tests}/copy_race.py'");
+    shell(&Cluster::up(SMALL), &script);
+}
+
+#[test]
 fn the_aws_cli_and_rclone_keep_a_folder_in_step() {
     let remote = ":s3,provider=Other,env_auth=true:reels";
     let cluster = during_a_change(Ledger::Sqlite, |cluster| {
