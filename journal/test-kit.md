@@ -52,6 +52,7 @@ Two independent reviews held the kit against b2838ed. **They can't confirm that 
 - After a rebuild, a name or hold that was written since the backup is not judged. Its blob still is. The old checker asked nothing of those either.
 - A wait that only tells "never" from "not yet" was 120 s, as in the other cluster tests, for 90. It is now 90 s again.
 - A node that lacks a lost stripe stays unready, and `successors-ready` has no excuse for that. A scenario that leaves one lost past the bound must call that time degraded.
+  The four tests of lost parts didn't, and so failed if they took over 13 s. They now do, and are judged on every other promise before that is on record.
 
 The same assertions also meet fewer situations:
 

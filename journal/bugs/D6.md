@@ -15,3 +15,6 @@ The judge's `bounded-stalls` no longer excuses such uploads.
 
 **The simulator's `RECOVERY`,** for which a fault still counts after its end, stays at 2.5 s, as it has always been. That is the longest that a link takes to come back:
 1 s until a lost dial is sent again, half a second until its timeout is noticed if that comes first, and 1 s of backoff.
+
+**An independent check** read it for a collapse, and found none. At most f shards are sent again, each has one call under way at a time, and a link that is down carries nothing. A round still ends within 20 s,
+since a shard counts as failed until it is acknowledged. A holder that has answered is not asked again, so none counts twice, and the same put stores the same slivers. It was not tried on a saturated fleet.

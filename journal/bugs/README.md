@@ -139,6 +139,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [gateway-13](gateway-13.md) | fixed | `get` hung behind a load balancer | `put_and_get_try_again_when_their_own_connection_stalls` | under 10 KB/s passes for stalled |
 | [gateway-14](gateway-14.md) | fixed | A header panicked | `test_metadata_that_only_looks_encoded` | none |
 | [gateway-17](gateway-17.md) | fixed | boto3's default presigned URLs got 501 if they had a content type | `test_a_default_link_may_have_a_content_type_metadata_and_an_md5` | none |
+| [gateway-18](gateway-18.md) | fixed | A copy that raced the deletion of its source got 503 | `a_copy_that_races_the_deletion_of_its_source_is_not_put_off` | none |
 | [simulator-5](simulator-5.md), D2 | fixed | An upload was refused when its duplicate came back | `an_upload_is_not_refused_because_its_duplicate_went_and_came_back` | none |
 | [simulator-7](simulator-7.md) | fixed | An upload was refused while a slice was dropped | `a_put_for_a_slice_that_comes_back_waits_for_the_step_that_is_dropping_it` | that put waits a step |
 | [store-8](store-8.md) | fixed | What was removed in a salvage kept its space | `what_is_removed_during_a_salvage_gives_its_space_back` | some headers are read twice |

@@ -10,3 +10,6 @@ So the signature covers it, it is obeyed or refused as that header would be, and
 **Tests.** [test_links.py](../../crates/shardtide/tests/s3/test_links.py), with the real boto3, changes, drops and adds each. `only_in_a_version_2_url_does_a_parameter_stand_for_a_header`.
 
 **Cost.** `x-amz-checksum-mode` can no longer be added to a version 2 URL that didn't sign it.
+
+**An independent check** altered boto3's URLs in over 40 ways: it added, changed and dropped a copy's source, an ACL, metadata and the payload's hash, in other cases and encodings, with white space, and folded into other parameters.
+Each was refused, or did just what had been signed.
