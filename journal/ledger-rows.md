@@ -14,6 +14,7 @@ part of an upload ends a stripe, and the AWS CLI and rclone make 108 and 172 of 
 
 Only the last was built. A stripe takes about 42 bytes in its extent's row, 32 of them its root, and two in the blob's list. With every
 index, 900 MB from `put` takes **2,910 bytes**. The archive's mix of tools, through eight gateways, takes 6.9 KB.
+An independent check measured 3,008 bytes for 41 stripes, in a small table with random IDs and autovacuum on. The test, which comes close to the bar, has 55.
 
 **Acknowledgements became a count.** The bitmap was 125 bytes a stripe. Which tenth of the shards is missing is random, so it can't
 be packed below 58. No reader used it: shards move, and healing soon fills the gaps. A certificate still names each stripe's root and epoch,

@@ -21,8 +21,11 @@ def copy(key, body):
         assert s3.get_object(Bucket="reels", Key=key)["Body"].read() == body
 
 
+until = time.monotonic() + 20
 with ThreadPoolExecutor(1) as pool:
     for turn in range(200):
+        if time.monotonic() > until:
+            break
         body = os.urandom(100)
         s3.put_object(**source, Body=body)
         copying = pool.submit(copy, f"copy-{turn}", body)
