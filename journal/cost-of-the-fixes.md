@@ -64,3 +64,24 @@ Each build ran three such clusters side by side. One client uploads 1 KB at a ti
 | The 400 blobs | none deleted after 53 to 66 s | all deleted in 6 to 8 s |
 
 The stall is gone, but at that distance an ordinary upload takes twice as long as it did, and all three runs are still over the case's limit of 1.5 s. Which fix added the time was not found.
+
+## Later builds
+
+The same way, on another idle machine. On `handoff-20` the change took 25.6 s (25.5 to 37.5) on 792a0ca, of a bound of 65.6, and 14.2 s (14.1 to 17.9) on 6b9345b. Neither had a violation or a warning.
+The whole run took 1.6 times the processor time, and lasted 1.4 times as long. Latencies were not kept.
+
+### Slow disks
+
+The referee's `slow-disks`, under Red Stuff: flash of 25 MB/s that editors keep 60% busy.
+
+| | 6b9345b | ee99f49 |
+| --- | --- | --- |
+| Until the successors are ready | **not in 120 s,** in all three | 93 s (87 to 104) |
+| The bound | 37 s | 192 s (188 to 210) |
+| Upload p99, calm | 310 ms (284 to 430) | 369 ms (355 to 405) |
+| Upload p50, during the change | 189 ms (167 to 249) | **454 ms** (444 to 487) |
+| Upload p99, during the change | 528 ms (504 to 965) | **2,679 ms** (2,613 to 3,286) |
+| The longest stall of uploads | 0.3 s (0.3 to 0.6) | 1.3 s (1.3 to 1.5) |
+| Violations | `change_overdue`, in all three | none. One run retried eight 503s |
+
+6b9345b gave up on its sound successors at 75 s. Now they get ready, and the stayers read back, so the disks are 93% busy where they were 85%. Editors pay for that.

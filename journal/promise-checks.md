@@ -13,8 +13,12 @@ clients send and get while it deals faults, and judges that record. Every run bu
 | 8ba77a6 | 204 | 11 on restores, rollbacks and rebuilds | 20,863 | 68 | 19 | none broken |
 | f9ad484 | 303 | all 89 | 241,519 | 733 | 311 | 78 held. **1 broken:** C3, as on seed 202 |
 | 94f3bff | 404 | all 89 | 246,151 | 794 | 309 | 78 held. **1 broken:** C6 |
+| 792a0ca | 505 | all 89 | 230,713 | 771 | 311 | 78 held. **1 broken:** C2 |
 
 The runs of 639b8fd and 8ba77a6 cover later fixes to reading back and to the rebuild. They leave out the scenarios in which C3 was known to break.
+
+**On 792a0ca, thirteen requests took over 10 s,** and at worst 17.1, in `power-cut-redstuff`. All succeeded. The machine's own disk seems to have stalled, for another cluster too: [D4](bugs/D4.md).
+The same run found [called-lost](bugs/called-lost.md), which breaks no listed promise.
 
 **On 94f3bff, one change of 309 was late.** In `chaos-thousand-shards` a sound successor took 22 s to rebuild 768 stripes, 10 MB in all, so the change took 24.3 s of 17.9. It is filed under C6 because another
 node had been wiped, but it is a miss of C3. The load was 175 to 251, and a plain copy of 10 MB took 7 s, so the likely cause is [change-5b](bugs/change-5b.md). That is not proved. Run side by side afterwards,
@@ -26,6 +30,21 @@ of a bound of 16. One whose disk hung held it for 21 s, of 13 or 14, on both cod
 
 **Some passes are owed to the longer bound.** It has grown by the time to read back what is stored. With rot on a node that stays, a change took 30 s of 33, where it had taken 35 of 27.
 So that pass, and C6's on one seed, don't show that change-8 is mended.
+
+## The referee
+
+One run of each on 792a0ca, with priority over other work on a machine whose load was 200 to 640. The figures are the change and its bound, in seconds. No request failed, and no stall passed 3.6 s.
+
+| workload | Red Stuff | grid |
+| --- | --- | --- |
+| `fleet-storm` | 61.5 of 65.3 | 37.4 of 41.8 |
+| `fleet-2000` | 39.9 of 65.3 | 22.3 of 40.8 |
+| `storm-400` | 31.7 of 73.4 | 19.9 of 41.9 |
+| `deleting-in-a-change` | 39.9 of 115.0 | 23.5 of 63.8 |
+| `hard-storm` | 80.1 of 172.8, and **a warning:** uploads reached their cap | 26.7 of 58.4 |
+| `slow-disks`, without its grace | **unfinished at 120,** of 217.2 | **74.9 of 73.8** |
+
+The other nine had no violation or warning. [storm-1](bugs/storm-1.md#reading-once) has the fix for those three, and their later runs.
 
 ## The repros
 

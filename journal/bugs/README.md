@@ -167,7 +167,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [simulator-6b](simulator-6b.md) | fixed | The same, at a few KB/s | `new_holders_receive_little_more_than_they_store_however_low_the_rate` | none from 64 KB/s |
 | [store-7](store-7.md) | fixed | Flash opened as `hdd` stopped repairing | `a_release_does_not_stop_repairs_after_a_change_from_flash_to_hdd` | holes are punched back to back |
 | [store-9](store-9.md) | fixed | On hard disks deletions held repair up | `repairs_wait_neither_for_removals_of_other_slivers_nor_for_their_space` | an upload waits behind a step of each |
-| [storm-1](storm-1.md) | fixed; slow-disks under Red Stuff and hard-disks have yet to pass | On hard disks Red Stuff missed its bound | `a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents` | editors wait behind repair more often |
+| [storm-1](storm-1.md) | fixed; hard-disks has yet to be run again on a quiet machine | On hard disks Red Stuff missed its bound | `a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents` | editors wait behind repair more often |
 | [storm-2](storm-2.md) | fixed | The bound took an untimed disk for fast | `the_disks_have_been_timed_before_a_change_with_data_is_planned` | 1.6% more I/O; longer bounds on slow disks |
 | [C4](C4.md) | fixed | The bound went by no disk's writes | `a_disk_is_timed_by_the_repairs_that_it_stores` | slow writes lengthen all of T |
 | [recovery-6c](recovery-6c.md) | fixed; not run at size | A rebuild's change had no time for the record of edits | `the_change_that_a_rebuild_begins_has_time_for_the_record` | a longer bound; a scan of the record |

@@ -1,6 +1,7 @@
 # change-23: under Red Stuff, the loss of a whole column makes a change late (partly fixed)
 
 **How it showed.** `scripts/simulate 9501059 --rot` on 792a0ca, one seed of 2,000: a change took 15.9 s, of a bound of 12. That seed had two epochs' faults at once, but the same happens within f.
+Seed 9502066 took 24.3 s of 22.9, with 2f shards down at once. It looks like the same at a limited rate, but was not traced.
 
 **Cause.** Five evenly spaced shards carry each other's checksums. If all five are lost, what is rebuilt from symbols can't be checked, so their new holders fetch and decode every stripe of the volume, and go by its root.
 

@@ -33,3 +33,5 @@ A successor that restarts while it is rebuilding reads again all that it had reb
 
 In the first three the crashed leaver had a twentieth of the shards, and the helpers' disks were the limit: 83% busy now, and 66% without reading back. On 40 disks the rebuild alone took 90 s, and the nodes that didn't help had read back in 50.
 Both late changes with this fix gave up on a sound stayer or two. That was [storm-1](storm-1.md).
+
+**2,000 fresh seeds of `--rot`** ran on 792a0ca, from 9500100: 19,980 epochs and 62,875 faults. 1,998 passed, and lost nothing. Two ended at a late change, before their last `fsck`: [change-23](change-23.md).

@@ -38,8 +38,10 @@ At full size, and slow-disks without its grace, with the change and its bound in
 
 One more run, of half of slow-disks and with no priority, starved for processors: 171 requests gave up, and it showed nothing else.
 
-**Open: slow-disks under Red Stuff.** It is on course for its bound, and no request fails, but each successor stores only about 3.5 MB/s of its 407 MB. The counters point at the successors' writes:
-the one that copies slows from 9 MB/s to that while its source is idle, and the one that rebuilds stays 30 to 50 MB behind its helpers. Why was not traced.
+**On a quiet machine slow-disks passes under Red Stuff,** three times of three, in 87 to 104 s. 6b9345b fails it there each time. [The costs](../cost-of-the-fixes.md#slow-disks) has both.
+
+On the busy one a traced release build was again unfinished at 120 s, and ready at 121, of a bound of 219. A successor's rebuilt slivers waited up to 9 s for its store's one writer, which uploads fill with 14 of the disk's 25 MB/s.
+That machine leaves the emulated disk idle for a fifth of the time, and the quiet one for a seventh. So this workload has little to spare against its 120 s, though the change keeps its bound.
 
 ## Earlier runs
 
@@ -62,7 +64,7 @@ Only the first was of a release build, and none had the fix of [change-7](change
 | quarter | Red Stuff | all | **unfinished at 120,** of 276 | ended there. The successors were ready, and the stayers' disks 96% busy |
 
 All but hard-storm on the grid and hard-disks had 2 ms for each blob, where the bound now has 3. hard-disks on the grid was begun, and stopped in its fill to free the cores.
-**hard-disks has yet to pass at full size.**
+**hard-disks has yet to pass at full size.** Its failed uploads were on saturated processors, which is [C6](C6.md).
 
 **An independent check** read the scheduler and the long reads, and made no run of its own. An editor still waits behind one background read at most, and the locks are taken in one order.
 In the run of hard-disks, uploads failed nearly as often before the change (95 of 358, in a phase with no repair at all) as in it (76 of 229), so repair's new share is not what failed them.
