@@ -18,3 +18,6 @@ No check on one node can find it, since the sliver and its checksums are just th
 - The gateway encodes everything twice. That doubles its largest cost, and misses a fault that repeats itself.
 
 The test is `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made`.
+
+**An independent check,** by reading, found no way for a node's `Recheck` to harm a sliver. A stripe that differs from the stored one in any field finds nothing, and a replacement is made only from a payload that has the root.
+A lying node can keep each peer decoding one stripe at a time, outside the repair rate, and so crowd out true reports. A repair threw its good slivers away if the second decode, which only finds whom to tell, failed. It now keeps them; that has no test.

@@ -8,11 +8,14 @@
 So a node that restarts daily deletes within about twice the delay.
 
 The file condemns nothing, and shortens only the delay. A sliver still goes only if this run's scans condemn it, and the nodes have vouched for a later commit.
-Time for which the node was down doesn't count. The file is removed when a scan no longer condemns all of it, and ignored after a rebuild.
+Time for which the node was down doesn't count. The file is removed when a scan no longer condemns all of it, and ignored after a rebuild, or if the epoch has gone back or two ahead.
 
 Dating the wait by the ledger was rejected. One that has gone back has old dates, so it would be obeyed at once.
 
 **Tests.** `a_node_that_restarts_more_often_than_the_delay_still_deletes`, `time_for_which_it_was_down_does_not_count_nor_a_wait_that_was_called_off`.
 
 **Cost.** A new file, `condemned`, which earlier versions ignore. By arithmetic it has up to 54 MB on a full node, and is written every 67 minutes. A run that is shorter than that adds nothing to the wait.
-A slice that comes back and is released again between two scans, as while the node is down, keeps the wait that it had.
+
+**An independent check** found three ways to delete before the ledger had said so for the whole delay. The wait went on after a rebuild that wasn't noted on that disk, under a ledger that had gone back by an epoch,
+and for a slice that had come back and been released again while the node was down. An old copy of the disk did the same. The file now has the ledger's last rebuild and its epoch, as the heartbeat gave them
+(`nor_after_a_rebuild_though_that_is_not_noted_on_the_disk` and the three tests before it). By reading, a rotten or torn file fails its checksum, and the wait begins again.

@@ -32,6 +32,8 @@ pub struct LocalState {
     pub is_retired: bool,
     /// The ledger's time in that response.
     pub ledger_time: Duration,
+    /// [`History::rebuilt`](protocol::History::rebuilt).
+    pub rebuilt: Option<CommitNumber>,
     pub assignments: NodeAssignments,
     /// [`Fleet::returns`](protocol::fleet::Fleet::returns). No finding of a loss is older.
     pub returns: u32,
@@ -119,6 +121,7 @@ impl LocalState {
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
         (self.page_size, self.ledger_time) = (response.page_size, response.now);
         (self.vouched, self.seal) = (response.vouched, response.seal);
+        self.rebuilt = response.rebuilt;
         if let Some(revocations) = response.revocations {
             self.revocations = revocations;
         }

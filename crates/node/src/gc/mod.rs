@@ -33,7 +33,7 @@ use tokio::{
 
 use self::{
     queue::{Queue, Scan, Slivers},
-    saved::SavedBatch,
+    saved::{Era, SavedBatch},
 };
 use crate::{
     background::Threads, follow::high_water_mark, local_state::LocalState, serve::unblock,
@@ -172,15 +172,16 @@ impl GarbageCollector {
         }
         self.condemned_bytes.store(bytes, Relaxed);
 
-        let scan = {
-            let LocalState { commit_number: view, vouched, delete_after: delay, .. } =
-                *state.lock();
-            Scan { ended: Instant::now(), view, vouched, delay }
+        let (scan, era) = {
+            let state = state.lock();
+            let LocalState { commit_number: view, vouched, delete_after: delay, .. } = *state;
+            let era = Era { rebuilt: state.rebuilt, epoch: state.assignments.epoch };
+            (Scan { ended: Instant::now(), view, vouched, delay }, era)
         };
         log.scanned(released, scan.delay);
         let asked = Some(state.lock()).filter(|it| it.may_delete()).and_then(|it| it.asked);
         if saved.is_none() && asked.is_some() {
-            let (batch, resumed) = SavedBatch::resume(self.store.clone(), scan).await;
+            let (batch, resumed) = SavedBatch::resume(self.store.clone(), scan, era).await;
             (*saved, *queue) = (Some(batch), resumed);
         }
         let mut updated = std::mem::take(queue);
@@ -193,7 +194,7 @@ impl GarbageCollector {
         }
         state.lock().condemned_by = queue.newest_view();
         if let (Some(saved), Some(asked)) = (saved, asked) {
-            saved.update(queue, scan, asked, self.space().is_some_and(Space::is_low)).await;
+            saved.update(queue, scan, era, asked, self.space().is_some_and(Space::is_low)).await;
         }
         stripes
     }

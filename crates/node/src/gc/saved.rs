@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use protocol::{CommitNumber, encoding};
+use protocol::{CommitNumber, Epoch, encoding};
 use serde::{Deserialize, Serialize};
 use store::Store;
 use tokio::time::Instant;
@@ -21,8 +21,23 @@ const LEAST_BETWEEN_SAVES: Duration = Duration::from_secs(10);
 struct Saved {
     slivers: Slivers,
     waited: Duration,
-    /// What waited for another ledger waits again.
-    roots_checked: CommitNumber,
+    era: Era,
+}
+
+/// Which ledger a view came from, and when.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Era {
+    pub rebuilt: Option<CommitNumber>,
+    pub epoch: Epoch,
+}
+
+impl Era {
+    /// Whether what both condemn was condemned all the while. A released slice takes one epoch to
+    /// come back, and another to be released again.
+    fn continues(self, earlier: Era) -> bool {
+        self.rebuilt == earlier.rebuilt
+            && (earlier.epoch..=earlier.epoch.next()).contains(&self.epoch)
+    }
 }
 
 pub struct SavedBatch {
@@ -33,18 +48,25 @@ pub struct SavedBatch {
 
 impl SavedBatch {
     /// For the first scan, before the queue takes it in.
-    pub async fn resume(store: Store, scan: Scan) -> (SavedBatch, Queue) {
+    pub async fn resume(store: Store, scan: Scan, era: Era) -> (SavedBatch, Queue) {
         let disk = store.clone();
         let load = move || disk.condemned().and_then(|it| encoding::decode::<Saved>(&it).ok());
         let saved = unblock(load).await.ok().flatten();
-        let queue = saved.filter(|it| it.roots_checked == store.roots_checked()).and_then(|it| {
+        let queue = saved.filter(|it| era.continues(it.era)).and_then(|it| {
             Some(Queue::resume(it.slivers, scan.ended.checked_sub(it.waited)?, scan.view))
         });
         (SavedBatch { store, as_of: Some(scan.ended) }, queue.unwrap_or_default())
     }
 
     /// After each scan, whose view was asked for at `asked`. A node that is low on space has no wait.
-    pub async fn update(&mut self, queue: &mut Queue, scan: Scan, asked: Instant, is_low: bool) {
+    pub async fn update(
+        &mut self,
+        queue: &mut Queue,
+        scan: Scan,
+        era: Era,
+        asked: Instant,
+        is_low: bool,
+    ) {
         if self.as_of.is_some() && !queue.is_copy_true() {
             // A slice that has come back must have its whole wait if it is released again.
             if !self.write(None).await {
@@ -60,8 +82,7 @@ impl SavedBatch {
         {
             let waited = asked.saturating_duration_since(since);
             self.as_of = Some(asked);
-            let roots_checked = self.store.roots_checked();
-            self.write(Some(Saved { slivers, waited, roots_checked })).await;
+            self.write(Some(Saved { slivers, waited, era })).await;
         }
     }
 

@@ -1,6 +1,6 @@
 use std::{sync::mpsc, thread};
 
-use protocol::{CommitNumber, to_coordinator::HeartbeatResponse};
+use protocol::{CommitNumber, Epoch, to_coordinator::HeartbeatResponse};
 use store::memory::MemoryDisk;
 use tokio::time::pause;
 
@@ -8,11 +8,22 @@ use super::*;
 use crate::{Node, local_state::tests::response, scrub::on_a_hard_disk};
 
 const SECOND: Duration = Duration::from_secs(1);
+const FIRST: Era = Era { rebuilt: None, epoch: Epoch(1) };
 
 /// Starts a node's garbage collector afresh, and runs it for so many seconds at most. Its ledger, which
 /// began at `began`, releases all that it has but the `kept`, with a delay of 60 s. Says whether all
 /// has gone.
 async fn collect_garbage(node: &Node, began: Instant, seconds: u32, kept: &[Slice]) -> bool {
+    collect_garbage_in(FIRST, node, began, seconds, kept).await
+}
+
+async fn collect_garbage_in(
+    Era { rebuilt, epoch }: Era,
+    node: &Node,
+    began: Instant,
+    seconds: u32,
+    kept: &[Slice],
+) -> bool {
     *node.state.lock() = LocalState::default();
     let gc = GarbageCollector::new(node.store.clone(), node.threads.clone(), 1 << 40);
     let follow = async {
@@ -20,7 +31,8 @@ async fn collect_garbage(node: &Node, began: Instant, seconds: u32, kept: &[Slic
             let now = began.elapsed();
             let (vouched, delete_after) = (CommitNumber(now.as_secs() + 1), 60 * SECOND);
             let usual = response(vouched.next(), &[]);
-            let response = HeartbeatResponse { now, vouched, delete_after, ..usual };
+            let mut response = HeartbeatResponse { now, vouched, delete_after, rebuilt, ..usual };
+            response.assignments.epoch = epoch;
             node.state.lock().adopt(response, vec![], Instant::now(), &|_, _| vec![]);
             node.state.lock().assignments.kept = kept.into();
             // The paused clock would otherwise race ahead of the collector's threads.
@@ -70,9 +82,36 @@ async fn time_for_which_it_was_down_does_not_count_nor_a_wait_that_was_called_of
         assert!(!collect_garbage(&node, began, 5, &slices).await);
     }
     assert!(!collect_garbage(&node, began, 55, &[]).await);
+}
 
-    node.store.record_roots_checked(CommitNumber(7)).unwrap();
-    assert!(!collect_garbage(&node, began, 55, &[]).await, "it waited for another ledger");
+/// Whether the slivers go in a second run, if neither is as long as the delay.
+async fn goes_on_waiting(first: Era, second: Era) -> bool {
+    let (node, _) = on_a_hard_disk(1).await;
+    pause();
+    let began = Instant::now();
+    assert!(!collect_garbage_in(first, &node, began, 55, &[]).await);
+    assert!(node.store.condemned().is_some());
+    collect_garbage_in(second, &node, began, 55, &[]).await
+}
+
+#[tokio::test]
+async fn a_wait_goes_on_in_the_next_epoch() {
+    assert!(goes_on_waiting(FIRST, Era { epoch: Epoch(2), ..FIRST }).await);
+}
+
+#[tokio::test]
+async fn but_not_if_the_slice_may_have_come_back_while_the_node_was_down() {
+    assert!(!goes_on_waiting(FIRST, Era { epoch: Epoch(3), ..FIRST }).await);
+}
+
+#[tokio::test]
+async fn nor_under_a_ledger_that_has_gone_back() {
+    assert!(!goes_on_waiting(Era { epoch: Epoch(2), ..FIRST }, FIRST).await);
+}
+
+#[tokio::test]
+async fn nor_after_a_rebuild_though_that_is_not_noted_on_the_disk() {
+    assert!(!goes_on_waiting(FIRST, Era { rebuilt: Some(CommitNumber(7)), ..FIRST }).await);
 }
 
 #[tokio::test]

@@ -65,7 +65,8 @@ impl Node {
         let spare = offers(code, availability, stripe, &primaries, &BTreeSet::new());
         self.fetch_more(stripe, by_node(&spare), &mut primaries).await;
         let slivers = self.make(code, stripe, primaries.clone(), axis, &targets).await?;
-        self.report_wrong(code, availability, stripe, primaries).await?;
+        // It decodes again, and may not guess the wrong ones a second time.
+        self.report_wrong(code, availability, stripe, primaries).await.ok();
         Ok(slivers)
     }
 
