@@ -28,6 +28,7 @@ pub use crate::{
     cluster::Cluster,
     command::{Args, run},
     faults::Faults,
+    operator::{Access, Operator},
     recorder::{Recorder, now},
     run::Run,
 };

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, de::DeserializeOwned};
 use testkit::history::{Event, Node, Sample};
 
@@ -93,6 +93,29 @@ impl Operator {
     /// Runs a command that is safe to repeat, until it has been done.
     pub fn command(&self, args: &[&str]) -> Result<serde_json::Value> {
         self.ask(args, QUICK)
+    }
+
+    /// That is not safe to repeat: a try that gave no answer may have made a token that nobody has.
+    pub fn create_token(&self, name: &str, role: &str) -> Result<String> {
+        let (create, deadline) =
+            (["token", "create", name, "--role", role], Instant::now() + TIMEOUT);
+        let mut was_put_off = false;
+        loop {
+            let why = match self.ask_once::<serde_json::Value>(&create, TIMEOUT) {
+                Ok(Some(made)) => {
+                    return Ok(made["token"].as_str().context("no token was made")?.into());
+                }
+                Ok(None) => anyhow!("`shardtide {}` was put off for {TIMEOUT:?}", create.join(" ")),
+                Err(refusal) if !was_put_off => return Err(refusal),
+                Err(refusal) => refusal,
+            };
+            if Instant::now() >= deadline {
+                return Err(why);
+            }
+            was_put_off = true;
+            self.ask_once::<serde_json::Value>(&["token", "revoke", name], TIMEOUT).ok();
+            sleep(Duration::from_millis(100));
+        }
     }
 
     /// Whether `shardtide verify` accepts the certificate, offline, under any of the keys.

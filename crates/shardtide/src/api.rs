@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use protocol::{Cause, report::Status};
 use reqwest::{Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     failure::{Failure, later, may_pass, usage},
@@ -71,6 +71,7 @@ pub struct Api {
     time_limit: Duration,
     /// If it keeps to one gateway: the URL of the last that it chose.
     chosen: Option<Arc<Mutex<Option<String>>>>,
+    is_for_commands: bool,
 }
 
 impl Api {
@@ -91,6 +92,7 @@ impl Api {
             gateways: urls.iter().map(gateway).collect(),
             time_limit: Duration::ZERO,
             chosen: None,
+            is_for_commands: false,
         })
     }
 
@@ -103,6 +105,23 @@ impl Api {
     /// extent.
     pub fn sticky(&self) -> Api {
         Api { chosen: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// Sends each request once, to one gateway. A second would give it another idempotency key, so
+    /// it could be refused for what the first try has done, or be done again after a later command.
+    pub async fn for_commands(&self) -> Result<Api> {
+        let gateway = match &self.gateways[..] {
+            [only] => only,
+            all => {
+                let well = select_ok(all.iter().map(|it| it.reaches_the_ledger().boxed()));
+                match timeout(PROBE_EVERY, well).await {
+                    Ok(Ok((quickest, _))) => quickest,
+                    _ => self.choose(&Vec::from_iter(all)).await?,
+                }
+            }
+        };
+        let gateways = vec![gateway.clone()];
+        Ok(Api { gateways, time_limit: Duration::ZERO, chosen: None, is_for_commands: true })
     }
 
     /// Does the work on one gateway after another, for as long as it fails in a way that may pass.
@@ -134,6 +153,11 @@ impl Api {
                 silence = gateway.silence() => Err(silence),
             };
             match outcome {
+                Err(error) if may_pass(&error) && self.is_for_commands => {
+                    return Err(later(format!(
+                        "{error:#}; the command may take effect all the same"
+                    )));
+                }
                 Err(error) if may_pass(&error) => refusal = Some(error),
                 outcome => return outcome,
             }
@@ -219,6 +243,10 @@ impl Gateway {
     async fn probe(&self) -> Result<&Gateway> {
         let probe = self.request(Method::GET, "/healthz").timeout(PROBE_WITHIN);
         probe.send().await.map(|_| self).map_err(cut_off)
+    }
+
+    async fn reaches_the_ledger(&self) -> Result<&Gateway> {
+        send(self.request(Method::GET, "/v1/retention")).await.map(|_| self)
     }
 
     async fn silence(&self) -> anyhow::Error {

@@ -94,7 +94,7 @@ impl Command {
             Command::Retire { choice, undo, output, cluster } => {
                 let api = cluster.open()?;
                 let retire = Retire { names: choice.names(&api).await?, undo };
-                api.tell(Method::POST, "/v1/nodes/retire", &retire).await?;
+                api.for_commands().await?.tell(Method::POST, "/v1/nodes/retire", &retire).await?;
                 let outcome = match undo {
                     true => "will stay",
                     false => "will leave at the next epoch; `shardtide epoch plan` shows how",
@@ -104,7 +104,10 @@ impl Command {
             Command::Maintenance { choice, time: lasts, end, output, cluster } => {
                 let (api, seconds) = (cluster.open()?, if end { 0 } else { lasts.as_secs() });
                 let maintain = Maintain { names: choice.names(&api).await?, seconds };
-                api.tell(Method::POST, "/v1/nodes/maintenance", &maintain).await?;
+                api.for_commands()
+                    .await?
+                    .tell(Method::POST, "/v1/nodes/maintenance", &maintain)
+                    .await?;
                 let names = few(&maintain.names, 8);
                 let done = match seconds {
                     0 => format!("Maintenance is over for {names}."),
@@ -114,7 +117,12 @@ impl Command {
             }
             Command::RepairRate { rate, output, cluster } => {
                 let set = SetRepairRate { bytes_per_second: rate.0 };
-                cluster.open()?.tell(Method::PUT, "/v1/repair-rate", &set).await?;
+                cluster
+                    .open()?
+                    .for_commands()
+                    .await?
+                    .tell(Method::PUT, "/v1/repair-rate", &set)
+                    .await?;
                 let rate =
                     rate.0.map_or("the derived rate".into(), |it| format!("up to {}/s", size(it)));
                 output.show(&set, format!("Each node repairs at {rate}."))

@@ -136,7 +136,7 @@ fn bucket_and_prefix(url: &str) -> Result<(&str, &str)> {
 }
 
 pub async fn start(api: &Api, scope: FsckScope) -> Result<FsckJob> {
-    api.post("/v1/fsck", &StartFsck { scope }).await
+    api.for_commands().await?.post("/v1/fsck", &StartFsck { scope }).await
 }
 
 /// Shows a job's progress until it has finished.

@@ -83,7 +83,7 @@ impl Command {
                     let grace_seconds = grace.map(|time| time.as_secs());
                     let abandon_seconds = abandon_after.map(|time| time.as_secs());
                     let change = ChangeRetention { grace_seconds, abandon_seconds };
-                    api.tell(Method::PATCH, "/v1/retention", &change).await?;
+                    api.for_commands().await?.tell(Method::PATCH, "/v1/retention", &change).await?;
                 }
                 let now: Retention = api.get("/v1/retention").await?;
                 let [grace, abandon] = [now.grace_seconds, now.abandon_seconds].map(time);
@@ -122,7 +122,7 @@ impl Blobs {
     }
 
     async fn each(self, method: Method, path: &str, whose: Option<Whose>) -> Result<()> {
-        let api = self.cluster.open()?;
+        let api = self.cluster.open()?.for_commands().await?;
         for id in self.ids {
             let path = format!("/v1/blobs/{id}{path}");
             let answer = api.ask(|to| to.request(method.clone(), &path).query(&whose)).await;

@@ -83,7 +83,7 @@ impl Command {
                 let created = match secret_file {
                     None => {
                         let path = format!("/v1/tokens?take_over_holds={take_over_holds}");
-                        cluster.open()?.post(&path, &grant).await?
+                        cluster.open()?.for_commands().await?.post(&path, &grant).await?
                     }
                     Some(path) => {
                         let token = new_token();
@@ -116,7 +116,7 @@ impl Command {
                 // A name may hold characters that a path must escape.
                 let mut url = Url::parse("http://gateway/v1/tokens")?;
                 url.path_segments_mut().expect("it has a path").push(&name);
-                cluster.open()?.tell(Method::DELETE, url.path(), &()).await?;
+                cluster.open()?.for_commands().await?.tell(Method::DELETE, url.path(), &()).await?;
                 output.show(&json!({"revoked": name}), format!("{name} is revoked."))
             }
         }

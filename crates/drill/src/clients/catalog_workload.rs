@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use rand::{
@@ -68,8 +68,7 @@ pub struct CatalogWorkload {
 pub async fn prepare(clients: &Clients, operator: &Operator) -> Result<()> {
     operator.command(&["retention", "--grace", "0s"])?;
     for (name, role) in WRITERS.map(|name| (name, "write")).into_iter().chain([(READER, "read")]) {
-        let created = operator.command(&["token", "create", name, "--role", role])?;
-        clients.add_holder(name, created["token"].as_str().context("no token was made")?, None);
+        clients.add_holder(name, &operator.create_token(name, role)?, None);
     }
     let create = Ask::other(Wire::s3(Method::PUT, BUCKET, &[]), &[Outcome::Done]);
     let created = clients.ask(Ask { effort: Effort::Retried, ..create }).await;

@@ -30,6 +30,7 @@ mod housekeeping;
 mod joining;
 mod judged;
 mod logs;
+mod lost_answers;
 mod lost_bytes;
 mod lost_edits;
 mod lost_ledger;
