@@ -16,3 +16,5 @@ that a rebuild took such a directory for empty, and that a node newer than the l
 `nodes_whose_identities_have_rotted_are_not_taken_for_empty`.
 
 **Cost.** A field in checkpoints, in the identity and in `Join`. Such a node's memo is gone, so a rebuild uses its slivers, but counts its shards as missing when it asks whether the list is complete.
+
+**A second independent check,** by reading, followed a rotten identity through two rebuilds, with the node in either, both or neither, and found it judged as its real mark would be. A checkpoint of an earlier version gains its mark at the first start.

@@ -23,7 +23,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [C7](C7.md) | open | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | no fix built |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | no fix was built |
-| [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | no fix made; freeing a few blocks ends it |
+| [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | | | **Open, with no test yet** | | |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
@@ -90,6 +90,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-15](change-15.md) | fixed | A successor was slow to show a missed upload | `a_successor_that_restarts_in_a_slow_handoff_counts_against_f_for_the_uploads_that_it_missed` | none |
 | [change-30](change-30.md) | fixed | A change was shown as finished before its lost blob was named | `the_first_status_after_a_change_names_the_blob_that_it_finished_without` | a stored field |
 | [E1](E1.md) | fixed | A previous holder forgot its rot at a restart | `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart` | two stored fields |
+| [resent-commands](resent-commands.md) | fixed | A command whose answer was lost was carried out again by a second gateway | `a_command_whose_answer_is_lost_goes_to_no_second_gateway` | such a command exits with 75 |
 | | | **Fixed: access** | | |
 | [F1](F1.md) | fixed | Any node's files were a key to the archive | `a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell` | **a secret for each node** |
 | [F1b](F1b.md) | fixed | A working node's secret could fill every gap with forgeries | `one_working_nodes_secret_loses_no_blob_in_a_change` | an early delivery is sent twice; a few lookups |

@@ -13,3 +13,5 @@
 **An independent check** read every call to a node, and found five more that named none: `IsGarbage`, and the rebuild's `Identify`, `SumRoots`, `DropStrays` and `Mend`.
 Had an address changed hands in the middle of a rebuild, `DropStrays` would have deleted on the wrong node. Now all five name their node, and three of them its disk too
 (`a_node_does_nothing_that_a_rebuild_has_meant_for_another`). That cost fields in four messages.
+
+**A later independent check,** by reading, found that `Identify`, `SumRoots`, `DropStrays`, `Mend` and `IsGarbage` are each refused by another node before anything is read or changed.

@@ -17,3 +17,5 @@ a failed commit is cut off, and the last is checked.
 
 On flash, giving back a part of a record's space took its footer too. It now stays for as long as the header does, which keeps a block or so more of such a record
 (`nor_does_it_cost_more_once_the_end_of_its_record_has_been_removed`).
+
+A second check, by reading, found that the footer still goes with the record's last sliver, and that a record with none, as in earlier versions, keeps nothing more.

@@ -8,3 +8,5 @@ On a file system where that call can hang, as over a network, the whole node wou
 **Test.** `a_heartbeat_learns_the_free_space_without_waiting_for_the_disk`.
 
 **Cost.** The figure is up to 0.25 s old.
+
+**An independent check,** by reading, found no harm in the older figure. It is measured again after each removal, so a node skips the delay for no longer than it is low on space.
