@@ -7,7 +7,7 @@
 //! A ledger can also go back without any sign. So gateways bring the nodes' marks with whatever
 //! they would deny, and with each upload that they are about to confirm.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{future::ready, pin::pin, sync::Arc, time::Duration};
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use ledger::{Instance, LedgerCache, Prefetch, Txn};
@@ -15,7 +15,7 @@ use protocol::{
     CommitNumber, Epoch, Marks, RpcError,
     to_coordinator::{Attest, Attested, CheckMarks, Testimony},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Coordinator, liveness::Liveness};
 
@@ -27,6 +27,9 @@ const CHECK_WITHIN: Duration = Duration::from_secs(4);
 /// Commits that an attestation names. Gateways pass them on, so between two heartbeats a node keeps
 /// only about one mark for each run of so many.
 const LATEST_COMMITS: usize = 32;
+
+/// After this a read's check does without the lock. That is dearer, since it reads the whole fleet.
+const LOCK_WITHIN: Duration = Duration::from_millis(250);
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -127,7 +130,32 @@ impl Coordinator {
         if self.ledger.cache().is_restored() {
             return Err(ledger::Error::Restored.into());
         }
-        Ok(self.vouched(call.testimony, ready(Ok(()))).await?.is_some())
+        let with_lock = self.vouched(call.testimony.clone(), ready(Ok(())));
+        let mut with_lock = pin!(with_lock.map_ok(|answer| answer.is_some()));
+        // Reads go on while the ledger takes no writes, as when a frozen coordinator has the lock.
+        let failure = match timeout(LOCK_WITHIN, &mut with_lock).await {
+            Ok(Err(why)) => Some(why),
+            Ok(answer) => return answer,
+            Err(_) => None,
+        };
+        match (self.check_without_lock(call.testimony).await, failure) {
+            (Some(answer), _) => Ok(answer),
+            (None, Some(why)) => Err(why),
+            (None, None) => with_lock.await,
+        }
+    }
+
+    /// It can only show that the ledger has the marks. That it lacks one takes a transaction.
+    async fn check_without_lock(&self, testimony: Testimony) -> Option<bool> {
+        let (known, later) = {
+            let cache = self.ledger.cache();
+            if cache.is_restored() || cache.view().fleet.cluster != testimony.cluster {
+                return None;
+            }
+            (cache.commit_number(), testimony.marks.iter().filter(|&it| cache.lacks(it)).collect())
+        };
+        let epoch = self.ledger.reader().epoch_if_it_has(known, later).await.ok()??;
+        Some(epoch == testimony.epoch)
     }
 
     /// Fails if somebody has seen a commit that the ledger doesn't have. The ledger then refuses

@@ -146,6 +146,27 @@ async fn a_listing_waits_for_a_ledger_that_is_slow() {
     assert!(matches!(answer, Ok(Some(Ok(_)))), "{answer:?}");
 }
 
+/// The other coordinator has told the nodes of its last commit, and has then frozen with the lock.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_check_of_a_reads_token_does_not_need_the_lock() {
+    let db = Scratch::sqlite();
+    let [a, b] = cluster(&db, NEVER).await;
+    let (cluster, a) = (a.fleet().await.cluster, a.pause().await);
+    b.ask(&Advance { supersede: true, ..Advance::default() }).await;
+    let unknown = commit(&b).await;
+    b.pause().await;
+    let mut locker = hold_lock(&db, 30).await;
+    let a = Desk::run(a).await;
+    let check = async |epoch, mark| {
+        let testimony = Testimony { cluster, epoch: Epoch(epoch), marks: Marks::from_iter([mark]) };
+        a.call(&CheckMarks { testimony }).await.ok()
+    };
+    let answers = tokio::join!(check(2, unknown), check(1, unknown), check(2, unknown.next()));
+    locker.kill().unwrap();
+    locker.wait().unwrap();
+    assert_eq!(answers, (Some(true), Some(false), None));
+}
+
 /// Tries until the coordinator isn't too busy to answer.
 async fn beat(desk: &Desk, heartbeat: Heartbeat) -> HeartbeatResponse {
     let mut response = None;
