@@ -99,13 +99,13 @@ struct Listed {
     is_lost: bool,
 }
 
-/// `GLACIER` is S3's word for an object that exists and can't be read. A lost one has no ETag, so that
-/// no copy of it compares as equal.
+/// `GLACIER` is S3's word for an object that exists and can't be read. A lost one has no ETag and is a
+/// byte too long, so that no copy of it compares as equal, even by size alone.
 fn object(key: Option<String>, Listed { object, is_lost }: Listed, owner: Option<Owner>) -> Object {
     let class = if is_lost { ObjectStorageClass::GLACIER } else { ObjectStorageClass::STANDARD };
     Object {
         key,
-        size: Some(object.size as i64),
+        size: Some(object.size as i64 + i64::from(is_lost)),
         e_tag: etag(&object.etag).filter(|_| !is_lost),
         last_modified: Some(to_the_second(object.modified).into()),
         checksum_algorithm: object.checksum.as_ref().map(|c| vec![checksum::name_of(c.algorithm)]),
@@ -119,7 +119,7 @@ fn object(key: Option<String>, Listed { object, is_lost }: Listed, owner: Option
 impl Archive {
     /// A page with a lost object is refused to a writer, since any answer would mislead a tool that
     /// syncs by it. It would skip the object if that were listed, and delete its own copy if it were
-    /// left out. A reader can only sync the other way, which is how the rest is rescued.
+    /// left out. A reader can't overwrite it, so it is shown as different, and the rest is rescued.
     async fn objects(&self, listing: &Listing, request: &Extensions) -> Result<Page<Listed>> {
         let page = listing.fit(self.client.ask(&ListObjects(listing.walk.clone())).await?);
         let blobs = || page.entries.iter().filter_map(|(key, it)| Some((key, it.as_ref()?.blob)));

@@ -383,6 +383,7 @@ fn a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object() {
         mkdir rescued; cp b rescued
         aws s3 sync s3://reels rescued --delete || true
         cmp a rescued/a; cmp b rescued/b; cmp a rescued/c
+        aws s3 sync rescued s3://reels --size-only --dryrun >unsaved; grep s3://reels/b unsaved
         if aws s3 sync s3://reels elsewhere 2>said; then exit 1; fi
         grep s3://reels/b said; test "$(ls elsewhere | xargs)" = "a c"
         aws s3api list-objects-v2 --bucket reels --query 'Contents[1].[StorageClass, ETag]' --output text"#;
