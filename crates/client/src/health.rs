@@ -87,7 +87,11 @@ impl Client {
         stripes: &[StripeId],
     ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
         // Any switch raises doubt, but within f it is no more reason to distrust silence than before.
-        let is_suspect = |fleet: &Fleet, volume| fleet.is_in_doubt(volume) && fleet.margin() < 0;
+        // Nodes that can't be called are not slow, and count before the ledger has found them dead.
+        let is_suspect = |fleet: &Fleet, volume| {
+            let is_down = |node, _| self.reading.member(fleet.member(node)).is_down();
+            fleet.is_in_doubt(volume) && fleet.margin_without(is_down) < 0
+        };
         self.lost_or_suspect(stripes, is_suspect).await
     }
 
@@ -95,7 +99,7 @@ impl Client {
     pub(crate) async fn lost_or_suspect(
         &self,
         stripes: &[StripeId],
-        is_suspect: fn(&Fleet, Volume) -> bool,
+        is_suspect: impl Fn(&Fleet, Volume) -> bool + Copy,
     ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
         loop {
             let fleet = self.view()?.fleet;
@@ -112,7 +116,7 @@ impl Client {
         &self,
         fleet: &Fleet,
         stripes: &[StripeId],
-        is_suspect: fn(&Fleet, Volume) -> bool,
+        is_suspect: impl Fn(&Fleet, Volume) -> bool + Copy,
     ) -> Result<BTreeSet<StripeId>> {
         let findings = self.findings(fleet, stripes.into(), Until::Readable).await;
         let mut lost = BTreeSet::from_iter(findings.stripes.iter().copied());

@@ -9,6 +9,7 @@ use protocol::{
     catalog::Duplicate,
     fleet::{Contents, Diagnosis, Fault},
     to_coordinator::{GrantToken, Lookup, View, Watch},
+    to_node::Audit,
 };
 use store::Store;
 use tokio::{
@@ -160,11 +161,18 @@ async fn nor_to_refuse_a_duplicate_unless_the_fleet_is_beyond_f() {
     let _running = stop.clone().drop_guard();
     let (direct, client) = formed(&dir, &stop).await;
     let id = save(&client, vec![7; 1000]).await;
-    for (contents, is_within_f) in [(Contents::Unconfirmed, true), (Contents::Lacking, false)] {
+    let never = async |_: Arc<()>, _: Audit| std::future::pending().await;
+    let slow = serve(Router::new(Arc::new(())).call(never).build()).await.remove(0);
+    for (contents, address, is_within_f) in [
+        (Contents::Unconfirmed, &*slow, true),
+        (Contents::Lacking, &*slow, false),
+        // They have been stopped, and don't count as dead yet.
+        (Contents::Unconfirmed, "127.0.0.1:1", false),
+    ] {
         let mut view = client.refresh_view().await.unwrap();
         let fleet = Arc::make_mut(&mut view.fleet);
         fleet.committee.iter_mut().flatten().for_each(|it| it.contents = contents);
-        fleet.members.iter_mut().for_each(|it| it.profile.address = "127.0.0.1:1".into());
+        fleet.members.iter_mut().for_each(|it| it.profile.address = address.into());
         let gateway = gateway_that_sees(view, &direct[0]).await;
         let verdict = gateway.examine(id).await;
         assert_eq!(verdict.is_ok(), is_within_f, "{verdict:?}");
