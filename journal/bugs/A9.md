@@ -20,3 +20,6 @@ A duplicate takes that, a lookup and two more transactions.
 For an upload's own stripes silence now counts only if the margin is negative, as before this fix
 (`a_change_is_no_reason_to_refuse_an_upload_whose_holders_are_slow_to_say_that_they_have_it`). By reading, dead nodes are not asked, and frozen ones are not waited for once n − 2f shards have every stripe.
 Only 256 nodes are asked at once, so more frozen ones than that can cost 5 s.
+
+An upload that had expired could be told that it was lost, if the nodes deleted its stripes before its gateway heard. That failed `an_upload_that_has_expired_fails_at_once_and_one_that_had_saved_nothing_goes_on` on a loaded machine.
+The gateway now renews its session before it says so.

@@ -34,4 +34,3 @@ Take a process that hears no node and no other ledger. To it, a ledger that has 
 
 - `status` and an operator's commands must work with every node down, since that is when they are needed. So they take the token in both cases.
 - A gateway must go on serving the blobs that it has looked up while the ledger is away. So one that has missed the revocation, and [whose nodes have too](F4.md), serves them in both cases.
-- A hold must succeed with only 2f + 1 shards up, since a blob whose nodes are away needs it most. Two copies can each have so many, so both may confirm a hold.

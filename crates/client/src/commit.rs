@@ -12,10 +12,11 @@ use protocol::{
     edits::FindEdit,
     to_coordinator::{Certify, GetCertificate, RevokeToken},
 };
+use tokio::time::timeout;
 
 use crate::{
-    Client, Error, Result, as_requested, deliver::Delivery, lanes::Lane, session::Claim,
-    testimony::Need, with_retries,
+    Client, Error, REFRESH_WITHIN, Result, as_requested, deliver::Delivery, lanes::Lane,
+    session::Claim, testimony::Need, with_retries,
 };
 
 fn is_absence<T>(answer: &Answer<T>) -> bool {
@@ -143,17 +144,9 @@ impl Client {
         edit: &Idempotent<CommitBlob>,
         outcome: Result<CommittedBlob>,
     ) -> Result<CommittedBlob> {
-        let commit_blob = &edit.1;
-        let is_only_a_hold =
-            matches!(commit_blob, CommitBlob { source: None, reference: Reference::Hold(_), .. });
         let committed = self.saved(edit, outcome).await?;
-        self.found.forget(commit_blob.id);
-        let commit_number = committed.moment.commit_number;
-        match is_only_a_hold {
-            // A blob whose nodes are away needs that most.
-            true => self.replicate_mark(commit_number).await?,
-            false => self.replicate_mark_of_the_only_ledger(commit_number).await?,
-        }
+        self.found.forget(edit.1.id);
+        self.replicate_mark_of_the_only_ledger(committed.moment.commit_number).await?;
         Ok(committed)
     }
 
@@ -229,6 +222,9 @@ impl Staged {
         let (_, lost) =
             self.client.lost_or_suspect(&self.earlier, |fleet, _| fleet.margin() < 0).await?;
         if !lost.is_empty() {
+            // The nodes may have deleted them before the gateway heard that the upload had expired.
+            timeout(REFRESH_WITHIN, self.client.session.next_renewal()).await.ok();
+            self.claim.check()?;
             return Err(Error::unavailable(
                 Cause::Nodes,
                 "some of the upload was lost after it had been saved",

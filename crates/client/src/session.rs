@@ -110,6 +110,12 @@ impl Session {
         self.state.lock().rpc_error.clone().map_or(Ok(()), Err)
     }
 
+    pub async fn next_renewal(&self) {
+        let renewed = self.renewed.notified();
+        self.renew_now.notify_one();
+        renewed.await
+    }
+
     /// Waits until that is so, and says why.
     pub async fn failure_to_renew(&self) -> Error {
         loop {

@@ -9,7 +9,7 @@ use node::Node;
 use protocol::{
     Cause, Code, CommitNumber, ContentId, Grant, HighWaterMark, RESTORED, Role, RpcError,
     TokenHash,
-    catalog::{CatalogError, DropHolds, GetReferences, ListBlobs},
+    catalog::{CatalogError, CommitBlob, DropHolds, GetReferences, ListBlobs, Reference},
     fleet::Settings,
     to_coordinator::{GrantToken, Retire, RevokeToken},
     to_node::GetMarks,
@@ -304,6 +304,18 @@ async fn nor_any_deletion() {
     beside_another_copy(async |client, other_copy_confirms| {
         other_copy_confirms();
         assert_noticed(client.edit(DropHolds(older(), None)).await);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_any_hold() {
+    beside_another_copy(async |client, other_copy_confirms| {
+        other_copy_confirms();
+        let reference = Reference::Hold("curator".into());
+        assert_noticed(
+            client.commit_blob(CommitBlob { id: older(), source: None, reference }).await,
+        );
     })
     .await;
 }
