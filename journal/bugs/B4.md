@@ -9,3 +9,5 @@ Names, holds and tokens are [fixed](recovery-6.md). **The rest breaks no promise
 | Every blob gets the hold `(rebuilt)`. | It only keeps blobs, whose other holds may be beyond the record's reach. An admin drops it. |
 | Unfinished uploads are lost. | They have no certificate. Parts are promised to last within f, with a ledger that keeps what it has committed. `put` sends them again. |
 | Stripes that an older version's rebuild left with no owner stay. | They cost space, as that version said. The next rebuild lets them expire. |
+
+**An independent check** compared each row with `docs/ledger.md` at 6b9345b and the guarantees' assumption of a ledger that keeps what it has committed, and agrees.

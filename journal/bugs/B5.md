@@ -6,3 +6,5 @@ Of a rebuild they promise that it recovers every certified blob and can be resum
 Serving from a ledger that is half rebuilt would deny certified blobs, which the brief does forbid.
 
 The one to five days are [arithmetic](../ledger-rebuild.md), from ten million stripes on four nodes. So keep [synchronous standbys](../../docs/ledger.md#failover), which make a lost server a failover of seconds.
+
+**An independent check** found no time promised for a rebuild, in the brief or the documents.

@@ -14,6 +14,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [F1d](F1d.md) | open in one case of three | A secret that ended just before the ledger's loss can join again | `a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended` | a field in the fleet's record |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
+| [E2b](E2b.md) | open | A successor with such a disk passes for sound for about 5 s | `a_successor_that_starts_without_an_upload_of_its_own_tenure_is_behind_at_once` | – |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
 | [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
 | [change-23](change-23.md) | open at a limited rate | Under Red Stuff, the loss of a whole column makes a change late | `the_loss_of_a_whole_column_makes_no_change_late` | a fix helps only small stripes |
@@ -82,6 +83,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-9](recovery-9.md), B1, B3 | fixed | A rebuild kept failed uploads' stripes for good | `stripes_that_no_blob_needs_are_kept_for_as_long_as_an_unfinished_uploads` | what it gave up goes after a week |
 | [recovery-6b](recovery-6b.md) | fixed | A second rebuild brought back a deleted bucket | `a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted` | none |
 | [ledger-7](ledger-7.md) | fixed | A thawed coordinator took an old cache for fresh | `a_commit_that_is_heard_of_only_after_a_freeze_does_not_pass_for_recent` | slow commits age the cache |
+| [E2](E2.md) | fixed | A disk that is only a little old didn't count against f from its join | `a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported` | every restart counts until the node's first report |
 | [ledger-8](ledger-8.md) | fixed | A node that was heard but refused didn't count against f | `a_node_that_is_heard_and_gets_no_answers_counts_against_f` | no margin while all heartbeats are refused |
 | [check-7](check-7.md), B1 | fixed | Failed uploads became lost blobs | `every_stripe_that_is_kept_gets_a_quorum_on_sqlite` | a longer rebuild |
 | [change-6](change-6.md) | fixed | A verdict of "lost" outlived the outage | `a_verdict_of_lost_ends_when_a_node_that_was_away_is_back` | a query at each return, during a loss |
@@ -135,7 +137,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [gateway-10](gateway-10.md) | fixed | A read was refused after a missed change | `a_gateway_that_has_missed_a_whole_change_reads_a_blob_from_before_it` | a transaction before a refusal |
 | [gateway-11](gateway-11.md) | fixed | Unread answers were outside `--memory` | `large_answers_keep_their_memory_until_they_are_sent_and_few_wait_for_it` | more pages for long keys |
 | [gateway-12](gateway-12.md) | fixed | S3 uploads didn't wait for the ledger | `s3_uploads_wait_for_a_coordinator_that_is_away` | their 503 comes after 15 s |
-| [A8b](A8b.md) | fixed | One lost object kept a sync from rescuing the rest | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | it takes a token with the role `read` |
+| [A8b](A8b.md) | fixed | One lost object kept a sync from rescuing the rest | `a_reader_can_copy_out_all_the_rest_of_a_bucket_that_has_a_lost_object` | it takes a token with the role `read`, which is shown a wrong size |
 | [A9b](A9b.md) | fixed | In a change, slow nodes got a duplicate or a copy refused | `nor_to_refuse_a_duplicate_unless_the_fleet_is_beyond_f` | none within f |
 | [gateway-13](gateway-13.md) | fixed | `get` hung behind a load balancer | `put_and_get_try_again_when_their_own_connection_stalls` | under 10 KB/s passes for stalled |
 | [gateway-14](gateway-14.md) | fixed | A header panicked | `test_metadata_that_only_looks_encoded` | none |
@@ -188,5 +190,4 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D13](D13.md) | no fault found | A coordinator vanished, connections were refused after a restore, and a failure's record was lost. Each likely cause has been mended | `a_gateway_keeps_its_port_or_says_that_it_has_moved` | – |
 | [B4](B4.md) | no promise broken | A rebuild brings back deleted and uncertified blobs, gives every blob a hold, and loses unfinished uploads | – | – |
 | [B5](B5.md) | no promise broken | A rebuild stops the whole fleet, for days at 40 PB by arithmetic | – | – |
-| [E2](E2.md) | no promise broken | A disk that is only a little old counts against f from its first report, and not from its join | `a_disk_that_is_only_a_little_old_counts_against_f_until_it_has_healed` | – |
 | [recovery-8e](recovery-8e.md) | no promise broken | S3 reads get 503 while over 2f shards of volume 0 are on dead newcomers | – | – |

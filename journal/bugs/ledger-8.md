@@ -10,3 +10,6 @@ A switch doesn't carry that over to its successor, since nothing is known to be 
 **Test.** `a_node_that_is_heard_and_gets_no_answers_counts_against_f`.
 
 **Cost.** A field in the record of liveness. While the ledger is so slow that every coordinator refuses heartbeats, the margin is negative.
+
+**An independent check** followed where the new margin goes: to `status`, the metric and `maintenance`. Replacements, early changes and the gateways go by the fleet's own margin, so a slow ledger sets off none of those.
+Its test now has the node report first, since [one that hasn't](E2.md) counts against f as well.

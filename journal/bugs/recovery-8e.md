@@ -7,3 +7,5 @@
 All that is left is then the same as if there had been no overwrite, and a read would give the old value. Storing every mark on the old committee too only moves the case to just after the finish, when its nodes may be gone.
 
 **The way out.** Reads [by ID](recovery-8c.md) go on. Names can be read again once the newcomers are back, or `epoch advance --supersede` has replaced them.
+
+**An independent check** agrees that it takes over 2f failures in one committee. It is a loss of availability against 6b9345b all the same.

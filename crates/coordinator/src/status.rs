@@ -146,7 +146,7 @@ pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {
 fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) -> Status {
     let (fleet, now) = (&cache.view().fleet, cache.now());
     let ((blobs, bytes), nodes) = (cache.totals(), nodes(cache, liveness));
-    let is_behind = |node, slice| liveness.evidence.may_be_behind_with(node, slice);
+    let is_behind = |node, slice| liveness.evidence.may_be_behind_with(fleet, node, slice);
     let (margin_shards, nodes_can_fail) =
         (fleet.margin_without(is_behind), fleet.nodes_can_fail(is_behind));
     let mut warnings = Vec::from_iter(warnings::margin(fleet, margin_shards, nodes_can_fail));

@@ -39,11 +39,11 @@ impl Coordinator {
         let renewed = self.prove(prefetches, |txn| renew(txn, call).boxed()).await?;
         let fill = self.reconciler.lock().fill;
         let liveness = self.liveness();
-        self.with_cache(|cache| {
-            let mut reports = liveness.vitals.iter().zip(&cache.view().fleet.members);
-            let has_losses = reports.any(|(it, member)| !it.lost.is_empty() && !member.is_dead());
-            Renewed { volume_bytes: cache.volume_bytes(), fill, has_losses, ..renewed }
-        })
+        // That transaction has brought it up to date, however slowly.
+        let cache = self.ledger.cache();
+        let mut reports = liveness.vitals.iter().zip(&cache.view().fleet.members);
+        let has_losses = reports.any(|(it, member)| !it.lost.is_empty() && !member.is_dead());
+        Ok(Renewed { volume_bytes: cache.volume_bytes(), fill, has_losses, ..renewed })
     }
 
     pub(crate) async fn certify(

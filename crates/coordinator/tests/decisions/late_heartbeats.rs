@@ -56,14 +56,20 @@ async fn a_node_that_is_heard_and_gets_no_answers_counts_against_f(db: &Scratch)
     let mark = HighWaterMark { cluster, code, epoch, commit_number: view.commit_number };
     let joined = desk.join(0, Some(mark)).await.unwrap();
     let margin = async || desk.call(&GetStatus).await.ok().map(|it| it.margin_shards);
-    eventually(async || margin().await == Some(2)).await;
+    let readiness = Readiness { epoch, version: 1, ..Readiness::default() };
+    let ready = || Heartbeat { readiness: readiness.clone(), ..heartbeat(joined) };
     eventually(async || {
-        desk.call(&Heartbeat { sent_after: Duration::ZERO, ..heartbeat(joined) }).await.ok();
+        desk.call(&ready()).await.ok();
+        margin().await == Some(2)
+    })
+    .await;
+    eventually(async || {
+        desk.call(&Heartbeat { sent_after: Duration::ZERO, ..ready() }).await.ok();
         margin().await == Some(1)
     })
     .await;
     eventually(async || {
-        desk.heartbeat(joined).await.ok();
+        desk.call(&ready()).await.ok();
         margin().await == Some(2)
     })
     .await;
@@ -120,6 +126,30 @@ async fn no_word_from_before_the_ledgers_clock_stood_still_releases_anything(db:
     eventually(async || {
         all_say_ready(&desk, Duration::MAX).await;
         desk.fleet().await.shares()[0].kept == 0
+    })
+    .await;
+}
+
+/// Each commit is so slow that the cache is too old for a heartbeat as soon as it has it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ledger_whose_commits_take_seconds_is_waited_for() {
+    let db = Scratch::postgres();
+    let [desk, other] = cluster(&db, NEVER).await;
+    let gateway = desk.gateway().await;
+    other.pause().await;
+    db.execute(
+        "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+           PERFORM pg_sleep(3.1 - extract(epoch FROM clock_timestamp() - statement_timestamp()));
+           RETURN NULL;
+         END $$;
+         CREATE CONSTRAINT TRIGGER slow AFTER UPDATE ON head INITIALLY DEFERRED
+           FOR EACH ROW EXECUTE FUNCTION slow()",
+    );
+    // On a busy machine such a commit may be given up on.
+    eventually(async || {
+        let (renew, watch) = (gateway.renew(), Watch { known: CommitNumber(0), at_once: true });
+        let answers = tokio::join!(desk.call(&GetStatus), desk.call(&watch), desk.call(&renew));
+        matches!(answers, (Ok(_), Ok(_), Ok(_)))
     })
     .await;
 }

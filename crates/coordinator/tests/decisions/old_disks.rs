@@ -5,15 +5,17 @@ use std::time::Duration;
 use ledger::{Ledger, on_both_databases, testing::Scratch};
 use protocol::{
     CommitNumber, Epoch, HighWaterMark, History,
-    fleet::Fleet,
-    to_coordinator::{Joined, Watch},
+    catalog::Idempotent,
+    fleet::{Fleet, Readiness},
+    to_coordinator::{GetStatus, Heartbeat, Joined, Maintain, Watch},
 };
 use tokio::time::sleep;
 
-use crate::rig::{Desk, NEVER, NODES, cluster, eventually};
+use crate::rig::{Desk, NEVER, NODES, cluster, eventually, heartbeat};
 
 on_both_databases!(
     a_restart_counts_against_f_only_if_the_disk_has_gone_back,
+    a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported,
     a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark,
 );
 
@@ -36,6 +38,27 @@ async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch)
         desk.fleet().await.margin() == 1
     })
     .await;
+}
+
+/// It may be a copy from seconds ago, which lacks an upload.
+async fn a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let Fleet { cluster, code, epoch, .. } = desk.fleet().await;
+    let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+    let mark = HighWaterMark { cluster, code, epoch, commit_number: view.commit_number };
+    let joined = desk.join(0, Some(mark)).await.unwrap();
+    assert_eq!(desk.ask(&GetStatus).await.margin_shards, 1);
+    let names = vec!["node-1".into(), "node-2".into()];
+    let two_more = || Idempotent::new(Maintain { names: names.clone(), seconds: 60 });
+    assert!(!matches!(desk.call(&two_more()).await, Ok(Ok(()))));
+
+    let readiness = Readiness { epoch, version: 1, ..Readiness::default() };
+    eventually(async || {
+        desk.call(&Heartbeat { readiness: readiness.clone(), ..heartbeat(joined) }).await.ok();
+        desk.ask(&GetStatus).await.margin_shards == 2
+    })
+    .await;
+    desk.ask(&two_more()).await.unwrap();
 }
 
 /// Once in, it would delete whatever the ledger lacks.

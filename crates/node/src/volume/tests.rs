@@ -227,6 +227,17 @@ fn no_copy(extents: impl IntoIterator<Item = u64>) -> NoCopy {
     NoCopy { shards: [SLICE.shard].into_iter().collect(), stripes: set(extents) }
 }
 
+/// Its report says only that it is unready, as any successor is.
+#[tokio::test(start_paused = true)]
+async fn a_successor_that_starts_without_an_upload_of_its_own_tenure_is_behind_at_once() {
+    let mut rig = Rig::counted(0..10, 0..0);
+    rig.volume.note_no_copy(&set(0..10), &no_copy([9]), Instant::now(), &rig.disk.lacking());
+    rig.heartbeat();
+    testkit::known_bug::expect_failure("E2b", "it passes for sound", || {
+        assert!(rig.volume.is_behind(), "it passes for sound");
+    });
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slice_that_has_a_copy_to_come_is_not_behind_for_another_that_has_none() {
     let (mut rig, copied) = (Rig::loading(0..10, 0..0), Slice { shard: Shard(1), ..SLICE });

@@ -267,9 +267,12 @@ impl Evidence {
         self.of(node).and_then(|it| it.unanswered?.start_if_longer_than(UNANSWERED_AFTER)).is_some()
     }
 
-    /// For the margin.
-    pub fn may_be_behind_with(&self, node: NodeId, slice: Slice) -> bool {
-        self.is_behind_with(node, slice) || self.is_unanswered(node)
+    /// For the margin. A node that has restarted has yet to report on its disk, which may be too
+    /// little older than its own for its mark to show that.
+    pub fn may_be_behind_with(&self, fleet: &Fleet, node: NodeId, slice: Slice) -> bool {
+        let member = fleet.member(node);
+        let is_unchecked = member.incarnation > Incarnation(0) && member.report_version == 0;
+        is_unchecked || self.is_behind_with(node, slice) || self.is_unanswered(node)
     }
 
     /// With so many nodes in trouble, the cause is likelier the network or the observer.

@@ -33,7 +33,7 @@ impl Fleet {
         let margin = self.margin_without(|node, slice| {
             nodes.contains(&node)
                 || self.member(node).is_in_maintenance()
-                || evidence.may_be_behind_with(node, slice)
+                || evidence.may_be_behind_with(self, node, slice)
         });
         if margin < 0 && !time.is_zero() {
             let f = self.code.tolerance() as i64;

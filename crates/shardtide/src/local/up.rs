@@ -43,6 +43,8 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<(ClusterDir, Status)> {
 /// Long enough for a gateway to dial nodes that started after it did, and to say so.
 const REDIAL: Duration = Duration::from_secs(10);
 
+const FIRST_REPORTS: Duration = Duration::from_secs(2);
+
 pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status> {
     // A cluster that has data is better up in part than not at all.
     let excuse = |outcome: Result<()>| match outcome {
@@ -91,7 +93,15 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }
-    coordinators.ask(&GetStatus, TIMEOUT).await
+    // A node that has restarted counts against f until it has reported on its disk.
+    let began = Instant::now();
+    loop {
+        let status = coordinators.ask(&GetStatus, TIMEOUT).await?;
+        if status.margin_shards == status.tolerate as i64 || began.elapsed() > FIRST_REPORTS {
+            return Ok(status);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 impl Coordinators {
