@@ -42,6 +42,8 @@ fn an_old_disk_in_mid_handoff_counts_against_f(name: &str) {
 
     cluster.swap_disk(name, &cluster.path(name));
     cluster.start(&[name.into()]);
+    // Until its first report any restart counts.
+    sleep(DEAD_AFTER);
     eventually("it shows", || cluster.status().margin_shards == 50);
     assert!(cluster.status().changing && cluster.node(name).fault.is_none());
     cluster.let_finish();
