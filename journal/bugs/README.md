@@ -116,6 +116,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [gateway-16](gateway-16.md) | fixed | Committed uploads kept their memory, so others were refused | `uploads_that_wait_for_the_mark_leave_their_memory_to_others` | none |
 | [D8](D8.md) | fixed | A transfer that had begun failed after 20 s without memory | `a_transfer_that_has_begun_waits_for_as_long_as_the_queue_moves` | beyond f, a 503 can come later |
 | [D6](D6.md) | fixed | An upload waited 20 s for a hung disk, though other holders were back | `an_upload_that_waits_for_a_hung_disk_goes_on_when_another_holder_is_back` | a stalled stripe is sent again to failed holders |
+| [change-8c](change-8c.md) | fixed | On a busy machine, repair waited seconds for nodes that had failed | `congestion_lengthens_no_wait_for_a_node_that_is_known_to_have_failed` | a few copies become rebuilds |
 | [change-1](change-1.md) | fixed | A slow plan stopped all writes | `dead_nodes_are_replaced_in_a_fleet_that_is_nearly_full` | a transaction more for `retire` |
 | [change-2](change-2.md) | fixed | No first committee after two minutes | `nodes_that_wait_for_the_first_committee_are_not_stalled` | none |
 | [change-5](change-5.md) | fixed | Repair on the grid deadlocked | `a_node_that_waits_for_thousands_of_sums_still_makes_sums_for_others` | a second connection to each survivor |

@@ -172,8 +172,12 @@ impl AvailabilityMap {
         }
         let mut last = began;
         while !answers.is_empty() {
-            let lull = if awaited.is_empty() { HURRIED_LULL } else { QUERY_LULL };
-            if last.elapsed() >= lull + me.network.timeout_allowance()
+            // Congestion is no reason to wait longer for nodes that are known to have failed.
+            let lull = match awaited.is_empty() {
+                true => HURRIED_LULL,
+                false => QUERY_LULL + me.network.timeout_allowance(),
+            };
+            if last.elapsed() >= lull
                 || self.only_in.is_some_and(|it| it != me.state.lock().assignments.epoch)
             {
                 break;
@@ -592,6 +596,27 @@ mod tests {
             assert!(!is_told_after(IDLE_AFTER / 4).await);
         }
         assert!(is_told_after(IDLE_AFTER).await);
+    }
+
+    /// The query is stuck behind the calls of half a minute.
+    #[tokio::test(start_paused = true)]
+    async fn congestion_lengthens_no_wait_for_a_node_that_is_known_to_have_failed() {
+        let (node, _) = crate::scrub::on_a_hard_disk(0).await;
+        for nth in 0..8000 {
+            let peer = node.network.peer(&format!("127.9.{}.{}:1", nth / 256, nth % 256));
+            host::spawn(async move { peer.call(&protocol::to_coordinator::GetStatus).await });
+        }
+        sleep(LOOK_EVERY).await;
+        let waits = async |is_readable| {
+            let mut availability = availability().for_pass(Epoch(0), true);
+            availability.roster.readable.retain(|_| is_readable);
+            availability.roster.addresses.insert(NodeId(1), "127.0.0.1:1".into());
+            let query =
+                availability.query_inventory(&node, [NodeId(1)].into(), HelperSchedule::AT_ONCE);
+            timeout(2 * QUERY_LULL, query).await.ok().map(|()| availability.queried_in())
+        };
+        assert!(waits(false).await.is_some_and(|it| it <= HURRIED_LULL + LOOK_EVERY));
+        assert_eq!(waits(true).await, None);
     }
 
     #[tokio::test]
