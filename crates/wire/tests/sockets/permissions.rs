@@ -10,10 +10,13 @@ use protocol::{
     Call, NodeIdentity, RpcError, Secret, Secrets, Serial,
     to_node::{HasJoined, Probe, TakeInventory},
 };
-use tokio::net::TcpListener;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
 use wire::{AnyOf, Error, ForNodes, MAX_BODY, Network, Router};
 
-use crate::rig::{member, soon, zeros};
+use crate::rig::{Hold, Server, member, soon, until, zeros};
 
 fn serial(random: u64) -> Serial {
     Serial { date: 0, random }
@@ -96,6 +99,42 @@ async fn a_node_passes_neither_for_a_coordinator_nor_for_another_node() {
         assert!(matches!(expecting(3).call(&probe()).await, Err(Error::Unreachable(_))));
         assert_eq!(expecting(1).call(&probe()).await, Ok(()));
     }
+}
+
+/// A machine that loses power closes none of its connections, and its replacement may get its address.
+#[tokio::test]
+async fn a_node_is_reached_at_an_address_whose_last_owner_left_a_connection_open() {
+    let ((old, _), (new, _)) = (serve(node(1), true).await, serve(node(2), true).await);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (caller, address) = (member(), listener.local_addr().unwrap().to_string());
+    tokio::spawn(async move {
+        for owner in [&old].into_iter().chain(std::iter::repeat(&new)) {
+            let (mut near, _) = listener.accept().await.unwrap();
+            let mut far = TcpStream::connect(owner).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let [first, second] = [1, 2].map(|it| caller.peer(&address).expecting(Some(serial(it))));
+    assert_eq!(first.call(&probe()).await, Ok(()));
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(second.call(&probe()).await, Ok(()));
+    assert!(matches!(first.call(&probe()).await, Err(Error::Unreachable(_))));
+}
+
+#[tokio::test]
+async fn a_call_for_the_last_owner_of_an_address_cuts_no_other_call_short() {
+    let (server, caller) = (Server::at("127.0.0.1:0", node(2)).await, member());
+    let [old, new] = [1, 2].map(|it| caller.peer(&server.address).expecting(Some(serial(it))));
+    let meddle = async {
+        until(|| server.entered() == 1).await;
+        for _ in 0..10 {
+            tokio::time::sleep(std::time::Duration::from_millis(150)).await;
+            assert!(matches!(old.call(&probe()).await, Err(Error::Unreachable(_))));
+        }
+        server.open_gate();
+    };
+    let (held, ()) = tokio::join!(new.exchange(&Hold(()), vec![]), meddle);
+    assert!(held.is_ok() && server.entered() == 1);
 }
 
 /// The first machine loses power, so its connection stays open, and another gets its address.
