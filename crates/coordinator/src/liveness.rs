@@ -8,8 +8,8 @@ use std::{
 
 use ledger::{Prefetch, Txn};
 use protocol::{
-    CommitNumber, Incarnation, NodeId,
-    fleet::{Evidence, Fleet, Member, Observation},
+    CommitNumber, Epoch, Incarnation, NodeId,
+    fleet::{Evidence, Fleet, Member, Observation, Readiness},
     to_coordinator::{Heartbeat, Vitals},
 };
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,8 @@ pub struct Sightings {
     observations: Vec<(NodeId, Incarnation, Instant, Observation)>,
     /// Each run's latest heartbeat that the ledger cache was too old to check.
     unchecked: BTreeMap<(NodeId, Incarnation), (Instant, Heartbeat)>,
-    vitals: BTreeMap<NodeId, Vitals>,
+    /// With the version of the readiness report that they came with, if there was one.
+    vitals: BTreeMap<NodeId, (Vitals, Option<u32>)>,
     vouched: Vec<(NodeId, CommitNumber)>,
     /// The nodes that every gateway has failed to call, of those that have reported.
     cut_off: Option<BTreeSet<NodeId>>,
@@ -59,8 +60,8 @@ impl Sightings {
         self.vouched.push((node, commit_number));
     }
 
-    pub fn note_vitals(&mut self, node: NodeId, vitals: Vitals) {
-        self.vitals.insert(node, vitals);
+    pub fn note_vitals(&mut self, node: NodeId, vitals: Vitals, report: &Readiness) {
+        self.vitals.insert(node, (vitals, (report.epoch != Epoch(0)).then_some(report.version)));
     }
 
     pub fn note_gateway(&mut self, unreachable: BTreeSet<NodeId>) {
@@ -132,7 +133,10 @@ impl Liveness {
         }
         self.vitals.resize(txn.fleet().members.len(), Vitals::default());
         for (node, vitals) in (0..).map(NodeId).zip(&mut self.vitals) {
-            if let Some(newer) = seen.vitals.remove(&node) {
+            // A heartbeat that was held up must not take back a loss that a later one has reported.
+            if let Some((newer, version)) = seen.vitals.remove(&node)
+                && version.is_none_or(|it| it >= txn.fleet().member(node).report_version)
+            {
                 *vitals = newer;
             }
         }

@@ -78,12 +78,12 @@ impl Reconciler {
             heartbeat;
         // A change may finish on this report, and `status` must then be able to say what is lost.
         let known = self.liveness.vitals.get(node.index());
-        if !vitals.lost.is_empty() && known.is_none_or(|known| known.lost.is_empty()) {
+        if vitals.lost.iter().any(|it| known.is_none_or(|known| !known.lost.contains(it))) {
             self.liveness_due = Instant::now();
         }
         self.commits_on_disk.insert(node, high_water);
         self.seen.note(node, incarnation, Observation::Heartbeat { condition, high_water, word });
-        self.seen.note_vitals(node, vitals);
+        self.seen.note_vitals(node, vitals, &readiness);
         self.readiness.insert(node, (incarnation, readiness));
     }
 

@@ -48,8 +48,10 @@ pub async fn check(cluster: &Rc<Cluster>, operator: &Operator, blobs: Vec<Rc<Blo
     replace_the_sick(cluster, operator).await;
 
     let Fsck { blobs: count, degraded, unreadable } = eventually(HEALS, WITHIN, async || {
-        let found = fsck(cluster).await?;
-        (found.degraded == 0).then_some(found).ok_or(format!("{found:?}"))
+        let job = cluster.fsck(FsckScope::Everything).await?;
+        let (found, by, unchecked) = (job.found, job.degraded_by_node, job.unchecked_nodes);
+        let why = format!("{found:?}, by {by:?}, with {unchecked:?} unchecked");
+        (found.degraded == 0).then_some(found).ok_or(why)
     })
     .await;
     cluster.record(Event::Fsck { blobs: count, degraded, unreadable });

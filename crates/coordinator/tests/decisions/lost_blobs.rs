@@ -5,13 +5,13 @@ use std::{cell::Cell, time::Duration};
 use futures::future::join_all;
 use ledger::testing::Scratch;
 use protocol::{
-    CommitNumber, ContentId,
+    CommitNumber, ContentId, StripeId,
     fleet::{Blocker, Loss, Readiness},
     to_coordinator::{Advance, GetStatus, Heartbeat, Joined, Vitals, Watch},
 };
 use tokio::time::sleep;
 
-use crate::rig::{NEVER, NODES, cluster, eventually, heartbeat};
+use crate::rig::{Desk, NEVER, NODES, cluster, eventually, heartbeat};
 
 const BLOB: ContentId = ContentId([7; 32]);
 
@@ -79,4 +79,94 @@ async fn the_first_status_after_a_change_names_the_blob_that_it_finished_without
         })
         .await;
     }
+}
+
+/// Has these nodes send a report of this number, in which they have lost these stripes. Their slices
+/// are ready if `is_ready`.
+async fn report(desk: &Desk, nodes: &[Joined], version: u32, is_ready: bool, lost: &[StripeId]) {
+    let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
+    let (fleet, commit_number) = (&view.fleet, view.commit_number);
+    let beat = |&joined: &Joined| {
+        let held = fleet.node_assignments().swap_remove(joined.node.index()).held;
+        let unready = Vec::from_iter(held.into_iter().filter(|_| !is_ready));
+        Heartbeat {
+            readiness: Readiness { version, epoch: fleet.epoch, unready, ..Readiness::default() },
+            vitals: Vitals { lost: lost.to_vec(), ..Vitals::default() },
+            commit_number,
+            high_water: commit_number,
+            ..heartbeat(joined)
+        }
+    };
+    let beats = Vec::from_iter(nodes.iter().map(beat));
+    join_all(beats.iter().map(|it| desk.call(it))).await;
+}
+
+async fn start_nodes(desk: &Desk) -> Vec<Joined> {
+    let mut nodes = vec![];
+    for node in 0..NODES {
+        nodes.push(desk.start_node(node).await);
+    }
+    // For its first 4 s a coordinator shares what it has heard at once.
+    sleep(Duration::from_secs(5)).await;
+    nodes
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_names_a_second_lost_blob_as_soon_as_the_first() {
+    let db = Scratch::sqlite();
+    let [desk, _] = cluster(&db, NEVER).await;
+    let (gateway, second) = (desk.gateway().await, ContentId([8; 32]));
+    desk.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
+    desk.ask(&gateway.record(1, second, &[1])).await.unwrap();
+    let (nodes, lost) = (start_nodes(&desk).await, [gateway.stripe(0), gateway.stripe(1)]);
+    let (lacking, whole) = nodes.split_at(LACKING);
+    for version in (1..).step_by(2).take(CHANGES) {
+        desk.ask(&Advance { supersede: true, ..Advance::default() }).await;
+        eventually(async || {
+            report(&desk, whole, version, true, &[]).await;
+            report(&desk, lacking, version, false, &lost[..1]).await;
+            let fleet = desk.fleet().await;
+            let awaited = Blocker::Healing(lacking.iter().map(|it| it.node).collect());
+            fleet.blocker(fleet.change().unwrap().began) == Some(awaited)
+                && fleet.outgoing.is_empty()
+                && desk.ask(&GetStatus).await.lost_blobs == [BLOB]
+        })
+        .await;
+        eventually(async || {
+            report(&desk, lacking, version + 1, true, &lost).await;
+            let status = desk.ask(&GetStatus).await;
+            assert!(status.changing || status.lost_blobs == [BLOB, second], "it isn't named");
+            !status.changing
+        })
+        .await;
+    }
+}
+
+/// A coordinator that was frozen finds heartbeats that the nodes have long given up on.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_heartbeat_that_arrives_late_does_not_take_a_loss_back() {
+    let db = Scratch::sqlite();
+    let [prompt, late] = cluster(&db, NEVER).await;
+    let gateway = prompt.gateway().await;
+    prompt.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
+    let nodes = start_nodes(&prompt).await;
+    let (node, witness) = (&nodes[..1], &nodes[1..2]);
+    eventually(async || {
+        report(&prompt, node, 2, false, &[gateway.stripe(0)]).await;
+        late.fleet().await.member(node[0].node).report_version == 2
+            && late.ask(&GetStatus).await.lost_blobs == [BLOB]
+    })
+    .await;
+
+    report(&late, node, 1, false, &[]).await;
+    // Once what it heard after that is in `status`, so is that.
+    let vitals = Vitals { stored_bytes: 77, ..Vitals::default() };
+    let beat = Heartbeat { vitals, ..heartbeat(witness[0]) };
+    eventually(async || {
+        late.call(&beat).await.ok();
+        let status = late.ask(&GetStatus).await;
+        assert_eq!(status.lost_blobs, [BLOB]);
+        status.nodes[beat.node.index()].stored_bytes == 77
+    })
+    .await;
 }
