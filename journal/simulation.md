@@ -166,6 +166,23 @@ A read that races a write to the same blob or name is still excused, if its 503 
 In seed 9600175 a rebuild refused to go on without 17 shards of 50, where f was 10. One node had come back from an old disk and a power cut just before the restore, and another lost its disk after it.
 That is beyond f, and the simulator had counted only the second. It now counts a node that had a fault just before a restore, since that can't heal without a ledger. The cause is read from the log, and not proved.
 
+## After the fixes were merged
+
+On ee99f49, which was the first to have all the new faults together with the fixes that had been made beside them.
+
+| case | seeds | failed |
+| --- | --- | --- |
+| none | the first 1,750 of 2,000, from 9800000 | 5 |
+| `each-committee` | 30, from 9810000 | 0 |
+| `minutes` | 30, from 9820000 | 0 |
+
+| seed | what it broke | why |
+| --- | --- | --- |
+| 9800185 | `fsck` was never clean | [F1f](bugs/F1f.md): the coordinators never reached a node that had the address of one without power |
+| 9800297 | an upload was refused within f | F1f, at a gateway |
+| 9801107 | a change took 12.8 s of 12.5 | It waited for a holder that only had to read back, and whose disk seems to have hung unnoticed. That is read from the log, and fits the hung stayer of [change-22](bugs/change-22.md), which has been mended since. The seed passes now, with another history |
+| 9801704, 9801722 | a lost file was not noticed in time | The node was waiting to join all that time, and its spot checks begin when it has. The check counted the wait as running |
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.

@@ -91,6 +91,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-13](change-13.md) | fixed | The margin was far too low in a rebuild | `only_the_slices_that_a_node_is_behind_with_count_against_f` | a field in heartbeats |
 | [change-15](change-15.md) | fixed | A successor was slow to show a missed upload | `a_successor_that_restarts_in_a_slow_handoff_counts_against_f_for_the_uploads_that_it_missed` | none |
 | [change-30](change-30.md) | fixed | A change was shown as finished before its lost blob was named | `the_first_status_after_a_change_names_the_blob_that_it_finished_without` | a stored field |
+| [change-30b](change-30.md) | fixed | A second lost blob was named late, and a late heartbeat unnamed one | `a_heartbeat_that_arrives_late_does_not_take_a_loss_back` | a liveness update for each new loss |
 | [E1](E1.md) | fixed | A previous holder forgot its rot at a restart | `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart` | two stored fields |
 | [resent-commands](resent-commands.md) | fixed | A command whose answer was lost was carried out again by a second gateway | `a_command_whose_answer_is_lost_goes_to_no_second_gateway` | such a command exits with 75 |
 | | | **Fixed: access** | | |
