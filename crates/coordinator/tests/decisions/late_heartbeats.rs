@@ -146,10 +146,10 @@ async fn a_ledger_whose_commits_take_seconds_is_waited_for() {
            FOR EACH ROW EXECUTE FUNCTION slow()",
     );
     // On a busy machine such a commit may be given up on.
-    eventually(async || {
-        let (renew, watch) = (gateway.renew(), Watch { known: CommitNumber(0), at_once: true });
-        let answers = tokio::join!(desk.call(&GetStatus), desk.call(&watch), desk.call(&renew));
-        matches!(answers, (Ok(_), Ok(_), Ok(_)))
-    })
-    .await;
+    let watch = Watch { known: CommitNumber(0), at_once: true };
+    tokio::join!(
+        eventually(async || desk.call(&GetStatus).await.is_ok()),
+        eventually(async || desk.call(&watch).await.is_ok()),
+        eventually(async || desk.call(&gateway.renew()).await.is_ok()),
+    );
 }

@@ -57,6 +57,7 @@ fn an_empty_disk_is_filled_again() {
     assert_eq!(cluster.node("node-0").unready_slices, 50, "it vouches for what it lacks");
     assert!(cluster.fsck().degraded > 0);
     cluster.read_back(&blobs);
+    assert_eq!(cluster.status().margin_shards, 50, "it counted only as a restart");
     cluster.operate("repair-rate 50MB").ok();
     assert_healed(&cluster, &blobs);
 }
