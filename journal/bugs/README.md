@@ -39,6 +39,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [store-5](store-5.md), A7 | fixed | A lost index cost a file, and vouched for holes | `a_lost_index_costs_no_sliver_of_a_file_whose_last_append_met_a_power_cut` | a slower start without an index |
 | [store-6](store-6.md), A7 | fixed | A bad sector in a table cost the file | `a_bad_sector_in_a_table_costs_only_what_lies_in_that_sector` | none |
 | [store-10](store-10.md) | fixed | A bad sector in a header cost all its slivers | `a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector` | 110 bytes a sliver on hard disks |
+| [store-14](store-14.md) | fixed | On a hard disk a lost log took seconds to forget | `a_hard_disk_forgets_in_one_step_what_a_lost_log_had_for_many_slices` | one longer step after such a loss |
 | [zeros](zeros.md) | fixed | A disk that gave zeros for a while lost its slivers | `a_disk_that_gives_zeros_for_a_while_loses_nothing` | three more reads for each of zeros |
 | [zeros-b](zeros-b.md) | fixed | Such a disk passed its spot checks | `a_disk_that_gives_zeros_fails_its_spot_check_though_it_has_no_sliver_to_read` | one more read for each check |
 | [recovery-1](recovery-1.md) | fixed | A rebuild gave a blob weaker stripes | `no_blob_is_left_with_weaker_stripes_than_it_had` | more shared stripes |

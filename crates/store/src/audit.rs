@@ -225,13 +225,15 @@ impl Writer {
             return Ok(());
         }
         let Limits { step_partitions, step_stripes, .. } = self.shared.limits;
-        let (mut suspects, mut done, mut slivers) = (Vec::new(), Vec::new(), 0);
-        for (&partition, &depth) in self.audit.left.iter().take(step_partitions) {
+        let (mut suspects, mut done, mut slivers, mut files) = (Vec::new(), Vec::new(), 0, 0);
+        for (&partition, &depth) in self.audit.left.iter().take(Limits::FLASH.step_partitions) {
             let findings = examine(&self.shared, partition, depth)?;
             suspects.extend(findings.suspects);
             done.push((partition, findings.needs_table));
             slivers += findings.slivers;
-            if slivers >= step_stripes as u64 {
+            // A memtable takes no seek, and the store vouches for what it lacks until its turn.
+            files += usize::from(depth > Depth::Memtable);
+            if slivers >= step_stripes as u64 || files >= step_partitions {
                 break;
             }
         }

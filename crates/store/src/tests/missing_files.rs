@@ -227,6 +227,22 @@ fn nor_does_one_that_begins_to_once_a_segment_has_been_found_blank() {
 }
 
 #[test]
+fn a_hard_disk_forgets_in_one_step_what_a_lost_log_had_for_many_slices() {
+    let (all, disk) = (Vec::from_iter((0..40).map(|shard| long_sliver(shard, 0))), disk_of(Hdd, 0));
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    store.put_now(&all, Purpose::Upload);
+    names(&disk, "wal").into_iter().for_each(|name| harm(&disk, &(name, CutAt(0))));
+    {
+        let writer = &mut *store.1.lock();
+        crate::audit::spot_check(&writer.shared).unwrap();
+        assert!(writer.audit.plan(&writer.shared, &writer.reclaimer));
+        writer.audit_step().unwrap();
+    }
+    assert_eq!(all.iter().filter(|it| holds(&store, Key::of(it))).count(), 0);
+}
+
+#[test]
 fn a_start_notices_that_the_only_segment_is_all_holes() {
     let (all, disk) = one_long_segment(0);
     harm(&disk, &("log-00000001".into(), Hollow));
