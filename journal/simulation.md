@@ -172,16 +172,18 @@ On ee99f49, which was the first to have all the new faults together with the fix
 
 | case | seeds | failed |
 | --- | --- | --- |
-| none | the first 1,750 of 2,000, from 9800000 | 5 |
+| none | 2,000, from 9800000 | 6 |
 | `each-committee` | 30, from 9810000 | 0 |
 | `minutes` | 30, from 9820000 | 0 |
 
 | seed | what it broke | why |
 | --- | --- | --- |
-| 9800185 | `fsck` was never clean | [F1f](bugs/F1f.md): the coordinators never reached a node that had the address of one without power |
+| 9800185, 9801838 | `fsck` was never clean | [F1f](bugs/F1f.md): the coordinators never reached a node that had the address of one without power |
 | 9800297 | an upload was refused within f | F1f, at a gateway |
 | 9801107 | a change took 12.8 s of 12.5 | It waited for a holder that only had to read back, and whose disk seems to have hung unnoticed. That is read from the log, and fits the hung stayer of [change-22](bugs/change-22.md), which has been mended since. The seed passes now, with another history |
-| 9801704, 9801722 | a lost file was not noticed in time | The node was waiting to join all that time, and its spot checks begin when it has. The check counted the wait as running |
+| 9801704, 9801722 | a lost file was not noticed in time | The node was waiting to join all that time, so it reported nothing, had not been told dead-after, and spot-checked every 10 s. The check now allows for that |
+
+Seed 5 of `damaged-disks` failed on ee99f49 too, and with the fixes above. A node had found its log cut short, but was still forgetting what was in it, about one slice and axis every 0.1 s, when its 4.5 s were up.
 
 ## Planted bugs
 

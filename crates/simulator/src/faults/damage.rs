@@ -11,6 +11,9 @@ use crate::{scenario::one_of, server::Server, world::now};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
+/// A node is told dead-after once it has joined. Until then it spot-checks as if that were 10 s.
+const TIME_TO_NOTICE_ALONE: f64 = 1.25 * 10.0 + 2.0;
+
 impl Faults {
     /// Flipped bits, a bad sector, or zeros. Only reading is sure to show these.
     pub(super) async fn spoil(self: &Rc<Self>, node: &Rc<Server>) {
@@ -55,7 +58,16 @@ impl Faults {
 
         let (openings, mut well_since) = (node.openings(), now());
         let time_to_notice = self.cluster.scenario.time_to_notice(Kind::NoReads);
-        while node.openings() == openings && now() < well_since + time_to_notice {
+        let mut alone_at = f64::MIN;
+        loop {
+            if !node.has_started() {
+                alone_at = now();
+            }
+            let once_told = well_since.max(alone_at) + time_to_notice;
+            let due = once_told.min(well_since + TIME_TO_NOTICE_ALONE.max(time_to_notice));
+            if node.openings() != openings || now() >= due {
+                break;
+            }
             if term.healed.is_cancelled() || self.cluster.server(node.name()).is_none() {
                 return;
             }
