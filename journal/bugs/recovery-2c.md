@@ -11,4 +11,5 @@ hears of its slice too, and so does a node at another's address. If the real hol
 
 **Cost.** None.
 
-**Left,** by reading. A node that joined less than a heartbeat before such a switch has no memo, and its copy still counts.
+**An independent check** saw the test fail without the fix. It found that the copy of a node with no memo at all still counted, as on one that had only just joined. Now it doesn't, if any memo
+knows the volume: `nor_does_one_that_has_no_memo_yet`. It looked for refusals within f, and found none that this rule causes. Those that it did find are [recovery-2d](recovery-2d.md).

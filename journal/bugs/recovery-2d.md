@@ -1,10 +1,36 @@
-# recovery-2d: a rebuild that lacks at most f shards is refused if the ledger was lost just after a switch or a finish (open)
+# recovery-2d: a rebuild that lacked at most f shards was refused (open in part)
 
-**How it shows.** The rebuild changes nothing, and asks for `--abandon-volumes`, though no blob needs giving up. `scripts/simulate 0..300 --case short-lists` should meet it in a few seeds.
+**Seen.** In 4 of about 270 seeds of the simulator's case `short-lists`, and in one ordinary seed of 500. The rebuild changed nothing, and asked for `--abandon-volumes`, though no blob needed giving up.
 
-**Cause,** read from the logs and not proved. The [memos](recovery-2.md) are a heartbeat behind the ledger.
+**Causes.** The [memos](recovery-2.md) are a heartbeat behind the ledger, and a slice that none of them mentions counted as missing.
 
-- A switch has made new volumes, which are empty. One memo names an unlisted node in one, and the other holders haven't heard of it. All its shards then count as missing.
-- A change has finished, and its leavers have been unplugged, before their successors heard. The memos still name the leavers. This takes no missing node, and one ordinary seed has met it.
+| the ledger was lost just after | what went wrong | fix | test |
+| --- | --- | --- | --- |
+| a rebuild | It gave each empty slice to anybody. The node that had it forgot it before the other had heard. | The slice starts with a node whose memo has it, which keeps it until the handoff ends. | `a_rebuild_takes_no_empty_slice_out_of_a_memo` |
+| a finish | A coordinator whose ledger had gone back within the epoch could write the leavers into the memos again, after they had been unplugged. | An older commit's memo replaces none. | `a_ledger_that_has_gone_back_within_an_epoch_does_not_bring_a_leaver_back_into_a_memo` |
 
-**Not tried.** The nodes can't tell either case from a list that is really short. No fix has been attempted, and there is no test but the simulator's case.
+Three of the four seeds lost the ledger just after a rebuild, and pass with the fixes. The second cause comes from reading.
+
+**Cost.** None.
+
+**Still open: a switch that adds a volume.** Its first holders count as missing until they have heard of it. That matters if the [successors](recovery-2b.md) name an unlisted holder in it, or an upload to it was cut short.
+The refusal changes nothing, and names the volume. Two tests are expected to fail: `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` and `a_new_volume_that_has_only_an_upload_that_was_cut_short_lacks_nothing`.
+So `short-lists` stays out of CI. Two fixes made such tests pass, and were taken out when an independent check found that each could let a rebuild go on without more than f shards:
+
+| attempt | why not |
+| --- | --- |
+| count the listed holders that the successors name for a new volume | one may be on a disk from before the switch, or on a wiped one that has taken an upload |
+| skip a volume that is newer than the memos, if no node has newer successors | a full disk stores a mark without the successors, so blobs may have been confirmed in it |
+
+**Not changed.**
+
+- A change finishes on heartbeats that follow the memo without the leavers, but doesn't wait for that to be synced. To lose it, successors with over f shards must crash in that moment, and then the refusal names the leavers.
+  With a check for it at every retirement, some dozens of seeds never found such a memo on a well node.
+- A memo names nobody for a lacking slice of a node that has ever lost a disk. `status` counts that slice against f too, so it refuses no rebuild within f. Going by a recent loss would be unsafe:
+  if over 2f disks are unmounted, their nodes soon have "all but what is lost", and would stand for their shards.
+
+## The simulator's limits, read independently
+
+- **Strays** on a node that took another's address are not required to survive. No certificate counts them, and the count of whole shards still applies, so that is as strict as the promise.
+- **No rollback to a disk that a rebuild never saw.** It is turned away by design, which `short-lists` checks.
+- **A node that was impaired just before a restore** counted as a lost disk, whatever its fault, so no other could lose its own. That left out faults within f. Now only a node that has ever lost a disk or a file counts so.

@@ -44,11 +44,13 @@ impl Memo {
         Memo { epoch: fleet.epoch, commit_number, keys, slices, finished, ended }
     }
 
-    /// Whether to write it over that one. An earlier epoch is that of a ledger that has gone back.
+    /// Whether to write it over that one. An earlier epoch or commit is that of a ledger that has
+    /// gone back, and may name nodes that have been unplugged since.
     pub fn supersedes(&self, old: &Memo) -> bool {
         let has_news = (&self.keys, &self.slices, self.finished, &self.ended)
             != (&old.keys, &old.slices, old.finished, &old.ended);
-        self.epoch > old.epoch || self.epoch == old.epoch && has_news
+        let is_newer = self.commit_number >= old.commit_number;
+        self.epoch > old.epoch || self.epoch == old.epoch && is_newer && has_news
     }
 }
 
@@ -96,5 +98,21 @@ fn custodians(fleet: &Fleet, slice: Slice) -> Vec<NodeId> {
         Contents::Lacking | Contents::Arriving | Contents::AllButLost => {
             assignment.nodes().collect()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ledger_that_has_gone_back_within_an_epoch_does_not_bring_a_leaver_back_into_a_memo() {
+        let memo = |commit, names: &[&str]| Memo {
+            commit_number: CommitNumber(commit),
+            slices: [(names.iter().map(|&it| it.into()).collect(), vec![])].into(),
+            ..Memo::default()
+        };
+        let (arriving, ready) = (memo(1, &["successor", "leaver"]), memo(2, &["successor"]));
+        assert!(ready.supersedes(&arriving) && !arriving.supersedes(&ready));
     }
 }

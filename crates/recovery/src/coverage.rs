@@ -127,7 +127,7 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
 
     // A node takes uploads for a slice before it hears that it has it, and older ones wrote no memo.
     // But in a volume that is no newer than its memo, another node had the slice, and this one has
-    // only the latest uploads.
+    // only the latest uploads. So may one that has no memo where others do.
     let mut known_by = BTreeMap::new();
     for memo in &memos {
         memo.slices
@@ -136,7 +136,9 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
             .for_each(|it| _ = known_by.entry(it.volume).or_insert(memo.epoch));
     }
     let is_late = |memo: &Memo, volume| {
-        memo.epoch >= finished && known_by.get(&volume).is_some_and(|&epoch| epoch <= memo.epoch)
+        known_by
+            .get(&volume)
+            .is_some_and(|&epoch| *memo == Memo::default() || memo.epoch >= finished.max(epoch))
     };
     let has_a_copy = |slice: Slice| {
         let copies = nodes.copies.get(&slice).into_iter().flatten();

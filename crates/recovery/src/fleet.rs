@@ -1,5 +1,7 @@
 //! A fleet and its committee, from the slices that the nodes have.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
@@ -67,6 +69,13 @@ pub fn recover(
 
     let volumes = volumes.max(backup.map_or(0, |old| old.committee.len()));
     let mut anybody = (0..nodes.all.len() as u32).map(NodeId).cycle();
+    // An empty slice stays with a node that has it in its memo. Otherwise that one could forget it
+    // before another had heard of it, and a second rebuild would find it missing.
+    let mut remembered_by = BTreeMap::new();
+    for (id, node) in (0..).map(NodeId).zip(&nodes.all) {
+        let named = node.memo.slices.iter().filter(|(names, _)| !names.is_empty());
+        remembered_by.extend(named.flat_map(|(_, slices)| slices).map(|&slice| (slice, id)));
+    }
     let mut assignment = |slice| {
         let mut having = nodes.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
         let (fullest, previous_holders) = (having.next(), Vec::from_iter(having.rev()));
@@ -75,7 +84,8 @@ pub fn recover(
             Some(_) if previous_holders.is_empty() => Contents::Unconfirmed,
             Some(_) => Contents::Arriving,
         };
-        let holder = fullest.or_else(|| anybody.next()).expect("some node had a high-water mark");
+        let holder = fullest.or(remembered_by.get(&slice).copied()).or_else(|| anybody.next());
+        let holder = holder.expect("some node had a high-water mark");
         Assignment { holder, since: Epoch(0), contents, previous_holders, reading: Reading::Due }
     };
     for volume in (0..volumes as u16).map(Volume) {

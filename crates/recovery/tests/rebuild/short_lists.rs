@@ -1,8 +1,9 @@
 //! Rebuilds that lack nodes, and what they give up.
 
 use ledger::testing::Scratch;
-use protocol::{Axis, Epoch, Memo, PublicKey, Sealed, Shard, Slice, Successors, Volume};
+use protocol::{Axis, Epoch, Memo, PublicKey, Sealed, Shard, Slice, StripeId, Successors, Volume};
 use recovery::{Consent, Status};
+use testkit::known_bug::expect_failure;
 
 use crate::{
     archive::{Archive, SECRET, blob_id, distinct, encoded, made_up, settings, stripe_id},
@@ -64,6 +65,68 @@ async fn a_successor_that_has_uploads_and_never_heard_of_its_slice_does_not_stan
     assert!(why.contains("lack 2 of the 4 shards"), "{why}");
     // The volume may be newer than these memos, and then they are its first holders.
     rebuild_with_memos_of(Epoch(1)).await.unwrap();
+}
+
+/// They had only just joined, or come back with empty disks.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_that_has_no_memo_yet() {
+    let archive = Archive::start().await;
+    archive.add(0..1, content).await;
+    for store in &archive.stores[2..] {
+        store.record_memo(Memo { epoch: Epoch(1), ..store.memo() }).unwrap();
+    }
+    archive.stores[..2].iter().for_each(|it| it.record_memo(Memo::default()).unwrap());
+    let why = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+}
+
+/// The first that no memo mentions.
+const NEW: Volume = Volume(16);
+
+/// With memos from just before the switch that makes that volume.
+async fn before_a_switch() -> Archive {
+    let archive = Archive::start().await;
+    archive.add(0..1, content).await;
+    for store in &archive.stores {
+        store.record_memo(Memo { epoch: Epoch(1), ..store.memo() }).unwrap();
+    }
+    archive
+}
+
+/// A gateway's word is all that the nodes have of the switch, and it names one unlisted node.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it() {
+    let archive = before_a_switch().await;
+    let slice = |it| vec![Slice { volume: NEW, shard: Shard(it) }];
+    let slices = (0..4).map(|it| (format!("node-{}", it + 1), slice(it))).collect();
+    archive.stores[2].record_successors(&Successors { epoch: Epoch(2), slices }).unwrap();
+    let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
+    expect_failure("recovery-2d", "lack 4 of the 4 shards of volume 16", || _ = outcome.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_volume_that_has_only_an_upload_that_was_cut_short_lacks_nothing() {
+    let archive = before_a_switch().await;
+    archive.put(made_up(StripeId { volume: NEW, ..stripe_id(0, 0) }, 0, 0..1)).await;
+    let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
+    expect_failure("recovery-2d", "lack 3 of the 4 shards of volume 16", || _ = outcome.unwrap());
+}
+
+/// Its ledger may be lost too, when only some of the nodes have heard from it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_takes_no_empty_slice_out_of_a_memo() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    archive.add(3..4, content).await;
+    // Enough to put the turns of the nodes that get the other slices out of step.
+    archive.put(made_up(stripe_id(0, 0), 0, 0..1)).await;
+    rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    for volume in fleet.volumes() {
+        for (shard, assignment) in fleet.assignments(volume).iter().enumerate() {
+            let node = fleet.find(&format!("node-{shard}")).unwrap();
+            assert!(assignment.nodes().any(|it| it == node), "shard {shard} of volume {volume}");
+        }
+    }
 }
 
 /// Two nodes were switched off, and are on the list with the memos that they had then.

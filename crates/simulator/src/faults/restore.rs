@@ -78,8 +78,11 @@ impl Faults {
         tracing::info!(is_unannounced, "fault: the ledger is back at {:.3}", backup.taken);
         report::count(|counts| counts.faults += 1);
         cluster.record(Event::Recovered { backup: backup.taken, at: restored });
-        // These can't heal without a ledger, so no other node may lose its disk meanwhile.
-        let nodes = cluster.all(Role::Node);
+        // These can't heal without a ledger, and a rebuild can't tell what they lack from a disk that
+        // is away. So no other node may lose its disk meanwhile.
+        let mut nodes = cluster.all(Role::Node);
+        let losses = [Kind::Wipe, Kind::Rollback, Kind::LostFiles];
+        nodes.retain(|node| losses.iter().any(|&kind| node.had_after(kind, 0.0)));
         let shaken = nodes.iter().filter(|it| it.was_impaired_after(restored - RECOVERY));
         shaken.for_each(|node| self.losses.note(cluster, node));
         let returns = stopped.iter().map(async |server| {
