@@ -183,7 +183,7 @@ On ee99f49, which was the first to have all the new faults together with the fix
 | 9801107 | a change took 12.8 s of 12.5 | It waited for a holder that only had to read back, and whose disk seems to have hung unnoticed. That is read from the log, and fits the hung stayer of [change-22](bugs/change-22.md), which has been mended since. The seed passes now, with another history |
 | 9801704, 9801722 | a lost file was not noticed in time | The node was waiting to join all that time, so it reported nothing, had not been told dead-after, and spot-checked every 10 s. The check now allows for that |
 
-Seed 5 of `damaged-disks` failed on ee99f49 too, and with the fixes above. A node had found its log cut short, but was still forgetting what was in it, about one slice and axis every 0.1 s, when its 4.5 s were up.
+Seed 5 of `damaged-disks` failed on ee99f49 too, and with the fixes above. A node had found its log cut short, but was still forgetting what was in it, about one slice and axis every 0.1 s, when its 4.5 s were up: [store-14](bugs/store-14.md).
 
 ## Planted bugs
 
