@@ -25,7 +25,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C7](C7.md) | open | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | no fix built |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | no fix was built |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
-| | | **Open, with no test yet** | | |
+| [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
+| | | **Suspected** | | |
+| [suspected](suspected.md) | not shown | Seven lesser faults that were found by reading | none | |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
 | [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | fields in seven messages |
@@ -46,7 +48,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-2](recovery-2.md) | fixed | A rebuild that lacked nodes deleted the archive | `it_changes_nothing_without_more_than_f_shards_unless_their_volumes_are_given_up` | a memo on each node; `--abandon-volumes` |
 | [recovery-2b](recovery-2b.md) | fixed | A node that missed a switch hid its successor | `in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_for_its_shards` | a larger identity file in a change |
 | [recovery-2c](recovery-2c.md) | fixed | A successor with a few uploads stood for its shard in a rebuild | `a_successor_that_has_uploads_and_never_heard_of_its_slice_does_not_stand_for_it` | none |
-| [recovery-2d](recovery-2d.md) | **open** in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | [recovery-3](recovery-3.md) | fixed | Old heartbeats vouched for a restored ledger | `joins_and_heartbeats_from_before_the_restore_vouch_for_nothing` | one more heartbeat |
 | [recovery-4](recovery-4.md) | fixed | A rebuild took a root from one node | `a_stripe_has_the_root_that_most_of_its_shards_have_and_the_others_lack_it` | every node reads all its entries |
 | [recovery-4b](recovery-4b.md) | fixed | A stray on an old disk passed for the stripe | `a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_has_healed` | a round of marks for each lease |
