@@ -13,6 +13,9 @@ Three of the four seeds lost the ledger just after a rebuild, and pass with the 
 
 **Cost.** None.
 
+A node with no memo no longer stands for its shards where others have one. That refused the rebuild of a cluster that was seconds old, with every node listed, in one run of the tests. So it doesn't apply in the first epoch:
+`the_first_committee_stands_for_its_shards_before_it_has_its_memos`. In that epoch a wiped node that has taken an upload still counts, for the heartbeat until its first memo.
+
 **Still open: a switch that adds a volume.** Its first holders count as missing until they have heard of it. That matters if the [successors](recovery-2b.md) name an unlisted holder in it, or an upload to it was cut short.
 The refusal changes nothing, and names the volume. Two tests are expected to fail: `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` and `a_new_volume_that_has_only_an_upload_that_was_cut_short_lacks_nothing`.
 So `short-lists` stays out of CI. Two fixes made such tests pass, and were taken out when an independent check found that each could let a rebuild go on without more than f shards:

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use ledger::Remains;
-use protocol::{Memo, Shard, Slice, Successors, Volume};
+use protocol::{Epoch, Memo, Shard, Slice, Successors, Volume};
 
 use crate::nodes::{Node, Nodes};
 
@@ -127,7 +127,10 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
 
     // A node takes uploads for a slice before it hears that it has it, and older ones wrote no memo.
     // But in a volume that is no newer than its memo, another node had the slice, and this one has
-    // only the latest uploads. So may one that has no memo where others do.
+    // only the latest uploads. So may one that has no memo where others do, but the first committee
+    // has nobody before it.
+    let latest = memos.iter().map(|it| it.epoch).chain([nodes.high_water_mark.epoch, *switched]);
+    let has_switched = latest.max() > Some(Epoch(1));
     let mut known_by = BTreeMap::new();
     for memo in &memos {
         memo.slices
@@ -136,9 +139,9 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
             .for_each(|it| _ = known_by.entry(it.volume).or_insert(memo.epoch));
     }
     let is_late = |memo: &Memo, volume| {
-        known_by
-            .get(&volume)
-            .is_some_and(|&epoch| *memo == Memo::default() || memo.epoch >= finished.max(epoch))
+        known_by.get(&volume).is_some_and(|&epoch| {
+            has_switched && *memo == Memo::default() || memo.epoch >= finished.max(epoch)
+        })
     };
     let has_a_copy = |slice: Slice| {
         let copies = nodes.copies.get(&slice).into_iter().flatten();

@@ -70,14 +70,25 @@ async fn a_successor_that_has_uploads_and_never_heard_of_its_slice_does_not_stan
 /// They had only just joined, or come back with empty disks.
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_that_has_no_memo_yet() {
+    let archive = half_without_memos(Epoch(2)).await;
+    let why = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_committee_stands_for_its_shards_before_it_has_its_memos() {
+    let archive = half_without_memos(Epoch(1)).await;
+    rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await.unwrap();
+}
+
+async fn half_without_memos(epoch: Epoch) -> Archive {
     let archive = Archive::start().await;
     archive.add(0..1, content).await;
     for store in &archive.stores[2..] {
-        store.record_memo(Memo { epoch: Epoch(1), ..store.memo() }).unwrap();
+        store.record_memo(Memo { epoch, ..store.memo() }).unwrap();
     }
     archive.stores[..2].iter().for_each(|it| it.record_memo(Memo::default()).unwrap());
-    let why = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await.unwrap_err();
-    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+    archive
 }
 
 /// The first that no memo mentions.
