@@ -121,6 +121,20 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
             away.entry(slice).or_default().push(name.clone());
         }
     }
+    // The backup may name it too, unless it has missed a finish, or is an earlier run's own work.
+    let latest = memos.iter().map(|it| it.epoch).fold(nodes.high_water_mark.epoch, Ord::max);
+    let latest = latest.max(*switched);
+    if let Some(backup) =
+        remains.fleet.as_ref().filter(|it| (finished..=latest).contains(&it.epoch))
+    {
+        for (&slice, &(epoch, _)) in &custodians {
+            let assignments = backup.committee.get(slice.volume.index());
+            let assignment = assignments.and_then(|it| it.get(slice.shard.index()));
+            let successor = assignment.filter(|it| it.since > epoch).map(|it| it.holder);
+            let name = successor.map(|it| &backup.member(it).profile.name);
+            away.entry(slice).or_default().extend(name.filter(|it| !listed.contains(it)).cloned());
+        }
+    }
     let mut volumes = nodes.volumes();
     volumes.extend(&remains.volumes_in_use);
     volumes.extend(away.iter().filter(|it| !it.1.is_empty()).map(|it| it.0.volume));
@@ -129,8 +143,7 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     // But in a volume that is no newer than its memo, another node had the slice, and this one has
     // only the latest uploads. So may one that has no memo where others do, but the first committee
     // has nobody before it.
-    let latest = memos.iter().map(|it| it.epoch).chain([nodes.high_water_mark.epoch, *switched]);
-    let has_switched = latest.max() > Some(Epoch(1));
+    let has_switched = latest > Epoch(1);
     let mut known_by = BTreeMap::new();
     for memo in &memos {
         memo.slices

@@ -1,7 +1,10 @@
 //! Rebuilds that lack nodes, and what they give up.
 
 use ledger::testing::Scratch;
-use protocol::{Axis, Epoch, Memo, PublicKey, Sealed, Shard, Slice, StripeId, Successors, Volume};
+use protocol::{
+    Axis, Epoch, HighWaterMark, Memo, PublicKey, Sealed, Shard, Slice, StripeId, Successors,
+    Volume, fleet::Profile,
+};
 use recovery::{Consent, Status};
 use testkit::known_bug::expect_failure;
 
@@ -182,6 +185,40 @@ async fn in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_fo
 
     // Its own word is newer, and says that it has its slices back.
     hear_of_the_switch(0);
+    rebuild().await.unwrap();
+}
+
+/// Nodes 0 and 1 were replaced while they were off. A mark is all that they have had since.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_whose_successor_only_the_backup_names() {
+    let (archive, db) = backed_up().await;
+    let replace = |txn: &mut ledger::Txn| {
+        let fleet = txn.fleet_mut();
+        for shard in 0..2 {
+            let name = format!("successor-{shard}");
+            let (address, domain) = ("nowhere:1".into(), name.clone());
+            let (holder, _) = fleet.join(Profile { name, address, domain, capacity: 1 << 40 });
+            for assignment in fleet.committee.iter_mut().map(|it| &mut it[shard]) {
+                (assignment.holder, assignment.since) = (holder, fleet.epoch);
+            }
+        }
+        Ok(fleet.epoch)
+    };
+    let epoch = open(&db).await.decide(replace).await.unwrap();
+    for store in &archive.stores {
+        let mark = HighWaterMark { epoch, ..store.high_water_mark().unwrap() };
+        store.record_high_water_mark(mark).unwrap();
+    }
+    for store in &archive.stores[2..] {
+        store.record_memo(Memo { epoch, finished: epoch, ..store.memo() }).unwrap();
+    }
+    let rebuild = async || rebuild_with(&db, &archive.addresses, fragments()).await;
+    let why = rebuild().await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards") && why.contains("successor-0"), "{why}");
+
+    // Its own word is newer, and says that it has its slices back.
+    let store = &archive.stores[0];
+    store.record_memo(Memo { epoch: Epoch(epoch.0 + 1), ..store.memo() }).unwrap();
     rebuild().await.unwrap();
 }
 

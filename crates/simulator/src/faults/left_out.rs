@@ -40,7 +40,9 @@ impl Faults {
         cluster.truth.check_disks(cluster);
         let (mut listed, mut absent) = (cluster.all(Role::Node), BTreeSet::new());
         listed.shuffle(&mut rand::rng());
-        while cluster.truth.most_only_on(|name| absent.contains(name)) <= self.tolerance() {
+        while cluster.truth.most_only_on(|name| absent.contains(name), &taken_for_theirs(&listed))
+            <= self.tolerance()
+        {
             let Some(node) = listed.pop() else { return };
             absent.insert(node.name().to_owned());
         }
@@ -117,6 +119,20 @@ impl Faults {
             fail(CHECK, format!("{name} no longer has {key}"));
         }
     }
+}
+
+/// The slices for which these nodes have written down some of themselves, and nobody else.
+fn taken_for_theirs(nodes: &[Rc<Server>]) -> BTreeSet<Slice> {
+    let (mut theirs, mut others) = (BTreeSet::new(), BTreeSet::new());
+    let is_listed = |name: &String| nodes.iter().any(|it| it.name() == name);
+    for store in nodes.iter().filter_map(|it| it.store()) {
+        for (names, slices) in store.memo().slices.into_iter().filter(|it| !it.0.is_empty()) {
+            if names.iter().all(is_listed) { &mut theirs } else { &mut others }.extend(slices);
+        }
+        let successors = store.successors().slices.into_iter();
+        others.extend(successors.filter(|it| !is_listed(&it.0)).flat_map(|it| it.1));
+    }
+    &theirs - &others
 }
 
 /// Every slice that the node has, or may be thought to have.

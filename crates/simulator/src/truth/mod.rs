@@ -7,10 +7,13 @@ mod contents;
 mod copies;
 mod margin;
 
-use std::{cell::RefCell, collections::BTreeMap};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use protocol::{
-    Blob, Certificate, CertifiedStripe, Code, ContentId, Purpose, Shard, StripeId,
+    Axis, Blob, Certificate, CertifiedStripe, Code, ContentId, Purpose, Shard, Slice, StripeId,
     fleet::{Assignment, Fleet},
     report::Status,
 };
@@ -25,6 +28,8 @@ pub struct Truth {
     copies: RefCell<Copies>,
     margin: RefCell<Margin>,
     watched: RefCell<BTreeMap<ContentId, Vec<CertifiedStripe>>>,
+    /// Primary slivers that have been on no disk at some time when their blob was watched.
+    done_without: RefCell<BTreeSet<Key>>,
 }
 
 impl Truth {
@@ -35,6 +40,7 @@ impl Truth {
             margin,
             copies: RefCell::default(),
             watched: RefCell::default(),
+            done_without: RefCell::default(),
         }
     }
 
@@ -64,6 +70,9 @@ impl Truth {
         if self.copies.borrow_mut().update(cluster) {
             self.require_copies("the last copy of a certified shard is never deleted");
             self.update_margin(cluster);
+            let (copies, watched) = (self.copies.borrow(), self.watched.borrow());
+            let keys = watched.values().flatten().flat_map(|it| self.primaries(it.stripe.id));
+            self.done_without.borrow_mut().extend(keys.filter(|&it| copies.holders(it).is_empty()));
         }
     }
 
@@ -130,12 +139,22 @@ impl Truth {
         }
     }
 
-    /// Of the stripe with the most, how many primary slivers only these nodes have.
-    pub fn most_only_on(&self, like: impl Fn(&str) -> bool) -> usize {
+    /// Of the stripe with the most, how many primary slivers only these nodes have. In a slice that
+    /// the others take for theirs, one that the stripe had done without is left out: a successor has
+    /// rebuilt it before anybody heard of that successor.
+    pub fn most_only_on(&self, like: impl Fn(&str) -> bool, theirs: &BTreeSet<Slice>) -> usize {
         let (copies, watched) = (self.copies.borrow(), self.watched.borrow());
-        let only_on =
-            |id| copies.primaries_on(id, |_| true) - copies.primaries_on(id, |it| !like(it));
-        watched.values().flatten().map(|it| only_on(it.stripe.id)).max().unwrap_or(0)
+        let counts = |&key: &Key| {
+            let holders = copies.holders(key);
+            let is_extra = theirs.contains(&key.slice) && self.done_without.borrow().contains(&key);
+            !holders.is_empty() && holders.iter().all(|it| like(it)) && !is_extra
+        };
+        let only_on = |it: &CertifiedStripe| self.primaries(it.stripe.id).filter(counts).count();
+        watched.values().flatten().map(only_on).max().unwrap_or(0)
+    }
+
+    fn primaries(&self, stripe: StripeId) -> impl Iterator<Item = Key> + use<> {
+        (0..self.code.shards() as u16).map(move |it| Key::new(stripe, Shard(it), Axis::Primary))
     }
 
     /// Whether n − 2f of a stripe's primary slivers are left, on nodes that aren't gone for good.
