@@ -185,6 +185,11 @@ On ee99f49, which was the first to have all the new faults together with the fix
 
 Seed 5 of `damaged-disks` failed on ee99f49 too, and with the fixes above. A node had found its log cut short, but was still forgetting what was in it, about one slice and axis every 0.1 s, when its 4.5 s were up: [store-14](bugs/store-14.md).
 
+On e345fdc, 4 of 2,000 seeds from 9900000 failed, and none of 200 with `--rot` from 9910000.
+
+**Seed 9900241** was a false alarm. A read of a blob that didn't exist got 503, and not 404. One holder of the old committee was down at the switch, and another failed just after its handoff, before it had been heard.
+That is 2f shards of a committee whose change was still running, and [a denial needs all but f of it](vouching.md). The judge now counts such witnesses. It deals the same faults as before, and the seed has the same history, of which 3.7 s more are beyond f.
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.

@@ -7,7 +7,7 @@ and reads from previous holders whenever their successors were.
 
 **Fix.** The check must pass, and any volume's nodes will do for it.
 
-- A revocation is confirmed only once its mark is on 2f + 1 shards of [every volume's holders, and in a change of those that they are taking over from](../../crates/protocol/src/fleet/mark_replicas.rs).
+- A revocation is confirmed only once its mark is on 2f + 1 shards of [every volume's holders, and of those that they are taking over from](../../crates/protocol/src/fleet/mark_replicas.rs).
 - If volume 0's holders are overdue, the gateway asks the whole fleet, until it has heard n − 2f shards of any one of those sets. That meets the mark, and the read needs as many nodes anyway.
 - The coordinator checks their marks from memory (`CheckMarks`). If it has yet to hear of one and can't get the ledger's lock in 250 ms, it reads the ledger without.
 
@@ -21,4 +21,4 @@ With over 2f shards down in every volume, `HEAD`, a certificate and an empty blo
 **An independent check** found that reads by ID had come to need the ledger's lock. With two coordinators the nodes often have a commit that one of them has yet to hear of, and checking it took a transaction.
 So while the ledger could be read but not written, as with its lock held or its synchronous standby gone, every first read of a blob could get 503, where 6b9345b served it. That is mended, and the last test above failed before.
 
-By reading, a revocation can get 503 in any later change while previous holders that are gone for good are kept for a lost blob. It takes effect all the same, and that takes a loss far beyond f.
+The fix also caused [recovery-8e](recovery-8e.md), and left [recovery-8f](recovery-8f.md).

@@ -4,11 +4,9 @@ Independent readings of the latest fixes found these. None has been reproduced, 
 
 | where | what may happen | a fix to try |
 | --- | --- | --- |
-| [recovery-8c](recovery-8c.md) | A coordinator revokes a token and freezes with SQLite's lock. Another, whose cache lacks that commit, lets the token read by ID meanwhile. 6b9345b did too. | Have `check_without_lock` fail while the cache is behind |
 | [change-30b](change-30.md) | A late heartbeat takes a lost blob out of `status` until the next one. | Keep the report with the higher version |
 | [called-lost](called-lost.md) | `status` briefly names a sound blob as lost, on a node's early verdict after a partition. | Let a verdict stand before it is reported |
 | [E2](E2.md) | A leaver that has just restarted counts against f, though `nodes --unready` leaves it out. A rolling restart's next `maintenance` is refused for about a heartbeat. | Show it as `behind` |
-| [recovery-8c](recovery-8c.md) | After a loss far beyond f, revocations get 503 in later changes, though they take effect. | |
 | [F1b](F1b.md) | A decoder keeps early deliveries for up to 6 s outside its limit on memory. | Bound those that wait |
 | [A6](A6.md) | A node that lies keeps its peers decoding with `Recheck`, outside the repair rate. | Charge those decodes to the rate |
 

@@ -154,8 +154,12 @@ impl Coordinator {
             }
             (cache.commit_number(), testimony.marks.iter().filter(|&it| cache.lacks(it)).collect())
         };
-        let epoch = self.ledger.reader().epoch_if_it_has(known, later).await.ok()??;
-        Some(epoch == testimony.epoch)
+        let (epoch, access) =
+            self.ledger.reader().epoch_and_access_if_it_has(known, later).await.ok()??;
+        // The gateway has its tokens from this cache, which only a transaction brings up to date.
+        let has_missed_a_revocation =
+            self.ledger.cache().view().access.after(&access.revocations()).is_some();
+        (!has_missed_a_revocation).then_some(epoch == testimony.epoch)
     }
 
     /// Fails if somebody has seen a commit that the ledger doesn't have. The ledger then refuses

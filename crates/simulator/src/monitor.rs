@@ -114,7 +114,8 @@ impl Monitor {
 
     /// If these nodes are counted as failed too.
     fn is_beyond_f(&self, also: impl Fn(&Server) -> bool) -> bool {
-        failed_shards(&self.cluster, also).in_one_committee > self.cluster.scenario.code.tolerance()
+        let failed = failed_shards(&self.cluster, also);
+        failed.in_one_committee.max(failed.among_witnesses) > self.cluster.scenario.code.tolerance()
     }
 
     /// To a gateway with a bad link, one more node has failed.

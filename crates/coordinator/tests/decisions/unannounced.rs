@@ -3,7 +3,7 @@
 
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
-    Call, CommitNumber, Epoch, Marks,
+    Call, CommitNumber, Epoch, Grant, Marks, Role, TokenHash,
     catalog::{CatalogError, GetReferences, Idempotent, ListBuckets},
     to_coordinator::*,
 };
@@ -165,6 +165,26 @@ async fn the_check_of_a_reads_token_does_not_need_the_lock() {
     locker.kill().unwrap();
     locker.wait().unwrap();
     assert_eq!(answers, (Some(true), Some(false), None));
+}
+
+/// Its gateways would let the token read for as long as the other coordinator stayed frozen.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn but_it_does_if_the_coordinator_has_missed_a_revocation() {
+    let db = Scratch::sqlite();
+    let [a, b] = cluster(&db, NEVER).await;
+    let grant = Grant { name: "leaked".into(), role: Role::Read };
+    a.ask(&Idempotent::new(GrantToken::new(TokenHash::of("leaked"), grant))).await.unwrap();
+    let (fleet, a) = (a.fleet().await, a.pause().await);
+    b.ask(&Idempotent::new(RevokeToken("leaked".into()))).await.unwrap();
+    let marks = Marks::from_iter([commit(&b).await]);
+    b.pause().await;
+    let mut locker = hold_lock(&db, 30).await;
+    let a = Desk::run(a).await;
+    let testimony = Testimony { cluster: fleet.cluster, epoch: fleet.epoch, marks };
+    let answer = a.call(&CheckMarks { testimony }).await;
+    locker.kill().unwrap();
+    locker.wait().unwrap();
+    assert_eq!(answer.ok(), None);
 }
 
 /// Tries until the coordinator isn't too busy to answer.

@@ -15,7 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, Fleet};
+use super::{Assignment, Contents, Fleet};
 use crate::{CommitNumber, NodeId};
 
 /// Mark replicas (nodes that store the high-water mark), with how many shards each counts for.
@@ -106,14 +106,14 @@ impl Fleet {
         count_shards(self.committee.first().into_iter().flatten().map(|it| it.holder))
     }
 
-    /// Each volume's holders, and in a change those that they are taking over from. A revocation is
-    /// stored on a quorum of every set. So a read can check its token with n − 2f shards of any one,
-    /// and needs no other nodes than those that have its blob.
+    /// Each volume's holders, and those that they are taking over from. A revocation is stored on a
+    /// quorum of every set. So a read can check its token with n − 2f shards of any one, and needs
+    /// no other nodes than those that have its blob.
     pub fn revocation_replicas(&self) -> BTreeSet<ReplicaSet> {
-        // After the finish, those that are kept for a lost blob may be gone for good.
-        let is_changing = self.change().is_some();
-        let earliest = |it: &Assignment| {
-            *it.previous_holders.first().filter(|_| is_changing).unwrap_or(&it.holder)
+        let earliest = |it: &Assignment| match it.previous_holders.first() {
+            // One that is kept only for a lost blob may be gone for good.
+            Some(&previous) if it.contents != Contents::AllButLost => previous,
+            _ => it.holder,
         };
         let both = self.committee.iter().flat_map(|volume| {
             let holders = volume.iter().map(|it| it.holder);
@@ -186,6 +186,11 @@ impl Fleet {
     fn witness_quotas(&self) -> impl Iterator<Item = (&Outgoing, (ReplicaSet, usize))> {
         let witnesses = self.witnesses.iter().filter(|_| self.change().is_some());
         witnesses.map(|it| (it, self.all_but_f_alive(&it.replica_set, &it.informed)))
+    }
+
+    /// The living replicas of each old committee that has yet to be heard after its switch.
+    pub fn unheard_witnesses(&self) -> impl Iterator<Item = ReplicaSet> {
+        self.witness_quotas().map(|(_, (unheard, _))| unheard)
     }
 
     /// Who must be heard. With fewer than n − 2f shards nothing could be read or healed in any

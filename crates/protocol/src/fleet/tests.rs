@@ -248,6 +248,30 @@ fn a_change_steps_past_a_lost_stripe_and_releases_only_previous_holders_that_wer
     assert_eq!(report_losses(&mut fleet), [NodeState::Retiring, NodeState::Retired]);
 }
 
+/// The change has finished without the successor, and 2f other shards are down as well.
+#[test]
+fn a_predecessor_that_keeps_the_data_counts_in_the_check_of_a_reads_token() {
+    let mut fleet = changing();
+    kill(&mut fleet, [10]);
+    ready(&mut fleet, 1..10);
+    assert!(fleet.change().is_none() && state(&fleet, 0) == NodeState::Retiring);
+    let is_enough = |mut hearing: Hearing| {
+        [0, 5, 6, 7, 8, 9].into_iter().for_each(|node| hearing.hear(NodeId(node)));
+        hearing.is_enough()
+    };
+    assert!(fleet.hearings_of_revocations().into_iter().any(is_enough));
+}
+
+/// They may be gone for good, and are kept in case they come back.
+#[test]
+fn no_revocation_waits_for_those_that_are_kept_only_for_a_lost_blob() {
+    let mut fleet = formed();
+    replace(&mut fleet, 0..10, 50);
+    fleet.committee.iter_mut().flatten().for_each(|it| it.contents = Contents::AllButLost);
+    let replicas = fleet.revocation_replicas();
+    assert!(replicas.iter().flat_map(ReplicaSet::keys).all(|node| node.0 >= 10));
+}
+
 #[test]
 fn nodes_in_maintenance_or_with_a_fault_are_given_nothing_when_the_fleet_shrinks() {
     let troubles: [fn(&mut Fleet); 3] = [

@@ -1,6 +1,6 @@
 //! Changing the fleet while editors work.
 
-use std::{io::Write, thread};
+use std::{io::Write, thread, time::Duration};
 
 use protocol::report::{Forecast, NodeState, Saved};
 use reqwest::{Method, blocking::Body};
@@ -145,6 +145,9 @@ fn a_lost_successor_holds_nothing_up(
     // With 2f other shards gone, the oldest blobs depend on what the predecessor has kept.
     cluster.freeze(&nodes(1..5));
     cluster.read_back(&blobs[..10]);
+    // For a second the gateway makes do with what it had heard before.
+    thread::sleep(Duration::from_secs(1));
+    cluster.read_back(&blobs[..1]);
     cluster.thaw(&nodes(1..5));
 
     cluster.operate("repair-rate 50MB").ok();

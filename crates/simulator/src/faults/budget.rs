@@ -20,6 +20,9 @@ pub struct Failed {
     pub in_one_committee: usize,
     /// At either end of their handoff.
     pub in_all: usize,
+    /// In an old committee that has yet to be heard after its switch. Denials need all but f of it,
+    /// even once it has handed everything over.
+    pub among_witnesses: usize,
 }
 
 /// The shards of nodes that have or have just had a fault, those that are still being repaired,
@@ -72,6 +75,7 @@ fn count(
     Failed {
         in_one_committee: most(&in_new).max(most(&in_old)).max(replicas),
         in_all: most(&|it| in_new(it) || in_old(it)).max(replicas),
+        among_witnesses: fleet.unheard_witnesses().map(|it| failed_in(&it)).max().unwrap_or(0),
     }
 }
 
