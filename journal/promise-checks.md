@@ -15,6 +15,7 @@ clients send and get while it deals faults, and judges that record. Every run bu
 | 94f3bff | 404 | all 89 | 246,151 | 794 | 309 | 78 held. **1 broken:** C6 |
 | 792a0ca | 505 | all 89 | 230,713 | 771 | 311 | 78 held. **1 broken:** C2 |
 | 2af5bf9 | 606 | all 89 | 234,842 | 794 | 318 | all 79 held |
+| e345fdc | 707 | all 89 | 232,767 | 750 | 310 | all 79 held |
 
 The runs of 639b8fd and 8ba77a6 cover later fixes to reading back and to the rebuild. They leave out the scenarios in which C3 was known to break.
 

@@ -57,8 +57,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-8b](recovery-8b.md) | fixed | Such a ledger served a name's old value | `a_name_does_not_show_its_old_value_before_any_node_is_heard` | a shared round for each S3 read and upload |
 | [recovery-8c](recovery-8c.md) | fixed | A read by ID went on unchecked if the nodes were silent | `nor_while_too_few_nodes_answer_to_show_that` | a revocation goes to every volume; a new call |
 | [recovery-8d](recovery-8d.md) | fixed; the rest has a proof | Two copies of the ledger both confirmed edits | `nor_any_deletion` | a shared round for each edit |
-| [recovery-8e](recovery-8e.md) | fixed | After a change had given up on a successor, reads couldn't use its predecessor | `a_dead_incoming_node_holds_nothing_up` | a second round for a revocation |
-| [recovery-8f](recovery-8f.md) | fixed | A revoked token could read while a frozen coordinator had the lock | `but_it_does_if_the_coordinator_has_missed_a_revocation` | reads get 503 in that state |
+| [recovery-8f](recovery-8f.md) | fixed | After a change had given up on a successor, reads couldn't use its predecessor | `a_dead_incoming_node_holds_nothing_up` | a second round for a revocation |
+| [recovery-8g](recovery-8g.md) | fixed | A revoked token could read while a frozen coordinator had the lock | `but_it_does_if_the_coordinator_has_missed_a_revocation` | reads get 503 in that state |
 | [upgrade-1](upgrade-1.md) | fixed | A dump of 6b9345b couldn't be restored after the upgrade | `a_dump_of_6b9345b_is_migrated_though_its_restore_leaves_the_newer_tables` | none |
 | [recovery-11](recovery-11.md), check-3, A2 | fixed | An upload was answered across a restore | `an_upload_is_not_answered_across_a_restore` | a transaction for each upload |
 | [recovery-12](recovery-12.md), A4 | fixed | A listing that met a restore lacked objects | `a_listing_that_meets_a_restore_fails` | a lookup for each page |

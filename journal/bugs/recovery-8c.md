@@ -21,4 +21,4 @@ With over 2f shards down in every volume, `HEAD`, a certificate and an empty blo
 **An independent check** found that reads by ID had come to need the ledger's lock. With two coordinators the nodes often have a commit that one of them has yet to hear of, and checking it took a transaction.
 So while the ledger could be read but not written, as with its lock held or its synchronous standby gone, every first read of a blob could get 503, where 6b9345b served it. That is mended, and the last test above failed before.
 
-The fix also caused [recovery-8e](recovery-8e.md), and left [recovery-8f](recovery-8f.md).
+The fix also caused [recovery-8f](recovery-8f.md), and left [recovery-8g](recovery-8g.md).

@@ -1,13 +1,11 @@
-# recovery-8e: after a change had given up on a successor, reads couldn't use its predecessor
+# recovery-8e: S3 reads get 503 while over 2f shards of volume 0 are on dead newcomers
 
-**Seen.** `a_dead_incoming_node_holds_nothing_up` failed once in CI, with a 503: "too few nodes can vouch that the ledger has not gone back". It is an old test, and [recovery-8c](recovery-8c.md)'s fix caused this.
+**It breaks no promise,** and is a cost of [recovery-8b](recovery-8b.md). The new committee has then lost over 2f shards. The brief promises reads up to f, and the guarantees at 6b9345b said that past 2f they get 503.
+6b9345b did serve them, from the previous holders.
 
-**Cause.** A read by ID has its token checked by n − 2f shards of some set of nodes. Previous holders made such a set only while a change was running. After the finish a dead successor and 2f other shards were too many,
-though the predecessor had kept the data. The test passed whenever its ten reads fell into the second for which a gateway trusts its last check, which was most times.
+**Why those can't vouch instead.** An overwrite is confirmed once 2f + 1 shards of the new committee have its mark. Let those be the ones that die, and let the ledger lose the overwrite before any other node has heard of it.
+All that is left is then the same as if there had been no overwrite, and a read would give the old value. Storing every mark on the old committee too only moves the case to just after the finish, when its nodes may be gone.
 
-**Fix.** Previous holders count for as long as they are kept, unless that is only for a lost blob. Those may be gone for good, so a revocation no longer waits for them in later changes either.
+**The way out.** Reads [by ID](recovery-8c.md) go on. Names can be read again once the newcomers are back, or `epoch advance --supersede` has replaced them.
 
-**Tests.** That test and `a_frozen_incoming_node_holds_nothing_up` now read once more after that second. The first then failed without the fix, as did `a_predecessor_that_keeps_the_data_counts_in_the_check_of_a_reads_token`.
-`no_revocation_waits_for_those_that_are_kept_only_for_a_lost_blob` has the other half.
-
-**Cost.** While a predecessor is kept, a revocation takes a second round for that volume.
+**An independent check** agrees that it takes over 2f failures in one committee. It is a loss of availability against 6b9345b all the same.
