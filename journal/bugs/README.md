@@ -69,6 +69,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-20](change-20.md) | fixed | A dead node that restarted counted as well, though nobody could call it | `a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called` | one probe when a dead node joins |
 | [E5a](E5a.md) | fixed | An operator's change in a partition replaced healthy nodes | `an_operators_change_in_a_partition_replaces_no_healthy_node` | machines with over 2f shards that are off must be retired |
 | [E5b](E5b.md) | fixed | A short outage of the coordinators added to a node's silence | `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence` | a dead node is replaced that much later |
+| [E5c](E5c.md) | fixed | A partition made a short disk fault count as a long one | `a_partition_adds_nothing_to_a_disk_fault_that_follows_it` | such a disk is replaced up to dead-after later |
 | [change-21](change-21.md) | fixed | `epoch advance` gave another bound than `epoch plan` told | `a_change_has_the_bound_that_its_plan_told` | a plan writes to the ledger |
 | [sqlite-lock](sqlite-lock.md) | fixed | Behind a busy SQLite ledger, well nodes and coordinators were called dead | `a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock` | a twentieth of a saturated coordinator's time |
 | [last-back](last-back.md) | fixed | A change finished without the last nodes back from a partition | `a_change_waits_for_the_last_nodes_back_from_a_partition_of_the_coordinators` | up to 5 s after an outage |

@@ -287,17 +287,16 @@ impl Evidence {
     }
 
     /// From when a fault that may only have been the last outage counts.
-    fn counts_from(&self, diagnosis: Diagnosis, dead_after: Duration) -> Duration {
-        match self.outage_behind(diagnosis, dead_after) {
-            Some(Outage { ended: Some(ended), .. }) => diagnosis.since.max(ended + RECONNECT),
-            _ => diagnosis.since,
+    fn counts_from(&self, since: Duration, dead_after: Duration) -> Duration {
+        match self.outage_behind(since, dead_after) {
+            Some(Outage { ended: Some(ended), .. }) => since.max(ended + RECONNECT),
+            _ => since,
         }
     }
 
-    /// The last outage, if this fault may be no more than that.
-    fn outage_behind(&self, diagnosis: Diagnosis, dead_after: Duration) -> Option<Outage> {
-        let Diagnosis { fault, since } = diagnosis;
-        self.outage.filter(|it| fault.may_be_the_network() && since + dead_after >= it.began)
+    /// The last outage, unless a fault that began then had lasted dead-after before it.
+    fn outage_behind(&self, since: Duration, dead_after: Duration) -> Option<Outage> {
+        self.outage.filter(|it| since + dead_after >= it.began)
     }
 
     fn note_outage(&mut self, is_one: bool, now: Duration) {
@@ -318,6 +317,7 @@ impl Record {
     fn diagnose(
         &self,
         before: Option<Diagnosis>,
+        was_cut_off: bool,
         dead_after: Duration,
         now: Duration,
     ) -> Option<Diagnosis> {
@@ -339,13 +339,19 @@ impl Record {
             (Fault::Full, disk.full.then_some(now)),
         ];
         let (fault, since) = faults.into_iter().find_map(|(fault, since)| Some((fault, since?)))?;
+        // What may have been only an outage makes no other fault older.
+        let before = before.filter(|it| !was_cut_off || it.fault == fault);
         Some(Diagnosis { fault, since }.following(before))
     }
 
     /// The first signs of a partition, which reach the nodes' diagnoses only one by one.
     fn is_out_of_touch(&self, dead_after: Duration, now: Duration) -> bool {
-        now > self.heard_at + dead_after / 2
+        self.is_unheard(dead_after, now)
             || self.failed_probes.and_then(|it| it.start_if_longer_than(dead_after / 2)).is_some()
+    }
+
+    fn is_unheard(&self, dead_after: Duration, now: Duration) -> bool {
+        now > self.heard_at + dead_after / 2
     }
 }
 
@@ -378,10 +384,16 @@ impl Fleet {
             (0..).map(NodeId).zip(&mut self.members).zip(&evidence.nodes)
         {
             let Some(diagnosis) = &mut member.diagnosis else { continue };
+            // A node that isn't heard can't say that its disk is well again.
+            let is_stale =
+                diagnosis.fault.calls_for_replacement() && record.is_unheard(dead_after, now);
+            if !diagnosis.fault.may_be_the_network() && !is_stale {
+                continue;
+            }
             if !evidence.is_outage() {
-                diagnosis.since = record.silence_counts_from(*diagnosis);
-                diagnosis.since = evidence.counts_from(*diagnosis, dead_after);
-            } else if evidence.outage_behind(*diagnosis, dead_after).is_some() {
+                let since = record.silence_counts_from(*diagnosis);
+                diagnosis.since = evidence.counts_from(since, dead_after);
+            } else if evidence.outage_behind(diagnosis.since, dead_after).is_some() {
                 self.cut_off.insert(node);
             }
         }
@@ -389,9 +401,10 @@ impl Fleet {
     }
 
     fn diagnose_each(&mut self, evidence: &Evidence, before: &[Option<Diagnosis>], now: Duration) {
-        for ((member, record), &before) in self.members.iter_mut().zip(&evidence.nodes).zip(before)
-        {
-            member.diagnosis = record.diagnose(before, self.settings.dead_after, now);
+        let dead_after = self.settings.dead_after;
+        for ((node, record), &before) in (0..).map(NodeId).zip(&evidence.nodes).zip(before) {
+            self.members[node.index()].diagnosis =
+                record.diagnose(before, self.cut_off.contains(&node), dead_after, now);
         }
     }
 }

@@ -50,7 +50,7 @@ impl Fault {
 
     /// Whether another node would do better. A full disk has done nothing wrong, and a bad link
     /// is as likely to be the caller's fault.
-    fn calls_for_replacement(self) -> bool {
+    pub(super) fn calls_for_replacement(self) -> bool {
         !matches!(self, Fault::CutOffFromGateways | Fault::CutOffFromPeers | Fault::Full)
     }
 

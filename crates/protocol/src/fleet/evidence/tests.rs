@@ -356,6 +356,39 @@ fn in_a_partition_a_change_still_replaces_the_retired_and_those_that_were_dead_b
     assert_eq!(watch.fleet.plan(&[], watch.now).unwrap().forecast.leaving, ["n0", "n3"]);
 }
 
+/// It is among the first back, or comes back with all the others.
+#[test]
+fn a_partition_adds_nothing_to_a_disk_fault_that_follows_it() {
+    for still_silent in [0, 8] {
+        let mut watch = Watch::new();
+        watch.run(30, 12, Behaviour::Silent);
+        for second in 0..=10 {
+            watch.step(|node| match node.0 {
+                0 => UNREADABLE,
+                other if other <= still_silent => Behaviour::Silent,
+                _ => Behaviour::Well,
+            });
+            assert_eq!(watch.fault(), Some(Fault::ReadErrors), "it counts against f at once");
+            assert_eq!(watch.fleet.is_due_for_replacement(NodeId(0), watch.now), second == 10);
+        }
+    }
+}
+
+/// Nobody can hear that the disk is well again. One that had failed for long is replaced all the same.
+#[test]
+fn nor_to_one_that_came_just_before_it() {
+    for (fault, is_due) in [(3, false), (11, true)] {
+        let mut watch = Watch::new();
+        watch.run(fault, 1, UNREADABLE);
+        for _ in 0..30 {
+            watch.run(1, 12, Behaviour::Silent);
+            assert_eq!(watch.fleet.is_due_for_replacement(NodeId(0), watch.now), is_due);
+        }
+        watch.run(1, 1, UNREADABLE);
+        assert_eq!(watch.fleet.is_due_for_replacement(NodeId(0), watch.now), is_due);
+    }
+}
+
 /// Node 0 has a fault for a while. Then no coordinator hears anybody, and then a change is due.
 #[test]
 fn a_short_outage_of_the_coordinators_adds_to_no_nodes_silence() {
