@@ -19,7 +19,7 @@ use testkit::{
     fault::Role,
     history::{Answer, Attempt, Effort, Event, Manner, Moment, Operation, Outcome, Request, Span},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::{self, Content, Reply};
 use crate::{
@@ -230,7 +230,8 @@ impl Blob {
                         self.cluster.activity.notify_waiters();
                     }
                     let under_way = request.saves().map(|_| self.uploads.clone());
-                    let call = calls::make(client, self.content.clone(), request.clone());
+                    let call =
+                        calls::make(client, self.content.clone(), request.clone(), Instant::now());
                     let call = process.spawn(call.inspect(|_| drop(under_way)));
                     let reply = timeout(ANSWER_WITHIN, call).await;
                     // The gateway carries on with it, so it may overlap the next try.

@@ -10,7 +10,7 @@ use protocol::{
     catalog::{BeginMultipart, CatalogError, CommitBlob, DropHolds, Multipart, Reference},
 };
 use testkit::history::{self, Answer, Body, Manner, Outcome, Request, Span};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// How long a slow editor pauses in the middle of an upload.
 pub const PAUSE: Duration = Duration::from_secs(3);
@@ -34,8 +34,15 @@ impl Content {
     }
 }
 
-pub async fn make(client: Arc<Client>, content: Arc<Content>, request: Request) -> Reply {
-    carry_out(&client, &content, request).await.unwrap_or_else(|error| {
+pub async fn make(
+    client: Arc<Client>,
+    content: Arc<Content>,
+    request: Request,
+    sent: Instant,
+) -> Reply {
+    // This runs on the gateway, but an editor's pause doesn't wait for one that is frozen.
+    let pause = PAUSE.saturating_sub(sent.elapsed());
+    carry_out(&client, &content, request, pause).await.unwrap_or_else(|error| {
         let outcome = match &error {
             Error::Denied(CatalogError::NoSuchBlob | CatalogError::NoSuchUpload) => {
                 Outcome::NotFound
@@ -51,13 +58,20 @@ pub async fn make(client: Arc<Client>, content: Arc<Content>, request: Request) 
     })
 }
 
-async fn carry_out(client: &Arc<Client>, content: &Content, request: Request) -> Result<Reply> {
+async fn carry_out(
+    client: &Arc<Client>,
+    content: &Content,
+    request: Request,
+    pause: Duration,
+) -> Result<Reply> {
     let (id, done) = (content.id, |body| (Answer::new(Outcome::Done, body), None));
     Ok(match request {
         Request::Upload { holder, manner: Manner::Parts, .. } => {
             certified(complete(client, content, holder).await?)
         }
-        Request::Upload { holder, manner, .. } => upload(client, content, holder, manner).await?,
+        Request::Upload { holder, manner, .. } => {
+            upload(client, content, holder, manner, pause).await?
+        }
         Request::Part { number, .. } => done(send_part(client, content, number).await?),
         Request::ListParts { .. } => {
             let (_, parts, _) = client.parts(content.multipart()).await?;
@@ -88,12 +102,13 @@ async fn upload(
     content: &Content,
     holder: String,
     manner: Manner,
+    pause: Duration,
 ) -> Result<Reply> {
     let (mut upload, half) = (client.upload().await?, content.bytes.len() / 2);
     upload.write(content.bytes.slice(..half)).await?;
     match manner {
         Manner::Cut { .. } => return Ok(Reply::default()),
-        Manner::Slow => upload.wait_for(sleep(PAUSE)).await?,
+        Manner::Slow => upload.wait_for(sleep(pause)).await?,
         Manner::Misnamed => upload.write(Bytes::from_static(b"?")).await?,
         _ => {}
     }
