@@ -130,6 +130,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-12](change-12.md), check-8, E4 | fixed | A node in maintenance lost slices | `a_node_in_maintenance_keeps_its_slices` | a less even plan meanwhile |
 | [change-14](change-14.md) | fixed | Three restarts passed for a crash loop | `a_join_whose_answer_was_lost_is_not_taken_for_a_restart` | a field in `Join` |
 | [change-16](change-16.md) | fixed | A node in maintenance got a neighbour replaced | `a_node_in_maintenance_that_fills_its_domain_gets_no_neighbour_replaced` | its domain is thinned later |
+| [change-16b](change-16b.md) | fixed | The same, if it only nearly filled its domain | `pins_take_no_other_nodes_last_slice` | its domain is thinned later |
 | [check-9](check-9.md) | fixed | A frozen coordinator got a healthy node called dead | `a_server_that_refuses_late_is_asked_again_while_the_last_is_silent` | an extra heartbeat now and then |
 | [check-11](check-11.md) | fixed | A gateway's memory grew with its cores | `a_gateway_keeps_to_its_memory_however_many_cores_it_has` | 32 cores take 2.3 GB; slower at its bound |
 | [ledger-2](ledger-2.md) | fixed | Months of deletions stopped the cluster | `uploads_go_on_while_the_next_blob_to_delete_cannot_be_found` | a migration |

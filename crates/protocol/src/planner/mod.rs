@@ -150,6 +150,7 @@ fn balance(
     fresh: usize,
 ) -> Option<Vec<Vec<NodeId>>> {
     let mut start = Table::new(shares, volumes, fresh);
+    let has_pins = shares.nodes.iter().any(|node| node.is_pinned);
     // Shares are in slices, so that a plan doesn't change as volumes fill. Bytes come in only
     // here: a node that would overflow is allowed fewer slices, and the plan is made again.
     while start.has_room() {
@@ -158,7 +159,7 @@ fn balance(
         cycles::cancel(&mut table);
         if !table.is_within_bounds() {
             // Pinned nodes may hold so much that too little is left for the others' shares.
-            if shares.nodes.iter().any(|node| node.is_pinned) && start.excuse_the_short() {
+            if has_pins && start.excuse_the_short() {
                 continue;
             }
             return None;
@@ -174,7 +175,7 @@ fn balance(
                 fits = false;
             }
         }
-        if fits {
+        if fits && !(has_pins && start.spare_those_emptied_in(&table)) {
             return Some(numbering::choose(code, &table, volumes, &handovers));
         }
     }

@@ -91,12 +91,32 @@ impl Table {
             (node.least, node.most, node.may_keep) = (held, held, usize::MAX);
         }
         // If they fill their domain, thinning it would take every slice from its other nodes.
-        for (domain, bounds) in self.domains.iter().enumerate() {
-            let old = domain * self.volumes..domain * self.volumes + self.first_fresh;
-            if self.pinned[old.clone()].iter().all(|&shards| usize::from(shards) >= bounds.limit) {
-                self.pinned[old.clone()].copy_from_slice(&self.domain_counts[old]);
+        for domain in 0..self.domains.len() {
+            let pinned = &self.pinned[domain * self.volumes..][..self.first_fresh];
+            if pinned.iter().all(|&shards| usize::from(shards) >= self.domains[domain].limit) {
+                self.leave_unthinned(domain);
             }
         }
+    }
+
+    /// Leaves each domain unthinned in which a plan from this table has taken all of a node's slices,
+    /// though that is to stay. Says whether that is new.
+    pub fn spare_those_emptied_in(&mut self, planned: &Table) -> bool {
+        let mut is_new = false;
+        for (at, node) in planned.nodes.iter().enumerate() {
+            if node.most > 0 && self.held(at) > 0 && planned.held(at) == 0 {
+                is_new |= self.leave_unthinned(node.domain);
+            }
+        }
+        is_new
+    }
+
+    /// Lets a domain go on holding what it has of the old volumes. Says whether that is new.
+    fn leave_unthinned(&mut self, domain: usize) -> bool {
+        let old = domain * self.volumes..domain * self.volumes + self.first_fresh;
+        let is_new = self.pinned[old.clone()] != self.domain_counts[old.clone()];
+        self.pinned[old.clone()].copy_from_slice(&self.domain_counts[old]);
+        is_new
     }
 
     /// Lets the nodes that may gain stay short of their shares. Says whether that is new.

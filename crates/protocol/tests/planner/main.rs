@@ -2,6 +2,8 @@
 
 mod fleet;
 
+use std::collections::BTreeSet;
+
 use fleet::{Fleet, TB, a_year_of_churn, tally};
 use proptest::{collection::vec, prelude::*};
 use protocol::{
@@ -322,5 +324,30 @@ fn pins_make_no_plan_impossible_and_take_no_domain_past_f() {
                 assert!(shards <= f.max(had.get(domain).copied().unwrap_or(0)), "seed {seed}");
             }
         }
+    }
+}
+
+/// The racks were too few, and now are enough. Thinning one falls on those that aren't pinned.
+#[test]
+fn pins_take_no_other_nodes_last_slice() {
+    for seed in 0..1500 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut fleet = Fleet::new(6, 1);
+        fleet.add_uneven(random.random_range(7..12), random.random_range(3..6), random);
+        fleet.change().unwrap();
+        let away = *fleet.nodes.keys().next().unwrap();
+        fleet.add_uneven(random.random_range(3..9), 12, random);
+        let holders = |pins: bool| {
+            let candidates = fleet.candidates().into_iter().map(|it| {
+                let is_pinned = pins && it.id == away;
+                Candidate { may_gain: !is_pinned, is_pinned, ..it }
+            });
+            let planned = plan(fleet.code, &Vec::from_iter(candidates), &fleet.volumes);
+            BTreeSet::from_iter(planned.unwrap().into_iter().flatten())
+        };
+        let (pinned, unpinned) = (holders(true), holders(false));
+        let mut before = fleet.volumes.iter().flat_map(|it| &it.holders);
+        let gone = before.find(|it| unpinned.contains(it) && !pinned.contains(it));
+        assert_eq!(gone, None, "seed {seed}");
     }
 }
