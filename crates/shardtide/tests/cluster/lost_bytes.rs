@@ -17,9 +17,7 @@ use reqwest::{
 };
 use serde_json::json;
 
-use crate::harness::{
-    Blob, Cluster, DEAD_AFTER, Running, SMALL, assert_try_later, eventually, nodes, shell,
-};
+use crate::harness::{Blob, Cluster, Running, SMALL, assert_try_later, eventually, nodes, shell};
 
 /// Empties the first nodes, and has them rejoin. Three leave every stripe readable, and eight none.
 fn empty(cluster: &Cluster, count: usize) {
@@ -161,10 +159,8 @@ fn previous_holders_that_start_empty_count_against_f_and_keep_what_they_later_fi
     cluster.begin_held_change();
     previous_holders.iter().for_each(|name| cluster.snapshot(name, &cluster.path(name)));
     cluster.wipe(&previous_holders);
-    cluster.start(&previous_holders);
+    cluster.start_and_await_reports(&previous_holders);
     cluster.await_state(&previous_holders, NodeState::Retiring);
-    // Until its first report any restart counts.
-    thread::sleep(DEAD_AFTER);
     eventually("it is known", || cluster.status().margin_shards <= -300);
     cluster.run("maintenance node-19 --for 1m").fails(1, "would be away");
 

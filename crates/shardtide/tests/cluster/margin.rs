@@ -41,9 +41,7 @@ fn an_old_disk_in_mid_handoff_counts_against_f(name: &str) {
     eventually("a handoff alone is no failure", || cluster.status().margin_shards == 100);
 
     cluster.swap_disk(name, &cluster.path(name));
-    cluster.start(&[name.into()]);
-    // Until its first report any restart counts.
-    sleep(DEAD_AFTER);
+    cluster.start_and_await_reports(&[name.into()]);
     eventually("it shows", || cluster.status().margin_shards == 50);
     assert!(cluster.status().changing && cluster.node(name).fault.is_none());
     cluster.let_finish();

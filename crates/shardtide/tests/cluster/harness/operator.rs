@@ -1,9 +1,14 @@
 //! An operator, who changes the fleet and asks how it is, by the command line.
 
 use protocol::{
+    CommitNumber,
+    fleet::Member,
     fsck::Fsck,
     report::{NodeState, NodeStatus, Status},
+    to_coordinator::Watch,
 };
+use tokio::runtime::Runtime;
+use wire::Network;
 
 use super::{Blob, Cluster, Ran, eventually, wait_for};
 
@@ -39,6 +44,29 @@ impl Cluster {
     #[track_caller]
     pub fn start(&self, names: &[String]) {
         self.driver.start(names).unwrap();
+    }
+
+    /// Starts nodes, and waits until the ledger has their first reports. Until then any restart
+    /// counts against f, and `status` doesn't tell that from a disk that lacks something.
+    #[track_caller]
+    pub fn start_and_await_reports(&self, names: &[String]) {
+        let (runtime, secrets) = (Runtime::new().unwrap(), self.secret().parse().unwrap());
+        let watch = Watch { known: CommitNumber(0), at_once: true };
+        let ask = async || Network::new(&secrets).peer(&self.coordinator()).call(&watch).await;
+        let members = || -> Option<Vec<Member>> {
+            let view = runtime.block_on(ask()).ok()??;
+            let named = view.fleet.members.iter().filter(|it| names.contains(&it.profile.name));
+            Some(named.cloned().collect())
+        };
+        let before = wait_for("the coordinator answers", members);
+        assert_eq!(before.len(), names.len());
+        self.start(names);
+        let has_reported = |(now, before): (&Member, &Member)| {
+            now.incarnation > before.incarnation && now.report_version > 0
+        };
+        eventually("they have reported", || {
+            members().is_some_and(|now| now.iter().zip(&before).all(has_reported))
+        });
     }
 
     /// Retires these nodes and adds as many, which it names. The epoch stays.
