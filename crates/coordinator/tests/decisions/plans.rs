@@ -56,9 +56,20 @@ async fn a_change_has_the_bound_that_its_plan_told() {
     assert!(desk.ask(&PlanEpoch).await.bound_seconds > told + 1.0, "the next goes by new figures");
 }
 
-/// Seven nodes of ten fall silent, where f is 2. The machines of two say that they are gone.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn in_an_outage_a_change_replaces_only_nodes_that_are_known_to_be_gone() {
+    assert_eq!(first_to_stay_in_an_outage(Advance::default()).await, Some(2));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unless_it_is_told_to_trust_the_ledger() {
+    let advance = Advance { trust_ledger: true, ..Advance::default() };
+    assert_eq!(first_to_stay_in_an_outage(advance).await, Some(7));
+}
+
+/// Seven nodes of ten fall silent, where f is 2. The machines of two say that they are gone. Each
+/// change needs a fleet of its own, since it may end the outage.
+async fn first_to_stay_in_an_outage(advance: Advance) -> Option<u32> {
     let db = Scratch::sqlite();
     let desk = Desk::open(&db, Duration::from_secs(6)).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -90,11 +101,8 @@ async fn in_an_outage_a_change_replaces_only_nodes_that_are_known_to_be_gone() {
 
     server.abort();
     let is_settled = |it: Fleet| it.nodes().all(|(node, it)| it.is_dead() == (node.0 < 7));
-    for (trust_ledger, first_to_stay) in [(false, 2), (true, 7)] {
-        beat_until(&nodes[7..], is_settled).await;
-        desk.ask(&Advance { from: None, supersede: true, trust_ledger }).await;
-        let fleet = desk.fleet().await;
-        let holders = fleet.committee.iter().flatten().map(|it| it.holder.0);
-        assert_eq!(holders.min(), Some(first_to_stay));
-    }
+    beat_until(&nodes[7..], is_settled).await;
+    desk.ask(&Advance { supersede: true, ..advance }).await;
+    let fleet = desk.fleet().await;
+    fleet.committee.iter().flatten().map(|it| it.holder.0).min()
 }

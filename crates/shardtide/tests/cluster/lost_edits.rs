@@ -3,10 +3,16 @@
 use std::{collections::BTreeMap, fs, thread};
 
 use ledger::testing::Scratch;
-use protocol::{catalog::BlobReferences, report::NodeState};
+use protocol::{
+    Memo,
+    catalog::BlobReferences,
+    report::{Forecast, NodeState},
+};
 use rand::{random, random_range};
 use reqwest::Method;
 use serde_json::Value;
+use store::{OsDisk, Store};
+use tempfile::TempDir;
 
 use crate::harness::{Blob, Cluster, Ledger, SMALL, eventually, nodes, shell, wait_for};
 
@@ -63,9 +69,22 @@ fn restore_and_rebuild(db: &Scratch, cluster: &Cluster) {
     assert_eq!(report["lacks_edits"], false);
 }
 
+/// Read from a copy of its identity files, since the node is running.
+fn memo_of(cluster: &Cluster, name: &str) -> Memo {
+    let (data_dir, copy) = (cluster.process(name).data_dir, TempDir::new().unwrap());
+    for file in ["identity-0", "identity-1"] {
+        fs::copy(data_dir.join(file), copy.path().join(file)).unwrap();
+    }
+    Store::open(OsDisk::new(copy.path().to_owned()), name).unwrap().memo()
+}
+
 #[test]
 fn names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore() {
     let (db, cluster) = up(Ledger::Sqlite, "");
+    // `local up` may return a heartbeat before that. The second rebuild counts no node without one.
+    eventually("every node has its memo", || {
+        nodes(0..4).iter().all(|name| memo_of(&cluster, name) != Memo::default())
+    });
     put(&cluster, "", "reels");
     put(&cluster, "-d rough", "reels/master");
     let leaked = cluster.run("token create leaked --role admin").ok();
@@ -113,9 +132,19 @@ fn an_answer_that_changed_nothing_covers_the_edits_that_were_never_answered() {
     assert!(!works(&cluster, &leaked) && works(&cluster, &direct));
 }
 
-/// Each copy has half of the nodes, and replaces the other half. Both lease the same stripe numbers.
 #[test]
 fn a_rebuild_recovers_what_two_copies_of_the_ledger_confirmed_after_different_switches() {
+    two_copies_are_rebuilt_into_one([0, 0]);
+}
+
+/// The other's nodes then look as if they had missed a whole change.
+#[test]
+fn so_it_does_if_one_copy_has_made_more_changes() {
+    two_copies_are_rebuilt_into_one([1, 0]);
+}
+
+/// Each copy has half of the nodes, and replaces the other half. Both lease the same stripe numbers.
+fn two_copies_are_rebuilt_into_one(further_changes: [usize; 2]) {
     let (db, cluster) = up(Ledger::Sqlite, "");
     let mut blobs = vec![Blob::random(100_000)];
     cluster.put(&blobs[0]);
@@ -131,11 +160,15 @@ fn a_rebuild_recovers_what_two_copies_of_the_ledger_confirmed_after_different_sw
         cluster.start(&halves[side]);
         cluster.await_state(&halves[other], NodeState::Dead);
         // After a restart of everything, a node is due for replacement a little later than it is dead.
+        eventually("they are due", || {
+            cluster.operate("epoch plan").json::<Forecast>().leaving == halves[other][..2]
+        });
         eventually("they are replaced", || {
             cluster.operate("epoch advance --supersede").ok();
             halves[other].iter().all(|name| cluster.node(name).unready_slices == 0)
         });
         cluster.await_finish();
+        (0..further_changes[side]).for_each(|_| cluster.change());
         let blob = Blob::random(100_000);
         wait_for("it is saved", || {
             cluster.try_put(&blob).ok().filter(|it| it.status().is_success())
