@@ -9,3 +9,5 @@
 **Test.** `but_it_does_if_the_coordinator_has_missed_a_revocation` failed before.
 
 **Cost.** In that state every first read of a blob by its ID gets 503, until the lock is free. `status`, and a blob that the gateway serves from memory, still take the token until then.
+
+**An independent check,** by reading, found no way round it. A gateway whose check goes to the other coordinator keeps its old tokens until its next view, for about 2 s.

@@ -10,7 +10,7 @@ use protocol::{
 
 use crate::{
     restored::{BLOB, says_restored},
-    rig::{Desk, NEVER, NODES, cluster, eventually, hold_lock},
+    rig::{Desk, NEVER, NODES, cluster, eventually, heartbeat, hold_lock},
 };
 
 on_both_databases!(
@@ -185,6 +185,22 @@ async fn but_it_does_if_the_coordinator_has_missed_a_revocation() {
     locker.kill().unwrap();
     locker.wait().unwrap();
     assert_eq!(answer.ok(), None);
+}
+
+/// The marks should show it first. This is the second line of defence.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_warns_if_a_node_has_seen_the_ledger_forget_stripes() {
+    let db = Scratch::sqlite();
+    let [desk, _] = cluster(&db, NEVER).await;
+    let node = desk.start_node(0).await;
+    eventually(async || {
+        let vitals = Vitals { forgotten_stripes: 3, ..Vitals::default() };
+        beat(&desk, Heartbeat { vitals, ..heartbeat(node) }).await;
+        let warning = "The ledger has gone back: it doesn't remember dropping 3 or more stripes";
+        let status = desk.call(&GetStatus).await;
+        status.is_ok_and(|status| status.warnings.iter().any(|it| it.starts_with(warning)))
+    })
+    .await;
 }
 
 /// Tries until the coordinator isn't too busy to answer.

@@ -54,14 +54,15 @@ fn a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob() {
     // Over 2f shards will move, so the ledger will have forgotten who holds them.
     cluster.replace(&nodes(0..6));
     let stored = |who: &str| cluster.gauge(who, "stored_bytes", "");
-    let mut before = 0;
+    let held = || Vec::from_iter(nodes(6..26).iter().map(|it| stored(it)));
+    let mut before = vec![];
     let all = go_back(&db, &cluster, || {
         cluster.change();
         blobs.extend(cluster.fill());
         cluster.await_healed(&blobs);
         cluster.await_state(&nodes(0..6), NodeState::Retired);
         eventually("the leavers are empty", || nodes(0..6).iter().all(|it| stored(it) == 0));
-        before = stored("node-25");
+        before = held();
         nodes(0..26)
     });
     assert_try_later(cluster.get(&blobs[5]));
@@ -71,7 +72,7 @@ fn a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob() {
     cluster.local(&format!("start {}", all.join(" ")));
     eventually("it is noticed", || cluster.log("coordinator-1").contains("ledger rebuild"));
     assert_try_later(cluster.get(&blobs[5]));
-    assert_eq!(stored("node-25"), before);
+    assert!(held().iter().zip(&before).all(|(now, then)| now >= then), "{:?} of {before:?}", held());
 
     cluster.run("ledger rebuild --dir cluster").ok();
     cluster.read_back(&blobs);
