@@ -2,9 +2,10 @@
 
 One page for each design decision: the problem, what was tried, what was measured, and what failed.
 A page tells of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) tells of it as it is.
+*The brief* is the archive's requirements, which the README's [promises](../README.md#what-it-promises) restate. *The referee* is the independent load checker of the [benchmarks](../docs/benchmarks.md).
 
 [bugs](bugs/README.md) has the table of every bug that was known at 6b9345b or found since, fixed or open. Most have a page: how it showed, its cause, its fix, its test and the cost.
-The worst of the open ones are in the README's [known issues](../README.md#known-issues). [patches](patches) has the changes that fixes made necessary to the independent checks.
+The open ones are in the README's [known issues](../README.md#known-issues). [patches](patches) has the changes that fixes made necessary to the independent checks.
 
 **Coding and storing**
 

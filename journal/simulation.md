@@ -50,7 +50,7 @@ That commit is from before extents and the grid code. Earlier, two seeds gave th
 **No commit since extents and the grid has had 5,000 seeds without a failure.** None of those 24,000 seeds lost data or gave wrong bytes. Three of the runs were
 stopped by the clock, and leave out the 96 to 184 seeds that were then running.
 
-- **Still open: repair meets unreachable nodes one timeout after another.** In seed 319187 of 23525b1 a restarted successor took 6 s to rebuild a few hundred bytes beside two nodes that
+- **[Fixed since](bugs/change-8.md): repair meets unreachable nodes one timeout after another.** In seed 319187 of 23525b1 a restarted successor took 6 s to rebuild a few hundred bytes beside two nodes that
   couldn't be called, and the change took 12.5 s of 11.5. The late holder of the earlier run looked the same. The cause is read from the logs, and not proved.
 - In seed 303061 a healthy node was replaced. A lagging coordinator had refused its heartbeat, and it seems then to have waited 3 s for a frozen one. With the fix for that, 1,550 more seeds passed.
 
@@ -101,7 +101,7 @@ That fix now has [a small test](bugs/untested-fixes.md). Deleting blobs all thro
 
 Seed 37 of d85e5aa was a false alarm: the judge took two sick nodes of unequal size to hold an even share in every volume. It is now told what each holds of each volume. A review rejected a first fix, which told it only the fewest, as looser than the old check.
 
-It also showed these, which stay:
+It also showed these, which stayed until 6b9345b. The [table of bugs](bugs/README.md) says what became of them:
 
 - [Fixed since](bugs/sqlite-lock.md): seed 207 of `busy-ledger` fails on 5f49548, as the only one of 200: load alone makes two nodes dead, with a dead-after of 2 s. Probably two coordinators in turn took their heartbeats, and then couldn't get SQLite's lock.
 - A previous holder that restarts forgets the rot that it had found. With a repair rate far below the rate of uploads, and rot and `fsck` every few seconds, one change took 224 s of 219.

@@ -21,7 +21,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-19b](change-19b.md) | open on hard disks | Healing two epochs' rot outlasts the bound | `healing_two_epochs_of_rot_at_once_makes_no_change_late` | on flash, some reads bypass the cache |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | a fix didn't help |
-| [C5](C5.md) | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
+| [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
 | [C7](C7.md) | open | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | no fix built |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | no fix was built |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
@@ -67,8 +67,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
 | [change-20](change-20.md) | fixed | A dead node that restarted counted as well, though nobody could call it | `a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called` | one probe when a dead node joins |
-| [E5a](E5a.md) | fixed | An operator's change in a partition replaced healthy nodes | `an_operators_change_in_a_partition_replaces_no_healthy_node` | machines with over 2f shards that are off must be retired |
-| [E5b](E5b.md) | fixed | A short outage of the coordinators added to a node's silence | `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence` | a dead node is replaced that much later |
+| [E5a](E5a.md), E5 | fixed | An operator's change in a partition replaced healthy nodes | `an_operators_change_in_a_partition_replaces_no_healthy_node` | machines with over 2f shards that are off must be retired |
+| [E5b](E5b.md), E5 | fixed | A short outage of the coordinators added to a node's silence | `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence` | a dead node is replaced that much later |
 | [E5c](E5c.md) | fixed | A partition made a short disk fault count as a long one | `a_partition_adds_nothing_to_a_disk_fault_that_follows_it` | such a disk is replaced up to dead-after later |
 | [change-21](change-21.md) | fixed | `epoch advance` gave another bound than `epoch plan` told | `a_change_has_the_bound_that_its_plan_told` | a plan writes to the ledger |
 | [sqlite-lock](sqlite-lock.md) | fixed | Behind a busy SQLite ledger, well nodes and coordinators were called dead | `a_coordinator_that_is_never_idle_does_not_keep_another_from_the_lock` | a twentieth of a saturated coordinator's time |
@@ -77,7 +77,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [false-alarm](false-alarm.md) | fixed | The log called stripes lost that were not | `a_loss_is_an_error_only_once_it_has_stood_and_only_once` | the alarm is 10 s later |
 | [called-lost](called-lost.md) | fixed | After a partition of the coordinators, sound blobs were called lost, with advice to delete them | `a_blob_is_not_called_lost_because_the_view_calls_its_nodes_dead` | beyond f, up to 5 s for a verdict |
 | [A8](A8.md) | fixed | A lost blob passed for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | its page of an S3 listing gets 503 |
-| [A10](A10.md) | fixed | Without the ledger a gateway served deleted blobs | `without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted` | a round trip in an outage |
+| [A10](A10.md) | fixed | Without the ledger a gateway served deleted blobs | `without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted` | a round trip in an outage, and then 503 for a blob that was deleted and uploaded again |
 | [gateway-3](gateway-3.md) | fixed | `put -r` left files out | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | a second `stat` of each file |
 | [gateway-4](gateway-4.md) | fixed | `put` saved only the start of a file | `put_fails_if_the_file_changes_while_it_is_being_saved` | a `chmod` meanwhile fails it too |
 | [gateway-5](gateway-5.md) | fixed | A resumed PUT replaced an object with its tail | `test_the_tail_of_a_file_is_not_taken_for_the_whole` | `Content-Range` is refused |
@@ -179,7 +179,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [simulator-6b](simulator-6b.md) | fixed | The same, at a few KB/s | `new_holders_receive_little_more_than_they_store_however_low_the_rate` | none from 64 KB/s |
 | [store-7](store-7.md) | fixed | Flash opened as `hdd` stopped repairing | `a_release_does_not_stop_repairs_after_a_change_from_flash_to_hdd` | holes are punched back to back |
 | [store-9](store-9.md) | fixed | On hard disks deletions held repair up | `repairs_wait_neither_for_removals_of_other_slivers_nor_for_their_space` | an upload waits behind a step of each |
-| [storm-1](storm-1.md) | fixed; hard-disks has yet to be run again on a quiet machine | On hard disks Red Stuff missed its bound | `a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents` | editors wait behind repair more often |
+| [storm-1](storm-1.md) | fixed; the workload `hard-disks` has yet to pass at full size | On hard disks Red Stuff missed its bound | `a_hard_disk_is_scanned_in_one_request_for_neighbouring_extents` | editors wait behind repair more often |
 | [storm-2](storm-2.md) | fixed | The bound took an untimed disk for fast | `the_disks_have_been_timed_before_a_change_with_data_is_planned` | 1.6% more I/O; longer bounds on slow disks |
 | [C4](C4.md) | fixed | The bound went by no disk's writes | `a_disk_is_timed_by_the_repairs_that_it_stores` | slow writes lengthen all of T |
 | [recovery-6c](recovery-6c.md) | fixed; not run at size | A rebuild's change had no time for the record of edits | `the_change_that_a_rebuild_begins_has_time_for_the_record` | a longer bound; a scan of the record |

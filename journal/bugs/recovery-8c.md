@@ -15,7 +15,7 @@ If the ledger has lost a switch too, it names an older committee, whose nodes sh
 
 **Tests.** `nor_while_too_few_nodes_answer_to_show_that`, `the_nodes_that_have_a_blob_are_enough_to_read_it_and_have_every_revocation`, `the_check_of_a_reads_token_does_not_need_the_lock`.
 
-**Cost.** A new call, which saves a transaction a second on each gateway. A revocation takes a round for each volume, and two in a change. If one of those sets has under 2f + 1 shards that can write it gets 503, and takes effect all the same.
+**Cost.** A new call, which saves a transaction a second on each gateway. A revocation takes a round for each volume, and two while it has previous holders. If one of those sets has under 2f + 1 shards that can write it gets 503, and takes effect all the same.
 With over 2f shards down in every volume, `HEAD`, a certificate and an empty blob get 503 too: after 2 s, or 10 to 20 if the nodes are frozen. A blob's health is still given.
 
 **An independent check** found that reads by ID had come to need the ledger's lock. With two coordinators the nodes often have a commit that one of them has yet to hear of, and checking it took a transaction.

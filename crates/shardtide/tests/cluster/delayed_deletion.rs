@@ -72,7 +72,11 @@ fn a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob() {
     cluster.local(&format!("start {}", all.join(" ")));
     eventually("it is noticed", || cluster.log("coordinator-1").contains("ledger rebuild"));
     assert_try_later(cluster.get(&blobs[5]));
-    assert!(held().iter().zip(&before).all(|(now, then)| now >= then), "{:?} of {before:?}", held());
+    assert!(
+        held().iter().zip(&before).all(|(now, then)| now >= then),
+        "{:?} of {before:?}",
+        held()
+    );
 
     cluster.run("ledger rebuild --dir cluster").ok();
     cluster.read_back(&blobs);
