@@ -28,10 +28,13 @@ async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch)
     let mut joined = desk.join(0, dir(view.commit_number)).await.unwrap();
 
     // A heartbeat's high-water mark counts from the next liveness update, and nothing shows when
-    // that has happened.
+    // that has happened. The update that takes in a join drops the heartbeats from before it, so the
+    // node goes on sending them, as a real one does.
     eventually(async || {
-        desk.heartbeat(joined).await.unwrap();
-        sleep(Duration::from_secs(2)).await;
+        for _ in 0..8 {
+            desk.heartbeat(joined).await.unwrap();
+            sleep(Duration::from_millis(400)).await;
+        }
         desk.join(0, dir(joined.commit_number)).await.unwrap();
         assert_eq!(desk.fleet().await.margin(), 2);
         joined = desk.join(0, dir(CommitNumber(0))).await.unwrap();
