@@ -53,6 +53,9 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-4](recovery-4.md) | fixed | A rebuild took a root from one node | `a_stripe_has_the_root_that_most_of_its_shards_have_and_the_others_lack_it` | every node reads all its entries |
 | [recovery-4b](recovery-4b.md) | fixed | A stray on an old disk passed for the stripe | `a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_has_healed` | a round of marks for each lease |
 | [recovery-6](recovery-6.md), A4 | fixed | A restore lost names, and revived tokens | `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` | **every edit waits for the nodes;** a migration |
+| [recovery-6d](recovery-6d.md) | fixed | A rebuild replayed a false condition's edit, or a revoked token's | `no_rebuild_replays_a_deletion_that_only_a_ledger_which_had_gone_back_would_allow` | a shared round before each put to a name and each deletion |
+| [recovery-6e](recovery-6e.md) | fixed | After a restore a valid token got 401, and making it again destroyed it | `a_token_that_a_restore_has_lost_is_neither_called_wrong_nor_replaced` | past 2f a wrong token gets 503 |
+| [completed-again](completed-again.md) | fixed | A repeated multipart completion got 200 for a lost blob | `a_completion_that_is_repeated_after_its_blob_was_lost_does_not_succeed` | a shared round |
 | [recovery-8](recovery-8.md), check-1, check-2, A1 | fixed | A ledger that went back denied and deleted blobs | `a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob` | **a round to the nodes for each denial,** or 503; a migration |
 | [recovery-8b](recovery-8b.md) | fixed | Such a ledger served a name's old value | `a_name_does_not_show_its_old_value_before_any_node_is_heard` | a shared round for each S3 read and upload |
 | [recovery-8c](recovery-8c.md) | fixed | A read by ID went on unchecked if the nodes were silent | `nor_while_too_few_nodes_answer_to_show_that` | a revocation goes to every volume; a new call |
@@ -139,6 +142,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [ledger-6](ledger-6.md) | fixed | DeleteBucket scanned every name | `no_decision_scans_the_names_whatever_the_statistics_say` | a statement in each transaction |
 | [ledger-batches](ledger-batches.md) | fixed | Batch deletions held uploads up | `an_edit_passes_hundreds_of_batch_deletions` | four batches at a time |
 | [recovery-5](recovery-5.md) | fixed | A hung disk hung the rebuild | `a_disk_that_hangs_does_not_hang_the_rebuild` | none |
+| [recovery-6f](recovery-6f.md) | fixed; not run at size | After a rebuild with no backup, writes waited for the whole record to be sent again | `only_the_last_rows_are_left_for_the_next_edit_to_save` | none |
 | [recovery-10](recovery-10.md), check-4, D1 | fixed | On SQLite a frozen coordinator stopped all writes | `a_coordinator_freezes_in_a_transaction_on_sqlite` | a child process, on SQLite |
 | [gateway-1](gateway-1.md) | fixed | One JSON body took gigabytes | `json_that_comes_a_byte_at_a_time_takes_little_memory` | JSON of at most 256 KiB |
 | [gateway-2](gateway-2.md) | fixed | Abandoned reads swamped the nodes | `abandoned_reads_ask_the_nodes_for_no_more_than_there_is_memory_for` | fewer small reads at once |

@@ -10,7 +10,7 @@ A revocation needs no order, since it always wins.
 
 **Tests.** `nor_any_deletion`, `nor_any_hold`. `a_rebuild_recovers_what_two_copies_of_the_ledger_confirmed_after_different_switches` tests what had only been claimed, and found nothing.
 
-**Cost.** Those edits wait for one more shared round: 5 ms on 20 nodes, and a second while over f shards are silent and not yet dead. With over 2f shards of volume 0 down they get 503, and take effect all the same.
+**Cost.** Those edits wait for one more shared round: 5 ms on 20 nodes, and a second while over f shards are silent and not yet dead. With over 2f shards of volume 0 down they get 503, and take effect all the same, but for [deletions](recovery-6d.md) and [new tokens](recovery-6e.md).
 
 ## What no design could avoid
 

@@ -7,7 +7,7 @@ use protocol::{
     Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
     catalog::{
         Answer, Bucket, CatalogError, CommitBlob, CommittedBlob, CreateBucket, DeleteBucket,
-        DeleteObjects, Duplicate, Edit, Idempotent, NewKey, Question, Reference, Source,
+        DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, NewKey, Question, Reference, Source,
     },
     edits::FindEdit,
     to_coordinator::{Certify, GetCertificate, RevokeToken},
@@ -75,22 +75,39 @@ impl Client {
         denies: impl Fn(&Answer<E::Outcome>) -> bool,
     ) -> Result<E::Outcome> {
         let edit = self.with_key(edit).await?;
-        self.saved(&edit, self.decide(&edit, denies).await).await
+        let destroys = matches!(E::KIND, DeleteObjects::KIND | DropHolds::KIND);
+        self.saved(&edit, self.decide(&edit, destroys, denies).await).await
     }
 
     async fn with_key<E: Edit>(&self, edit: E) -> Result<Idempotent<E>> {
         Ok(as_requested(self.call_with_retries(&NewKey {}).await?, edit))
     }
 
+    /// A rebuild replays whatever a ledger has committed, even one that had gone back. So an edit
+    /// that `destroys` a name's value or a hold brings the nodes' marks, and its condition and its
+    /// token are not judged by such a ledger.
+    ///
     /// A denial is asked for again with the nodes' marks. The ledger that gave it has kept the
     /// answer, and any other decides anew.
     async fn decide<E: Edit + Clone>(
         &self,
         edit: &Idempotent<E>,
+        destroys: bool,
         denies: impl Fn(&Answer<E::Outcome>) -> bool,
     ) -> Result<E::Outcome> {
-        let answer = self.call_with_retries(edit).await?;
-        Ok(if denies(&answer) { self.call_vouched_with_retries(edit).await? } else { answer }?)
+        let lane = Lane::of::<Idempotent<E>>();
+        let (answer, may_deny) = match destroys {
+            true => with_retries(|| self.call_after_hearing(Need::Read, lane, edit)).await?,
+            false => (self.call_with_retries(edit).await?, false),
+        };
+        if may_deny || !denies(&answer) {
+            return Ok(answer?);
+        }
+        Ok(self.call_vouched_with_retries(edit).await??)
+    }
+
+    async fn decide_blob(&self, edit: &Idempotent<CommitBlob>) -> Result<CommittedBlob> {
+        self.decide(edit, matches!(edit.1.reference, Reference::Name(_)), is_absence).await
     }
 
     /// Gives an edit's outcome once that would outlive the ledger. So it does a refusal, from which
@@ -135,7 +152,7 @@ impl Client {
     /// Gives a blob a hold or a name, on which the editor can rely from then on.
     pub async fn commit_blob(&self, commit_blob: CommitBlob) -> Result<CommittedBlob> {
         let edit = self.with_key(commit_blob).await?;
-        self.confirm_blob(&edit, self.decide(&edit, is_absence).await).await
+        self.confirm_blob(&edit, self.decide_blob(&edit).await).await
     }
 
     /// Gives what the ledger has decided about a blob, once an editor may be told.
@@ -148,6 +165,15 @@ impl Client {
         self.found.forget(edit.1.id);
         self.replicate_mark_of_the_only_ledger(committed.moment.commit_number).await?;
         Ok(committed)
+    }
+
+    /// For the retry of a request that has committed this blob, and may have got no further.
+    pub async fn confirm_again(self: &Arc<Self>, id: ContentId) -> Result<()> {
+        let Some((_, moment)) = self.call(&GetCertificate(id)).await? else {
+            return Err(self.why_absent(id).await);
+        };
+        self.replicate_mark_of_the_only_ledger(moment.commit_number).await?;
+        self.check_not_lost(id).await
     }
 
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {
@@ -191,7 +217,7 @@ impl Staged {
                 Source { stripes, upload: self.claim.id, multipart, last: self.quorum, duplicate };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
             let edit = self.client.with_key(commit_blob).await?;
-            match self.client.decide(&edit, is_absence).await {
+            match self.client.decide_blob(&edit).await {
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
                     self.last.recover_from(retry_reason).await?
                 }

@@ -121,8 +121,12 @@ impl Coordinator {
             return Err(RpcError::unavailable("this is another cluster's ledger"));
         }
         self.require_commits(marks).await?;
+        // An edit would stand, though its answer was held back.
+        if self.ledger.cache().view().fleet.epoch > epoch {
+            return Ok(None);
+        }
         let answer = answer.await?;
-        // Only now, since the answer's transaction may be the first to find a switch.
+        // Again, since the answer's transaction may be the first to find a switch.
         Ok((self.ledger.cache().view().fleet.epoch == epoch).then_some(answer))
     }
 

@@ -88,8 +88,7 @@ impl Archive {
             Ok((object, _))
                 if object.multipart == Some(target.id) && is_asked(&object, request) =>
             {
-                // That try may have ended before the nodes had stored its high-water mark (rule 6).
-                self.client.certificate(object.blob).await?;
+                self.client.confirm_again(object.blob).await?;
                 Ok(Some(object))
             }
             _ => Ok(None),

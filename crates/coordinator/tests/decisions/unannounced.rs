@@ -4,7 +4,7 @@
 use ledger::{on_both_databases, testing::Scratch};
 use protocol::{
     Call, CommitNumber, Epoch, Grant, Marks, Role, TokenHash,
-    catalog::{CatalogError, GetReferences, Idempotent, ListBuckets},
+    catalog::{Bucket, CatalogError, CreateBucket, GetReferences, Idempotent, ListBuckets},
     to_coordinator::*,
 };
 
@@ -20,6 +20,7 @@ on_both_databases!(
     a_higher_mark_of_the_lost_history_does_not_stand_for_an_upload,
     a_coordinator_that_saw_the_lost_commits_notices_however_far_others_have_gone,
     testimony_counts_only_from_this_epochs_replicas,
+    no_edit_is_made_on_the_testimony_of_an_earlier_epoch,
     an_idle_ledger_commits_for_garbage_and_enough_nodes_must_vouch_for_that,
     what_is_too_old_to_check_is_neither_an_alarm_nor_believed,
     a_ledger_from_before_commits_were_listed_is_migrated,
@@ -115,6 +116,16 @@ async fn testimony_counts_only_from_this_epochs_replicas(db: &Scratch) {
         answer.map(|answer| answer.unwrap_err())
     };
     assert_eq!((ask(1).await, ask(2).await), (None, Some(CatalogError::NoSuchBlob)));
+}
+
+async fn no_edit_is_made_on_the_testimony_of_an_earlier_epoch(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let node = desk.start_node(0).await;
+    desk.ask(&Advance { supersede: true, ..Advance::default() }).await;
+    let bucket = Bucket { name: "reels".into(), created: std::time::UNIX_EPOCH };
+    let edit = Idempotent::new(CreateBucket(bucket));
+    assert!(desk.ask(&vouched(node, 1, node.commit_number, edit)).await.is_none());
+    assert!(desk.ask(&ListBuckets).await.unwrap().is_empty());
 }
 
 /// The coordinator finds the switch only in the transaction that answers.

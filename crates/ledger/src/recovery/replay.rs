@@ -120,15 +120,16 @@ impl Remains {
 impl Txn {
     fn adopt_rows(&mut self, after: RowId, through: RowId) {
         // The next edit has the nodes store whatever is above `saved`. That must include the last
-        // rows, which may be on too few, and any that only the backup had.
+        // rows, which may be on too few, and any that only the backup had. In a new ledger it is NULL.
         self.db.write(sql!(
             "UPDATE edits_head SET saved = $2
-             WHERE saved >= $1 AND saved < $2
+             WHERE coalesce(saved, $1) >= $1 AND coalesce(saved, $1) < $2
                AND EXISTS (SELECT 1 FROM found_edits WHERE id > $2)
-               AND NOT EXISTS (SELECT 1 FROM edits WHERE id > saved AND id <= $2
+               AND NOT EXISTS (SELECT 1 FROM edits WHERE id > coalesce(saved, $3) AND id <= $2
                    AND NOT EXISTS (SELECT 1 FROM found_edits WHERE found_edits.id = edits.id))",
             after.0,
             through.0,
+            RowId::default().0,
         ));
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
         self.db.write(sql!(

@@ -19,7 +19,9 @@ use protocol::{
     catalog::{CatalogError, GetMultipart, Idempotent, ListBlobs, Multipart, NewKey, Part, Walk},
     edits::FindEdit,
     fixity::ListFixity,
-    to_coordinator::{GetLive, GetStatus, Lookup, PlanEpoch, RevokeToken, Vouched, Watch},
+    to_coordinator::{
+        CheckMarks, GetLive, GetStatus, Lookup, PlanEpoch, RevokeToken, Vouched, Watch,
+    },
 };
 use tempfile::TempDir;
 use tokio::{
@@ -97,6 +99,23 @@ async fn listings_that_the_nodes_have_vouched_for_are_bounded_too() {
     let fixity = ListFixity { walk: Walk::default() };
     timeout(Duration::from_secs(2), join_all((0..100).map(|_| client.ask(&fixity)))).await.ok();
     assert!(begun.load(SeqCst) <= 8, "{begun:?} reports are being made");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn wrong_tokens_have_the_nodes_heard_only_once_a_second() {
+    let (cluster, checks) = (Cluster::start(FOREVER, MEMORY).await, Arc::new(AtomicUsize::new(0)));
+    let count = async |checks: Arc<AtomicUsize>, _: CheckMarks| {
+        checks.fetch_add(1, SeqCst);
+        Ok(true)
+    };
+    let client = cluster.client_of(Router::new(checks.clone()).call(count)).await;
+    let began = Instant::now();
+    for _ in 0..15 {
+        let answers = join_all((0..50).map(|_| client.grant_of("wrong"))).await;
+        assert!(answers.iter().all(|it| matches!(it, Ok(None))), "{answers:?}");
+    }
+    let most = began.elapsed().as_secs() as usize + 1;
+    assert!((1..=most).contains(&checks.load(SeqCst)), "{checks:?} checks");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -4,12 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use client::{Client, Error};
 use futures::future::join_all;
-use ledger::testing::Scratch;
+use ledger::{Remains, testing::Scratch};
 use node::Node;
 use protocol::{
     Cause, Code, CommitNumber, ContentId, Grant, HighWaterMark, RESTORED, Role, RpcError,
     TokenHash,
-    catalog::{CatalogError, CommitBlob, DropHolds, GetReferences, ListBlobs, Reference},
+    catalog::{
+        Bucket, CatalogError, CommitBlob, DropHolds, Expect, GetReferences, ListBlobs, Name,
+        Naming, Object, Reference,
+    },
+    edits::Outcome,
     fleet::Settings,
     to_coordinator::{GrantToken, Retire, RevokeToken},
     to_node::GetMarks,
@@ -85,10 +89,18 @@ async fn lose_a_blob(then: impl AsyncFnOnce(&[String], ContentId)) {
 
 /// The nodes hear of what `lose` does only from its gateway.
 async fn go_back<T>(lose: impl AsyncFnOnce(&[String]) -> T, then: impl AsyncFnOnce(&[String], T)) {
-    let (db, dir, stop) =
-        (Scratch::sqlite(), tempfile::tempdir().unwrap(), CancellationToken::new());
+    go_back_on(&Scratch::sqlite(), async |_| (), lose, then).await
+}
+
+async fn go_back_on<T>(
+    db: &Scratch,
+    keep: impl AsyncFnOnce(&Client),
+    lose: impl AsyncFnOnce(&[String]) -> T,
+    then: impl AsyncFnOnce(&[String], T),
+) {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
     let _nodes = stop.clone().drop_guard();
-    let (sleeper, other) = (Coordinator::open(&db).await, Coordinator::open(&db).await);
+    let (sleeper, other) = (Coordinator::open(db).await, Coordinator::open(db).await);
     let ((sleepers, awake), (others, running)) = (sleeper.run().await, other.run().await);
     for nth in 0..4 {
         let (config, listener) =
@@ -103,6 +115,7 @@ async fn go_back<T>(lose: impl AsyncFnOnce(&[String]) -> T, then: impl AsyncFnOn
     assert!(matches!(absent, Err(Error::Denied(CatalogError::NoSuchBlob))), "{absent:?}");
 
     save(&others, 0).await.unwrap();
+    keep(&client).await;
 
     pause(awake).await;
     pause(running).await;
@@ -149,6 +162,37 @@ async fn nothing_is_confirmed_on_the_new_history() {
     .await;
 }
 
+/// A rebuild would replay it, over the put that was confirmed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() {
+    let (db, now) = (Scratch::sqlite(), host::now());
+    let make_bucket = async |client: &Client| {
+        client.refresh_view().await.unwrap();
+        client.create_bucket(Bucket { name: "reels".into(), created: now }).await.unwrap()
+    };
+    let put_if_absent = async |coordinators: &[String]| {
+        let client = Client::new(network(), coordinators, 1 << 28);
+        client.refresh_view().await.unwrap();
+        let (blob, etag) = (older(), String::new());
+        let object =
+            Object { blob, size: 1000, etag, checksum: None, modified: now, multipart: None };
+        let name = Name { bucket: "reels".into(), key: "master".into() };
+        let naming =
+            Naming { name, object, attributes: Default::default(), expect: Expect::Nothing };
+        let reference = Reference::Name(naming.into());
+        client.commit_blob(CommitBlob { id: blob, source: None, reference }).await
+    };
+    let lose = async |coordinators: &[String]| put_if_absent(coordinators).await.unwrap();
+    go_back_on(&db, make_bucket, lose, async |coordinators, _| {
+        assert_noticed(put_if_absent(coordinators).await);
+    })
+    .await;
+    let mut remains = Remains::open(&db.url()).await.unwrap();
+    let rows = remains.edits_after(Default::default()).await.unwrap();
+    let mut outcomes = rows.iter().flat_map(|row| &row.outcomes);
+    assert!(!outcomes.any(|it| matches!(it, Outcome::Named { .. })), "{rows:?}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_node_does_not_vouch_for_another_whose_address_it_has() {
     lose_a_blob(async |coordinators, _| {
@@ -172,6 +216,15 @@ async fn nor_is_an_older_blob_read_by_its_id() {
         assert_noticed(Client::new(network(), coordinators, 1 << 28).find(older).await);
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_new_cluster_needs_no_node_to_refuse_a_token_or_make_one() {
+    let db = Scratch::sqlite();
+    let (coordinators, _running) = Coordinator::open(&db).await.run().await;
+    let client = Client::new(network(), &coordinators, 1 << 28);
+    assert_eq!(client.grant_of("wrong").await.unwrap(), None);
+    client.check_no_token_is_lost().await.unwrap();
 }
 
 fn older() -> ContentId {
@@ -316,6 +369,28 @@ async fn nor_any_hold() {
         assert_noticed(
             client.commit_blob(CommitBlob { id: older(), source: None, reference }).await,
         );
+    })
+    .await;
+}
+
+/// Unlike a deletion, it hears the nodes only after it has stored its mark.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_any_bucket() {
+    beside_another_copy(async |client, other_copy_confirms| {
+        other_copy_confirms();
+        let bucket = Bucket { name: "reels".into(), created: host::now() };
+        assert_noticed(client.create_bucket(bucket).await);
+    })
+    .await;
+}
+
+/// The gateway has just had a read's token checked, and the blob's mark stored.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_the_retry_of_a_completion() {
+    beside_another_copy(async |client, other_copy_confirms| {
+        client.certificate(older()).await.unwrap();
+        other_copy_confirms();
+        assert_noticed(client.confirm_again(older()).await);
     })
     .await;
 }

@@ -27,6 +27,7 @@ ledger::on_both_databases!(
     rows_that_a_node_has_made_up_are_never_replayed,
     a_backup_from_before_there_was_a_record_is_a_gap,
     a_record_of_many_pages_is_replayed_in_order,
+    only_the_last_rows_are_left_for_the_next_edit_to_save,
     rows_expire_after_a_month_but_not_the_newest,
 );
 
@@ -436,6 +437,25 @@ async fn a_record_of_many_pages_is_replayed_in_order(db: &Scratch) {
     rig.edit(&[vec![Large("b", 1); 10], vec![Put("a", 2), Put("b", 2)]].concat()).await;
     rig.rebuild(Consent::default()).await.unwrap();
     rig.assert_names(&[("a", Some(2)), ("b", Some(2)), ("c", Some(0))]).await;
+}
+
+/// No upload or edit is answered until the nodes have been sent all that counts as unsaved.
+async fn only_the_last_rows_are_left_for_the_next_edit_to_save(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    rig.edit(&[Large("a", 1); 22]).await;
+    for has_backup in [true, false] {
+        if has_backup {
+            db.restore()
+        } else {
+            db.lose()
+        }
+        rig.rebuild(Consent::default()).await.unwrap();
+        let (_, rows, has_more) = rig.ask(|txn| txn.unsaved_edits().boxed()).await;
+        assert!(!rows.is_empty(), "they may be on too few nodes");
+        assert!(!has_more, "with a backup: {has_backup}");
+    }
 }
 
 async fn rows_expire_after_a_month_but_not_the_newest(db: &Scratch) {

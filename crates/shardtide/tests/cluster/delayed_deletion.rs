@@ -4,7 +4,11 @@
 use std::thread::sleep;
 
 use ledger::testing::Scratch;
-use protocol::report::NodeState;
+use protocol::{
+    AccessKey,
+    catalog::{BlobReferences, DropHolds},
+    report::NodeState,
+};
 use reqwest::Method;
 use serde_json::json;
 
@@ -173,6 +177,44 @@ fn a_name_does_not_show_its_old_value_before_any_node_is_heard() {
     assert!(head.starts_with("503"), "{head}");
 }
 
+#[test]
+fn no_rebuild_replays_a_deletion_that_only_a_ledger_which_had_gone_back_would_allow() {
+    let db = Scratch::postgres();
+    let cluster = Cluster::up(&format!("{SMALL} --coordinators 2 --ledger {}", db.url()));
+    let expect = |status: &str, requests: &[&str]| {
+        let answers = statuses(&cluster, &Vec::from_iter(requests.iter().map(|&it| it.into())));
+        assert!(answers.iter().all(|it| it.starts_with(status)), "{answers:#?}");
+    };
+    expect("200", &["-X PUT $S3/reels"]);
+    expect("200", &["-X PUT -d take $S3/reels/replaced", "-X PUT -d take $S3/reels/kept"]);
+    let blob = Blob::random(1000);
+    cluster.put(&blob);
+    let leaked = cluster.run("token create leaked --role admin").ok().trim().to_owned();
+    let key: AccessKey = cluster.operate(&format!("token s3 --token {leaked}")).json();
+    let all = go_back(&db, &cluster, || {
+        expect("200", &["-X PUT -d final $S3/reels/replaced"]);
+        cluster.run("token revoke leaked").ok();
+        nodes(0..4)
+    });
+    let requests = [
+        "-X DELETE -H 'If-Match: \"600d6af0f320a021dc494cfa2daca569\"' $S3/reels/replaced",
+        &format!("-X DELETE $S3/reels/kept -u {}:{}", key.access_key, key.secret_key),
+        &format!("-X DELETE $API/blobs/{}?all=true --oauth2-bearer {leaked}", blob.id),
+    ];
+    expect("503", &requests);
+
+    cluster.kill(&[all, vec!["coordinator-1".into(), "gateway-0".into()]].concat());
+    // Only some nodes may have deleted the second copy of "take".
+    cluster.run("ledger rebuild --dir cluster --abandon-fragments").ok();
+    let read = |key| {
+        let curl = format!("curl -s --retry 60 --retry-delay 1 -o read {S3}/reels/{key}; cat read");
+        shell(&cluster, &curl)
+    };
+    let found: BlobReferences = cluster.operate(&format!("stat {}", blob.id)).json();
+    let is_held = found.holds.contains(&"local".into());
+    assert_eq!((&*read("replaced"), &*read("kept"), is_held), ("final", "take", true));
+}
+
 /// The nodes that are down don't count as dead yet, so too few are left for a denial.
 #[test]
 fn a_name_is_read_with_2f_shards_just_down_and_a_write_begins_without_any_round() {
@@ -217,7 +259,8 @@ fn nothing_is_denied_or_deleted_while_too_few_nodes_can_vouch() {
     cluster.kill(&nodes(2..4));
     assert_try_later(cluster.get(&absent));
 
-    // It takes effect, but too few nodes can record it.
+    // It has taken effect, but too few nodes can record it.
+    cluster.only_commit(DropHolds(blob.id.parse().unwrap(), None));
     assert_try_later(cluster.request(Method::DELETE, &blob.path()).send().unwrap());
     let gauge = |name| cluster.gauge("node-0", name, "");
     eventually("it is condemned", || gauge("condemned_bytes") > 0);

@@ -253,6 +253,19 @@ fn s3_asks_again_for_parts_that_were_lost() {
 }
 
 #[test]
+fn a_completion_that_is_repeated_after_its_blob_was_lost_does_not_succeed() {
+    let cluster = Cluster::up(SMALL);
+    s3(&cluster, "aws s3 mb s3://reels; begin; send 1; send 2; finish; finish");
+    cluster.wipe(&nodes(0..3));
+    cluster.start(&nodes(0..3));
+    eventually("it is named", || !cluster.status().lost_blobs.is_empty());
+    let sound = Blob::random(1000);
+    eventually("uploads work", || cluster.try_put(&sound).is_ok_and(|it| it.status() == 201));
+    let said = s3(&cluster, "finish 2>&1 || true");
+    assert!(said.contains("ServiceUnavailable"), "{said}");
+}
+
+#[test]
 fn a_lost_blob_can_be_held_but_not_copied() {
     let cluster = Cluster::up("");
     let blob = Blob::random(10_000_000);

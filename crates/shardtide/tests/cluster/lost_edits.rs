@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, thread};
 use ledger::testing::Scratch;
 use protocol::{
     Memo,
-    catalog::BlobReferences,
+    catalog::{BlobReferences, DeleteObjects, Expect},
     report::{Forecast, NodeState},
 };
 use rand::{random, random_range};
@@ -115,6 +115,8 @@ fn an_answer_that_changed_nothing_covers_the_edits_that_were_never_answered() {
     db.back_up();
 
     cluster.kill(&nodes(0..4));
+    let keys = vec![("master".into(), Expect::Anything)];
+    cluster.only_commit(DeleteObjects { bucket: "reels".into(), keys });
     assert_eq!(s3_once(&cluster, "-X DELETE", "reels/master").0, 503);
     assert_eq!(s3_once(&cluster, "-X PUT", "takes").0, 503);
     let revocation = cluster.request(Method::DELETE, "/v1/tokens/leaked").send().unwrap();
@@ -130,6 +132,29 @@ fn an_answer_that_changed_nothing_covers_the_edits_that_were_never_answered() {
     assert_eq!(s3(&cluster, "", "reels/master").0, 404);
     assert_eq!(s3(&cluster, "-I", "takes").0, 200);
     assert!(!works(&cluster, &leaked) && works(&cluster, &direct));
+}
+
+#[test]
+fn a_token_that_a_restore_has_lost_is_neither_called_wrong_nor_replaced() {
+    let (db, cluster) = up(Ledger::Sqlite, "");
+    db.back_up();
+    let token = cluster.run("token create ed").ok();
+    kill_all(&cluster);
+    db.restore();
+    cluster.start(&["coordinator-0".into(), "gateway-0".into()]);
+    // What an operator needs with no node up.
+    cluster.operate("status").ok();
+    cluster.operate("token list").ok();
+
+    let request = cluster.anonymous(Method::GET, "/v1/whoami").bearer_auth(token.trim());
+    let status = request.send().unwrap().status().as_u16();
+    let grant = serde_json::json!({"name": "ed", "role": "read"});
+    let again = cluster.request(Method::POST, "/v1/tokens").json(&grant).send().unwrap();
+    assert_eq!(again.status(), 503);
+    kill_all(&cluster);
+    cluster.run("ledger rebuild --dir cluster").ok();
+    assert_eq!((status, works(&cluster, &token)), (503, true));
+    assert!(!works(&cluster, "wrong"));
 }
 
 #[test]

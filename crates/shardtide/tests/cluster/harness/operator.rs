@@ -2,6 +2,7 @@
 
 use protocol::{
     CommitNumber,
+    catalog::{Edit, Idempotent, NewKey},
     fleet::Member,
     fsck::Fsck,
     report::{NodeState, NodeStatus, Status},
@@ -17,6 +18,16 @@ impl Cluster {
     #[track_caller]
     pub fn operate(&self, args: &str) -> Ran {
         wait_for(args, || Some(self.run(&format!("{args} --json"))).filter(|ran| ran.code != 75))
+    }
+
+    /// All that a gateway has done for an edit, if the nodes fail just after it has heard them.
+    pub fn only_commit(&self, edit: impl Edit) {
+        let runtime = Runtime::new().unwrap();
+        let _entered = runtime.enter();
+        let coordinator = Network::new(&self.secret().parse().unwrap()).peer(&self.coordinator());
+        let key = wait_for("a key", || runtime.block_on(coordinator.call(&NewKey {})).ok());
+        let edit = Idempotent(key, edit, None);
+        wait_for("it is committed", || runtime.block_on(coordinator.call(&edit)).ok()).unwrap();
     }
 
     #[track_caller]
