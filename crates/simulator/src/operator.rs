@@ -144,6 +144,10 @@ impl Operator {
         let joining = self.await_status(|status| added.iter().all(|it| has_joined(status, it)));
         timeout(Duration::from_secs(5), joining).await.ok();
         let names: Vec<_> = leavers.iter().map(|node| node.name().into()).collect();
+        for node in leavers.iter().filter(|it| status.left_out.iter().any(|name| name == it.name()))
+        {
+            node.is_written_off.set(true);
+        }
         if !names.is_empty() {
             // A failure is made up for in the next round.
             let command = Retire { names, undo: false };

@@ -75,6 +75,8 @@ pub struct Server {
     pub has_taken_an_address: Cell<bool>,
     /// Its identity has rotted or a rebuild has left it out, and it has not joined since.
     pub is_estranged: Cell<bool>,
+    /// The operator has retired it while `status` named it as left out, and it has not joined since.
+    pub is_written_off: Cell<bool>,
     program: Program,
     process: RefCell<Option<Arc<Process>>>,
     /// Set by each process, once it has opened them.
@@ -122,6 +124,7 @@ impl Server {
             address: address_of(&machine.name).into(),
             has_taken_an_address: Cell::new(false),
             is_estranged: Cell::new(false),
+            is_written_off: Cell::new(false),
             spoiled: Cell::new(false),
             machine,
             will_return,
@@ -259,6 +262,7 @@ impl Server {
         self.stops.set(self.stops.get() + 1);
         if std::mem::take(&mut self.handles.lock().has_started) {
             self.is_estranged.set(false);
+            self.is_written_off.set(false);
         }
         self.handles.lock().is_open = false;
         self.handles.lock().client = None;
@@ -288,7 +292,9 @@ impl Server {
             this.stop();
             let how = ended.err().map_or("it stopped".into(), |error| format!("{error:#}"));
             tracing::info!("{} has exited: {how}", this.name());
-            if this.may_be_turned_away(&cluster) && how.contains("empty") {
+            if this.is_written_off.get() && how.contains("secret has ended") {
+                return cluster.unplug(&this);
+            } else if this.may_be_turned_away(&cluster) && how.contains("empty") {
                 this.turn_away(&cluster, launched).await;
             } else {
                 if !this.may_exit(&cluster, had_started) {
