@@ -23,7 +23,7 @@ also covers a refusal such as `BucketExists`, and shows a ledger that has lost t
 in one would each carry all 512.
 
 **In a change.** A holder of volume 0 [reads its copy back](../crates/node/src/edits.rs) after each switch, and fetches what it lacks from the ledger. Until then its slices of that volume are unread,
-so the change waits and old copies stay, by the rule that slivers have. So each finish leaves the record on n − f shards, whatever has rotted or left. Between changes a holder fetches every 5 to 100 s.
+so the change waits and old copies stay, by the rule that slivers have. So each finish leaves the record on n − f shards, whatever has rotted or left. The exception is a holder with [no room](bugs/change-31.md), which counts against f. Between changes a holder fetches every 5 to 100 s.
 
 **On a disk.** A [write](../crates/store/src/edits.rs) takes a block of its own, so a torn one harms no other. That would be 70 GB a month, so small writes go to a file of 128 KB, and are packed when it is full.
 Up to 1 MB is taken ahead, so that some thousands of deletions can be acknowledged on a disk that has filled. After that the node refuses. Reusing the oldest space would let a full fleet eat the record.

@@ -42,6 +42,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [store-6](store-6.md), A7 | fixed | A bad sector in a table cost the file | `a_bad_sector_in_a_table_costs_only_what_lies_in_that_sector` | none |
 | [store-10](store-10.md) | fixed | A bad sector in a header cost all its slivers | `a_bad_sector_in_a_header_costs_only_what_lies_in_that_sector` | 110 bytes a sliver on hard disks |
 | [store-14](store-14.md) | fixed | On a hard disk a lost log took seconds to forget | `a_hard_disk_forgets_in_one_step_what_a_lost_log_had_for_many_slices` | one longer step after such a loss |
+| [store-15](store-15.md) | fixed | Beyond f, a leaver was released while it was still salvaging | `a_leaver_that_is_still_salvaging_is_not_released_and_brings_a_lost_blob_back` | a field in two replies; a rebuild may have to wait |
 | [zeros](zeros.md) | fixed | A disk that gave zeros for a while lost its slivers | `a_disk_that_gives_zeros_for_a_while_loses_nothing` | three more reads for each of zeros |
 | [zeros-b](zeros-b.md) | fixed | Such a disk passed its spot checks | `a_disk_that_gives_zeros_fails_its_spot_check_though_it_has_no_sliver_to_read` | one more read for each check |
 | [recovery-1](recovery-1.md) | fixed | A rebuild gave a blob weaker stripes | `no_blob_is_left_with_weaker_stripes_than_it_had` | more shared stripes |
@@ -102,6 +103,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-30](change-30.md) | fixed | A change was shown as finished before its lost blob was named | `the_first_status_after_a_change_names_the_blob_that_it_finished_without` | a stored field |
 | [change-30b](change-30.md) | fixed | A second lost blob was named late, and a late heartbeat unnamed one | `a_heartbeat_that_arrives_late_does_not_take_a_loss_back` | a liveness update for each new loss |
 | [E1](E1.md) | fixed | A previous holder forgot its rot at a restart | `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart` | two stored fields |
+| [change-32](change-32.md) | fixed | A leaver that restarted with less in its log passed for sound | `a_leaver_that_restarts_without_its_newest_uploads_counts_against_f` | a field in heartbeat responses; a survey after such a restart |
 | [resent-commands](resent-commands.md) | fixed | A command whose answer was lost was carried out again by a second gateway | `a_command_whose_answer_is_lost_goes_to_no_second_gateway` | such a command exits with 75 |
 | | | **Fixed: access** | | |
 | [F1](F1.md) | fixed | Any node's files were a key to the archive | `a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell` | **a secret for each node** |
@@ -159,6 +161,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [simulator-5](simulator-5.md), D2 | fixed | An upload was refused when its duplicate came back | `an_upload_is_not_refused_because_its_duplicate_went_and_came_back` | none |
 | [simulator-7](simulator-7.md) | fixed | An upload was refused while a slice was dropped | `a_put_for_a_slice_that_comes_back_waits_for_the_step_that_is_dropping_it` | that put waits a step |
 | [store-8](store-8.md) | fixed | What was removed in a salvage kept its space | `what_is_removed_during_a_salvage_gives_its_space_back` | some headers are read twice |
+| [change-31](change-31.md) | fixed | A change waited for ever for full disks to store the record of edits | `a_change_finishes_though_full_disks_have_no_room_for_the_record_and_they_count_against_f` | it may finish with the newest rows on fewer shards |
 | [D9](D9.md) | fixed | A node with both identity files rotten wouldn't start | `a_store_starts_though_both_its_identity_files_have_rotted` | a field in checkpoints |
 | [store-12](store-12.md) | fixed | An index lost under a running node was forgotten one file at a time, which cost space | `a_lost_index_costs_no_space` | a look at every file's size; a small checkpoint after compactions |
 | [store-13](store-13.md) | fixed | A heartbeat waited for the disk | `a_heartbeat_learns_the_free_space_without_waiting_for_the_disk` | free space is up to 0.25 s old |

@@ -329,6 +329,7 @@ impl Coordinator {
             ask_again: ask_again || call.sent_after < view.fleet.word_counts_from(cache.now()),
             page_size: view.fleet.settings.page_size,
             memo: Memo::new(&view.fleet, cache.commit_number(), &assignments),
+            previous_holders_runs: view.fleet.runs_of_previous_holders(&assignments.held),
             assignments,
             rollback_checked: rollback_check.covers(cache.instance()),
             repair_rate: view.fleet.repair_rate(),

@@ -4,12 +4,16 @@
 //! A gateway gives a row to only some of the holders, and those leave and fail in time. So after a
 //! switch each holder reads its copy back, and fetches what that lacks from the ledger. Until then
 //! its slices of that volume count as unread, and the change waits for it (rule 3).
+//!
+//! A full disk may get room only from the change's end. Then its node counts against f instead, and
+//! the change waits only for the slices whose previous holders it would release.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use protocol::{
-    CommitNumber, Purpose, RpcError, Slice, Volume,
+    CommitNumber, Purpose, RpcError, Shard, ShardSet, Slice, Volume,
     edits::{CopiedEdits, CopyEdits, ListEdits, ListedEdits, Place, RowId, RowPage},
+    to_coordinator::GetRoster,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,15 +34,26 @@ pub struct Handover {
     switches: u64,
     is_begun: bool,
     is_done: bool,
+    /// The disk has had no room for some rows, in this epoch or before, and still lacks them.
+    lacks_room: bool,
+    /// Once that has happened in this epoch: the shards that have no previous holder. This copy has
+    /// every row that was acknowledged for them.
+    excused: Option<ShardSet>,
 }
 
 impl Handover {
     pub fn begin_anew(&mut self) {
-        *self = Handover { switches: self.switches + 1, ..Handover::default() };
+        let (switches, lacks_room) = (self.switches + 1, self.lacks_room);
+        *self = Handover { switches, lacks_room, ..Handover::default() };
     }
 
     pub fn holds_up(&self, slice: Slice) -> bool {
-        keeps_the_record(slice) && !self.is_done
+        let is_excused = self.excused.as_ref().is_some_and(|it| it.contains(slice.shard));
+        keeps_the_record(slice) && !self.is_done && !is_excused
+    }
+
+    pub fn is_behind_with(&self, slice: Slice) -> bool {
+        keeps_the_record(slice) && self.lacks_room
     }
 }
 
@@ -143,7 +158,11 @@ impl Node {
             if rebuilt < copy.spans.rebuilt {
                 return Err(RpcError::unavailable("the ledger is from before a rebuild"));
             }
-            self.store_edits(page).await?;
+            let added = self.add_edits(page).await?;
+            if let Err(store::Error::Full) = added {
+                self.excuse_from_handover(switches).await?;
+            }
+            added.map_err(RpcError::unavailable)?;
             copy.spans.add(rebuilt, after, through);
             if copy.spans.whole_through() >= goal {
                 break;
@@ -153,7 +172,24 @@ impl Node {
         }
         let handover = &mut self.state.lock().handover;
         if is_holder && handover.switches == switches && !handover.is_done {
-            handover.is_done = true;
+            (handover.is_done, handover.lacks_room) = (true, false);
+            self.news.notify_one();
+        }
+        Ok(())
+    }
+
+    async fn excuse_from_handover(&self, switches: u64) -> Result<(), RpcError> {
+        let is_due = |it: &Handover| it.switches == switches && !it.is_done && it.excused.is_none();
+        if !is_due(&self.state.lock().handover) {
+            return Ok(());
+        }
+        let roster = self.coordinators.call(&GetRoster(Volume(0))).await?;
+        let assignments = (0..).map(Shard).zip(&roster.assignments);
+        let settled = assignments.filter(|(_, it)| it.previous_holders.is_empty());
+        let mut state = self.state.lock();
+        if is_due(&state.handover) && roster.epoch == state.assignments.epoch {
+            state.handover.excused = Some(settled.map(|(shard, _)| shard).collect());
+            state.handover.lacks_room = true;
             self.news.notify_one();
         }
         Ok(())
@@ -183,10 +219,13 @@ impl Node {
     }
 
     pub(crate) async fn store_edits(&self, page: RowPage) -> Result<(), RpcError> {
+        self.add_edits(page).await?.map_err(RpcError::unavailable)
+    }
+
+    async fn add_edits(&self, page: RowPage) -> Result<Result<(), store::Error>, RpcError> {
         let (store, bytes) = (self.store.clone(), bytes_of(&page));
-        unblock(move || store.add_edits(page)).await?.map_err(RpcError::unavailable)?;
-        self.state.lock().edits_bytes += bytes;
-        Ok(())
+        let added = unblock(move || store.add_edits(page)).await?;
+        Ok(added.inspect(|()| self.state.lock().edits_bytes += bytes))
     }
 
     pub(crate) async fn list_edits(

@@ -1,6 +1,6 @@
 //! A node's part in ledger recovery: listing what is on the disk, and mending it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use protocol::{
@@ -11,7 +11,10 @@ use protocol::{
         SumRoots, TakeInventory,
     },
 };
-use tokio::task::JoinHandle;
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
 
 use crate::{
     Node,
@@ -21,6 +24,9 @@ use crate::{
 
 /// Few enough that only a disk that hangs takes longer than the watchdog allows.
 const DESCRIBED_AT_ONCE: usize = 64;
+
+/// The nodes have only just been started for the rebuild, and a small salvage is over by then.
+const AWAIT_SALVAGE: Duration = Duration::from_secs(5);
 
 impl Node {
     /// Writes down the memo of the response that has just been adopted, if it has news. That is not
@@ -43,7 +49,12 @@ impl Node {
         self: Arc<Self>,
         _: TakeInventory,
     ) -> Result<Inventory, RpcError> {
+        let until = Instant::now() + AWAIT_SALVAGE;
+        while self.store.is_salvaging() && Instant::now() < until {
+            sleep(AWAIT_SALVAGE / 100).await;
+        }
         self.check_unchanging()?;
+        let is_salvaging = self.store.is_salvaging();
         let summary = |slice| SliceSummary {
             slice,
             primaries: self.store.held(slice, Axis::Primary).len(),
@@ -55,6 +66,7 @@ impl Node {
             slices: self.store.slices().into_iter().map(summary).collect(),
             memo: self.store.memo(),
             successors: self.store.successors(),
+            is_salvaging,
         })
     }
 

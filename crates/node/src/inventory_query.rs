@@ -22,7 +22,13 @@ impl Node {
         call: InventoryQuery,
     ) -> Result<Vec<Holding>, RpcError> {
         self.check_can_serve_repairs()?;
-        self.holdings(call)
+        // A salvage may end or begin meanwhile.
+        let was_salvaging = self.store.is_salvaging();
+        let mut holdings = self.holdings(call)?;
+        if was_salvaging || self.store.is_salvaging() {
+            holdings.push(Holding { is_salvaging: true, ..Holding::default() });
+        }
+        Ok(holdings)
     }
 
     fn holdings(&self, call: InventoryQuery) -> Result<Vec<Holding>, RpcError> {
@@ -43,6 +49,7 @@ impl Node {
                     shards: vec![slice.shard],
                     lacks_primary,
                     lacks_secondary,
+                    is_salvaging: false,
                 }),
             }
         }

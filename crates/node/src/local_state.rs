@@ -37,6 +37,8 @@ pub struct LocalState {
     pub assignments: NodeAssignments,
     /// [`Fleet::returns`](protocol::fleet::Fleet::returns). No finding of a loss is older.
     pub returns: u32,
+    /// [`HeartbeatResponse::previous_holders_runs`].
+    pub previous_holders_runs: u64,
     /// Those that the assignments name.
     pub volumes: BTreeMap<Volume, FollowedVolume>,
     /// The assignments and every live set are one snapshot of a ledger that has passed the rollback
@@ -122,6 +124,7 @@ impl LocalState {
         (self.page_size, self.ledger_time) = (response.page_size, response.now);
         (self.vouched, self.seal) = (response.vouched, response.seal);
         self.rebuilt = response.rebuilt;
+        self.previous_holders_runs = response.previous_holders_runs;
         if let Some(revocations) = response.revocations {
             self.revocations = revocations;
         }
@@ -236,6 +239,7 @@ impl LocalState {
             .damaged
             .iter()
             .chain(self.unchecked.iter().filter(is_kept))
+            .chain(self.assignments.held.iter().filter(|&&it| self.handover.is_behind_with(it)))
             .map(|slice| slice.volume);
         BTreeSet::from_iter(lagging.chain(damaged)).into_iter().collect()
     }
@@ -243,7 +247,8 @@ impl LocalState {
     /// The slices of those volumes that are not behind themselves.
     pub fn up_to_date(&self) -> Vec<Slice> {
         let volumes = self.behind().into_iter().filter_map(|volume| self.volumes.get(&volume));
-        volumes.flat_map(FollowedVolume::up_to_date).collect()
+        let slices = volumes.flat_map(FollowedVolume::up_to_date);
+        slices.filter(|&it| !self.handover.is_behind_with(it)).collect()
     }
 
     pub fn some_lost(&self) -> Vec<StripeId> {
@@ -321,6 +326,7 @@ pub(crate) mod tests {
             start_over: false,
             due: None,
             rebuilt: None,
+            previous_holders_runs: 0,
         }
     }
 

@@ -208,6 +208,9 @@ pub struct HeartbeatResponse {
     /// Left out if the node has it.
     #[serde(default)]
     pub roll: Option<Arc<Roll>>,
+    /// It changes when a previous holder of one of the node's slices restarts.
+    #[serde(default)]
+    pub previous_holders_runs: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -226,11 +226,15 @@ pub struct GetRevocations {
 }
 
 /// Shards of one node that lack the same stripes. Most lack none.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holding {
     pub shards: Vec<Shard>,
     pub lacks_primary: StripeSet,
     pub lacks_secondary: StripeSet,
+    /// The node may yet find more in its log, of any slice. It says so in a holding with no shards,
+    /// since it may list no slice at all.
+    #[serde(default)]
+    pub is_salvaging: bool,
 }
 
 impl Holding {
@@ -355,6 +359,9 @@ pub struct Inventory {
     pub memo: Memo,
     #[serde(default)]
     pub successors: Successors,
+    /// It may yet find more in its log.
+    #[serde(default)]
+    pub is_salvaging: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -72,6 +72,11 @@ pub fn check(
     };
 
     let mut names = BTreeSet::from_iter(short.iter().flat_map(|(_, it)| it.nodes.iter().cloned()));
+    for Node { profile, .. } in nodes.all.iter().filter(|node| node.is_salvaging) {
+        if names.remove(&profile.name) {
+            names.insert(format!("{} (still salvaging its log, which takes room)", profile.name));
+        }
+    }
     names.extend(nodes.empty.iter().chain(blank).map(|name| format!("{name} (listed, but empty)")));
     if let Some(backup) = &remains.fleet {
         let holders = short.iter().flat_map(|(volume, _)| backup.committee.get(volume.index()));
@@ -106,7 +111,8 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
             custodians.extend(slices.iter().map(|&it| (it, (memo.epoch, names))));
         }
     }
-    let listed = BTreeSet::from_iter(nodes.names());
+    let settled = nodes.all.iter().filter(|node| !node.is_salvaging);
+    let listed = BTreeSet::from_iter(settled.map(|node| &node.profile.name));
     let unlisted = |names: &[String]| {
         Vec::from_iter(names.iter().filter(|name| !listed.contains(name)).cloned())
     };

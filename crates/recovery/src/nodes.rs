@@ -42,6 +42,8 @@ pub struct Node {
     pub memo: Memo,
     /// Of its own secret, unless it has the join secret.
     pub serial: Option<Serial>,
+    /// It may have more than it lists, so it stands for none of its shards.
+    pub is_salvaging: bool,
     peer: Peer,
 }
 
@@ -115,7 +117,7 @@ impl Nodes {
 
     fn add(
         &mut self,
-        Inventory { profile, high_water_mark, slices, memo, successors }: Inventory,
+        Inventory { profile, high_water_mark, slices, memo, successors, is_salvaging }: Inventory,
         serial: Option<Serial>,
         peer: Peer,
     ) -> Result<()> {
@@ -137,7 +139,7 @@ impl Nodes {
             let copy = SliceCopy { node, primaries: it.primaries, bytes: it.bytes };
             self.copies.entry(it.slice).or_default().push(copy);
         }
-        self.all.push(Node { profile, high_water_mark, memo, serial, peer });
+        self.all.push(Node { profile, high_water_mark, memo, serial, is_salvaging, peer });
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! What the writer does between commits, in steps short enough for an upload to wait behind:
 //! audits, checkpoints, giving space back, and salvage.
 
-use std::{collections::HashMap, io, mem};
+use std::{collections::HashMap, io, mem, sync::atomic::Ordering::SeqCst};
 
 use protocol::Purpose;
 
@@ -66,6 +66,7 @@ impl Writer {
             }
             did_any.map(drop).map_err(Error::from)
         };
+        self.shared.is_salvaging.store(!self.salvage.is_done(), SeqCst);
         if let Err(error) = outcome {
             self.shared.warn(format_args!("the store's background work failed: {error}"));
         }

@@ -4,7 +4,11 @@
 //! so its slivers are checked against the disk itself. Other segments are read whole, and checked.
 //! Last, an [audit](crate::audit) forgets what has gone from the disk since.
 
-use std::{collections::BTreeSet, io, mem, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io, mem,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use bytes::Bytes;
 use protocol::Purpose;
@@ -137,6 +141,7 @@ pub fn recover(shared: Arc<Shared>) -> io::Result<Writer> {
     // Only now, or a segment that is all holes would pass for one that these have emptied.
     writer.reclaimer.examine(to_reclaim);
     (0..STEPS_AT_START).try_for_each(|_| writer.audit_step())?;
+    shared.is_salvaging.store(!writer.salvage.is_done(), SeqCst);
     Ok(writer)
 }
 

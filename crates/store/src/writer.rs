@@ -4,7 +4,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     io,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
 };
 
 use bytes::Bytes;
@@ -65,7 +65,10 @@ impl Writer {
         self.put(bulk);
         self.remove(turn.removals);
         if !turn.checks.is_empty() {
-            answer(turn.checks, &self.log.check().map_err(Error::from));
+            let checked = self.log.check().map_err(Error::from);
+            // A previous holder gets no put that would have its salvage tried again.
+            self.is_resting &= checked.is_err() || self.salvage.is_done();
+            answer(turn.checks, &checked);
         }
         if !turn.speed_tests.is_empty() {
             answer(turn.speed_tests, &self.test_speed().map_err(Error::from));
@@ -117,6 +120,7 @@ impl Writer {
     }
 
     fn stop_holding(&mut self, removals: &[Removal], is_entry_lost: bool) {
+        self.shared.is_salvaging.fetch_or(is_entry_lost, SeqCst);
         for removal @ Removal { partition, numbers, .. } in removals {
             let mut index = self.shared.index.write();
             if index.file(*partition).is_some() {

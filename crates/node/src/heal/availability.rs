@@ -40,6 +40,8 @@ pub struct AvailabilityMap {
     roster: Roster,
     asked: BTreeSet<NodeId>,
     answered: BTreeSet<NodeId>,
+    /// Those of them that may yet find what they have said that they lack.
+    salvaging: BTreeSet<NodeId>,
     queried_in: Duration,
     /// A switch from this epoch ends its queries.
     only_in: Option<Epoch>,
@@ -111,6 +113,7 @@ impl AvailabilityMap {
             roster,
             asked: BTreeSet::new(),
             answered: BTreeSet::new(),
+            salvaging: BTreeSet::new(),
             queried_in: Duration::ZERO,
             only_in: None,
             is_hurried: false,
@@ -189,7 +192,12 @@ impl AvailabilityMap {
             let Ok(holdings) = answer else { continue };
             last = Instant::now();
             self.answered.insert(node);
-            holdings.into_iter().for_each(|holding| self.add_source(node, &peer, holding));
+            for holding in holdings {
+                match holding.is_salvaging {
+                    true => _ = self.salvaging.insert(node),
+                    false => self.add_source(node, &peer, holding),
+                }
+            }
         }
         self.sort_sources();
         self.queried_in += began.elapsed();
@@ -221,9 +229,8 @@ impl AvailabilityMap {
         self.query_inventory(me, &unsettled - &self.asked, HelperSchedule::AT_ONCE).await;
         presumed.retain(|node, _| !self.asked.contains(node));
         for (node, shards) in presumed {
-            let (lacks_primary, lacks_secondary) = Default::default();
             let peer = me.peer(node, self.address(node));
-            self.add_source(node, &peer, Holding { shards, lacks_primary, lacks_secondary });
+            self.add_source(node, &peer, Holding { shards, ..Holding::default() });
         }
         self.sort_sources();
     }
@@ -459,7 +466,7 @@ impl AvailabilityMap {
             .count();
         let asked = self
             .previous_holders_of(missing.shards())
-            .filter(|&it| self.has_answered(it))
+            .filter(|it| self.has_answered(*it) && !self.salvaging.contains(it))
             .collect();
         let copies = self.take_copies(&mut missing);
         let no_copy = copies.iter().fold(missing.stripes(), |rest, (_, has)| rest - has.stripes());
@@ -561,6 +568,7 @@ mod tests {
                 shards: vec![Shard(node.0 as u16)],
                 lacks_primary: StripeSet::new(),
                 lacks_secondary: lacks.iter().copied().map(StripeNumber).collect(),
+                is_salvaging: false,
             };
             let (peer, peer_health, told) =
                 (network.peer("nowhere"), PeerHealth::Sound.into(), None.into());

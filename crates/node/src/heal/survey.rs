@@ -20,9 +20,30 @@ const ENOUGH: usize = 16;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
+/// For the news of a restart.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
 impl Node {
     /// Asks the previous holders about everything that this node lacks in a volume.
     pub(super) async fn survey(self: Arc<Self>, me: NodeId, epoch: Epoch, volume: Volume) {
+        self.ask_about_all(me, epoch, volume, true).await;
+    }
+
+    /// The same whenever one of them restarts. That one can't tell what has gone from its log
+    /// meanwhile, since it compares no kept slice with the live set.
+    pub(super) async fn survey_again(self: Arc<Self>, me: NodeId, epoch: Epoch, volume: Volume) {
+        let runs = || self.state.lock().previous_holders_runs;
+        let mut known = runs();
+        loop {
+            sleep(LOOK_EVERY).await;
+            let now = runs();
+            if std::mem::replace(&mut known, now) != now {
+                self.ask_about_all(me, epoch, volume, false).await;
+            }
+        }
+    }
+
+    async fn ask_about_all(&self, me: NodeId, epoch: Epoch, volume: Volume, is_first: bool) {
         let (mut end, mut found, began) = (None, 0, Instant::now());
         // A roster has no address for a dead node, so each try needs a new one.
         loop {
@@ -31,10 +52,14 @@ impl Node {
                     let next = self.missing_before(epoch, volume, end);
                     let Some((first, missing)) = next.filter(|_| found < ENOUGH) else { return };
                     let asked = missing.stripes();
-                    let (no_copy, is_sure) = self.not_offered(me, volume, &roster, missing).await;
-                    if !is_sure {
+                    let (no_copy, silent) = self.not_offered(me, volume, &roster, missing).await;
+                    if is_first && !silent.is_empty() {
                         // Until the others answer, they may have none of it.
                         self.note_no_copy(epoch, volume, &asked, &no_copy, Instant::now());
+                        break;
+                    }
+                    // One that has only just restarted may be slow to reach.
+                    if silent.iter().any(|node| roster.readable.contains(node)) {
                         break;
                     }
                     self.note_no_copy(epoch, volume, &asked, &no_copy, began);
@@ -45,20 +70,20 @@ impl Node {
         }
     }
 
-    /// What no previous holder offers, and whether they have all answered.
+    /// What no previous holder offers, and those that have not answered.
     async fn not_offered(
         &self,
         me: NodeId,
         volume: Volume,
         roster: &Roster,
         mut missing: MissingSet,
-    ) -> (NoCopy, bool) {
+    ) -> (NoCopy, BTreeSet<NodeId>) {
         let mut availability = AvailabilityMap::new(volume, missing.stripes(), roster.clone());
         let previous_holders = availability.previous_holders_of(missing.shards());
         let asked = BTreeSet::from_iter(previous_holders.filter(|&node| node != me));
         availability.query_inventory(self, asked.clone(), HelperSchedule::AT_ONCE).await;
         availability.take_copies(&mut missing);
-        (missing.without_copies(), asked.iter().all(|&node| availability.has_answered(node)))
+        (missing.without_copies(), &asked - availability.answered())
     }
 
     /// The last window before `end`, and where it begins.

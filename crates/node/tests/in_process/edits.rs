@@ -14,9 +14,10 @@ use protocol::{
     catalog::{Bucket, CreateBucket, DeleteObjects, Edit, Expect, Idempotent, NewKey},
     edits::{Outcome, Place, Row},
     encoding,
+    fleet::Fault,
     to_coordinator::PlanEpoch,
 };
-use store::{Store, memory::MemoryDisk};
+use store::{Limits, Store, memory::MemoryDisk};
 use tempfile::TempDir;
 use tokio::{
     task::spawn_blocking,
@@ -25,7 +26,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use wire::Network;
 
-use crate::rig::{SECRET, change, place_node, start_coordinator, with_stores};
+use crate::rig::{
+    InMemory, SECRET, await_status, change, place_node, settings, start_coordinator, with_stores,
+};
 
 async fn start() -> (TempDir, Vec<Store>, Arc<Client>) {
     let dir = tempfile::tempdir().unwrap();
@@ -163,4 +166,22 @@ async fn full_disks_go_on_taking_deletions_and_none_is_confirmed_that_they_have_
     disks.iter().for_each(|disk| disk.state().room = usize::MAX);
     client.delete_objects(delete(&["last".into()])).await.unwrap();
     assert_saved(&stores, &[confirmed, refused.1].concat()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_finishes_though_full_disks_have_no_room_for_the_record_and_they_count_against_f()
+{
+    let fleet = InMemory::form(settings(Duration::from_secs(3600)), Limits::FLASH).await;
+    let client = &fleet.client;
+    client.create_bucket(bucket()).await.unwrap();
+    fleet.nodes[..2].iter().for_each(|node| node.disk.state().room = 0);
+    let keys = leave_a_backlog(client).await;
+    await_status(client, |it| it.nodes[..2].iter().all(|it| it.fault == Some(Fault::Full))).await;
+
+    change(client).await;
+    await_status(client, |status| status.margin_shards == -1).await;
+
+    fleet.nodes.iter().for_each(|node| node.disk.state().room = usize::MAX);
+    await_status(client, |status| status.margin_shards == 1).await;
+    assert_saved(&Vec::from_iter(fleet.nodes.iter().map(|it| it.store.clone())), &keys).await;
 }

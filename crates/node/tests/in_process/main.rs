@@ -11,6 +11,7 @@ mod hung_disk;
 mod lookups;
 mod lying_leaver;
 mod many_sums;
+mod previous_holders;
 mod refused;
 mod rig;
 mod slow_marks;

@@ -17,7 +17,7 @@ use protocol::{
     report::{NodeState, NodeStatus, Status},
     to_coordinator::{Advance, GetStatus},
 };
-use store::Store;
+use store::{Limits, Store, memory::MemoryDisk};
 use tempfile::TempDir;
 use tokio::{
     net::TcpListener,
@@ -25,7 +25,7 @@ use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::{Network, Router};
 
 pub const SECRET: Secret = Secret([1; 32]);
@@ -48,11 +48,18 @@ pub async fn start_coordinator_of(
     network: &Network,
     stop: &CancellationToken,
 ) -> Vec<String> {
-    let config = coordinator::Config {
-        ledger: format!("sqlite://{}/ledger", dir.display()),
-        code,
-        settings: settings(dead_after),
-    };
+    start_coordinator_with(code, dir, settings(dead_after), network, stop).await
+}
+
+async fn start_coordinator_with(
+    code: Code,
+    dir: &Path,
+    settings: Settings,
+    network: &Network,
+    stop: &CancellationToken,
+) -> Vec<String> {
+    let ledger = format!("sqlite://{}/ledger", dir.display());
+    let config = coordinator::Config { ledger, code, settings };
     let (address, listener) = listen().await;
     let coordinator = Coordinator::open(config, &SECRET.into(), network.clone()).await.unwrap();
     tokio::spawn(coordinator.run(listener, stop.clone()));
@@ -204,4 +211,79 @@ pub async fn with_stores(dir: &TempDir, stop: &CancellationToken) -> (Vec<Store>
 pub async fn change(client: &Client) {
     client.call(&ADVANCE).await.unwrap();
     await_status(client, |status| !status.changing).await;
+}
+
+/// Nodes whose disks are in memory, and a gateway.
+pub struct InMemory {
+    pub client: Arc<Client>,
+    pub nodes: Vec<InMemoryNode>,
+    coordinators: Vec<String>,
+    stop: DropGuard,
+    dir: TempDir,
+}
+
+pub struct InMemoryNode {
+    pub disk: MemoryDisk,
+    pub store: Store,
+    listener: std::net::TcpListener,
+    thread: Option<thread::JoinHandle<()>>,
+    stop: CancellationToken,
+}
+
+impl InMemory {
+    /// Four, in their first epoch.
+    pub async fn form(settings: Settings, limits: Limits) -> InMemory {
+        let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+        let (code, network) = (Code::red_stuff(4, 1).unwrap(), Network::new(&SECRET.into()));
+        let coordinators =
+            start_coordinator_with(code, dir.path(), settings, &network, &stop).await;
+        let client = Client::new(network, &coordinators, 1 << 28);
+        let stop = stop.drop_guard();
+        let mut fleet = InMemory { client: client.clone(), nodes: vec![], coordinators, stop, dir };
+        for nth in 0..4 {
+            let disk = MemoryDisk::new(nth as u64);
+            disk.state().limits = limits;
+            fleet.start(nth, disk).await;
+        }
+        change(&client).await;
+        client.refresh_view().await.unwrap();
+        tokio::spawn(async move { client.run().await });
+        fleet
+    }
+
+    /// One that has been stopped, at its old address, or the next.
+    pub async fn start(&mut self, nth: usize, disk: MemoryDisk) {
+        let (config, new) =
+            place_node(self.dir.path(), format!("node-{nth}"), self.coordinators.clone()).await;
+        let old = self.nodes.get(nth).map(|it| it.listener.try_clone());
+        let listener = old.unwrap_or_else(|| new.into_std()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let config = node::Config { address, capacity: Some(1 << 40), ..config };
+        let (stop, (started, has_started)) = (self.stop.token().child_token(), oneshot::channel());
+        let its = (disk.clone(), listener.try_clone().unwrap(), stop.clone());
+        let run = async move {
+            let ((disk, listener, stop), network) = (its, Network::new(&SECRET.into()));
+            let node = Node::open_on(disk, config, &SECRET.into(), network).unwrap();
+            started.send(node.clone()).ok();
+            node.run(TcpListener::from_std(listener).unwrap(), stop).await.unwrap();
+        };
+        // Its connections end with its runtime.
+        let runtime = || Builder::new_current_thread().enable_all().build().unwrap();
+        let thread = Some(thread::spawn(move || runtime().block_on(run)));
+        let node = has_started.await.unwrap();
+        timeout(Duration::from_secs(60), node.wait_until_joined()).await.expect("it joins");
+        let node = InMemoryNode { disk, store: node.store().clone(), listener, thread, stop };
+        match self.nodes.get_mut(nth) {
+            Some(earlier) => *earlier = node,
+            None => self.nodes.push(node),
+        }
+    }
+
+    /// Gives its disk as a killed process would leave it.
+    pub fn stop(&mut self, nth: usize) -> MemoryDisk {
+        let node = &mut self.nodes[nth];
+        node.stop.cancel();
+        node.thread.take().expect("it is running").join().unwrap();
+        node.disk.copy()
+    }
 }

@@ -40,7 +40,8 @@ pub struct Condition {
     /// Its repairs are storing nothing, or it has none to make and can't call its peers.
     pub stalled: bool,
     /// Volumes in which it has for some seconds lacked slivers that no previous holder has, or has
-    /// not had the whole live set. Also those in which a copy that it keeps for a successor has rotted.
+    /// not had the whole live set. Also those in which a copy that it keeps for a successor has rotted,
+    /// and the first if it has had no room for the record of edits.
     pub behind: Vec<Volume>,
     /// The slices that it holds of those volumes, and that are not behind themselves. In order.
     #[serde(default)]

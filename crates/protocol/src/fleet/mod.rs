@@ -343,6 +343,12 @@ impl Fleet {
         all
     }
 
+    /// The sum of the incarnations of these slices' previous holders.
+    pub fn runs_of_previous_holders(&self, slices: &[Slice]) -> u64 {
+        let of = |it: &Slice| &self.assignments(it.volume)[it.shard.index()].previous_holders;
+        slices.iter().flat_map(of).map(|&it| u64::from(self.member(it).incarnation.0)).sum()
+    }
+
     /// The incarnation that a node of this name gets when it next joins.
     pub fn next_incarnation(&self, name: &str) -> Incarnation {
         self.find(name).map_or(Incarnation(0), |node| self.member(node).incarnation.next())

@@ -240,3 +240,34 @@ async fn a_node_does_nothing_that_a_rebuild_has_meant_for_another() {
         assert_eq!(peer.exchange(&mend, body.clone()).await.is_ok(), is_stored);
     }
 }
+
+/// What they don't list yet would pass for failed uploads, and be deleted once it was salvaged.
+#[tokio::test(flavor = "multi_thread")]
+async fn it_changes_nothing_while_over_f_shards_are_being_salvaged() {
+    let (disks, db) = ([0, 1, 2, 3].map(MemoryDisk::new), Scratch::sqlite());
+    let archive = Archive::start_on(|nth| disks[nth].clone()).await;
+    archive.add(0..BLOBS, content).await;
+    let disks = disks.map(|disk| disk.copy());
+    for disk in &disks[..3] {
+        let names = disk.list().unwrap().into_iter();
+        let lost = names.filter(|it| it.starts_with("checkpoint") || it.starts_with("slice"));
+        lost.for_each(|name| disk.state().lose_file(&name));
+        disk.state().room = 0;
+    }
+    let archive = Archive::restart_on(|nth| disks[nth].clone()).await;
+    let consent = Consent { fragments: true, ..Consent::default() };
+    let Err(why) = rebuild_with(&db, &archive.addresses, consent).await else {
+        panic!("it has given blobs up")
+    };
+    assert!(why.to_string().contains("node-0 (still salvaging"), "{why:#}");
+
+    disks.iter().for_each(|disk| disk.state().room = usize::MAX);
+    let salvaged = async {
+        while archive.stores.iter().any(|store| store.is_salvaging()) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), salvaged).await.expect("they go on once there is room");
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert_has(&db, BLOBS).await;
+}

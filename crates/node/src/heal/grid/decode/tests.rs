@@ -36,7 +36,7 @@ async fn roster(others: Arc<Others>, _: GetRoster) -> Result<Roster, RpcError> {
 fn holding(InventoryQuery { node, stripes, .. }: InventoryQuery) -> Vec<Holding> {
     let shards = vec![Shard((node.0 % NEW) as u16)];
     let lacks_primary = if node.0 >= NEW { stripes } else { StripeSet::new() };
-    vec![Holding { shards, lacks_primary, lacks_secondary: StripeSet::new() }]
+    vec![Holding { shards, lacks_primary, ..Holding::default() }]
 }
 
 /// A decoder, its peers, and a new holder's call.
