@@ -14,16 +14,17 @@ Three of the four seeds lost the ledger just after a rebuild, and pass with the 
 **Cost.** None.
 
 A node with no memo no longer stands for its shards where others have one. That refused the rebuild of a cluster that was seconds old, with every node listed, in one run of the tests. So it doesn't apply in the first epoch:
-`the_first_committee_stands_for_its_shards_before_it_has_its_memos`. In that epoch a wiped node that has taken an upload still counts, for the heartbeat until its first memo.
+`the_first_committee_stands_for_its_shards_before_it_has_its_memos`. In that epoch its copy counts if it has at least half as many stripes as the volume's fullest.
 
 **Still open: a switch that adds a volume.** Its first holders count as missing until they have heard of it. That matters if the [successors](recovery-2b.md) name an unlisted holder in it, or an upload to it was cut short.
 The refusal changes nothing, and names the volume. Two tests are expected to fail: `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` and `a_new_volume_that_has_only_an_upload_that_was_cut_short_lacks_nothing`.
-So `short-lists` stays out of CI. Two fixes made such tests pass, and were taken out when an independent check found that each could let a rebuild go on without more than f shards:
+So `short-lists` stays out of CI. Three fixes made such tests pass, and were taken out because each could let a rebuild go on without more than f shards:
 
 | attempt | why not |
 | --- | --- |
 | count the listed holders that the successors name for a new volume | one may be on a disk from before the switch, or on a wiped one that has taken an upload |
 | skip a volume that is newer than the memos, if no node has newer successors | a full disk stores a mark without the successors, so blobs may have been confirmed in it |
+| the first, but only holders with a memo from before the switch, and only if the list has no sliver of the volume | an old volume whose holders are all being replaced, and are all unlisted, looks just the same. The successors would have to say which volumes are new |
 
 **Not changed.**
 
@@ -31,6 +32,14 @@ So `short-lists` stays out of CI. Two fixes made such tests pass, and were taken
   With a check for it at every retirement, some dozens of seeds never found such a memo on a well node.
 - A memo names nobody for a lacking slice of a node that has ever lost a disk. `status` counts that slice against f too, so it refuses no rebuild within f. Going by a recent loss would be unsafe:
   if over 2f disks are unmounted, their nodes soon have "all but what is lost", and would stand for their shards.
+
+## An independent check
+
+It read the two fixes in the table, and found no way round them. An empty slice that starts with a leaver, or with a node whose memo is old, is planned anew like any other. A memo with an older commit
+has nothing that the newer lacks, and a rebuild's epoch is above every memo's.
+
+The move of `nor_does_one_that_has_no_memo_yet` to the second epoch kept it as strict there, but gave up the first: nodes that had come back on empty mount points and taken one upload stood for the whole archive,
+until their first memo. Hence the rule about half the stripes, with the test `but_not_if_they_have_only_the_last_stripes`. It is a rule of thumb: in a volume of one or two stripes it tells nothing.
 
 ## The simulator's limits, read independently
 

@@ -9,3 +9,6 @@
 **Test.** `a_dump_of_6b9345b_is_migrated_though_its_restore_leaves_the_newer_tables`, which covers later migrations too.
 
 **Cost.** None.
+
+**An independent check** read migrations 7 to 10 against dumps of 6b9345b and 792a0ca, and found nothing. Each drops the tables that it makes, none alters or refers to an older one, and the ledger
+knows a migration by its number alone, so one that has run the old text of 8 doesn't mind the new.

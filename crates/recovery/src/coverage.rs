@@ -148,7 +148,7 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     // A node takes uploads for a slice before it hears that it has it, and older ones wrote no memo.
     // But in a volume that is no newer than its memo, another node had the slice, and this one has
     // only the latest uploads. So may one that has no memo where others do, but the first committee
-    // has nobody before it.
+    // has nobody before it. There a node with under half of the stripes may be on an empty disk.
     let has_switched = latest > Epoch(1);
     let mut known_by = BTreeMap::new();
     for memo in &memos {
@@ -157,16 +157,19 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
             .flatten()
             .for_each(|it| _ = known_by.entry(it.volume).or_insert(memo.epoch));
     }
-    let is_late = |memo: &Memo, volume| {
+    let is_late = |memo: &Memo, volume, primaries| {
+        let is_first =
+            || !has_switched && nodes.copies_in(volume).all(|it| it.primaries <= 2 * primaries);
         known_by.get(&volume).is_some_and(|&epoch| {
-            has_switched && *memo == Memo::default() || memo.epoch >= finished.max(epoch)
+            *memo == Memo::default() && !is_first() || memo.epoch >= finished.max(epoch)
         })
     };
     let has_a_copy = |slice: Slice| {
-        let copies = nodes.copies.get(&slice).into_iter().flatten();
-        let mut having = copies.map(|copy| &nodes.all[copy.node.index()]);
-        having.any(|node| {
-            is_informed(node) && !mentions(&node.memo, slice) && !is_late(&node.memo, slice.volume)
+        nodes.copies.get(&slice).into_iter().flatten().any(|copy| {
+            let node = &nodes.all[copy.node.index()];
+            is_informed(node)
+                && !mentions(&node.memo, slice)
+                && !is_late(&node.memo, slice.volume, copy.primaries)
         })
     };
     let presumed = presumed.iter().filter(|(name, _)| listed.contains(name));

@@ -84,6 +84,20 @@ async fn the_first_committee_stands_for_its_shards_before_it_has_its_memos() {
     rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await.unwrap();
 }
 
+/// They came back with empty disks, and have taken one upload.
+#[tokio::test(flavor = "multi_thread")]
+async fn but_not_if_they_have_only_the_last_stripes() {
+    let archive = half_without_memos(Epoch(1)).await;
+    for store in &archive.stores[..2] {
+        for slice in store.slices() {
+            let all_but_one = store.held(slice, Axis::Primary).into_iter().skip(1).collect();
+            store.remove(slice, all_but_one).await.unwrap();
+        }
+    }
+    let why = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+}
+
 async fn half_without_memos(epoch: Epoch) -> Archive {
     let archive = Archive::start().await;
     archive.add(0..1, content).await;
