@@ -31,6 +31,6 @@ The list of revoked tokens that nodes pass on to gateways is sealed too.
 
 ## What is left
 
-A working node reads every sliver, lies about its own shards, can [forge a sliver that it is asked to help with](bugs/F1c.md), and can flood its calls. A rebuild can [miss a secret's end](bugs/F1d.md).
+A working node reads every sliver, lies about its own shards, can [forge a sliver that it is asked to help with](bugs/F1c.md), and can flood its calls.
 A retired node can't ask which of its edits have expired, so it keeps them.
 A rebuild takes a listed node's word for its high-water mark and its slices.

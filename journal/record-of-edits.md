@@ -14,6 +14,7 @@ token worked again. Now the nodes keep a record of edits, and `ledger rebuild` r
 ## The record
 
 A transaction that edits anything adds a [row](../crates/protocol/src/edits.rs) with its outcomes, in order: this name is now this object, this hold is gone, this token's hash is revoked.
+A row may also have [retirements](bugs/F1d.md).
 A row names the one before it, so a gap shows. Its ID is the time, or just above the last ID if that is later, and random bits. So IDs order one history exactly, and two
 by the clock. Commit numbers can't: a ledger that went back gives lower ones to later edits. The ledger keeps 31 days of its own time, and always its newest row.
 

@@ -1,4 +1,4 @@
-# F1d: a rebuild lost track of some nodes' secrets (one case is open)
+# F1d: a rebuild lost track of some nodes' secrets
 
 ## A node that was left out couldn't be retired (fixed)
 
@@ -17,17 +17,24 @@ To end them all at once would lock out every honest node that was merely down.
 
 **Test.** `a_secret_ends_when_its_node_has_retired_though_the_change_goes_on`.
 
-## A secret that ended just before the ledger was lost can join again (open)
+## A secret that ended just before the ledger was lost could join again (fixed)
 
-**How it shows.** Retire a dead node, and lose the ledger before the other nodes have written that down, which takes them a heartbeat and a sync. After the rebuild its secret works.
-If the backup has the node, `status` now names it, and it can be retired again. A secret that is newer than the backup is like one that has never joined: it can be retired once it joins, or ended by changing the join secret.
+**How it showed.** Retire a dead node, and lose the ledger before the other nodes have written that down, which takes them a heartbeat and a sync. After the rebuild its secret worked.
 
-**Cause.** `retire` isn't in the record of edits, and is answered when the ledger has it.
+**Cause.** `retire` wasn't in the [record of edits](../record-of-edits.md), and was answered when the ledger had it.
 
-**Considered.** A rebuild could end every older secret that it isn't shown. That locks out each node that was down and each spare secret, just when the fleet is short of nodes, and rests on clocks.
-Putting retirements in the record of edits would mend it, but then `retire` would fail while too few nodes are up, and the record gains a kind of row.
+**Fix.** A commit that ends a secret, marks its node as leaving or undoes that adds a row to the record. The gateway has the nodes store it before `retire` is answered. A rebuild takes the last word on each secret
+before it plans: a listed node is marked as leaving, and the secret of any other ends.
 
-**Test.** `a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended` is expected to fail.
+To retire the dead is how an operator mends a fleet that has lost over f shards, so the command must not need a quorum. If the nodes haven't stored the row within 5 s, it succeeds all the same, and the gateway logs a warning.
+The row then reaches them with the next edit or upload, or when they next fetch the record. So does that of a secret which a new one has replaced.
+
+To end every older secret that a rebuild isn't shown would lock out each node that was down and each spare secret, and would rest on clocks.
+
+**Tests.** `a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended`, `so_does_one_that_was_replaced_and_one_that_is_newer_than_the_backup`, `but_not_one_whose_retirement_was_undone`, and on a cluster
+`nor_does_one_that_follows_the_retirement_at_once` and `a_node_can_be_retired_while_too_few_are_up_to_store_that`. The first now has a node store the rows, as a gateway does.
+
+**Cost.** Format: a field at the end of a row, and one in a rebuild's progress. `retire` takes a round to the nodes. A node that was still retiring, and is left out of a rebuild, needs a new secret to come back.
 
 ## `retire --undo` revives a secret (breaks no promise)
 
@@ -36,7 +43,4 @@ and `a_node_that_retires_while_it_is_off_cleans_up_and_can_be_taken_back` needs 
 
 ## An independent check
 
-It read both fixes, and found no way round them. A retired mark replica's heartbeats still bring its mark, also after a restart.
-
-For the open case it weighed one more fix, and coded none: refuse a left-out node's secret until an operator admits it. That would add a step for every honest node that was down in a rebuild,
-and still miss a secret that is newer than the backup. The case needs the ledger to lose a commit, which the guarantees assume it doesn't, within seconds of a retirement. By itself it loses no data and gives no wrong answer.
+It read the first two fixes, and found no way round them. A retired mark replica's heartbeats still bring its mark, also after a restart.

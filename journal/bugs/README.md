@@ -12,7 +12,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
-| [F1d](F1d.md) | open in one case of three | A secret that ended just before the ledger's loss can join again | `a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended` | a field in the fleet's record |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [E2b](E2b.md) | open | A successor with such a disk passes for sound for about 5 s | `a_successor_that_starts_without_an_upload_of_its_own_tenure_is_behind_at_once` | – |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
@@ -108,6 +107,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Fixed: access** | | |
 | [F1](F1.md) | fixed | Any node's files were a key to the archive | `a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell` | **a secret for each node** |
 | [F1b](F1b.md) | fixed | A working node's secret could fill every gap with forgeries | `one_working_nodes_secret_loses_no_blob_in_a_change` | an early delivery is sent twice; a few lookups |
+| [F1d](F1d.md) | fixed | A rebuild lost track of some nodes' secrets | `a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended` | a field in the fleet's record and in the record of edits; `retire` calls the nodes |
 | [F1e](F1e.md) | fixed | A working node's half-sent frames stopped uploads | `a_working_nodes_half_sent_frames_hold_up_no_other_caller` | none |
 | [first-token](first-token.md) | fixed | A token made with the join secret could be lost with the ledger | `a_token_that_the_join_secret_has_made_is_on_the_nodes_when_it_is_printed` | the command calls the nodes |
 | [F4](F4.md) | fixed | A revoked token's holds and access, and an old secret, outlasted their end | `a_gateway_that_has_no_coordinator_hears_of_a_revocation_from_the_nodes` | a new call; `--take-over-holds` |

@@ -1,6 +1,6 @@
 //! Reading and editing the catalog, and committing a blob once its stripes are saved.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use protocol::{
@@ -10,7 +10,7 @@ use protocol::{
         DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, NewKey, Question, Reference, Source,
     },
     edits::FindEdit,
-    to_coordinator::{Certify, GetCertificate, RevokeToken},
+    to_coordinator::{Certify, GetCertificate, Retire, RevokeToken},
 };
 use tokio::time::timeout;
 
@@ -18,6 +18,9 @@ use crate::{
     Client, Error, REFRESH_WITHIN, Result, as_requested, deliver::Delivery, lanes::Lane,
     session::Claim, testimony::Need, with_retries,
 };
+
+/// Far more than a round takes, and little for an operator whose nodes are frozen.
+const SAVE_RETIREMENT_WITHIN: Duration = Duration::from_secs(5);
 
 fn is_absence<T>(answer: &Answer<T>) -> bool {
     answer.as_ref().is_err_and(|denial| denial.is_absence())
@@ -130,6 +133,25 @@ impl Client {
             None => {}
         }
         outcome
+    }
+
+    /// Waits until a retirement would outlive the ledger. If too few nodes can store it, it stands
+    /// all the same: to retire the dead is how an operator gets out of that.
+    pub async fn save_retirement(&self, retire: &Idempotent<Retire>) {
+        let saving = async {
+            match self.call_with_retries(&FindEdit { key: retire.0 }).await? {
+                Some(Moment { epoch: Epoch(0), .. }) => Ok(()),
+                Some(moment) => self.replicate_mark(moment.commit_number).await,
+                None => Err(Error::unavailable(Cause::Coordinator, "the ledger has lost the edit")),
+            }
+        };
+        if !matches!(timeout(SAVE_RETIREMENT_WITHIN, saving).await, Ok(Ok(()))) {
+            let nodes = retire.1.names.join(" ");
+            tracing::warn!(
+                nodes,
+                "too few nodes have stored a retirement, so a rebuild may miss it"
+            );
+        }
     }
 
     /// An edit by an operator, who is told at once if the ledger is away.

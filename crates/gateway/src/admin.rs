@@ -60,7 +60,9 @@ pub async fn advance(
 /// Mark nodes to leave at the next epoch
 #[utoipa::path(post, path = "/v1/nodes/retire", responses((status = 200, body = Retire)))]
 pub async fn retire(State(gateway): Via, admin: Admin, Json(call): Json<Retire>) -> Answer<Retire> {
-    gateway.client.relay(&admin.command(&gateway, call.clone()).await?).await?;
+    let command = admin.command(&gateway, call.clone()).await?;
+    gateway.client.relay(&command).await?;
+    gateway.client.save_retirement(&command.1).await;
     Ok(Json(call))
 }
 

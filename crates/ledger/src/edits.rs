@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::{
     CommitNumber,
-    edits::{Outcome, Row, RowId},
+    edits::{Outcome, Retirement, Row, RowId},
 };
 use sqlx::{AssertSqlSafe, query, query_as, raw_sql};
 
@@ -87,6 +87,15 @@ impl Txn {
         self.add_row(RowId::origin(CommitNumber(began as u64)), vec![]).await.map(drop)
     }
 
+    pub(crate) async fn record_retirements(&mut self, retirements: Vec<Retirement>) -> Result<()> {
+        if retirements.is_empty() || self.outcomes.is_none() {
+            return Ok(());
+        }
+        let previous = self.newest_edit().await?.unwrap_or_default();
+        let row = Row { id: previous.next(host::now()), previous, outcomes: vec![], retirements };
+        self.insert_row(row).await.map(drop)
+    }
+
     pub(crate) async fn write_record(&mut self) -> Result<()> {
         let mut outcomes = self.outcomes.take().unwrap_or_default().into_iter().peekable();
         if outcomes.peek().is_none() {
@@ -111,8 +120,12 @@ impl Txn {
         previous: RowId,
         outcomes: Vec<Outcome>,
     ) -> Result<RowId> {
+        let id = previous.next(host::now());
+        self.insert_row(Row { id, previous, outcomes, retirements: vec![] }).await
+    }
+
+    async fn insert_row(&mut self, row: Row) -> Result<RowId> {
         const INSERT: &str = "INSERT INTO edits VALUES ($1, $2, $3, $4)";
-        let row = Row { id: previous.next(host::now()), previous, outcomes };
         let (commit_number, now) = (self.changes().0 as i64, self.ms_ago(Duration::ZERO));
         if has_a_token(&row) {
             let insert = query(INSERT).bind(row.id.0.to_vec()).bind(commit_number).bind(now);

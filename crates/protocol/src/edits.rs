@@ -12,7 +12,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, CommitNumber, ContentId, Grant, IdempotencyKey, Moment, Notary, PublicKey,
+    ClusterId, CommitNumber, ContentId, Grant, IdempotencyKey, Moment, Notary, PublicKey, Serial,
     TokenHash,
     call::calls,
     catalog::{Attributes, Bucket, Name, Object, Retention},
@@ -72,6 +72,17 @@ pub struct Row {
     pub previous: RowId,
     /// In the order in which they were decided.
     pub outcomes: Vec<Outcome>,
+    #[serde(default)]
+    pub retirements: Vec<Retirement>,
+}
+
+/// A node's secret has ended, or will when the node has left. A rebuild needs that before it plans
+/// its committee, so it isn't replayed as an [`Outcome`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retirement {
+    pub serial: Serial,
+    /// The node is to stay after all.
+    pub is_undone: bool,
 }
 
 /// What an edit came to. It is replayed with no condition, so a replay can be repeated.

@@ -1,12 +1,12 @@
 //! Collecting the [record of edits](protocol::edits) from the nodes, and finding its gaps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
-    ClusterId, PublicKey,
+    ClusterId, PublicKey, Serial,
     edits::{ListEdits, Place, Row, RowId, RowPage},
     encoding,
 };
@@ -27,6 +27,8 @@ pub struct Record {
     is_on_the_nodes: bool,
     /// Rows that no trusted key has signed, and the name of a node that has each.
     unsigned: BTreeMap<RowId, String>,
+    /// For each secret, the last row that has a retirement of it, and whether that is an undoing.
+    retirements: BTreeMap<Serial, (RowId, bool)>,
 }
 
 /// Edits may be missing between these two.
@@ -44,9 +46,16 @@ impl Record {
         progress: &Progress,
     ) -> Result<Record> {
         let (cluster, vouched) = (nodes.high_water_mark.cluster, remains.edits_vouched().await?);
-        let (rows, unsigned) = Default::default();
-        let mut record =
-            Record { cluster, trusted, vouched, rows, is_on_the_nodes: false, unsigned };
+        let (rows, unsigned, retirements) = Default::default();
+        let mut record = Record {
+            cluster,
+            trusted,
+            vouched,
+            rows,
+            is_on_the_nodes: false,
+            unsigned,
+            retirements,
+        };
         let mut places = Vec::from_iter(nodes.all.iter().map(|node| (node, Place::default())));
         while !places.is_empty() {
             let asked = places.split_off(places.len().saturating_sub(NODES_AT_ONCE));
@@ -65,7 +74,7 @@ impl Record {
         record.is_on_the_nodes = !record.rows.is_empty();
         let mut after = vouched;
         while let own @ [.., last] = &remains.edits_after(after).await?[..] {
-            record.rows.extend(own.iter().map(|row| (row.id, row.previous)));
+            own.iter().for_each(|row| record.note(row));
             after = last.id;
         }
         Ok(record)
@@ -81,8 +90,22 @@ impl Record {
             self.unsigned.extend(new.iter().map(|(row, _)| (row.id, node.to_owned())));
             return vec![];
         }
-        self.rows.extend(new.iter().map(|(row, _)| (row.id, row.previous)));
+        new.iter().for_each(|(row, _)| self.note(row));
         new
+    }
+
+    fn note(&mut self, row: &Row) {
+        self.rows.insert(row.id, row.previous);
+        for it in &row.retirements {
+            let last = self.retirements.entry(it.serial).or_default();
+            *last = (row.id, it.is_undone).max(*last);
+        }
+    }
+
+    /// The secrets that have ended in these rows, or whose nodes are to leave.
+    pub fn retired(&self) -> BTreeSet<Serial> {
+        let standing = self.retirements.iter().filter(|(_, (_, is_undone))| !is_undone);
+        standing.map(|(&serial, _)| serial).collect()
     }
 
     fn gaps(&self) -> Vec<Gap> {

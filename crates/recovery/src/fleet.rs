@@ -9,7 +9,7 @@ use protocol::{
     fleet::{Assignment, Contents, Fleet, Plan, Reading, Settings},
 };
 
-use crate::nodes::Nodes;
+use crate::{nodes::Nodes, progress::Progress};
 
 /// Far more than can have passed without any node noting it.
 const EPOCHS_SKIPPED: u32 = 100;
@@ -19,7 +19,7 @@ const COMMITS_SKIPPED: u64 = 1 << 44;
 /// has reported ready (rule 4), and the commit number with which its history begins.
 pub fn recover(
     nodes: &Nodes,
-    volumes: usize,
+    progress: &Progress,
     remains: &Remains,
     settings: Settings,
     secrets: &Secrets,
@@ -64,10 +64,10 @@ pub fn recover(
         });
         fleet.members[node.index()].leaving = true;
     }
-    keep_secrets_ended(&mut fleet, nodes, backup);
+    keep_secrets_ended(&mut fleet, nodes, backup, progress);
     backup.into_iter().for_each(|backup| keep_track_of_secrets(&mut fleet, backup));
 
-    let volumes = volumes.max(backup.map_or(0, |old| old.committee.len()));
+    let volumes = progress.volumes.max(backup.map_or(0, |old| old.committee.len()));
     let mut anybody = (0..nodes.all.len() as u32).map(NodeId).cycle();
     // An empty slice stays with a node that has it in its memo. Otherwise that one could forget it
     // before another had heard of it, and a second rebuild would find it missing.
@@ -109,12 +109,19 @@ pub fn recover(
     Ok((fleet, commit_number))
 }
 
-/// The nodes remember the secrets that have ended since the backup was taken.
-fn keep_secrets_ended(fleet: &mut Fleet, nodes: &Nodes, backup: Option<&Fleet>) {
+/// The record of edits has the secrets that have ended since the backup was taken. The memos have
+/// older ones too, for when there is no backup, and may lack the last.
+fn keep_secrets_ended(
+    fleet: &mut Fleet,
+    nodes: &Nodes,
+    backup: Option<&Fleet>,
+    progress: &Progress,
+) {
     fleet.ended = backup.map(|old| old.ended.clone()).unwrap_or_default();
     let up_to = nodes.remembered(|memo| memo.ended.up_to).into_iter().max();
     fleet.ended.up_to = fleet.ended.up_to.max(up_to);
-    let ended = nodes.remembered(|memo| memo.ended.serials.clone());
+    let mut ended = nodes.remembered(|memo| memo.ended.serials.clone());
+    ended.extend(&progress.retired);
     for (profile, serial) in &nodes.empty_with_secrets {
         if ended.contains(serial) && fleet.find(&profile.name).is_none() {
             let (node, _) = fleet.join(profile.clone());

@@ -165,7 +165,7 @@ impl Rebuild {
         nodes.high_water_mark = progress.high_water_mark;
 
         let (mut fleet, commit_number) =
-            fleet::recover(&nodes, progress.volumes, &remains, config.settings, secrets)?;
+            fleet::recover(&nodes, &progress, &remains, config.settings, secrets)?;
         let is_waived = |volume| have_passed || config.consent.volumes.contains(&volume);
         let absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
@@ -180,6 +180,11 @@ impl Rebuild {
             let has_backup = backup.is_some();
             let record = Record::collect(&nodes, &mut remains, keys, &progress).await?;
             (progress.gap, progress.has_edits) = (record.check(has_backup, &config.consent)?, true);
+            progress.retired = record.retired();
+            if !progress.retired.is_empty() {
+                // Once more, so that those nodes get no slices.
+                (fleet, _) = fleet::recover(&nodes, &progress, &remains, config.settings, secrets)?;
+            }
         }
         fleet.allow_for_fetching_edits(remains.edits_bytes().await?);
         let client = Client::new(network, &[], 1 << 30);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::Found;
 use protocol::{
-    CommitNumber, ContentId, Extent, HighWaterMark, Lease, StripeId, Volume, edits::RowId,
+    CommitNumber, ContentId, Extent, HighWaterMark, Lease, Serial, StripeId, Volume, edits::RowId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,9 @@ pub struct Progress {
     /// By the backup's committee, which is gone once the ledger has been taken over.
     #[serde(default)]
     pub presumed: Presumed,
+    /// By the record of edits.
+    #[serde(default)]
+    pub retired: BTreeSet<Serial>,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -115,6 +118,7 @@ impl Progress {
             has_edits: false,
             gap: None,
             presumed,
+            retired: BTreeSet::new(),
         }
     }
 

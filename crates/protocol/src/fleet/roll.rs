@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Fleet, Member};
-use crate::{NodeId, NodeIdentity, Serial, encoding, report::NodeState};
+use crate::{NodeId, NodeIdentity, Serial, edits::Retirement, encoding, report::NodeState};
 
 /// What nodes know of each other's secrets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +72,19 @@ impl Fleet {
             member.serial.filter(|_| has_retired).into_iter().for_each(|it| roll.ended.insert(it));
         }
         roll
+    }
+
+    /// For the [record of edits](crate::edits).
+    pub fn retirements_since(&self, old: &Fleet) -> Vec<Retirement> {
+        let ending = |it: &Fleet| &it.serials(true) | &it.ended.serials;
+        let (done, undone) =
+            (&ending(self) - &ending(old), &self.serials(false) & &old.serials(true));
+        let retirement = |&serial| Retirement { serial, is_undone: undone.contains(&serial) };
+        done.union(&undone).map(retirement).collect()
+    }
+
+    fn serials(&self, leaving: bool) -> BTreeSet<Serial> {
+        self.members.iter().filter(|it| it.leaving == leaving).filter_map(|it| it.serial).collect()
     }
 
     /// The member whose secret this is, even if it has retired.

@@ -1,13 +1,18 @@
 //! What becomes of the secret of a node that a rebuild isn't given.
 
+use futures::FutureExt;
 use ledger::testing::Scratch;
 use protocol::{
-    NodeIdentity, Serial,
+    NodeIdentity, Notary, Serial,
+    edits::RowPage,
     fleet::{Fleet, Profile},
 };
 use recovery::Consent;
 
-use crate::{archive::Archive, content, open, rebuild_with};
+use crate::{
+    archive::{Archive, SECRET},
+    content, open, rebuild, rebuild_with,
+};
 
 fn gone() -> NodeIdentity {
     NodeIdentity { name: "gone".into(), serial: Serial { date: 1, random: 7 } }
@@ -64,21 +69,47 @@ async fn the_secret_of_a_node_that_was_left_out_can_join_until_it_is_retired_or_
     }));
 }
 
-mod known_bugs {
-    use testkit::known_bug::expect_failure;
+/// As a gateway does before it answers. Only one node still has the rows.
+async fn save(db: &Scratch, archive: &Archive) {
+    let ledger = open(db).await;
+    let (after, rows, _) =
+        ledger.transact(vec![], |txn| txn.unsaved_edits().boxed()).await.unwrap();
+    let (notary, cluster) = (Notary::new(&SECRET), ledger.cache().view().fleet.cluster);
+    let page = RowPage::sign(&notary, cluster, Default::default(), after, rows);
+    page.into_iter().for_each(|page| archive.stores[3].add_edits(page).unwrap());
+    ledger.close().await;
+}
 
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended() {
-        let (archive, db) = archive().await;
-        db.back_up();
-        decide(&db, retire).await;
-        db.restore();
-        let fleet = rebuilt(&db, &archive).await;
-        let is_retired = fleet.owner_of(&gone()).is_some_and(|it| fleet.roll().of(it).is_none());
-        expect_failure("F1d", "can join again", || {
-            assert!(is_retired || fleet.has_ended(&gone()), "it can join again");
-        });
+/// With the backup from before these changes, and memos that have none of them.
+async fn rebuilt_after(changes: &[fn(&mut Fleet)]) -> Fleet {
+    let (archive, db) = archive().await;
+    db.back_up();
+    for &change in changes {
+        decide(&db, change).await;
     }
+    save(&db, &archive).await;
+    db.restore();
+    // A run that resumes doesn't collect the record again.
+    rebuild(&db, &archive.addresses, 1).await.unwrap_err();
+    rebuilt(&db, &archive).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secret_that_ended_just_before_the_ledger_was_lost_stays_ended() {
+    assert!(rebuilt_after(&[retire]).await.has_ended(&gone()), "it can join again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_that_was_replaced_and_one_that_is_newer_than_the_backup() {
+    const NEW: Serial = Serial { date: 2, random: 8 };
+    let replace = |fleet: &mut Fleet| join(fleet, NodeIdentity { serial: NEW, ..gone() });
+    let fleet = rebuilt_after(&[replace, retire]).await;
+    assert!(fleet.has_ended(&gone()) && fleet.has_ended(&NodeIdentity { serial: NEW, ..gone() }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn but_not_one_whose_retirement_was_undone() {
+    let undo = |fleet: &mut Fleet| fleet.set_leaving(&[gone().name], false).unwrap();
+    assert!(!rebuilt_after(&[retire, undo]).await.has_ended(&gone()));
+    assert!(rebuilt_after(&[retire, undo, retire]).await.has_ended(&gone()));
 }

@@ -242,6 +242,42 @@ fn a_rebuild_without_a_backup_revives_no_retired_nodes_secret() {
 }
 
 #[test]
+fn nor_does_one_that_follows_the_retirement_at_once() {
+    let cluster = Cluster::up(SMALL);
+    cluster.fill();
+    let (stay, spare) = (nodes(0..4), cluster.add(1));
+    cluster.await_state(&spare, NodeState::Joining);
+    let addresses = Vec::from_iter(stay.iter().map(|it| cluster.node(it).address)).join(",");
+    let everybody = cluster.names();
+    cluster.operate("retire node-4").ok();
+    cluster.kill(&everybody);
+    shell(&cluster, "rm -r cluster/ledger/* cluster/data/node-4/*");
+
+    let start = |name| {
+        Running::of(&mut cluster.command(&format!("node --config cluster/config/{name}.toml")))
+    };
+    let _nodes = Vec::from_iter(stay.iter().map(start));
+    let flags = format!("--secret-file cluster/secret --nodes {addresses} --abandon-fragments");
+    let rebuild = format!("ledger rebuild --ledger sqlite://cluster/ledger/ledger.db {flags}");
+    eventually("it is rebuilt", || cluster.run(&rebuild).code == 0);
+    cluster.start(&["coordinator-0".into()]);
+    cluster.run("node --config cluster/config/node-4.toml").fails(1, "secret has ended");
+}
+
+#[test]
+fn a_node_can_be_retired_while_too_few_are_up_to_store_that() {
+    let cluster = Cluster::up(SMALL);
+    let spare = cluster.add(1);
+    cluster.await_state(&spare, NodeState::Joining);
+    cluster.freeze(&nodes(0..2));
+    cluster.add(2);
+    cluster.await_state(&nodes(5..7), NodeState::Joining);
+    cluster.operate("retire node-4").ok();
+    cluster.await_state(&spare, NodeState::Retired);
+    cluster.thaw(&nodes(0..2));
+}
+
+#[test]
 fn a_node_that_a_rebuild_has_left_out_is_named_and_can_be_retired() {
     let cluster = Cluster::up("--nodes 5 --shards 4 --tolerate 1");
     cluster.fill();
