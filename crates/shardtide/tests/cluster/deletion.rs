@@ -24,7 +24,8 @@ fn stored_bytes(cluster: &Cluster) -> u64 {
 }
 
 fn a_blob_goes_once_nothing_keeps_it(ledger: Ledger) {
-    let cluster = Cluster::up_on(ledger, "--gateways 2");
+    // A hard disk keeps its log to write over, and so small a blob never leaves that.
+    let cluster = Cluster::up_on(ledger, "--gateways 2 --disk-kind flash");
     let (blob, canary, ada) = (Blob::random(40_000_000), Blob::random(9), token(&cluster, "ada"));
     let id = &blob.id;
     std::fs::write(cluster.path("file"), blob.bytes()).unwrap();

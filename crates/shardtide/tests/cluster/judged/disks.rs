@@ -71,7 +71,7 @@ fn delete_all(cluster: &Judged, name: &str, kind: &str) {
 
 /// A node writes its index files only after thousands of slivers, so each has 100 shards.
 fn indexed_cluster() -> Judged {
-    let cluster = Judged::up("--nodes 10 --shards 1000 --tolerate 200");
+    let cluster = Judged::up("--nodes 10 --shards 1000 --tolerate 200 --disk-kind flash");
     let names = cluster.victims::<10>();
     eventually("every node has an index file", || {
         thread::scope(|scope| {
