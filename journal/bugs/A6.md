@@ -20,4 +20,8 @@ No check on one node can find it, since the sliver and its checksums are just th
 The test is `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made`.
 
 **An independent check,** by reading, found no way for a node's `Recheck` to harm a sliver. A stripe that differs from the stored one in any field finds nothing, and a replacement is made only from a payload that has the root.
-A lying node can keep each peer decoding one stripe at a time, outside the repair rate, and so crowd out true reports. A repair threw its good slivers away if the second decode, which only finds whom to tell, failed. It now keeps them; that has no test.
+It found two faults, and each test failed before its fix:
+
+- A lying node could keep each peer decoding, outside the repair rate. Those decodes now get a quarter of the rate at most (`false_reports_take_only_a_share_of_the_repair_rate`).
+  A liar can still crowd out true reports, as it can flood any call that is open to it. The next reader of a wrong sliver reports it again.
+- A repair threw its good slivers away if the second decode, which only finds whom to tell, failed (`a_repair_keeps_its_slivers_though_it_cannot_find_whom_to_tell`).

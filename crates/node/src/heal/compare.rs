@@ -11,14 +11,17 @@ use store::Sliver;
 use super::availability::AvailabilityMap;
 use crate::{Node, helper_schedule::HelperSchedule, serve::unblock};
 
+/// A report may be a lie, so these decodes get only one part in this many of the repair rate.
+const SHARE: u32 = 4;
+
 impl Node {
     /// One stripe at a time, and no queue: the next reader of a wrong sliver reports it again.
     pub(crate) async fn compare_with_decode(self: Arc<Self>, stripe: Stripe, held: Vec<Sliver>) {
-        if let Ok(_turn) = self.healing.comparing.try_lock()
-            && let Err(why) = self.replace_wrong(stripe, held).await
-        {
+        let Ok(_turn) = self.healing.comparing.try_lock() else { return };
+        if let Err(why) = self.replace_wrong(stripe, held).await {
             tracing::warn!("stripe {}: can't check the primaries here: {why}", stripe.id);
         }
+        self.receiving.take_share(stripe.tree_range().end, SHARE).await;
     }
 
     async fn replace_wrong(&self, stripe: Stripe, held: Vec<Sliver>) -> Result<(), RpcError> {
@@ -37,3 +40,6 @@ impl Node {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;
