@@ -51,5 +51,7 @@ And a shard is copied from its own previous holder, before any other node that c
 No change was seen to be late. Now the holder refuses at once. The decoder answers its callers, asks with an empty `Deliver` to be told when the holder is healing, and sends again.
 The tests are `a_successor_that_has_not_heard_of_the_switch_holds_up_no_decode` and `a_switch_during_decodes_stalls_no_successor`.
 
+What a decoder kept for that second try was outside its limit on memory. It now keeps 64 MB at most, and a holder asks again for the rest (`only_so_much_is_kept_for_holders_that_have_yet_to_begin_healing`).
+
 The rest was only read. Holders whose views of the decoders differ refuse each other's deliveries until their next pass, which costs a sum or a second decode. While the ledger is away,
 the one delivery in a thousand that needs it is refused, and decoded again. No further way was found to have a sliver stored or dropped, beyond F1c.

@@ -30,6 +30,10 @@ use crate::{Node, background, heal::availability::AvailabilityMap};
 /// eight. The largest sum is a row of 50 slivers, or a few rows.
 const MEMORY: usize = 256 << 20;
 
+/// What it may keep besides, for holders that have yet to begin healing. Any more is dropped, and
+/// those holders ask for it again.
+const KEPT_FOR_LATER: usize = 64 << 20;
+
 /// A holder that takes longer to store its slivers may have a disk that hangs.
 const DELIVER_WITHIN: Duration = Duration::from_secs(10);
 
@@ -43,6 +47,7 @@ const CATCH_UP: (Duration, Duration) = (Duration::from_millis(50), Duration::fro
 /// What a node has in hand for others.
 pub struct Survivor {
     memory: Semaphore,
+    kept_for_later: Semaphore,
     decoding: Mutex<BTreeMap<StripeId, watch::Receiver<Option<Outcome>>>>,
     rosters: tokio::sync::Mutex<BTreeMap<Volume, (Instant, Roster)>>,
 }
@@ -60,7 +65,8 @@ struct Served {
 impl Default for Survivor {
     fn default() -> Survivor {
         let (decoding, rosters) = Default::default();
-        Survivor { memory: Semaphore::new(MEMORY), decoding, rosters }
+        let [memory, kept_for_later] = [MEMORY, KEPT_FOR_LATER].map(Semaphore::new);
+        Survivor { memory, kept_for_later, decoding, rosters }
     }
 }
 
@@ -178,7 +184,11 @@ impl Node {
         };
         let is_early = matches!(deliver(body.clone()).await, Ok(Err(Error::Refused(why))) if why == too_early());
         tried();
-        if is_early && matches!(deliver(vec![]).await, Ok(Ok(_))) {
+        let bytes = body.iter().map(|it| it.len() as u32).sum();
+        if is_early
+            && let Ok(_kept) = self.healing.survivor.kept_for_later.try_acquire_many(bytes)
+            && matches!(deliver(vec![]).await, Ok(Ok(_)))
+        {
             deliver(body).await.ok();
         }
     }

@@ -115,3 +115,33 @@ async fn one_slow_holder_of_ten_does_not_hold_up_the_answer_but_two_do() {
     let decoded = timeout_at(given_up, answer).await.expect("it waits for the one slow holder");
     assert!(decoded.unwrap().sent_to_caller);
 }
+
+#[tokio::test]
+async fn only_so_much_is_kept_for_holders_that_have_yet_to_begin_healing() {
+    const SLIVER: usize = 1 << 20;
+    const SENT: usize = 100;
+    let (node, _, Decode { stripe, .. }) = decoder(0).await;
+    // Those that wait, and those that were dropped.
+    let counts = Arc::new(watch::Sender::new((0, 0)));
+    let unaware = async |counts: Arc<watch::Sender<(usize, usize)>>, _: Deliver, body: Bytes| {
+        if body.is_empty() {
+            counts.send_modify(|it| it.0 += 1);
+            std::future::pending::<()>().await;
+        }
+        Err::<(Delivered, Vec<Bytes>), _>(too_early())
+    };
+    let address = stand_in::serve(Router::new(counts.clone()).exchange(unaware).build()).await;
+    let bytes = Bytes::from(vec![0; SLIVER]);
+    let sliver = Sliver { stripe, shard: Shard(1), axis: Axis::Primary, bytes };
+    let sends = futures::future::join_all((0..SENT).map(async |_| {
+        node.send(node.peer(NodeId(1), &address), stripe, vec![sliver.clone()], || ()).await;
+        counts.send_modify(|it| it.1 += 1);
+    }));
+    let mut seen = counts.subscribe();
+    tokio::select! {
+        _ = sends => {}
+        _ = seen.wait_for(|(kept, dropped)| kept + dropped >= SENT) => {}
+    }
+    let (kept, _) = *counts.borrow();
+    assert!((1..=KEPT_FOR_LATER / SLIVER).contains(&kept), "{kept} are kept");
+}
