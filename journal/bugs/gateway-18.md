@@ -11,3 +11,6 @@ It takes a grace period that is shorter than the copy.
 **Test.** `a_copy_that_races_the_deletion_of_its_source_is_not_put_off`. It races for real, so without the fix it fails only nearly always.
 
 **Cost.** A copy of a lost object takes one more lookup. A read or a part's copy that loses this race is still put off, and says why.
+
+**An independent check** raced four copiers against two writers for 40 s, through two gateways and two coordinators, with no grace period. The writers deleted the source, replaced it, and put earlier bytes back. One copier had `x-amz-copy-source-if-match`.
+Of 2,155 copies none got 503, or took over 0.4 s. Each that succeeded had the bytes and the metadata of one version, and met its condition. Each that was refused left its target as it was.

@@ -9,3 +9,6 @@
 **Test.** `a_hard_disk_forgets_in_one_step_what_a_lost_log_had_for_many_slices`.
 
 **Cost.** After such a loss, an upload may wait behind one longer step.
+
+**An independent check** found no wrong answer. With 700 slices, a restart between the two steps forgets the rest, and keeps what was healed meanwhile (`it_forgets_the_rest_after_a_restart_between_two_such_steps`).
+By reading: a log that is zeroed, and not cut, still has every file looked at, four to a step. On a disk that is nearly full the longer step also frees space in each slice's file, which can take seconds.

@@ -243,6 +243,28 @@ fn a_hard_disk_forgets_in_one_step_what_a_lost_log_had_for_many_slices() {
 }
 
 #[test]
+fn it_forgets_the_rest_after_a_restart_between_two_such_steps() {
+    let all = Vec::from_iter((0..700).map(|shard| long_sliver(shard, 0)));
+    let disk = disk_of(Hdd, 0);
+    make_lazy(&disk);
+    let store = Stepped::open(&disk);
+    store.put_now(&all, Purpose::Upload);
+    names(&disk, "wal").into_iter().for_each(|name| harm(&disk, &(name, CutAt(0))));
+    {
+        let writer = &mut *store.1.lock();
+        crate::audit::spot_check(&writer.shared).unwrap();
+        assert!(writer.audit.plan(&writer.shared, &writer.reclaimer));
+        writer.audit_step().unwrap();
+    }
+    assert_eq!(all.iter().filter(|it| holds(&store, Key::of(it))).count(), 700 - 512);
+    store.put_now(&all[..10], Purpose::Copy);
+    drop(store);
+    let store = Stepped::open(&disk);
+    store.finish_chores();
+    assert_eq!(assert_truthful(&store, &all), 10);
+}
+
+#[test]
 fn a_start_notices_that_the_only_segment_is_all_holes() {
     let (all, disk) = one_long_segment(0);
     harm(&disk, &("log-00000001".into(), Hollow));
