@@ -13,4 +13,7 @@ That is a moment on a small cluster, and up to 5 s while live sets load.
 
 **An independent check** made this fix. The bug had been closed as breaking no promise, with the guarantee reworded to allow such a disk 5 s, for fear that `maintenance` would refuse the next step of a rolling restart.
 But the documented steps already wait for that report.
-A successor in mid-handoff [still has a gap of seconds](E2b.md).
+A successor in mid-handoff [had a gap of seconds](E2b.md).
+
+Another found that `status` didn't say who counted. `nodes --unready` left a restarted leaver out, so a rolling restart's next `maintenance` could be refused for a heartbeat.
+Such a node is now `behind` until it has reported. The first test above checks that, and failed before.

@@ -13,7 +13,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
-| [E2b](E2b.md) | open | A successor with such a disk passes for sound for about 5 s | `a_successor_that_starts_without_an_upload_of_its_own_tenure_is_behind_at_once` | – |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
 | [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
 | [change-23](change-23.md) | open at a limited rate | Under Red Stuff, the loss of a whole column makes a change late | `the_loss_of_a_whole_column_makes_no_change_late` | a fix helps only small stripes |
@@ -26,7 +25,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Suspected** | | |
-| [suspected](suspected.md) | not shown | Seven lesser faults that were found by reading | none | |
+| [suspected](suspected.md) | not shown | A lesser fault that was found by reading | none | |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
 | [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | fields in seven messages |
@@ -79,6 +78,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [slow-writes](slow-writes.md) | fixed | A disk that was only slow was called hung | `a_node_whose_writes_are_only_slow_is_not_called_hung` | none |
 | [false-alarm](false-alarm.md) | fixed | The log called stripes lost that were not | `a_loss_is_an_error_only_once_it_has_stood_and_only_once` | the alarm is 10 s later |
 | [called-lost](called-lost.md) | fixed | After a partition of the coordinators, sound blobs were called lost, with advice to delete them | `a_blob_is_not_called_lost_because_the_view_calls_its_nodes_dead` | beyond f, up to 5 s for a verdict |
+| [called-lost-b](called-lost.md) | fixed | `status` named a sound blob on the word of the first node back from a partition | `a_node_that_is_just_back_from_a_partition_calls_nothing_lost` | such a node names a real loss 10 s later |
 | [A8](A8.md) | fixed | A lost blob passed for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | its page of an S3 listing gets 503 |
 | [A10](A10.md) | fixed | Without the ledger a gateway served deleted blobs | `without_the_ledger_a_gateway_finds_what_it_has_looked_up_unless_that_is_deleted` | a round trip in an outage, and then 503 for a blob that was deleted and uploaded again |
 | [gateway-3](gateway-3.md) | fixed | `put -r` left files out | `put_saves_all_of_a_folder_or_fails_and_names_what_it_left_out` | a second `stat` of each file |
@@ -93,6 +93,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-6b](recovery-6b.md) | fixed | A second rebuild brought back a deleted bucket | `a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted` | none |
 | [ledger-7](ledger-7.md) | fixed | A thawed coordinator took an old cache for fresh | `a_commit_that_is_heard_of_only_after_a_freeze_does_not_pass_for_recent` | slow commits age the cache |
 | [E2](E2.md) | fixed | A disk that is only a little old didn't count against f from its join | `a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported` | every restart counts until the node's first report |
+| [E2b](E2b.md) | fixed | A successor with such a disk passed for sound for about 5 s | `a_successor_whose_disk_is_only_a_little_old_never_passes_for_sound` | a restarted successor counts until it has asked its previous holders; a field in heartbeats |
 | [ledger-8](ledger-8.md) | fixed | A node that was heard but refused didn't count against f | `a_node_that_is_heard_and_gets_no_answers_counts_against_f` | no margin while all heartbeats are refused |
 | [check-7](check-7.md), B1 | fixed | Failed uploads became lost blobs | `every_stripe_that_is_kept_gets_a_quorum_on_sqlite` | a longer rebuild |
 | [change-6](change-6.md) | fixed | A verdict of "lost" outlived the outage | `a_verdict_of_lost_ends_when_a_node_that_was_away_is_back` | a query at each return, during a loss |
@@ -100,7 +101,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-13](change-13.md) | fixed | The margin was far too low in a rebuild | `only_the_slices_that_a_node_is_behind_with_count_against_f` | a field in heartbeats |
 | [change-15](change-15.md) | fixed | A successor was slow to show a missed upload | `a_successor_that_restarts_in_a_slow_handoff_counts_against_f_for_the_uploads_that_it_missed` | none |
 | [change-30](change-30.md) | fixed | A change was shown as finished before its lost blob was named | `the_first_status_after_a_change_names_the_blob_that_it_finished_without` | a stored field |
-| [change-30b](change-30.md) | fixed | A second lost blob was named late, and a late heartbeat unnamed one | `a_heartbeat_that_arrives_late_does_not_take_a_loss_back` | a liveness update for each new loss |
+| [change-30b](change-30.md) | fixed | A second lost blob was named late, and a late heartbeat unnamed one | `a_heartbeat_that_arrives_late_does_not_take_a_loss_back` | a liveness update for each new loss; a field in heartbeats |
 | [E1](E1.md) | fixed | A previous holder forgot its rot at a restart | `a_slice_that_has_lost_a_sliver_to_rot_is_still_known_after_a_restart` | two stored fields |
 | [change-32](change-32.md) | fixed | A leaver that restarted with less in its log passed for sound | `a_leaver_that_restarts_without_its_newest_uploads_counts_against_f` | a field in heartbeat responses; a survey after such a restart |
 | [resent-commands](resent-commands.md) | fixed | A command whose answer was lost was carried out again by a second gateway | `a_command_whose_answer_is_lost_goes_to_no_second_gateway` | such a command exits with 75 |
@@ -165,6 +166,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D9](D9.md) | fixed | A node with both identity files rotten wouldn't start | `a_store_starts_though_both_its_identity_files_have_rotted` | a field in checkpoints |
 | [store-12](store-12.md) | fixed | An index lost under a running node was forgotten one file at a time, which cost space | `a_lost_index_costs_no_space` | a look at every file's size; a small checkpoint after compactions |
 | [store-13](store-13.md) | fixed | A heartbeat waited for the disk | `a_heartbeat_learns_the_free_space_without_waiting_for_the_disk` | free space is up to 0.25 s old |
+| [store-16](store-16.md) | fixed | A node that started on a busy machine took virtual flash for a hard disk | `flash_is_known_though_the_machine_stalls_at_first` | a first start on a slow, irregular virtual disk takes 10 s more |
 | [E7c](E7c.md) | fixed | A node that kept restarting deleted nothing | `a_node_that_restarts_more_often_than_the_delay_still_deletes` | a new file on each node |
 | [local-up](local-up.md) | fixed | A new cluster warned of a gateway that was ready | `status_warns_of_a_fleet_that_cannot_be_planned_for` | up to two heartbeats at a first start |
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |

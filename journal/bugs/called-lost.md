@@ -12,3 +12,15 @@ Nodes that really don't answer may be back tomorrow, and a deletion would outlas
 **Tests.** `a_blob_is_not_called_lost_because_the_view_calls_its_nodes_dead`, and for the advice `a_blob_that_status_names_as_lost_does_not_pass_for_saved`.
 
 **Cost.** Beyond f, the verdict on a blob that can't be read, and any blob's `health`, may wait 5 s for dead nodes.
+
+## called-lost-b: `status` named a sound blob too
+
+**Seen.** Ten nodes were frozen until they were dead. One that had missed an upload was thawed 6 s before the rest. `status` named the blob as lost for 4 s.
+
+**Cause.** That node's repair asked only the living, who were itself alone, and it reported its verdict at once.
+
+**Fix.** A node that has gone unanswered for dead-after gives no new verdict of lost until it has been back for 10 s. By then its peers are back too, if the same thing had cut them off. Earlier verdicts stand.
+
+**Test.** `a_node_that_is_just_back_from_a_partition_calls_nothing_lost`. The run above now names nothing.
+
+**Cost.** Such a node names a real loss 10 s later. While the holders of over 2f shards stay off or cut off, `status` still names their blobs, as [operating](../../docs/operating.md#a-lost-blob) says.

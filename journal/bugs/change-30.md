@@ -15,6 +15,7 @@
 An independent check found both, and each test failed before its fix.
 
 - **A second loss.** A coordinator hurried a node's report into the liveness record only if it was that node's first loss. So a change could finish without naming a second blob. Now any stripe that is new does it (`it_names_a_second_lost_blob_as_soon_as_the_first`).
-- **A late heartbeat.** The record took whichever heartbeat was merged last. One that a slow coordinator had held up unnamed the blob until the next. Now figures that came with an older readiness report than the ledger's are dropped (`a_heartbeat_that_arrives_late_does_not_take_a_loss_back`).
+- **A late heartbeat.** The record took whichever heartbeat was merged last. One that a slow coordinator had held up unnamed the blob until the next. It could also take back that its node was behind.
+  Now a process numbers its heartbeats, and the record ignores one that is older than another that it has (`a_heartbeat_that_arrives_late_does_not_take_a_loss_back`, `nor_anything_else_whichever_coordinator_hears_it`).
 
-That costs a liveness update for each newly lost stripe, five a second at most. A late heartbeat still wins if it is from before the node's restart, or if the loss left its readiness report as it was. The next heartbeat mends that.
+That costs a liveness update for each newly lost stripe, five a second at most. There is a field in heartbeats, and about 12 bytes a node in the liveness record.

@@ -8,8 +8,8 @@ use std::{
 
 use ledger::{Prefetch, Txn};
 use protocol::{
-    CommitNumber, Epoch, Incarnation, NodeId,
-    fleet::{Evidence, Fleet, Member, Observation, Readiness},
+    CommitNumber, Incarnation, NodeId,
+    fleet::{Evidence, Fleet, Member, Observation},
     to_coordinator::{Heartbeat, Vitals},
 };
 use serde::{Deserialize, Serialize};
@@ -31,16 +31,21 @@ pub struct Liveness {
     /// The ledger's time at the last update.
     #[serde(default)]
     pub updated: Duration,
+    /// Each node's [process](Member::process), and the highest [number](Heartbeat::number) that has
+    /// been heard from that, by [`NodeId`].
+    #[serde(default)]
+    newest_heartbeats: Vec<(Option<u64>, u64)>,
 }
 
 /// What this coordinator has seen since its last liveness update.
 #[derive(Default)]
 pub struct Sightings {
-    observations: Vec<(NodeId, Incarnation, Instant, Observation)>,
+    /// Each with its heartbeat's number, or 0.
+    observations: Vec<(NodeId, Incarnation, Instant, u64, Observation)>,
     /// Each run's latest heartbeat that the ledger cache was too old to check.
     unchecked: BTreeMap<(NodeId, Incarnation), (Instant, Heartbeat)>,
-    /// With the version of the readiness report that they came with, if there was one.
-    vitals: BTreeMap<NodeId, (Vitals, Option<u32>)>,
+    /// With their heartbeat's run and number.
+    vitals: BTreeMap<NodeId, (Incarnation, u64, Vitals)>,
     vouched: Vec<(NodeId, CommitNumber)>,
     /// The nodes that every gateway has failed to call, of those that have reported.
     cut_off: Option<BTreeSet<NodeId>>,
@@ -48,7 +53,19 @@ pub struct Sightings {
 
 impl Sightings {
     pub fn note(&mut self, node: NodeId, run: Incarnation, seen: Observation) {
-        self.observations.push((node, run, Instant::now(), seen));
+        self.observations.push((node, run, Instant::now(), 0, seen));
+    }
+
+    pub fn note_heartbeat(&mut self, heartbeat: Heartbeat) {
+        let word = heartbeat.word();
+        let Heartbeat { node, incarnation: run, number, high_water, condition, vitals, .. } =
+            heartbeat;
+        let observation = Observation::Heartbeat { condition, high_water, word };
+        self.observations.push((node, run, Instant::now(), number, observation));
+        let is_newer = |it: &(Incarnation, u64, _)| number > 0 && (it.0, it.1) > (run, number);
+        if !self.vitals.get(&node).is_some_and(is_newer) {
+            self.vitals.insert(node, (run, number, vitals));
+        }
     }
 
     pub fn note_unchecked(&mut self, heartbeat: Heartbeat) {
@@ -58,10 +75,6 @@ impl Sightings {
     /// For a heartbeat that named this commit, and whose marks the ledger has.
     pub fn note_vouched(&mut self, node: NodeId, commit_number: CommitNumber) {
         self.vouched.push((node, commit_number));
-    }
-
-    pub fn note_vitals(&mut self, node: NodeId, vitals: Vitals, report: &Readiness) {
-        self.vitals.insert(node, (vitals, (report.epoch != Epoch(0)).then_some(report.version)));
     }
 
     pub fn note_gateway(&mut self, unreachable: BTreeSet<NodeId>) {
@@ -106,9 +119,9 @@ impl Liveness {
                 && members.get(node.index()).is_some_and(|it| it.incarnation == run);
             if is_ours && !heartbeat.all_seen().any(|it| txn.lacks(it)) {
                 let word = heartbeat.word();
-                let Heartbeat { commit_number, high_water, condition, .. } = heartbeat;
+                let Heartbeat { commit_number, high_water, condition, number, .. } = heartbeat;
                 let observation = Observation::Heartbeat { condition, high_water, word };
-                seen.observations.push((node, run, when, observation));
+                seen.observations.push((node, run, when, number, observation));
                 seen.vouched.push((node, commit_number));
             }
         }
@@ -118,7 +131,10 @@ impl Liveness {
                 *newest = commit_number.max(*newest);
             }
         }
-        for (node, run, when, observation) in seen.observations {
+        for (node, run, when, number, observation) in seen.observations {
+            if !self.is_newest(txn.fleet(), node, run, number) {
+                continue;
+            }
             // It may have been sent before the node died. A node that is back is asked for another.
             if let Observation::Heartbeat { word, .. } = &observation
                 && word.sent_after < txn.fleet().word_counts_from(now)
@@ -131,14 +147,25 @@ impl Liveness {
         if let Some(cut_off) = seen.cut_off {
             self.evidence.note_gateways(|node| !cut_off.contains(&node), now);
         }
-        self.vitals.resize(txn.fleet().members.len(), Vitals::default());
-        for (node, vitals) in (0..).map(NodeId).zip(&mut self.vitals) {
-            // A heartbeat that was held up must not take back a loss that a later one has reported.
-            if let Some((newer, version)) = seen.vitals.remove(&node)
-                && version.is_none_or(|it| it >= txn.fleet().member(node).report_version)
-            {
-                *vitals = newer;
+        self.vitals.resize(members.len(), Vitals::default());
+        for (node, (run, number, vitals)) in seen.vitals {
+            if self.is_newest(txn.fleet(), node, run, number) {
+                self.vitals[node.index()] = vitals;
             }
         }
+    }
+
+    /// Whether this is of the node's present run, and no later heartbeat has been taken in. One that
+    /// was held up must not take back what a later one has said: that a stripe is lost, say.
+    fn is_newest(&mut self, fleet: &Fleet, node: NodeId, run: Incarnation, number: u64) -> bool {
+        let member = fleet.members.get(node.index());
+        let Some(member) = member.filter(|it| it.incarnation == run) else { return false };
+        self.newest_heartbeats.resize(fleet.members.len(), (None, 0));
+        let (process, newest) = &mut self.newest_heartbeats[node.index()];
+        if *process != member.process {
+            (*process, *newest) = (member.process, 0);
+        }
+        *newest = number.max(*newest);
+        number == 0 || number == *newest
     }
 }

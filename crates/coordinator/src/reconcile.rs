@@ -73,18 +73,15 @@ impl Reconciler {
         self.seen.note_vouched(heartbeat.node, heartbeat.commit_number);
         self.condemned_by =
             self.condemned_by.max(heartbeat.condemned_by.min(heartbeat.commit_number));
-        let word = heartbeat.word();
-        let Heartbeat { node, incarnation, high_water, readiness, condition, vitals, .. } =
-            heartbeat;
+        let Heartbeat { node, incarnation, high_water, ref vitals, .. } = heartbeat;
         // A change may finish on this report, and `status` must then be able to say what is lost.
         let known = self.liveness.vitals.get(node.index());
         if vitals.lost.iter().any(|it| known.is_none_or(|known| !known.lost.contains(it))) {
             self.liveness_due = Instant::now();
         }
         self.commits_on_disk.insert(node, high_water);
-        self.seen.note(node, incarnation, Observation::Heartbeat { condition, high_water, word });
-        self.seen.note_vitals(node, vitals, &readiness);
-        self.readiness.insert(node, (incarnation, readiness));
+        self.readiness.insert(node, (incarnation, heartbeat.readiness.clone()));
+        self.seen.note_heartbeat(heartbeat);
     }
 
     /// For a heartbeat that the ledger cache is too old to check. It shows only that the node is

@@ -132,7 +132,9 @@ pub fn nodes(cache: &LedgerCache, liveness: &Liveness) -> Vec<NodeStatus> {
         leaving: member.leaving,
         fault: member.fault(),
         fault_seconds: lasted(member).map(|time| time.as_secs()),
-        behind: !member.is_dead() && fleet.volumes().any(|volume| is_behind(node, volume)),
+        behind: !member.is_dead()
+            && (member.is_unchecked() && share.most_shards > 0
+                || fleet.volumes().any(|volume| is_behind(node, volume))),
         dead_seconds: lasted(member)
             .filter(|_| member.is_dead())
             .map(|silence| silence.saturating_sub(fleet.settings.dead_after).as_secs()),

@@ -136,6 +136,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
     let slice = stripe().id.slice(Shard(0));
     let heartbeat = Heartbeat {
         roll: 0,
+        number: 1,
         cluster,
         node: NodeId(4),
         incarnation,

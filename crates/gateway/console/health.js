@@ -19,7 +19,7 @@ const FAULTS = {
 
 export const isSick = (node) => node.fault !== null && node.state !== "retired";
 
-export const trouble = (node) => FAULTS[node.fault] ?? node.fault ?? (node.behind && "lacks slivers");
+export const trouble = (node) => FAULTS[node.fault] ?? node.fault ?? (node.behind && "may lack slivers");
 
 export function showSick({ nodes }) {
   const sick = nodes.filter((node) => isSick(node) || node.behind);

@@ -23,6 +23,9 @@ use crate::{
 /// Lost stripes that a heartbeat names. `fsck` counts them all.
 const LOST_NAMED: usize = 8;
 
+/// After a partition: for one dial to time out, the backoff before the next, a heartbeat and a probe.
+const PEERS_BACK_WITHIN: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub struct LocalState {
     /// That of the last heartbeat response. No live set has anything newer.
@@ -74,6 +77,12 @@ pub struct LocalState {
     pub failed_in: Option<Epoch>,
     /// Slices that may have [strays](crate::strays), and so count against f.
     pub unchecked: BTreeSet<Slice>,
+    /// For [`Condition::is_surveying`](protocol::fleet::Condition::is_surveying).
+    pub is_surveying: bool,
+    /// When the last response came, and its dead-after.
+    answered: Option<(Instant, Duration)>,
+    /// When it last got an answer after so long that it may have been called dead.
+    back_at: Option<Instant>,
 }
 
 impl LocalState {
@@ -125,6 +134,10 @@ impl LocalState {
         (self.vouched, self.seal) = (response.vouched, response.seal);
         self.rebuilt = response.rebuilt;
         self.previous_holders_runs = response.previous_holders_runs;
+        if self.is_cut_off() {
+            self.back_at = Some(Instant::now());
+        }
+        self.answered = Some((Instant::now(), response.dead_after));
         if let Some(revocations) = response.revocations {
             self.revocations = revocations;
         }
@@ -232,6 +245,19 @@ impl LocalState {
         self.asked.is_some() && !self.unchecked.contains(&slice)
     }
 
+    pub fn end_survey_if_sure(&mut self) {
+        self.is_surveying &= !self.volumes.values().all(FollowedVolume::is_sure);
+    }
+
+    /// Whether the coordinators may still call its peers dead only for what had cut this node off.
+    pub fn was_just_cut_off(&self) -> bool {
+        self.is_cut_off() || self.back_at.is_some_and(|it| it.elapsed() < PEERS_BACK_WITHIN)
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.answered.is_some_and(|(at, dead_after)| at.elapsed() > dead_after)
+    }
+
     pub fn behind(&self) -> Vec<Volume> {
         let lagging = self.volumes.iter().filter(|(_, it)| it.is_behind()).map(|(&it, _)| it);
         let is_kept = |slice: &&Slice| self.assignments.kept.binary_search(slice).is_ok();
@@ -273,8 +299,9 @@ pub(crate) mod tests {
 
     use super::*;
 
-    const SLICES: [Slice; 2] = [slice(0, 0), slice(1, 0)];
-    const WHOLE: Option<bool> = Some(true);
+    pub const DEAD_AFTER: Duration = Duration::from_secs(30);
+    pub const SLICES: [Slice; 2] = [slice(0, 0), slice(1, 0)];
+    pub const WHOLE: Option<bool> = Some(true);
     const PARTIAL: Option<bool> = Some(false);
 
     const fn slice(volume: u16, shard: u16) -> Slice {
@@ -283,7 +310,12 @@ pub(crate) mod tests {
 
     /// Takes in a response with these pages, for volumes of one live stripe. The disk has those of
     /// the slices in `has`.
-    fn respond(state: &mut LocalState, held: &[Slice], pages: [Option<bool>; 2], has: &[Slice]) {
+    pub fn respond(
+        state: &mut LocalState,
+        held: &[Slice],
+        pages: [Option<bool>; 2],
+        has: &[Slice],
+    ) {
         let commit_number = state.commit_number.next();
         let page = |(volume, is_last): (u16, Option<bool>)| {
             let counts = LeaseCounts { live: 1, dropped: 0, closed: Lease::EXTENTS };
@@ -316,7 +348,7 @@ pub(crate) mod tests {
             repair_rate: 1,
             heartbeat: Duration::ZERO,
             delete_after: Duration::ZERO,
-            dead_after: Duration::ZERO,
+            dead_after: DEAD_AFTER,
             now: Duration::ZERO,
             returns: 0,
             memo: Default::default(),

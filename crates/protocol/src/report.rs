@@ -132,8 +132,8 @@ pub struct NodeStatus {
     pub fault: Option<Fault>,
     /// How long that has lasted, not counting a partition.
     pub fault_seconds: Option<u64>,
-    /// It lacks slivers that no other node has for it, or is still loading its live sets. It
-    /// counts against f until it has healed.
+    /// It lacks slivers that no other node has for it, or has yet to find out: it has just
+    /// restarted, or is still loading its live sets. It counts against f until it has healed.
     pub behind: bool,
     /// How long it has counted as gone, retired or not.
     pub dead_seconds: Option<u64>,

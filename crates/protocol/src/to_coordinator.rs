@@ -104,6 +104,9 @@ pub struct Heartbeat {
     /// The [digest](Roll::digest) of the roll that it has.
     #[serde(default)]
     pub roll: u64,
+    /// Counts its process's heartbeats from 1, since they may overtake each other. 0 is in no order.
+    #[serde(default)]
+    pub number: u64,
 }
 
 impl Heartbeat {
@@ -124,6 +127,7 @@ impl Heartbeat {
             condemned_by: CommitNumber(0),
             revocations: 0,
             roll: 0,
+            number: 0,
         }
     }
 

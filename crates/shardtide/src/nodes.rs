@@ -147,7 +147,7 @@ fn note(node: &NodeStatus) -> String {
         fault.map(|(fault, seconds)| format!("{fault} for {}", time(seconds as f64))),
         node.dead_seconds.map(|seconds| format!("dead for {}", time(seconds as f64))),
         node.maintenance_seconds.map(|left| format!("maintenance ends in {}", time(left as f64))),
-        node.behind.then(|| "lacks slivers".into()),
+        node.behind.then(|| "may lack slivers".into()),
         (node.leaving && node.state == NodeState::Dead).then(|| "leaving".into()),
         (node.unready_slices > 0).then(|| format!("{} slices unready", node.unready_slices)),
     ];

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use ledger::testing::Scratch;
 use protocol::{
     CommitNumber, ContentId, StripeId,
-    fleet::{Blocker, Loss, Readiness},
+    fleet::{Blocker, Condition, Loss, Readiness},
     to_coordinator::{Advance, GetStatus, Heartbeat, Joined, Vitals, Watch},
 };
 use tokio::time::sleep;
@@ -92,6 +92,7 @@ async fn report(desk: &Desk, nodes: &[Joined], version: u32, is_ready: bool, los
         Heartbeat {
             readiness: Readiness { version, epoch: fleet.epoch, unready, ..Readiness::default() },
             vitals: Vitals { lost: lost.to_vec(), ..Vitals::default() },
+            number: version.into(),
             commit_number,
             high_water: commit_number,
             ..heartbeat(joined)
@@ -167,6 +168,50 @@ async fn a_heartbeat_that_arrives_late_does_not_take_a_loss_back() {
         let status = late.ask(&GetStatus).await;
         assert_eq!(status.lost_blobs, [BLOB]);
         status.nodes[beat.node.index()].stored_bytes == 77
+    })
+    .await;
+}
+
+/// A node may find a loss, or fall behind, while its readiness report stays as it was.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_anything_else_whichever_coordinator_hears_it() {
+    let db = Scratch::sqlite();
+    let [prompt, late] = cluster(&db, NEVER).await;
+    let gateway = prompt.gateway().await;
+    prompt.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
+    let nodes = start_nodes(&prompt).await;
+    let (stripe, node) = (gateway.stripe(0), nodes[0].node.index());
+    let older = Heartbeat { number: 8, ..heartbeat(nodes[0]) };
+    let newer = Heartbeat {
+        number: 9,
+        vitals: Vitals { lost: vec![stripe], ..Vitals::default() },
+        condition: Condition { behind: vec![stripe.volume], ..Condition::default() },
+        ..heartbeat(nodes[0])
+    };
+    // First both come between two liveness updates, and then the older comes alone.
+    for (stored_bytes, desk, beats) in
+        [(77, &prompt, vec![&newer, &older]), (78, &late, vec![&older])]
+    {
+        for beat in beats {
+            eventually(async || desk.call(beat).await.is_ok()).await;
+        }
+        // Once what it heard after that is in `status`, so is that.
+        let vitals = Vitals { stored_bytes, ..Vitals::default() };
+        let witness = Heartbeat { vitals, ..heartbeat(nodes[1]) };
+        eventually(async || {
+            desk.call(&witness).await.ok();
+            desk.ask(&GetStatus).await.nodes[witness.node.index()].stored_bytes == stored_bytes
+        })
+        .await;
+        let status = desk.ask(&GetStatus).await;
+        assert_eq!((status.lost_blobs, status.nodes[node].behind), (vec![BLOB], true));
+    }
+
+    // A new process counts from 1 again.
+    let restarted = Heartbeat { number: 1, ..heartbeat(prompt.join(0, None).await.unwrap()) };
+    eventually(async || {
+        prompt.call(&restarted).await.ok();
+        prompt.ask(&GetStatus).await.lost_blobs.is_empty()
     })
     .await;
 }

@@ -50,7 +50,9 @@ async fn a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported(
     let view = desk.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap();
     let mark = HighWaterMark { cluster, code, epoch, commit_number: view.commit_number };
     let joined = desk.join(0, Some(mark)).await.unwrap();
-    assert_eq!(desk.ask(&GetStatus).await.margin_shards, 1);
+    let status = desk.ask(&GetStatus).await;
+    assert_eq!(status.margin_shards, 1);
+    assert!(status.nodes[joined.node.index()].behind, "`status` doesn't say who counts");
     let names = vec!["node-1".into(), "node-2".into()];
     let two_more = || Idempotent::new(Maintain { names: names.clone(), seconds: 60 });
     assert!(!matches!(desk.call(&two_more()).await, Ok(Ok(()))));
@@ -61,6 +63,7 @@ async fn a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported(
         desk.ask(&GetStatus).await.margin_shards == 2
     })
     .await;
+    assert!(!desk.ask(&GetStatus).await.nodes[joined.node.index()].behind);
     desk.ask(&two_more()).await.unwrap();
 }
 

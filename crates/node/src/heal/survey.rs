@@ -43,14 +43,39 @@ impl Node {
         }
     }
 
-    async fn ask_about_all(&self, me: NodeId, epoch: Epoch, volume: Volume, is_first: bool) {
+    /// The same if this node has restarted, and counts against f until it has asked. It waits for no
+    /// previous holder that has failed, since that one's slices count anyway.
+    pub(super) async fn survey_if_restarted(
+        self: Arc<Self>,
+        me: NodeId,
+        epoch: Epoch,
+        volume: Volume,
+    ) {
+        if self.state.lock().is_surveying {
+            let began = self.ask_about_all(me, epoch, volume, false).await;
+            if let Some(followed) = self.state.lock().volume_in(epoch, volume) {
+                followed.note_surveyed(began);
+            }
+        }
+    }
+
+    /// Gives the time from which its findings count.
+    async fn ask_about_all(
+        &self,
+        me: NodeId,
+        epoch: Epoch,
+        volume: Volume,
+        is_first: bool,
+    ) -> Instant {
         let (mut end, mut found, began) = (None, 0, Instant::now());
         // A roster has no address for a dead node, so each try needs a new one.
         loop {
             if let Ok(roster) = self.coordinators.call(&GetRoster(volume)).await {
                 loop {
                     let next = self.missing_before(epoch, volume, end);
-                    let Some((first, missing)) = next.filter(|_| found < ENOUGH) else { return };
+                    let Some((first, missing)) = next.filter(|_| found < ENOUGH) else {
+                        return began;
+                    };
                     let asked = missing.stripes();
                     let (no_copy, silent) = self.not_offered(me, volume, &roster, missing).await;
                     if is_first && !silent.is_empty() {

@@ -221,6 +221,10 @@ impl Gaps {
         lags.filter(|(_, lag)| lag.is_behind()).map(|(&slice, _)| slice).collect()
     }
 
+    pub(super) fn has_no_copy(&self) -> bool {
+        self.findings.values().any(|found| !found.no_copy.stripes.is_empty())
+    }
+
     pub(super) fn are_all_lost(&self) -> bool {
         self.tallies.values().flatten().all(|tally| tally.all_lost)
     }

@@ -46,6 +46,9 @@ pub struct FollowedVolume {
     /// The recount has been all the way round in this epoch (rule 3).
     is_counted: bool,
     behind: BTreeSet<Slice>,
+    /// When this epoch's survey of the previous holders began, once it has ended.
+    surveyed: Option<Instant>,
+    is_sure: bool,
     windows: Windows,
 }
 
@@ -61,6 +64,8 @@ impl FollowedVolume {
             count_from: Extent(0),
             is_counted: false,
             behind: BTreeSet::new(),
+            surveyed: None,
+            is_sure: false,
             windows: Windows::default(),
         }
     }
@@ -76,7 +81,7 @@ impl FollowedVolume {
 
     /// `held` are the slices of this volume that the node has to keep complete.
     pub fn begin_epoch(&mut self, held: Vec<Slice>) {
-        (self.required, self.windows) = (None, Windows::default());
+        (self.required, self.surveyed, self.windows) = (None, None, Windows::default());
         self.stragglers.clear();
         self.gaps.begin_epoch(held);
         self.count_anew();
@@ -122,6 +127,10 @@ impl FollowedVolume {
             }
             self.recount(lacking);
         }
+        self.is_sure = self.gaps().is_some_and(|gaps| {
+            let has_shown = |began: Instant| !gaps.has_no_copy() || began.elapsed() > BEHIND_AFTER;
+            gaps.slivers().all(|(_, count)| count == 0) || self.surveyed.is_some_and(has_shown)
+        });
         self.behind = self.gaps.behind();
         if self.whole_at.elapsed() > BEHIND_AFTER {
             self.behind.extend(self.gaps.slices());
@@ -158,7 +167,18 @@ impl FollowedVolume {
         !self.behind.is_empty()
     }
 
-    /// The slices that it holds, and of which that is not so.
+    /// What the survey has found counts from when it `began`.
+    pub fn note_surveyed(&mut self, began: Instant) {
+        self.surveyed = Some(began);
+    }
+
+    /// Whether [`is_behind`](Self::is_behind) covers every required stripe that it lacks and that no
+    /// previous holder has.
+    pub fn is_sure(&self) -> bool {
+        self.is_sure
+    }
+
+    /// The slices that it holds, and with which it is not behind.
     pub fn up_to_date(&self) -> impl Iterator<Item = Slice> {
         self.gaps.slices().iter().copied().filter(|slice| !self.behind.contains(slice))
     }

@@ -229,13 +229,28 @@ fn no_copy(extents: impl IntoIterator<Item = u64>) -> NoCopy {
 
 /// Its report says only that it is unready, as any successor is.
 #[tokio::test(start_paused = true)]
-async fn a_successor_that_starts_without_an_upload_of_its_own_tenure_is_behind_at_once() {
+async fn a_successor_that_starts_without_an_upload_of_its_own_tenure_is_unsure_until_it_is_behind()
+{
+    let (mut rig, began) = (Rig::counted(0..10, 0..0), Instant::now());
+    assert!(!rig.volume.is_sure());
+    rig.volume.note_no_copy(&set(0..10), &no_copy([9]), began, &rig.disk.lacking());
+    rig.volume.note_surveyed(began);
+    for _ in 0..10 {
+        rig.heartbeat();
+        assert_eq!(rig.volume.is_sure(), rig.volume.is_behind());
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(rig.volume.is_behind());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_lacks_nothing_or_can_copy_it_all_is_sure_at_once() {
+    assert!(Rig::counted(0..10, 0..10).volume.is_sure());
     let mut rig = Rig::counted(0..10, 0..0);
-    rig.volume.note_no_copy(&set(0..10), &no_copy([9]), Instant::now(), &rig.disk.lacking());
+    rig.volume.note_no_copy(&set(0..10), &no_copy([]), Instant::now(), &rig.disk.lacking());
+    rig.volume.note_surveyed(Instant::now());
     rig.heartbeat();
-    testkit::known_bug::expect_failure("E2b", "it passes for sound", || {
-        assert!(rig.volume.is_behind(), "it passes for sound");
-    });
+    assert!(rig.volume.is_sure() && !rig.volume.is_behind());
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Diagnosis, Fault, Fleet, Member, Word, watchers::Votes};
+use super::{Assignment, Contents, Diagnosis, Fault, Fleet, Member, Word, watchers::Votes};
 use crate::{CommitNumber, Epoch, Incarnation, NodeId, Slice, Volume};
 
 /// One more than changing the cluster's secret takes.
@@ -53,6 +53,9 @@ pub struct Condition {
     /// call enough of the nodes that are well.
     #[serde(default)]
     pub failed_in: Option<Epoch>,
+    /// It has restarted, and `behind` doesn't yet cover what its previous holders can't give it.
+    #[serde(default)]
+    pub is_surveying: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -163,6 +166,7 @@ impl Evidence {
             if earlier != record.incarnation {
                 (record.heard_at, record.probed_in, record.failed_probes) = (now, None, None);
                 (record.word, record.unheard_for) = (None, Duration::ZERO);
+                record.condition.is_surveying = true;
             }
         }
     }
@@ -268,12 +272,20 @@ impl Evidence {
         self.of(node).and_then(|it| it.unanswered?.start_if_longer_than(UNANSWERED_AFTER)).is_some()
     }
 
-    /// For the margin. A node that has restarted has yet to report on its disk, which may be too
-    /// little older than its own for its mark to show that.
+    /// For the margin. A successor's report doesn't say whether its previous holders have what it
+    /// lacks, so after a restart it counts until it has asked them.
     pub fn may_be_behind_with(&self, fleet: &Fleet, node: NodeId, slice: Slice) -> bool {
         let member = fleet.member(node);
-        let is_unchecked = member.incarnation > Incarnation(0) && member.report_version == 0;
-        is_unchecked || self.is_behind_with(node, slice) || self.is_unanswered(node)
+        let is_surveying =
+            |it: &Record| it.incarnation != Some(member.incarnation) || it.condition.is_surveying;
+        let is_arriving = |it: &Assignment| it.holder == node && it.contents == Contents::Arriving;
+        let is_unsurveyed = member.incarnation > Incarnation(0)
+            && self.of(node).is_none_or(is_surveying)
+            && fleet.assignments(slice.volume).get(slice.shard.index()).is_some_and(is_arriving);
+        member.is_unchecked()
+            || is_unsurveyed
+            || self.is_behind_with(node, slice)
+            || self.is_unanswered(node)
     }
 
     /// With so many nodes in trouble, the cause is likelier the network or the observer.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Assignment, Fleet, Member};
-use crate::{NodeId, Shard, Slice, Volume, report::NodeState};
+use crate::{Incarnation, NodeId, Shard, Slice, Volume, report::NodeState};
 
 /// One node's part in the committee.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -17,6 +17,12 @@ pub struct Share {
 }
 
 impl Member {
+    /// It has restarted, and has yet to report on its disk. That may be too little older than its own
+    /// for its mark to show it.
+    pub fn is_unchecked(&self) -> bool {
+        self.incarnation > Incarnation(0) && self.report_version == 0
+    }
+
     pub fn state(&self, share: Share) -> NodeState {
         match (self.leaving, self.is_dead()) {
             (true, _) if share.held + share.kept == 0 => NodeState::Retired,

@@ -1,6 +1,11 @@
 //! `status` counts what the disks lack, and not only which processes are running.
 
-use std::{fs, thread::sleep};
+use std::{
+    fs,
+    path::Path,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use protocol::report::NodeState;
 
@@ -57,6 +62,50 @@ fn a_leaver_that_returns_with_an_old_disk_counts_against_f() {
 #[test]
 fn a_successor_that_returns_with_an_old_disk_counts_against_f() {
     an_old_disk_in_mid_handoff_counts_against_f("node-20");
+}
+
+/// Nothing shows at the join that it lacks an upload, and its report is like any successor's.
+#[test]
+fn a_successor_whose_disk_is_only_a_little_old_never_passes_for_sound() {
+    let (cluster, successor) = (Cluster::up("--dead-after 1h"), nodes(20..21));
+    let (old, margin) = (cluster.path("old"), || cluster.status().margin_shards);
+    let mut blobs = cluster.fill();
+    cluster.replace(&nodes(0..1));
+    cluster.begin_held_change();
+    cluster.kill(&successor);
+    cluster.start(&successor);
+    eventually("a restart on its own disk is soon no failure", || margin() == 100);
+
+    cluster.snapshot(&successor[0], &old);
+    blobs.push(Blob::random(40_000_000));
+    cluster.put(blobs.last().unwrap());
+    swap_all_but_the_identity(&cluster, &successor, &old);
+    cluster.start(&successor);
+    eventually("it has joined", || margin() == 50);
+    let joined = Instant::now();
+    while joined.elapsed() < Duration::from_secs(8) {
+        assert!(margin() <= 50, "it passes for sound");
+    }
+    cluster.let_finish();
+    cluster.await_healed(&blobs);
+    eventually("it has healed", || margin() == 100);
+}
+
+#[test]
+fn a_successor_that_restarts_waits_for_no_dead_predecessor_to_count_as_sound() {
+    let cluster = Cluster::up("");
+    let blobs = cluster.fill();
+    cluster.await_healed(&blobs);
+    cluster.kill(&nodes(0..1));
+    cluster.await_state(&nodes(0..1), NodeState::Dead);
+    // So it succeeds both the dead node and a living one.
+    let successors = cluster.add(1);
+    cluster.operate("retire node-0 node-1 node-2").ok();
+    cluster.begin_held_change();
+    cluster.kill(&successors);
+    cluster.start_and_await_reports(&successors);
+    eventually("only the dead node's shards count", || cluster.status().margin_shards >= 50);
+    cluster.let_finish();
 }
 
 #[test]
@@ -158,6 +207,17 @@ fn the_log_follows_a_change_with_a_crash() {
     }
 }
 
+fn swap_all_but_the_identity(cluster: &Cluster, node: &[String], old: &Path) {
+    cluster.freeze(node);
+    let mut identities = files(&cluster.process(&node[0]).data_dir);
+    identities.retain(|it| it.file_name().unwrap().to_string_lossy().starts_with("identity"));
+    assert_eq!(identities.len(), 2);
+    for identity in identities {
+        fs::copy(&identity, old.join(identity.file_name().unwrap())).unwrap();
+    }
+    cluster.swap_disk(&node[0], old);
+}
+
 /// Its identity files have the newest mark, so nothing shows at the join that it lacks an upload.
 #[test]
 fn a_disk_that_is_only_a_little_old_counts_against_f_until_it_has_healed() {
@@ -167,14 +227,7 @@ fn a_disk_that_is_only_a_little_old_counts_against_f_until_it_has_healed() {
     cluster.put(&blobs[0]);
     cluster.await_healed(&blobs);
     cluster.operate("repair-rate 20KB").ok();
-    cluster.freeze(&node);
-    let mut identities = files(&cluster.process(&node[0]).data_dir);
-    identities.retain(|it| it.file_name().unwrap().to_string_lossy().starts_with("identity"));
-    assert_eq!(identities.len(), 2);
-    for identity in identities {
-        fs::copy(&identity, old.join(identity.file_name().unwrap())).unwrap();
-    }
-    cluster.swap_disk(&node[0], &old);
+    swap_all_but_the_identity(&cluster, &node, &old);
     cluster.start(&node);
 
     eventually("it counts", || cluster.status().margin_shards == 0);
