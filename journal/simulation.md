@@ -190,7 +190,7 @@ On e345fdc, 4 of 2,000 seeds from 9900000 failed, and none of 200 with `--rot` f
 **Seed 9900241** was a false alarm. A read of a blob that didn't exist got 503, and not 404. One holder of the old committee was down at the switch, and another failed just after its handoff, before it had been heard.
 That is 2f shards of a committee whose change was still running, and [a denial needs all but f of it](vouching.md). The judge now counts such witnesses. It deals the same faults as before, and the seed has the same history, of which 3.7 s more are beyond f.
 
-## Replaced nodes, a stall and an exit on e345fdc
+## More seeds of e345fdc
 
 Each was replayed with its fix, had the same history up to the moment that went wrong, and then passed.
 
@@ -199,6 +199,7 @@ Each was replayed with its fix, had the same history up to the moment that went 
 | 9901576 | a healthy node was replaced | [E5c](bugs/E5c.md): a disk fault of 0.9 s took its age from the partition before it |
 | 10000215 | the same | [change-16b](bugs/change-16b.md): a node in maintenance nearly filled its domain |
 | 9901662 | a slow upload took 11.4 s | The simulator's own fault, below |
+| 10001449 | a holder was not ready by the bound | [moved-holder](bugs/moved-holder.md): decoders went on calling its old address. The fix was switched on just before, since it alters earlier decodes too |
 | 10000850 | a node exited | A false alarm. It was wiped just before a rebuild, which left it out, and the operator retired it before it had joined again. That [ends its secret](bugs/F1d.md), and it exited saying so. Only such a node, with that message, is now unplugged |
 
 In seed 9901662 the only gateway was frozen five times, for 14 to 23 s each, and ran for under 3 s in between. A slow editor pauses for 3 s, which the judge excuses at the start of each try. But the simulator ran that pause on the gateway,

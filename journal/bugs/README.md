@@ -183,6 +183,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-19](change-19.md) | fixed | Healing left no time for reading back | `healing_rot_leaves_the_helpers_time_to_read_back` | near the bound, repair has a tenth of the rate |
 | [change-22](change-22.md) | fixed | Sound holders were given up on for want of time to read back | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | a slow disk that stays can make a change late |
 | [F1f](F1f.md) | fixed | A node at the address of one that lost power could never be called | `a_node_can_be_called_at_the_address_of_one_that_went_silently` | a few handshakes |
+| [moved-holder](moved-holder.md) | fixed | On the grid, a holder at a new address couldn't heal for a minute | `a_holder_that_has_moved_is_served_at_its_next_call` | a roster for each decode that misses its caller |
 | [simulator-1](simulator-1.md) | fixed | A busy helper forgot its symbols | `a_helper_is_idle_only_from_the_end_of_its_last_call` | none |
 | [simulator-6](simulator-6.md) | fixed | New holders received 1.3 times what they stored | `new_holders_receive_little_more_than_they_store_whichever_leavers_crash` | one more term on the network |
 | [simulator-6b](simulator-6b.md) | fixed | The same, at a few KB/s | `new_holders_receive_little_more_than_they_store_however_low_the_rate` | none from 64 KB/s |

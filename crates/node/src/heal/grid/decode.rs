@@ -109,14 +109,18 @@ impl Node {
         };
         let mut outcome =
             self.healing.survivor.decoding.lock().entry(id).or_insert_with(start).clone();
-        let outcome = outcome.wait_for(Option::is_some).await.map_err(RpcError::unavailable)?;
-        match outcome.as_ref().expect("it waited for one") {
-            Ok(served) if served.answered.contains(&caller) => {
-                Ok(Decoded { sent_to_caller: served.sent_to.contains(&caller) })
-            }
-            Ok(_) => Err(RpcError::unavailable("the decoder could not call back")),
-            Err(why) => Err(why.clone()),
+        let answer = {
+            let outcome = outcome.wait_for(Option::is_some).await.map_err(RpcError::unavailable)?;
+            let served =
+                outcome.as_ref().expect("it waited for one").as_ref().map_err(Clone::clone)?;
+            let sent_to_caller = served.sent_to.contains(&caller);
+            served.answered.contains(&caller).then_some(Decoded { sent_to_caller })
+        };
+        if answer.is_none() {
+            // It may have come back at another address.
+            self.healing.survivor.rosters.lock().await.remove(&id.volume);
         }
+        answer.ok_or_else(|| RpcError::unavailable("the decoder could not call back"))
     }
 
     /// Calls `answer` once nine tenths of the holders have stored their slivers. That keeps the

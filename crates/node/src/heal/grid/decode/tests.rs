@@ -145,3 +145,20 @@ async fn only_so_much_is_kept_for_holders_that_have_yet_to_begin_healing() {
     let (kept, _) = *counts.borrow();
     assert!((1..=KEPT_FOR_LATER / SLIVER).contains(&kept), "{kept} are kept");
 }
+
+#[tokio::test]
+async fn a_holder_that_has_moved_is_served_at_its_next_call() {
+    let (node, others, call) = decoder(2 * LOST.len()).await;
+    {
+        let mut rosters = others.rosters.lock();
+        rosters[0] = rosters[1].clone();
+        rosters[0].addresses.insert(call.caller, "127.0.0.1:1".into());
+    }
+    node.clone().decode(call.clone(), Party::Cluster).await.expect_err("it has the old address");
+    // A call for a stripe that is still in hand shares that outcome.
+    while !node.healing.survivor.decoding.lock().is_empty() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    let decoded = node.decode(call, Party::Cluster).await;
+    assert!(decoded.expect("the decoder keeps the old address").sent_to_caller);
+}
