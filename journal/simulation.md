@@ -206,6 +206,10 @@ In seed 9901662 the only gateway was frozen five times, for 14 to 23 s each, and
 so it began only at the thaw, was charged to the cluster, and outlasted four thaws. All but 0.1 s of the stall was that pause. It now counts from when the editor sends, as a drill's does, and the upload ends 0.3 s after the first thaw.
 The judge is unchanged. This was replayed with the change switched on just before that upload, since it alters earlier ones too.
 
+**Seed 10001412 has not been mended.** A release took 10.1 s, of 10. The run had lasted 1,650 s, and at its end the simulator releases every unwanted blob in one instant: here 1,984, through one gateway, on SQLite with up to 3 ms a message.
+No fault was left. All were answered at the first try, after 8 to 10.1 s, which is about 200 a second. None came sooner, probably since each step of an edit queues behind the whole burst. That is read from the history and the code, and not proved.
+Some burst will outlast 10 s at any speed, and this one grows with the length of the run. The check and the burst are unchanged, so a seed that runs as long can fail so again.
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.
