@@ -21,5 +21,4 @@ for its slice. It then leaves out one more node, so the check is still made. Wit
 
 **Cost.** None.
 
-**Not changed.** With no backup of that epoch, a mark still vouches for an older memo. The real ledger sends both together, so they differ only for a moment, or on a disk that fails.
-To go by the memo alone would refuse full lists for as long, after each short change.
+With no backup of that epoch, a mark still vouched for an older memo: [recovery-2f](recovery-2f.md).

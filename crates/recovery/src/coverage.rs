@@ -100,7 +100,11 @@ pub fn check(
 fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Volume, Absent> {
     // A node that has missed a whole change may have been replaced in it, and can't know.
     let finished = nodes.all.iter().map(|node| node.memo.finished).max().unwrap_or_default();
-    let is_informed = |node: &Node| node.memo.epoch.max(node.high_water_mark.epoch) >= finished;
+    // Its mark says nothing for an old memo: a restored ledger or a rebuild gives it one, and no memo.
+    let is_informed = |node: &Node| match node.memo.epoch {
+        Epoch(0) => node.high_water_mark.epoch >= finished,
+        epoch => epoch >= finished,
+    };
     let mut memos =
         Vec::from_iter(nodes.all.iter().filter(|it| is_informed(it)).map(|it| &it.memo));
     memos.sort_by_key(|memo| (memo.epoch, memo.commit_number));

@@ -6,6 +6,7 @@ use protocol::{
     Volume, fleet::Profile,
 };
 use recovery::{Consent, Status};
+use store::Store;
 use testkit::known_bug::expect_failure;
 
 use crate::{
@@ -171,6 +172,27 @@ async fn nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards() {
     rebuild_after(Epoch(1)).await.unwrap();
     let why = rebuild_after(Epoch(2)).await.unwrap_err();
     assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+}
+
+/// They have been given marks since, by a restored ledger or an earlier rebuild. There is no backup.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_do_they_for_having_a_mark_of_that_epoch() {
+    let (archive, epoch) = (Archive::start().await, Epoch(2));
+    archive.add(0..1, content).await;
+    for store in &archive.stores {
+        let mark = HighWaterMark { epoch, ..store.high_water_mark().unwrap() };
+        store.record_high_water_mark(mark).unwrap();
+        store.record_memo(Memo { epoch: Epoch(1), ..store.memo() }).unwrap();
+    }
+    let rebuild_once_heard_by = async |stores: &[Store]| {
+        for store in stores {
+            store.record_memo(Memo { epoch, finished: epoch, ..store.memo() }).unwrap();
+        }
+        rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await
+    };
+    let why = rebuild_once_heard_by(&archive.stores[2..]).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
+    rebuild_once_heard_by(&archive.stores[1..]).await.unwrap();
 }
 
 /// Node 0 was off at the switch. Its memo names itself, and only a gateway's word to another node

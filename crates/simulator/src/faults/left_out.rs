@@ -69,7 +69,7 @@ impl Faults {
         nodes.shuffle(&mut rand::rng());
         // One that was away for a whole change has failed in this committee too.
         let finished = nodes.iter().filter_map(|it| Some(it.store()?.memo().finished)).max();
-        let epoch_of = |store: Store| Some(store.high_water_mark()?.epoch.max(store.memo().epoch));
+        let epoch_of = |store: Store| store.high_water_mark().map(|_| store.memo().epoch);
         let is_sound = |node: &Rc<Server>| {
             node.store().and_then(epoch_of) >= finished && !self.losses.includes(node)
         };
