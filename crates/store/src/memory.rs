@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
 use rustix::io::Errno;
 
-use crate::{BLOCK, Cache, Disk, DiskKind, File, Limits};
+use crate::{Advice, BLOCK, Cache, Disk, DiskKind, File, Limits};
 
 const SECTOR: usize = 512;
 
@@ -78,6 +78,8 @@ pub struct State {
     pub direct_reads: usize,
     /// And the bytes that they asked for.
     pub direct_bytes: usize,
+    /// If it is given, it gets each file and range that is read, or read ahead, through the cache.
+    pub cached_reads: Option<Vec<(String, Range<u64>)>>,
     pub written_bytes: u64,
     /// Writes fail to the files whose names start so.
     pub unwritable: Option<&'static str>,
@@ -217,6 +219,7 @@ impl MemoryDisk {
             steps: 0,
             direct_reads: 0,
             direct_bytes: 0,
+            cached_reads: None,
             written_bytes: 0,
             unwritable: None,
             fail_at: None,
@@ -348,6 +351,8 @@ impl File for MemoryFile {
         if cache == Cache::Bypass {
             state.direct_reads += 1;
             state.direct_bytes += len;
+        } else if let Some(reads) = &mut state.cached_reads {
+            reads.push((self.name.clone(), offset..offset + len as u64));
         }
         let inode = &state.inodes[self.inode];
         if state.reads_zeros {
@@ -369,6 +374,12 @@ impl File for MemoryFile {
             bytes.extend(&image.blocks.get(&number).map_or(&[0; _], |block| &**block)[range]);
         }
         Ok(bytes.into())
+    }
+
+    fn advise(&self, range: Range<u64>, advice: Advice) {
+        if let (Advice::WillRead, Some(reads)) = (advice, &mut self.disk.state().cached_reads) {
+            reads.push((self.name.clone(), range));
+        }
     }
 
     fn write(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {

@@ -305,14 +305,15 @@ mod known_bugs {
     use crate::{Code, fleet::tests::formed};
 
     /// A hard disk seeks in 8 ms and reads 200 MB/s, and so tests at 77 MB/s. This one has 16 TB, of
-    /// 20 million blobs, in pieces of 130 KB. In a storm it is asked for about half, out of order.
+    /// 20 million blobs, in pieces of 130 KB. With 6% of the shards lost, sums ask for 0.38 of
+    /// them, each at its own holder's pace. The decodes take one scan, and so does reading back.
     #[test]
     fn the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid() {
         let (mut fleet, stored, piece) = (formed(), 16e12, 130e3);
         fleet.code = Code::grid(1000, 100, 5).unwrap();
         fleet.settings.repair_rate = Some(u64::MAX);
         let (_, bound) = fleet.pace(stored as u64, 20_000_000, Duration::ZERO, Some(77_000_000));
-        let needed = stored / 2.0 / piece * (0.008 + piece / 200e6) + stored / 77e6;
+        let needed = 0.38 * stored / piece * (0.008 + piece / 200e6) + 2.0 * stored / 77e6;
         expect_failure("C7", "days", || {
             assert!(needed <= bound, "{:.1} days, of {:.1}", needed / 86_400.0, bound / 86_400.0);
         });
