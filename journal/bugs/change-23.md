@@ -1,24 +1,37 @@
-# change-23: under Red Stuff, the loss of a whole column makes a change late (partly fixed)
+# change-23: under Red Stuff, the loss of a whole column made a change late
 
 **How it showed.** `scripts/simulate 9501059 --rot` on 792a0ca, one seed of 2,000: a change took 15.9 s, of a bound of 12. That seed had two epochs' faults at once, but the same happens within f.
 Seed 9502066 took 24.3 s of 22.9, with 2f shards down at once. It looks like the same at a limited rate, but was not traced.
 
-**Cause.** Five evenly spaced shards carry each other's checksums. If all five are lost, what is rebuilt from symbols can't be checked, so their new holders fetch and decode every stripe of the volume, and go by its root.
+With n = 1,000 and shards lost at random, a volume's chance is 1 in 500 if f are lost at once, and 1 in 7 million in the brief's week, with 1.5% lost. That is arithmetic.
+
+**Cause.** Five evenly spaced shards carry each other's checksums. If all five are lost, what is rebuilt from symbols can't be checked, so their new holders fetched and decoded every stripe of the volume, and went by its root.
 
 1. They did that for one stripe at a time, each with its round of calls and its write.
 2. A stripe is about 0.4 n times what one shard keeps of it, and the bound has no time for that.
 
-**Fix,** of the first. Sixteen go side by side. With 500 small stripes the change takes 7.6 s, where it took 16.7 of 14.5.
+**Fix.** Only the checksums take a decode, so [the survivors make those](../../crates/node/src/heal/redstuff/lost_checksums.rs). Each stripe has its own survivor, who checks it against the root, and keeps the answer for the column's other holders.
+They then rebuild from symbols as usual. If that fails they still decode for themselves, now sixteen stripes side by side. Nothing is asked before the point at which they used to do that.
 
-**Still open,** the second. Where the repair rate is the limit, that fix gains nothing: with n = 50 the change gives up on the five at twice its bound. Nothing is lost, and they count against f until they have caught up. The grid keeps its bound.
+**The bound is unchanged.** The decodes read n − 2f primaries once, which is about half of what a helper has of the volume. With the scan for symbols that is 1.5 T, of the 2.8 that healing has.
 
-It takes f of 5 or more. With n = 1,000 and shards lost at random, a volume's chance is 1 in 500 if f are lost at once, and 1 in 7 million in the brief's week, with 1.5% lost. That is arithmetic.
+| `--red-stuff --failed-holder`, seed 1 | before | now | bound |
+| --- | --- | --- | --- |
+| `loses-column`: 500 small stripes | 16.7 s | 7.5 s | 14.5 s |
+| `loses-column-at-rate`: n = 50 | gave up on all five at 485 s | 99 s | 243 s |
+| `loses-two-columns`: n = 100, with a small cache | not run | 115 s | 243 s |
+| `loses-column-and-survivors`: three survivors fail meanwhile | not run | 104 s | 243 s |
 
-Keeping unchecked slivers would be punctual, and could store wrong ones. Sharing the decodes among the five still takes 4 T at n = 50, and 85 T at 1,000. What is left to try is to have the survivors decode, each for a share of the stripes, as on the grid.
+| what else was considered | why not |
+| --- | --- |
+| keep unchecked slivers | it could store wrong ones |
+| share the decodes among the five | 4 T at n = 50, and 85 T at 1,000 |
+| a longer bound | it is told beforehand, so every change would have it |
+| try three survivors, as the grid does | three neighbours that had failed made the holders decode, and one seed took 238 s. Now only those that refuse are counted |
 
-**Tests.** `small_stripes_that_have_lost_a_whole_column_make_no_change_late`, and `the_loss_of_a_whole_column_makes_no_change_late`, which is expected to fail.
+**Tests.** `the_loss_of_a_whole_column_makes_no_change_late`, `the_loss_of_two_whole_columns_makes_no_change_late`, `survivors_that_fail_while_they_decode_a_columns_checksums_make_no_change_late`,
+`small_stripes_that_have_lost_a_whole_column_make_no_change_late`. None has the archive's size.
 
-**Cost.** None known. The bytes in flight are reserved as before.
+**Cost.** Protocol: one call, `DecodeChecksums`. A survivor keeps up to about 10 MB of answers.
 
-**An independent check** read the fix. The decodes are polled together, and none waits for a second reservation while it has one, so they can't deadlock. What they make fits the batch's memory permit.
-One that fails ends the others of its batch, which wastes up to 12 MiB of the rate. The first committee gives each node a run of shards, so no one node starts with a whole column.
+**Limits.** Each pass of up to 30 s first waits 4 s, in case a checksum turns up. The survivors together fetch each stripe once, where each of the five did, so such a rebuild still takes far more than [1.25 times](E8.md) its size in traffic.

@@ -86,6 +86,14 @@ fn to_node() -> Vec<Vec<u8>> {
         lost: [Shard(1), Shard(3)].into_iter().collect(),
         silent: [NodeId(9)].into(),
     };
+    let decode_checksums = DecodeChecksums {
+        epoch: decode.epoch,
+        stripe: stripe(),
+        caller: decode.caller,
+        shards: decode.wanted.clone(),
+        lost: decode.lost.clone(),
+        silent: decode.silent.clone(),
+    };
     let (sent, sent_before) = (shards()[..3].into(), vec![Shard(3)]);
     vec![
         spell(b'n', Put { epoch: Epoch(1), stripe: stripe(), sent, sent_before }),
@@ -101,6 +109,7 @@ fn to_node() -> Vec<Vec<u8>> {
         spell(b'n', Check { node: NodeId(0), stripes: vec![(VOLUME, numbers())], read: true }),
         spell(b'n', AddUp { recipes: vec![recipe], addresses: [(NodeId(1), "x".into())].into() }),
         spell(b'n', decode),
+        spell(b'n', decode_checksums),
         spell(b'n', Deliver { stripe: stripe(), shards: vec![Shard(0)] }),
         spell(b'n', Audit(inventory_query())),
         spell(b'n', GetRevocations { known: 1 }),

@@ -8,7 +8,7 @@ use protocol::{
     Call, Many, NodeId, Serial,
     fleet::{Ended, Roll},
     to_node::{DescribeHeld, FetchForDecode, Handoff, InventoryQuery, Probe, Recheck, Symbols},
-    to_survivor::{AddUp, Decode, Deliver},
+    to_survivor::{AddUp, Decode, DecodeChecksums, Deliver},
 };
 use tokio::time::{Instant, sleep};
 use wire::{ForNodes, Network, Peer};
@@ -21,6 +21,7 @@ const FOR_PEERS: &[u8] = &[
     Many::<Symbols>::KIND,
     AddUp::KIND,
     Decode::KIND,
+    DecodeChecksums::KIND,
     Deliver::KIND,
     DescribeHeld::KIND,
     Recheck::KIND,

@@ -1,5 +1,5 @@
-//! The calls by which the grid rebuilds slivers. A **survivor** is any node that does that work
-//! for another, so that a holder receives only what it stores.
+//! The calls by which the grid rebuilds slivers, and Red Stuff checksums. A **survivor** is any node
+//! that does that work for another, so that a holder receives only what it stores.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +11,7 @@ calls! {
     30: AddUp => Fetched, Rebuild;
     31: Decode => Decoded, Rebuild;
     32: Deliver => Delivered, Rebuild;
+    34: DecodeChecksums => DecodedChecksums, Rebuild;
 }
 
 /// Asks a survivor for sums. The body of the reply has those that it could make, in order.
@@ -73,3 +74,18 @@ pub struct Deliver {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Delivered {}
+
+/// Asks a survivor to decode a stripe for the checksums that the slivers of these shards end with.
+/// The body of the reply has those, in order. The other fields are as in [`Decode`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecodeChecksums {
+    pub epoch: Epoch,
+    pub stripe: Stripe,
+    pub caller: NodeId,
+    pub shards: Vec<Shard>,
+    pub lost: ShardSet,
+    pub silent: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DecodedChecksums {}

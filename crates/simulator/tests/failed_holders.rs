@@ -30,6 +30,17 @@ tests! {
     a_stayer_whose_disk_hangs_makes_no_change_late: "stayer-hangs",
     healing_rot_leaves_the_helpers_time_to_read_back: "rots-twice",
     small_stripes_that_have_lost_a_whole_column_make_no_change_late: "loses-column",
+    the_loss_of_a_whole_column_makes_no_change_late: "loses-column-at-rate",
+}
+
+#[test]
+fn the_loss_of_two_whole_columns_makes_no_change_late() {
+    simulate(1, "loses-two-columns", &["--red-stuff"]);
+}
+
+#[test]
+fn survivors_that_fail_while_they_decode_a_columns_checksums_make_no_change_late() {
+    simulate(1, "loses-column-and-survivors", &["--red-stuff"]);
 }
 
 #[test]
@@ -59,14 +70,6 @@ fn on_flash_healing_rot_while_f_shards_are_down_makes_no_change_late() {
 
 mod known_bugs {
     use testkit::known_bug::expect_failure;
-
-    #[test]
-    fn the_loss_of_a_whole_column_makes_no_change_late() {
-        super::simulate(1, "loses-column-at-rate", &[]);
-        expect_failure("change-23", "seconds until", || {
-            super::simulate(1, "loses-column-at-rate", &["--red-stuff"]);
-        });
-    }
 
     /// About one seed in three shows it, and the first that does ends the test.
     #[test]

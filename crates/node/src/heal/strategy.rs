@@ -51,6 +51,7 @@ pub struct Actions {
     /// Fetch and decode here each stripe that the code's own way fails to rebuild.
     pub full_decode: bool,
     /// The same, but only where there were enough helpers, and the result could not be verified.
+    /// If that is for want of a checksum, a survivor is first asked to decode for it.
     pub decode_unverified: bool,
 }
 

@@ -21,7 +21,7 @@ use protocol::{
     report::NodeState,
     to_coordinator::{Describe, GetRoster, Heartbeat, Join},
     to_node::*,
-    to_survivor::{AddUp, Decode, Deliver},
+    to_survivor::{AddUp, Decode, DecodeChecksums, Deliver},
 };
 use reqwest::Method;
 use tokio::{net::TcpListener, runtime::Runtime};
@@ -120,7 +120,7 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
     assert_eq!(open_kinds(&runtime, &retired, &cluster.coordinator()), farewell);
     let reads = [Handoff::KIND, FetchForDecode::KIND, Many::<Symbols>::KIND, AddUp::KIND];
     let others = [Many::<InventoryQuery>::KIND, Decode::KIND, Deliver::KIND, Probe::KIND];
-    let checks = [DescribeHeld::KIND, Recheck::KIND];
+    let checks = [DescribeHeld::KIND, Recheck::KIND, DecodeChecksums::KIND];
     let repair = BTreeSet::from_iter(reads.into_iter().chain(others).chain(checks));
     assert_eq!(open_kinds(&runtime, &working, &victim), repair);
     // Also at a node that has restarted, and knows nothing.

@@ -53,8 +53,12 @@ pub enum FailedHolder {
     RotsAndCrashes,
     /// Five leavers crash that carry each other's checksums. Stripes are many, and the repair rate is no limit
     LosesColumn,
-    /// The same with few stripes, at the usual rate. Under Red Stuff that shows change-23, which is still open
+    /// The same with few stripes, at the usual rate
     LosesColumnAtRate,
+    /// The same with two columns, and a helper's cache that holds few of the stripes
+    LosesTwoColumns,
+    /// The same with one, and then of the nodes that decode for it one crashes and two freeze
+    LosesColumnAndSurvivors,
     /// Leavers with f shards crash, and a successor that answers its peers never hears of the switch
     Unaware,
     /// They crash, and the change is superseded while their shards are being rebuilt
@@ -67,7 +71,7 @@ impl FailedHolder {
         if let RotsTwice | RotsOnBusyDisks | RotsOverlap | RotsOnFlash | RotsAndCrashes = self {
             return rots_twice(scheme, self).await;
         }
-        if let LosesColumn | LosesColumnAtRate = self {
+        if let LosesColumn | LosesColumnAtRate | LosesTwoColumns | LosesColumnAndSurvivors = self {
             return loses_column(scheme, self).await;
         }
         if let Unaware | Superseded = self {
@@ -219,8 +223,13 @@ async fn rots_twice(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
 
 /// No checksum is left for what the successors rebuild, so they must go by the stripes' roots.
 async fn loses_column(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
-    let is_limited = how == FailedHolder::LosesColumnAtRate;
+    use FailedHolder::*;
+    let is_limited = how != LosesColumn;
     let mut shape = Shape { nodes: 50, shards: 50, blobs: 40, ..Storm::AtOnce.shape() };
+    let columns = if how == LosesTwoColumns { 2 } else { 1 };
+    if let LosesTwoColumns | LosesColumnAndSurvivors = how {
+        (shape.nodes, shape.shards, shape.symbol_cache) = (100, 100, Some(50_000));
+    }
     if !is_limited {
         (shape.blobs, shape.blob_bytes, shape.stripe_size) = (1, 2_000_000, 4000);
     }
@@ -232,11 +241,12 @@ async fn loses_column(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
     let stripe = shape.fill(&cluster).await[0];
     let view = cluster.ask(async |client| client.refresh_view().await).await.expect("all is well");
     let (fleet, code) = (&view.fleet, view.fleet.code);
-    let column = code.column_of(stripe.sliver_on(code, Shard(0)));
+    let column = (0..columns).flat_map(|it| code.column_of(stripe.sliver_on(code, Shard(it))));
     let holder = |it| fleet.assignments(stripe.id.volume)[stripe.shard_of(code, it).index()].holder;
     let holders = Vec::from_iter(column.map(|it| Some(holder(it))));
-    let mut leavers = cluster.all(Role::Node);
-    leavers.retain(|it| holders.contains(&fleet.find(it.name())));
+    let is_in_column = |it: &Rc<Server>| holders.contains(&fleet.find(it.name()));
+    let (leavers, stayers): (Vec<_>, Vec<_>) =
+        cluster.all(Role::Node).into_iter().partition(is_in_column);
 
     leavers.iter().for_each(|_| _ = cluster.add_node());
     await_status(&cluster, |it| it.nodes.len() == shape.nodes + leavers.len()).await;
@@ -245,7 +255,14 @@ async fn loses_column(scheme: Scheme, how: FailedHolder) -> Option<Failure> {
     leavers.iter().for_each(|it| it.stop());
     advance_once(&cluster, &mut None).await;
     await_status(&cluster, |it| it.changing).await;
-    judge_finish(&await_status(&cluster, |it| !it.changing).await, &leavers)
+    let mut failed = leavers;
+    if how == LosesColumnAndSurvivors {
+        sleep(seconds(0.2 * SCAN_SECONDS)).await;
+        stayers[0].stop();
+        stayers[1..3].iter().for_each(|it| it.machine.freeze());
+        failed.extend_from_slice(&stayers[..3]);
+    }
+    judge_finish(&await_status(&cluster, |it| !it.changing).await, &failed)
 }
 
 fn judge_finish(status: &Status, failed: &[Rc<Server>]) -> Option<Failure> {

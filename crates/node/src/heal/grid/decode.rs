@@ -12,7 +12,7 @@ use erasure::Plan;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use protocol::{
-    Axis, Code, NodeId, Party, RpcError, Stripe, StripeId, StripeSet, Volume,
+    Axis, Code, Epoch, NodeId, Party, RpcError, Stripe, StripeId, StripeSet, Volume,
     to_coordinator::{GetRoster, Roster},
     to_survivor::{Decode, Decoded, Deliver},
 };
@@ -71,7 +71,7 @@ impl Default for Survivor {
 }
 
 impl Survivor {
-    pub(super) async fn memory(&self, bytes: usize) -> Result<SemaphorePermit<'_>, RpcError> {
+    pub async fn memory(&self, bytes: usize) -> Result<SemaphorePermit<'_>, RpcError> {
         if bytes > MEMORY {
             return Err(RpcError::invalid("that is too much to ask for in one call"));
         }
@@ -135,8 +135,8 @@ impl Node {
         let Decode { stripe, lost, silent, .. } = call;
         let memory = self.healing.survivor.memory(stripe.tree_range().end).await?;
         let stripes = StripeSet::from_iter([stripe.id.number]);
-        let mut availability =
-            AvailabilityMap::new(stripe.id.volume, stripes, self.roster_for(call).await?);
+        let roster = self.roster_for(stripe.id.volume, call.epoch, call.caller).await?;
+        let mut availability = AvailabilityMap::new(stripe.id.volume, stripes, roster);
         let query = availability.query_unsettled(self, lost, silent);
         tokio::join!(self.check_root_to_decode(*stripe), query).0?;
 
@@ -199,16 +199,20 @@ impl Node {
 
     /// An earlier epoch's roster doesn't name the new holders. The caller would go on to the next
     /// decoder, and later callers would have the stripe decoded here as well.
-    async fn roster_for(&self, call: &Decode) -> Result<Roster, RpcError> {
-        let (volume, until) = (call.stripe.id.volume, Instant::now() + CATCH_UP.1);
+    pub(in crate::heal) async fn roster_for(
+        &self,
+        volume: Volume,
+        epoch: Epoch,
+        caller: NodeId,
+    ) -> Result<Roster, RpcError> {
+        let until = Instant::now() + CATCH_UP.1;
         let mut rosters = self.healing.survivor.rosters.lock().await;
         rosters.retain(|_, (fetched, _)| fetched.elapsed() < ROSTER_FOR);
-        let serves = |roster: &Roster| {
-            roster.epoch >= call.epoch && roster.addresses.contains_key(&call.caller)
-        };
+        let serves =
+            |roster: &Roster| roster.epoch >= epoch && roster.addresses.contains_key(&caller);
         if !rosters.get(&volume).is_some_and(|(_, roster)| serves(roster)) {
             let mut roster = self.coordinators.call(&GetRoster(volume)).await?;
-            while roster.epoch < call.epoch && Instant::now() < until {
+            while roster.epoch < epoch && Instant::now() < until {
                 tracing::debug!(volume = volume.0, "a decode waits for its epoch's roster");
                 sleep(CATCH_UP.0).await;
                 roster = self.coordinators.call(&GetRoster(volume)).await?;

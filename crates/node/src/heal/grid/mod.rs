@@ -43,7 +43,7 @@ const AXIS: Axis = Axis::Primary;
 const MOST_REQUESTS: usize = 256;
 
 /// If this many decoders fail in turn, the fault is not theirs.
-const DECODERS_TRIED: usize = 3;
+pub const DECODERS_TRIED: usize = 3;
 
 /// One pass's rebuilding.
 struct Rebuild<'a> {
@@ -302,7 +302,7 @@ impl Node {
     }
 }
 
-fn check_shards(code: Code, shards: &[Shard]) -> Result<(), RpcError> {
+pub fn check_shards(code: Code, shards: &[Shard]) -> Result<(), RpcError> {
     match shards.iter().all(|shard| shard.index() < code.shards()) {
         true => distinct(shards),
         false => Err(RpcError::invalid("there is no such shard")),

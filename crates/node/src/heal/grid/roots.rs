@@ -62,7 +62,10 @@ impl Roots {
 
 impl Node {
     /// As a rule this node has a sliver of the stripe that it is to decode.
-    pub(super) async fn check_root_to_decode(&self, stripe: Stripe) -> Result<(), RpcError> {
+    pub(in crate::heal) async fn check_root_to_decode(
+        &self,
+        stripe: Stripe,
+    ) -> Result<(), RpcError> {
         let (store, number) = (self.store.clone(), stripe.id.number);
         let own = self.slices_of(stripe.id.volume).into_iter().find(|&slice| {
             store.holds(slice, AXIS, number) && self.state.lock().trusts_roots(slice)

@@ -77,10 +77,14 @@ impl Job {
     pub fn is_done(&self) -> bool {
         self.rebuild.missing() == 0 && self.checksums.values().all(Option::is_some)
     }
+
+    pub fn take_checksums(&mut self, column: SliverIndex, checksums: &[u8]) {
+        self.checksums.entry(column).and_modify(|it| *it = Some(checksums.into()));
+    }
 }
 
 /// Names a shard's column by its first sliver.
-fn column(code: Code, stripe: &Stripe, shard: Shard) -> SliverIndex {
+pub fn column(code: Code, stripe: &Stripe, shard: Shard) -> SliverIndex {
     code.column_of(stripe.sliver_on(code, shard)).next().expect("it is in its own column")
 }
 
@@ -215,7 +219,7 @@ impl Batch<'_> {
             self.jobs[place].rebuild.add(helper, symbols).ok()?;
         }
         for (place, column, carried) in checksums {
-            self.jobs[place].checksums.entry(column).and_modify(|it| *it = Some(carried.into()));
+            self.jobs[place].take_checksums(column, carried);
         }
         jobs.iter().for_each(|&place| self.jobs[place].answered.push(source));
         Some(())

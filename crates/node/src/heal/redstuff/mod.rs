@@ -3,8 +3,10 @@
 //! A secondary takes symbols from n − 2f primaries, and a primary from n − f secondaries. When
 //! too few secondaries are left, a pass rebuilds only secondaries, and the next finds enough.
 //! One helper from each lost sliver's column also sends its checksum, which the result must match.
+//! If none is left, [a survivor](lost_checksums) does.
 
 mod gather;
+mod lost_checksums;
 
 use std::collections::BTreeMap;
 
@@ -13,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{Axis, Code, Purpose, RpcError, Runs, Shard, ShardSet, Stripe, StripeSet};
 
 use self::gather::{Batch, Job, Rebuilt, decode};
+pub use self::lost_checksums::KeptChecksums;
 use super::{
     availability::AvailabilityMap,
     missing::MissingSet,
@@ -135,6 +138,9 @@ impl Pass<'_> {
             drop(turn.take());
             if recalls == RECALLS || batch.jobs.iter().all(Job::is_done) {
                 break;
+            }
+            if self.actions(availability).decode_unverified {
+                batch.ask_for_lost_checksums().await;
             }
             availability.recall(self.node.network.timeout_allowance()).await;
         }
