@@ -15,13 +15,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
 | [C6](C6.md) | open | A fleet with saturated processors collapses | `missed_writes_on_a_crowded_machine_get_no_node_called_dead` | a fix didn't help; the test has one cause of three |
-| [change-23](change-23.md) | open at a limited rate | Under Red Stuff, the loss of a whole column makes a change late | `the_loss_of_a_whole_column_makes_no_change_late` | a fix helps only small stripes |
 | [change-19b](change-19b.md) | open on hard disks | Healing two epochs' rot outlasts the bound | `healing_two_epochs_of_rot_at_once_makes_no_change_late` | on flash, some reads bypass the cache |
 | [change-5b](change-5b.md) | open on shared cores | Many small blobs outlast the bound | `small_blobs_on_a_crowded_machine_are_rebuilt_within_the_bound` | the bound gains 3 ms a blob |
 | [change-7c](change-7c.md) | open | With next to no cache, helpers make over two scans | `helpers_make_no_more_than_two_scans_even_with_next_to_no_cache` | a fix didn't help |
 | [C5](C5.md), part of E5 | open | Many rebuilders swamp one machine | `successors_on_a_crowded_machine_are_ready_within_the_bound` | a fix didn't help |
-| [C7](C7.md) | open | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | no fix built |
-| [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | no fix was built |
+| [C7](C7.md) | open for sums | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | decodes read 2 MB at a time |
+| [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Suspected** | | |
@@ -48,6 +47,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-2b](recovery-2b.md) | fixed | A node that missed a switch hid its successor | `in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_for_its_shards` | a larger identity file in a change |
 | [recovery-2c](recovery-2c.md) | fixed | A successor with a few uploads stood for its shard in a rebuild | `a_successor_that_has_uploads_and_never_heard_of_its_slice_does_not_stand_for_it` | none |
 | [recovery-2e](recovery-2e.md) | fixed | An old memo stood for a shard whose successor the backup named | `nor_does_one_whose_successor_only_the_backup_names` | none |
+| [recovery-2f](recovery-2f.md) | fixed | A new mark vouched for an old memo in a rebuild | `nor_do_they_for_having_a_mark_of_that_epoch` | a node that wrote no memo in a change counts as missing |
 | [recovery-3](recovery-3.md) | fixed | Old heartbeats vouched for a restored ledger | `joins_and_heartbeats_from_before_the_restore_vouch_for_nothing` | one more heartbeat |
 | [recovery-4](recovery-4.md) | fixed | A rebuild took a root from one node | `a_stripe_has_the_root_that_most_of_its_shards_have_and_the_others_lack_it` | every node reads all its entries |
 | [recovery-4b](recovery-4b.md) | fixed | A stray on an old disk passed for the stripe | `a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_has_healed` | a round of marks for each lease |
@@ -182,6 +182,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-18](change-18.md) | fixed | Reading back starved the rebuild on hard disks | `reading_back_leaves_the_disk_to_a_repair_that_is_reading` | 16 MB of memory |
 | [change-19](change-19.md) | fixed | Healing left no time for reading back | `healing_rot_leaves_the_helpers_time_to_read_back` | near the bound, repair has a tenth of the rate |
 | [change-22](change-22.md) | fixed | Sound holders were given up on for want of time to read back | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | a slow disk that stays can make a change late |
+| [change-23](change-23.md) | fixed | Under Red Stuff, the loss of a whole column made a change late | `the_loss_of_a_whole_column_makes_no_change_late` | one more call; survivors decode for the checksums |
 | [F1f](F1f.md) | fixed | A node at the address of one that lost power could never be called | `a_node_can_be_called_at_the_address_of_one_that_went_silently` | a few handshakes |
 | [moved-holder](moved-holder.md) | fixed | On the grid, a holder at a new address couldn't heal for a minute | `a_holder_that_has_moved_is_served_at_its_next_call` | a roster for each decode that misses its caller |
 | [simulator-1](simulator-1.md) | fixed | A busy helper forgot its symbols | `a_helper_is_idle_only_from_the_end_of_its_last_call` | none |
