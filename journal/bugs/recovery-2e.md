@@ -17,6 +17,8 @@ four slivers when the ledger went back. No upload had been confirmed since, so n
 The simulator, when it chooses too many nodes to leave out, no longer counts a sliver if both hold: at some time since its blob was certified it was on no disk, and the listed nodes have written down some of themselves, and nobody else,
 for its slice. It then leaves out one more node, so the check is still made. With a rebuild that lets f + 1 shards pass, the same 23 of seeds 0..40 of `lost-ledgers` fail under the old count and the new.
 
+Nor does it count one in such a slice whose copy a fault has taken. In one seed a listed successor had finished copying, and then lost a file. Only its unlisted predecessor had that sliver still, which no memo can say.
+
 **Test.** `nor_does_one_whose_successor_only_the_backup_names`.
 
 **Cost.** None.

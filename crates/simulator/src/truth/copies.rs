@@ -98,6 +98,11 @@ impl Copies {
         self.holders(key).is_empty() && !self.destroyed.contains(&key)
     }
 
+    /// Whether a fault took a copy, and the shard's holder has not got another since.
+    pub fn is_destroyed(&self, key: Key) -> bool {
+        self.destroyed.contains(&key)
+    }
+
     /// Whether the holder of this epoch, or of a later one, has had it. That is so of every sliver
     /// that was acknowledged in the epoch, and from then on it may only be handed over.
     pub fn was_held_since(&self, key: Key, epoch: Epoch) -> bool {

@@ -141,12 +141,14 @@ impl Truth {
 
     /// Of the stripe with the most, how many primary slivers only these nodes have. In a slice that
     /// the others take for theirs, one that the stripe had done without is left out: a successor has
-    /// rebuilt it before anybody heard of that successor.
+    /// rebuilt it before anybody heard of that successor. So is one whose copy a fault has taken
+    /// there, since no rebuild can know that a leaver still has it.
     pub fn most_only_on(&self, like: impl Fn(&str) -> bool, theirs: &BTreeSet<Slice>) -> usize {
         let (copies, watched) = (self.copies.borrow(), self.watched.borrow());
         let counts = |&key: &Key| {
             let holders = copies.holders(key);
-            let is_extra = theirs.contains(&key.slice) && self.done_without.borrow().contains(&key);
+            let is_extra = theirs.contains(&key.slice)
+                && (self.done_without.borrow().contains(&key) || copies.is_destroyed(key));
             !holders.is_empty() && holders.iter().all(|it| like(it)) && !is_extra
         };
         let only_on = |it: &CertifiedStripe| self.primaries(it.stripe.id).filter(counts).count();
