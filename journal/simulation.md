@@ -243,3 +243,51 @@ The missed uploads show only if repair is slow for 10 s while nothing else lower
 `a_node_that_has_missed_uploads_counts_against_f_until_it_has_caught_up` tests that directly. The counts vary widely from one commit to the next, so the fixed hundred seeds are a smoke test, and a release needs thousands.
 
 SQLite has no deposed primary, so rule 5's bug is found only through a restore. The failover tests have the rest of that rule.
+
+### On e345fdc
+
+All 30 built. **27 were found, and three were not.** The machine was busy, so the rarer ones had far fewer seeds than the script's default.
+
+| bug | seeds | with | found by |
+| --- | --- | --- | --- |
+| `rule-1-old-committee` | 2 | | a retired node is not needed |
+| `rule-2-open-lease` | 1 | | the last copy of a certified shard is never deleted |
+| `rule-2-closed-lease` | 66 | | the same |
+| `rule-3-moved` | 9 | | status claims no more margin than the disks have |
+| `rule-3-old-report` | 8 | | a retired node is not needed |
+| `rule-3-unread` | 1 | `--rot` | a change ends |
+| `rule-4-unready` | 4 | | a retired node is not needed |
+| `rule-4-unfinished` | 1 | | a retired node can be wiped |
+| `rule-4-tenure` | **missed in 143** | | |
+| `rule-5-unproved` | **missed in 300** | `lost-ledgers` | |
+| `rule-6-unnoticed` | 7 | | a certified blob is never not found |
+| `rule-7-unchecked` | 13 | | the last copy of a certified shard is never deleted |
+| `rule-7-failed-sync` | 18 | | the same |
+| `no-high-water-mark` | 1 | `lost-ledgers` | every acknowledged hold stands |
+| `lacking-holder` | 7 | | status claims no more margin than the disks have |
+| `missed-uploads` | **missed in 60** | | |
+| `uncallable` | 22 | | a sick node gets no shards in a later change |
+| `refused-reads` | 12 | | status claims no more margin than the disks have |
+| `crash-loop` | 9 | | status claims no more margin than the faults leave |
+| `unwritable-assigned` | 14 | | a sick node gets no shards in a later change |
+| `partition-replaces` | 44 | | no healthy node is replaced |
+| `renewal-loop` | 2 | `instant-calls` | time passes |
+| `page-taken-for-whole` | 1 | | a retired node is not needed |
+| `short-file` | 11 | | a node notices a lost file |
+| `bad-sector` | 9 | | each change finishes within its bound |
+| `passing-zeros` | 6 | | the last copy of a certified shard is never deleted |
+| `rotten-identity` | 1 | | once faults stop, the garbage goes |
+| `unvouched-denial` | 25, and missed in 40 ordinary ones | `lost-ledgers` | a certified blob is never not found |
+| `short-list` | 3 | | a rebuild that lacks over f shards changes nothing |
+| `unreplayed-edits` | 3 | | every acknowledged hold stands |
+
+- `rule-4-tenure` and `missed-uploads` took 194 and 1,022 seeds on 4aaff78, so these misses show little.
+- `rule-5-unproved` is probably hidden by a later fix. It skips the coordinator's own rollback check, and a denial, a confirmed upload and a node's deletions now each need the nodes' marks as well. That is from reading.
+  Until a seed finds it, the script ends with a failure, and only other tests guard that check.
+
+**A planted bug also changes a seed's history, so the seed may fail for another reason.** The script can't tell: read the check that it names. The table leaves out two such seeds. The others were not traced.
+
+| seed | what it was |
+| --- | --- |
+| 10 of `lost-ledgers`, with `unvouched-denial` | a real bug, [recovery-2f](bugs/recovery-2f.md) |
+| 142, with `rule-4-tenure` | a rebuild was refused with every node listed. After superseded changes one wiped node was the holder of one shard and a previous holder of another, which the rebuild counts as two, where f was 1. The simulator had dealt that as within f, and still can |
