@@ -139,7 +139,7 @@ impl Node {
         );
         sink.counter(
             "survivor_decodes",
-            "Stripes of the grid decoded here for all the holders that lacked them",
+            "Stripes decoded here for all the holders that lacked them",
             self.counts.survivor_decodes.load(Relaxed),
         );
     }
