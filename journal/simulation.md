@@ -210,6 +210,9 @@ The judge is unchanged. This was replayed with the change switched on just befor
 No fault was left. All were answered at the first try, after 8 to 10.1 s, which is about 200 a second. None came sooner, probably since each step of an edit queues behind the whole burst. That is read from the history and the code, and not proved.
 Some burst will outlast 10 s at any speed, and this one grows with the length of the run. The check and the burst are unchanged, so a seed that runs as long can fail so again.
 
+**An independent check** read the excuse for seed 10000850. It takes a node that `status` named as left out, the operator's `retire`, and that very message, and it lapses once the node has joined. Such a node holds no slice.
+It stands even if that `retire` was refused, which is the only slack. The check also read the heartbeats that `a_restart_counts_against_f_only_if_the_disk_has_gone_back` now repeats: its assertions are the same.
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.

@@ -36,6 +36,12 @@ To end every older secret that a rebuild isn't shown would lock out each node th
 
 **Cost.** Format: a field at the end of a row, and one in a rebuild's progress. `retire` takes a round to the nodes. A node that was still retiring, and is left out of a rebuild, needs a new secret to come back.
 
+## `retire` succeeds though the nodes couldn't store it (breaks no promise)
+
+The secret works again only if the nodes fail to store the row, and the ledger then loses that commit before any upload, edit or fetch has brought it to them. The guarantees assume that the ledger keeps what it has committed.
+What they promise if it doesn't is every certified blob, and a missed retirement costs none: the node only stays. The brief says nothing of secrets. At 6b9345b all nodes had one secret, which no retirement ended,
+and `ledger.md` said that who is retiring is "as in the backup; lost without one". Today's guarantees name the case. The same holds for a secret that has just been replaced.
+
 ## `retire --undo` revives a secret (breaks no promise)
 
 The promise is that the secret of a node *that has retired* opens nothing, and an admin's `--undo` says that it hasn't. The node that is taken back and a thief have the same files, so nothing can tell them apart,
@@ -44,3 +50,10 @@ and `a_node_that_retires_while_it_is_off_cleans_up_and_can_be_taken_back` needs 
 ## An independent check
 
 It read the first two fixes, and found no way round them. A retired mark replica's heartbeats still bring its mark, also after a restart.
+
+Another read the third, and found nothing that loses data or refuses a rebuild. A refused `retire` changes no fleet, and so adds no row. A listed node that is marked as leaving keeps its slices until their new holders are ready.
+On a cluster it retired all four holders and lost the ledger at once. Rebuilt with all four spares, and with two or none, for which no plan can be made, it gave back every blob and took an upload.
+Rows from before the fix have no retirements, and 6b9345b has no rows. A rebuild doesn't replay the undoing of a retirement that the backup has: that node leaves again, as it always did.
+A rebuild still told the operator that retirements were as in the backup, which is corrected.
+
+Three cluster tests would have hung if the secret had worked, and now fail. `nor_does_one_that_follows_the_retirement_at_once` would have failed if the nodes had taken over 5 s, and now repeats `retire` if the gateway warns.

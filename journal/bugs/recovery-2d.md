@@ -41,6 +41,9 @@ has nothing that the newer lacks, and a rebuild's epoch is above every memo's.
 The move of `nor_does_one_that_has_no_memo_yet` to the second epoch kept it as strict there, but gave up the first: nodes that had come back on empty mount points and taken one upload stood for the whole archive,
 until their first memo. Hence the rule about half the stripes, with the test `but_not_if_they_have_only_the_last_stripes`. It is a rule of thumb: in a volume of one or two stripes it tells nothing.
 
+A second check read that rule. It only takes copies out of the count, so it lets no rebuild go on that was refused before. It can refuse one within f, but only in the first epoch, while some nodes have yet to write their first memo,
+and have under half of a volume's stripes. The refusal changes nothing. Nodes of 6b9345b have no memos at all, so it doesn't apply to them.
+
 ## The simulator's limits, read independently
 
 - **Strays** on a node that took another's address are not required to survive. No certificate counts them, and the count of whole shards still applies, so that is as strict as the promise.

@@ -139,5 +139,5 @@ fn describe(report: &Report) -> String {
         }
         false => "Buckets, names, holds and tokens have every edit that the nodes had recorded.\n",
     };
-    text + "Retirements are as the backup had them, if there was one."
+    text + "Retirements are the backup's, and those that the nodes had recorded: check `status`."
 }

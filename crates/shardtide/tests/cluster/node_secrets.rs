@@ -27,7 +27,9 @@ use reqwest::Method;
 use tokio::{net::TcpListener, runtime::Runtime};
 use wire::{Error, Network, Router};
 
-use crate::harness::{Blob, Cluster, FOREVER, Running, SMALL, eventually, files, nodes, shell};
+use crate::harness::{
+    Blob, Cluster, FOREVER, Running, SMALL, eventually, files, nodes, shell, wait_for,
+};
 
 fn config_of(cluster: &Cluster, name: &str) -> toml::Table {
     let path = cluster.path(&format!("cluster/config/{name}.toml"));
@@ -71,6 +73,16 @@ fn retire_node_0(cluster: &Cluster) {
     cluster.replace(&nodes(0..1));
     cluster.change();
     cluster.await_state(&nodes(0..1), NodeState::Retired);
+}
+
+/// A node whose secret still worked would run for ever.
+fn its_secret_has_ended(cluster: &Cluster, name: &str) {
+    let log = cluster.path("refused.log");
+    let mut command = cluster.command(&format!("node --config cluster/config/{name}.toml"));
+    let mut node = Running::of(command.stderr(fs::File::create(&log).unwrap()));
+    let status = wait_for("it is refused", || node.0.try_wait().unwrap());
+    let said = fs::read_to_string(log).unwrap();
+    assert!(status.code() == Some(1) && said.contains("secret has ended"), "{status}: {said}");
 }
 
 fn has_slivers(cluster: &Cluster, name: &str) -> bool {
@@ -238,7 +250,7 @@ fn a_rebuild_without_a_backup_revives_no_retired_nodes_secret() {
             == 0
     });
     cluster.start(&["coordinator-0".into()]);
-    cluster.run("node --config cluster/config/node-0.toml").fails(1, "secret has ended");
+    its_secret_has_ended(&cluster, "node-0");
 }
 
 #[test]
@@ -249,7 +261,14 @@ fn nor_does_one_that_follows_the_retirement_at_once() {
     cluster.await_state(&spare, NodeState::Joining);
     let addresses = Vec::from_iter(stay.iter().map(|it| cluster.node(it).address)).join(",");
     let everybody = cluster.names();
-    cluster.operate("retire node-4").ok();
+    // The gateway gives slow nodes only 5 s, and says so if that wasn't enough.
+    let log = || fs::read_to_string(cluster.path("cluster/logs/gateway-0.log")).unwrap();
+    let warnings = || log().matches("a rebuild may miss it").count();
+    eventually("it is retired with no warning", || {
+        let before = warnings();
+        cluster.operate("retire node-4").ok();
+        warnings() == before
+    });
     cluster.kill(&everybody);
     shell(&cluster, "rm -r cluster/ledger/* cluster/data/node-4/*");
 
@@ -261,7 +280,7 @@ fn nor_does_one_that_follows_the_retirement_at_once() {
     let rebuild = format!("ledger rebuild --ledger sqlite://cluster/ledger/ledger.db {flags}");
     eventually("it is rebuilt", || cluster.run(&rebuild).code == 0);
     cluster.start(&["coordinator-0".into()]);
-    cluster.run("node --config cluster/config/node-4.toml").fails(1, "secret has ended");
+    its_secret_has_ended(&cluster, "node-4");
 }
 
 #[test]
@@ -300,7 +319,7 @@ fn a_node_that_a_rebuild_has_left_out_is_named_and_can_be_retired() {
         cluster.run("retire node-0");
         cluster.status().left_out.is_empty()
     });
-    cluster.run("node --config cluster/config/node-0.toml").fails(1, "secret has ended");
+    its_secret_has_ended(&cluster, "node-0");
 }
 
 #[test]
