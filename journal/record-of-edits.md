@@ -55,7 +55,7 @@ By arithmetic, at 576,000 edits a day and 300 bytes each: 5 GB in the ledger. A 
 each switch and start, and a new holder fetches 5 GB from the ledger, for which the [bound](../docs/guarantees.md#changing-the-fleet) allows. Nodes report their copies' sizes. A rebuild reads every holder's copy, receives 0.3 TB for each day of the backup's age,
 and keeps 50 bytes in memory for each row since. None of that was run at size.
 
-Deleting, and changing buckets, tokens or retention, now get 503 unless the holders of 2f + 1 shards can write, and [n − 2f can be heard](bugs/recovery-8d.md). They take effect all the same, but [a deletion](bugs/recovery-6d.md) or [a new token](bugs/recovery-6e.md) only if those can be heard. Names and metadata are on the nodes' disks, for a month after a node has left too.
+Deleting, and changing buckets, tokens or retention, now get 503 unless the holders of 2f + 1 shards can write, and [n − 2f can be heard](bugs/recovery-8d.md). They take effect all the same, but [a deletion, a change of retention](bugs/recovery-6d.md) or [a new token](bugs/recovery-6e.md) only if those can be heard. Names and metadata are on the nodes' disks, for a month after a node has left too.
 
 ## What is left
 

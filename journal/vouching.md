@@ -43,7 +43,7 @@ A flood of denials waits in the gateway, and in a lane that uploads don't use (`
 ## Names, tokens and uploads
 
 Those take a round too, which makes do with fewer nodes if it must: see [recovery-8b](bugs/recovery-8b.md), [8c](bugs/recovery-8c.md) and [8d](bugs/recovery-8d.md).
-A put to a name and a deletion take one before they are committed too ([6d](bugs/recovery-6d.md)), and so does calling a token wrong ([6e](bugs/recovery-6e.md)).
+A put to a name, a deletion and a change of retention take one before they are committed too ([6d](bugs/recovery-6d.md)), and so does calling a token wrong ([6e](bugs/recovery-6e.md)).
 
 ## Deletion
 

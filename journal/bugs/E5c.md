@@ -13,3 +13,5 @@ The other order had the same mistake. A node that had reported a disk fault just
 **Tests.** `a_partition_adds_nothing_to_a_disk_fault_that_follows_it` and `nor_to_one_that_came_just_before_it`. Both failed first.
 
 **Cost.** A disk that fails for good in an outage, or just before one, is replaced dead-after after its node is heard again, and not at once. It counts against f as soon as before.
+
+**An independent check** read the fix against crash loops, outages that never end, and both orders of the faults. None left a broken node unreplaced.

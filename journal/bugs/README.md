@@ -11,6 +11,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | --- | --- | --- | --- | --- |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
+| [recovery-6g](recovery-6g.md) | open | A condition is judged by a ledger that went back just after the nodes were heard | `a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put` | a fix needs a new format |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
@@ -22,9 +23,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C7](C7.md) | open for sums | By arithmetic, a storm on the grid asks more seeks of hard disks than the bound has | `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid` | decodes read 2 MB at a time |
 | [E8](E8.md) | open | On many small nodes repair's traffic passes 1.25 times | `a_rebuild_from_many_small_helpers_takes_little_more_traffic_than_its_size` | a fix was not enough |
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
-| [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
-| | | **Suspected** | | |
-| [suspected](suspected.md) | not shown | A lesser fault that was found by reading | none | |
+| [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
 | [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | fields in seven messages |
@@ -52,7 +51,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-4](recovery-4.md) | fixed | A rebuild took a root from one node | `a_stripe_has_the_root_that_most_of_its_shards_have_and_the_others_lack_it` | every node reads all its entries |
 | [recovery-4b](recovery-4b.md) | fixed | A stray on an old disk passed for the stripe | `a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_has_healed` | a round of marks for each lease |
 | [recovery-6](recovery-6.md), A4 | fixed | A restore lost names, and revived tokens | `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` | **every edit waits for the nodes;** a migration |
-| [recovery-6d](recovery-6d.md) | fixed | A rebuild replayed a false condition's edit, or a revoked token's | `no_rebuild_replays_a_deletion_that_only_a_ledger_which_had_gone_back_would_allow` | a shared round before each put to a name and each deletion |
+| [recovery-6d](recovery-6d.md) | fixed | A rebuild replayed a false condition's edit, or a revoked token's | `no_rebuild_replays_a_deletion_that_only_a_ledger_which_had_gone_back_would_allow` | a shared round before each put to a name, deletion and change of retention |
 | [recovery-6e](recovery-6e.md) | fixed | After a restore a valid token got 401, and making it again destroyed it | `a_token_that_a_restore_has_lost_is_neither_called_wrong_nor_replaced` | past 2f a wrong token gets 503 |
 | [completed-again](completed-again.md) | fixed | A repeated multipart completion got 200 for a lost blob | `a_completion_that_is_repeated_after_its_blob_was_lost_does_not_succeed` | a shared round |
 | [recovery-8](recovery-8.md), check-1, check-2, A1 | fixed | A ledger that went back denied and deleted blobs | `a_ledger_that_goes_back_unannounced_costs_a_recovery_and_no_blob` | **a round to the nodes for each denial,** or 503; a migration |

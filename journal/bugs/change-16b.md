@@ -9,3 +9,5 @@
 **Test.** `pins_take_no_other_nodes_last_slice` plans 1,500 such changes, of which 4 failed first. The seed has the same history up to that plan, and then passes.
 
 **Cost.** That domain stays over f until the maintenance is over, as `status` warns. Such a plan is made twice.
+
+**An independent check** read the fix, and found no fault. The planning ends, since each domain is spared only once, and the limits only loosen.

@@ -10,3 +10,5 @@ For about a second it could also get 200 from a copy of the ledger after [anothe
 **Tests.** `a_completion_that_is_repeated_after_its_blob_was_lost_does_not_succeed`, `nor_the_retry_of_a_completion`.
 
 **Cost.** A shared round to the nodes for such a retry.
+
+**An independent check** read the fix, and found no fault. It holds for a blob that was deduplicated too, since the mark is that of its last reference.

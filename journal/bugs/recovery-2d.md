@@ -26,6 +26,10 @@ So `short-lists` stays out of CI. Three fixes made such tests pass, and were tak
 | skip a volume that is newer than the memos, if no node has newer successors | a full disk stores a mark without the successors, so blobs may have been confirmed in it |
 | the first, but only holders with a memo from before the switch, and only if the list has no sliver of the volume | an old volume whose holders are all being replaced, and are all unlisted, looks just the same. The successors would have to say which volumes are new |
 
+**Also open: a second rebuild before the first memos.** A new cluster is rebuilt before some nodes have had any memo, and the ledger is lost again before they have. The first rebuild ended the first epoch, so they no longer stand for their shards,
+and the second is refused though every node is listed. It changes nothing. They look just like wiped nodes that have taken an upload, which must not count.
+`a_second_rebuild_with_every_node_is_not_refused_before_their_first_memos` is expected to fail, and `names_and_revocations_that_are_newer_than_the_backup_outlast_a_restore` waits for the memos to keep clear of it.
+
 **Not changed.**
 
 - A change finishes on heartbeats that follow the memo without the leavers, but doesn't wait for that to be synced. To lose it, successors with over f shards must crash in that moment, and then the refusal names the leavers.

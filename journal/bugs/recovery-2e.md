@@ -24,3 +24,6 @@ Nor does it count one in such a slice whose copy a fault has taken. In one seed 
 **Cost.** None.
 
 With no backup of that epoch, a mark still vouched for an older memo: [recovery-2f](recovery-2f.md).
+
+**An independent check** read the fix against backups that are old, from mid-change or half rebuilt, and found no false refusal. It agreed that the simulator had asked the impossible.
+But the new count is a little less strict than it could be: it ignores the backup, and so also excuses what the fix can now detect. Only the directed test guards that.

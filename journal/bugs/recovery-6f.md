@@ -10,3 +10,7 @@ By arithmetic a month's 5 GB is 10,000 rounds, and a quarter of an hour of 503 o
 **Test.** `only_the_last_rows_are_left_for_the_next_edit_to_save`.
 
 **Cost.** None. If a backup has a row that no node is known to have, the rows from there on are still all sent, since later edits may rest on it.
+
+That breaks no promise. Writes get 503 meanwhile, no answer is wrong and nothing is lost. Neither the brief nor any document, at 6b9345b or since, says how soon writes resume after a rebuild.
+
+**An independent check** read the cases of a NULL `saved`, a record of several pages, and rows that only the backup has. It found no fault.

@@ -22,8 +22,9 @@ use crate::{
 /// Far more than a round takes, and little for an operator whose nodes are frozen.
 const SAVE_RETIREMENT_WITHIN: Duration = Duration::from_secs(5);
 
+/// A token that the ledger has lost is refused like one that was revoked.
 fn is_absence<T>(answer: &Answer<T>) -> bool {
-    answer.as_ref().is_err_and(|denial| denial.is_absence())
+    answer.as_ref().is_err_and(|&denial| denial.is_absence() || denial == CatalogError::Revoked)
 }
 
 impl Client {

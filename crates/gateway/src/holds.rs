@@ -141,6 +141,7 @@ pub async fn change_retention(
     admin: Admin,
     Json(change): Json<ChangeRetention>,
 ) -> Answer<Retention> {
+    gateway.client.check_no_edit_is_lost().await?;
     let command = admin.command(&gateway, change).await?;
     let outcome = gateway.client.call_with_retries(&command).await?.map_err(client::Error::from);
     Ok(Json(gateway.client.saved(&command.1, outcome).await?))

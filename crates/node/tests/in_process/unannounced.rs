@@ -19,6 +19,7 @@ use protocol::{
     to_node::GetMarks,
 };
 use store::{Store, memory::MemoryDisk};
+use telemetry::RequestContext;
 use tokio::{net::TcpListener, time::sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::Network;
@@ -162,6 +163,29 @@ async fn nothing_is_confirmed_on_the_new_history() {
     .await;
 }
 
+/// The gateway's view still has the token, so it is the ledger that refuses it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_lost_token_is_not_called_revoked() {
+    let token = TokenHash::of("valid");
+    let make_token = async |coordinators: &[String]| {
+        let client = Client::new(network(), coordinators, 1 << 28);
+        client.refresh_view().await.unwrap();
+        let grant = Grant { name: "curator".into(), role: Role::Write };
+        client.command(GrantToken::new(token, grant)).await.unwrap();
+        client.refresh_view().await.unwrap()
+    };
+    go_back(make_token, async |coordinators, view| {
+        let client = Client::new(network(), coordinators, 1 << 28);
+        client.assume(view);
+        let (request, reference) =
+            (RequestContext::new("PUT", "/", None), Reference::Hold("curator".into()));
+        request.set_token(token);
+        let hold = client.commit_blob(CommitBlob { id: older(), source: None, reference });
+        assert_noticed(request.scope(hold).await);
+    })
+    .await;
+}
+
 /// A rebuild would replay it, over the put that was confirmed.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() {
@@ -224,7 +248,7 @@ async fn a_new_cluster_needs_no_node_to_refuse_a_token_or_make_one() {
     let (coordinators, _running) = Coordinator::open(&db).await.run().await;
     let client = Client::new(network(), &coordinators, 1 << 28);
     assert_eq!(client.grant_of("wrong").await.unwrap(), None);
-    client.check_no_token_is_lost().await.unwrap();
+    client.check_no_edit_is_lost().await.unwrap();
 }
 
 fn older() -> ContentId {

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use ledger::{Text, Txn};
 use protocol::{
     ContentId, Grant, Notary, Role, Secret, TokenHash,
-    catalog::{Attributes, Bucket, Name, Object},
+    catalog::{Attributes, Bucket, Expect, Name, Object},
     edits::RowPage,
 };
 
@@ -38,6 +38,7 @@ enum Edit {
     Put(&'static str, u64),
     /// The same, in a row of its own. Many small ones would outlast a transaction on a busy machine.
     Large(&'static str, u64),
+    PutIfAbsent(&'static str, u64),
     Delete(&'static str),
     DeleteBucket,
     Hold(u64, &'static str),
@@ -55,7 +56,10 @@ fn name(key: &str) -> Name {
 
 async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
     match edit {
-        Put(key, blob) | Large(key, blob) => {
+        Put(key, blob) | Large(key, blob) | PutIfAbsent(key, blob) => {
+            if matches!(edit, PutIfAbsent(..)) {
+                Expect::Nothing.check(txn.object(&name(key)).await?.map(|it| it.0).as_ref())?;
+            }
             let padding = if matches!(edit, Large(..)) { 64 << 10 } else { 2000 };
             let (blob, etag, modified) = (blob_id(blob), key.into(), SystemTime::UNIX_EPOCH);
             let object = Object { blob, size: 1, etag, checksum: None, modified, multipart: None };
@@ -468,5 +472,29 @@ async fn rows_expire_after_a_month_but_not_the_newest(db: &Scratch) {
         let since = ledger.cache().commit_number();
         assert_eq!(ledger.reader().edits(since, Default::default()).await.unwrap().2.len(), left);
         ledger.close().await;
+    }
+}
+
+mod known_bugs {
+    use testkit::known_bug::expect_failure;
+
+    use super::*;
+
+    /// The second put's gateway had heard the nodes before the first was confirmed.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put() {
+        let db = Scratch::sqlite();
+        let rig = Rig::start(&db).await;
+        rig.edit(&[]).await;
+        rig.back_up().await;
+        rig.edit(&[PutIfAbsent("a", 0)]).await;
+        db.restore();
+        rig.edit(&[PutIfAbsent("a", 1)]).await;
+        rig.rebuild(Consent::default()).await.unwrap();
+        let found = rig.ask(|txn| async move { txn.object(&name("a")).await }.boxed()).await;
+        let blob = found.unwrap().0.blob;
+        expect_failure("recovery-6g", "replaced", || {
+            assert_eq!(blob, blob_id(0), "it was replaced")
+        });
     }
 }

@@ -99,6 +99,19 @@ async fn but_not_if_they_have_only_the_last_stripes() {
     assert!(why.contains("lack 2 of the 4 shards"), "{why}");
 }
 
+/// Two nodes have had no memo from either ledger.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_rebuild_with_every_node_is_not_refused_before_their_first_memos() {
+    let (archive, db) = (half_without_memos(Epoch(1)).await, Scratch::sqlite());
+    rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
+    let epoch = open(&db).await.cache().view().fleet.epoch;
+    for store in &archive.stores[2..] {
+        store.record_memo(Memo { epoch, ..store.memo() }).unwrap();
+    }
+    let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
+    expect_failure("recovery-2d", "lack 2 of the 4 shards", || _ = outcome.unwrap());
+}
+
 async fn half_without_memos(epoch: Epoch) -> Archive {
     let archive = Archive::start().await;
     archive.add(0..1, content).await;

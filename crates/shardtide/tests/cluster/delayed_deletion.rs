@@ -6,7 +6,7 @@ use std::thread::sleep;
 use ledger::testing::Scratch;
 use protocol::{
     AccessKey,
-    catalog::{BlobReferences, DropHolds},
+    catalog::{BlobReferences, DropHolds, Retention},
     report::NodeState,
 };
 use reqwest::Method;
@@ -213,6 +213,33 @@ fn no_rebuild_replays_a_deletion_that_only_a_ledger_which_had_gone_back_would_al
     let found: BlobReferences = cluster.operate(&format!("stat {}", blob.id)).json();
     let is_held = found.holds.contains(&"local".into());
     assert_eq!((&*read("replaced"), &*read("kept"), is_held), ("final", "take", true));
+}
+
+/// Either request would leave no grace: a row has the whole retention, and not only what changed.
+#[test]
+fn nor_does_it_replay_a_change_of_retention() {
+    let db = Scratch::postgres();
+    let cluster = Cluster::up(&format!("{SMALL} --coordinators 2 --ledger {}", db.url()));
+    cluster.run("retention --grace 0s").ok();
+    let leaked = cluster.run("token create leaked --role admin").ok().trim().to_owned();
+    let all = go_back(&db, &cluster, || {
+        cluster.run("retention --grace 1h").ok();
+        cluster.run("token revoke leaked").ok();
+        nodes(0..4)
+    });
+    let change =
+        |body| format!("-X PATCH -H content-type:application/json -d '{body}' $API/retention");
+    let requests = [
+        change(json!({"abandon_seconds": 600})),
+        format!("{} --oauth2-bearer {leaked}", change(json!({"grace_seconds": 0}))),
+    ];
+    let answers = statuses(&cluster, &requests);
+    assert!(answers.iter().all(|it| it.starts_with("503")), "{answers:#?}");
+
+    cluster.kill(&[all, vec!["coordinator-1".into(), "gateway-0".into()]].concat());
+    cluster.run("ledger rebuild --dir cluster").ok();
+    let retention: Retention = cluster.operate("retention").json();
+    assert_eq!(retention.grace_seconds, 3600);
 }
 
 /// The nodes that are down don't count as dead yet, so too few are left for a denial.
