@@ -25,3 +25,5 @@ It found two faults, and each test failed before its fix:
 - A lying node could keep each peer decoding, outside the repair rate. Those decodes now get a quarter of the rate at most (`false_reports_take_only_a_share_of_the_repair_rate`).
   A liar can still crowd out true reports, as it can flood any call that is open to it. The next reader of a wrong sliver reports it again.
 - A repair threw its good slivers away if the second decode, which only finds whom to tell, failed (`a_repair_keeps_its_slivers_though_it_cannot_find_whom_to_tell`).
+
+A later reading found one more cost. Reports are dropped while a check is paid for: four times as long as its stripe takes at the repair rate.

@@ -55,3 +55,5 @@ What a decoder kept for that second try was outside its limit on memory. It now 
 
 The rest was only read. Holders whose views of the decoders differ refuse each other's deliveries until their next pass, which costs a sum or a second decode. While the ledger is away,
 the one delivery in a thousand that needs it is refused, and decoded again. No further way was found to have a sliver stored or dropped, beyond F1c.
+
+**An independent check** of the 64 MB limit, by reading, found no stall. Nobody waits for room there, and a holder whose delivery is dropped has yet to begin its first pass, which asks for it.

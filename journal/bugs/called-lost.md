@@ -24,3 +24,5 @@ Nodes that really don't answer may be back tomorrow, and a deletion would outlas
 **Test.** `a_node_that_is_just_back_from_a_partition_calls_nothing_lost`. The run above now names nothing.
 
 **Cost.** Such a node names a real loss 10 s later. While the holders of over 2f shards stay off or cut off, `status` still names their blobs, as [operating](../../docs/operating.md#a-lost-blob) says.
+
+**An independent check,** by reading, found no verdict that is held back for good: the next pass gives it again. A ledger that is away for dead-after delays one in the same way.

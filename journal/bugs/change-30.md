@@ -19,3 +19,7 @@ An independent check found both, and each test failed before its fix.
   Now a process numbers its heartbeats, and the record ignores one that is older than another that it has (`a_heartbeat_that_arrives_late_does_not_take_a_loss_back`, `nor_anything_else_whichever_coordinator_hears_it`).
 
 That costs a liveness update for each newly lost stripe, five a second at most. There is a field in heartbeats, and about 12 bytes a node in the liveness record.
+
+**An independent check** found that the numbers had brought the first bug back on a slow ledger. A refused heartbeat still counts as a sign of life, and its number made the figures of the one before it void, though its own were not kept.
+A change could then finish on that earlier report without naming the blob. A refused heartbeat's figures are now kept too (`a_loss_is_recorded_though_the_nodes_next_heartbeat_is_refused`, which failed before).
+By reading, no restart, restore or rebuild has a node ignored for good: each join records the process, and that starts the count anew.

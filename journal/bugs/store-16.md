@@ -18,3 +18,6 @@ Four nodes on one emulated hard disk all knew it for one, at two starts.
 No probe can tell flash that is steadily slow from a hard disk: that takes `--disk-kind`. `a_blob_goes_once_nothing_keeps_it` and the tests of lost indexes, which expect flash's layout, now pass it.
 
 `a_lost_index_costs_no_space` can't have its form of 6b9345b back. That measures 5 s after the `fsck`, in mid-checkpoint on a busy machine ([store-12](store-12.md)), and failed 5 runs of 13 even with `--disk-kind flash`.
+
+**An independent check** ran both probes' rules in many processes at once, on one virtual flash disk of a busy machine. With 200, all found flash within 0.04 s. With 500, none took 2 s, so a crowd doesn't wait out the 10 s.
+But its queue is as steady as a spindle: 299 took it for a hard disk, against 376 by the old rule. A test that needs flash's layout must still say `--disk-kind`. Whatever passes for flash now would have passed before, given as many writes.

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     time::Duration,
 };
 
@@ -56,12 +57,12 @@ impl Sightings {
         self.observations.push((node, run, Instant::now(), 0, seen));
     }
 
-    pub fn note_heartbeat(&mut self, heartbeat: Heartbeat) {
+    pub fn note_heartbeat(&mut self, heartbeat: Heartbeat, when: Instant) {
         let word = heartbeat.word();
         let Heartbeat { node, incarnation: run, number, high_water, condition, vitals, .. } =
             heartbeat;
         let observation = Observation::Heartbeat { condition, high_water, word };
-        self.observations.push((node, run, Instant::now(), number, observation));
+        self.observations.push((node, run, when, number, observation));
         let is_newer = |it: &(Incarnation, u64, _)| number > 0 && (it.0, it.1) > (run, number);
         if !self.vitals.get(&node).is_some_and(is_newer) {
             self.vitals.insert(node, (run, number, vitals));
@@ -113,16 +114,14 @@ impl Liveness {
     fn add(&mut self, txn: &Txn, mut seen: Sightings, now: Duration) {
         self.evidence.note_joins(txn.fleet(), now);
         let Fleet { cluster, history, members, .. } = txn.fleet();
-        for ((node, run), (when, heartbeat)) in seen.unchecked {
+        for ((node, run), (when, heartbeat)) in mem::take(&mut seen.unchecked) {
             let is_ours = heartbeat.cluster == *cluster
                 && !history.was_recovered_after(heartbeat.commit_number)
                 && members.get(node.index()).is_some_and(|it| it.incarnation == run);
             if is_ours && !heartbeat.all_seen().any(|it| txn.lacks(it)) {
-                let word = heartbeat.word();
-                let Heartbeat { commit_number, high_water, condition, number, .. } = heartbeat;
-                let observation = Observation::Heartbeat { condition, high_water, word };
-                seen.observations.push((node, run, when, number, observation));
-                seen.vouched.push((node, commit_number));
+                seen.note_vouched(node, heartbeat.commit_number);
+                // With its vitals, since its number makes those of earlier heartbeats void.
+                seen.note_heartbeat(heartbeat, when);
             }
         }
         self.vouched_by.resize(members.len(), CommitNumber(0));
@@ -167,5 +166,51 @@ impl Liveness {
         }
         *newest = number.max(*newest);
         number == 0 || number == *newest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Ledger, testing::Scratch};
+    use protocol::{
+        ClusterId, Code, StripeId, StripeNumber, Volume,
+        fleet::{Profile, Settings},
+        to_coordinator::Joined,
+    };
+
+    use super::*;
+
+    /// A slow ledger does that, and a change may then finish on the first one's report.
+    #[tokio::test]
+    async fn a_loss_is_recorded_though_the_nodes_next_heartbeat_is_refused() {
+        let settings = Settings {
+            repair_rate: None,
+            dead_after: Duration::from_secs(3600),
+            delete_after: Duration::ZERO,
+            auto_epoch: None,
+            page_size: Default::default(),
+        };
+        let (db, cluster, code) =
+            (Scratch::sqlite(), ClusterId([0; 16]), Code::red_stuff(4, 1).unwrap());
+        let ledger = Ledger::open(&db.url(), Fleet::new(cluster, code, settings)).await.unwrap();
+        let lost = [StripeId { volume: Volume(0), number: StripeNumber(7) }];
+        let recorded = ledger.decide(move |txn| {
+            let [name, address, domain] = ["node"; 3].map(String::from);
+            let (node, incarnation) =
+                txn.fleet_mut().join(Profile { name, address, domain, capacity: 1 });
+            let commit_number = CommitNumber(0);
+            let joined = Joined { node, incarnation, cluster, code, commit_number, seal: None };
+            let heartbeat = |number| Heartbeat {
+                number,
+                vitals: Vitals { lost: lost.to_vec(), ..Vitals::default() },
+                ..Heartbeat::first(joined)
+            };
+            let (mut seen, mut liveness) = (Sightings::default(), Liveness::default());
+            seen.note_heartbeat(heartbeat(1), Instant::now());
+            seen.note_unchecked(heartbeat(2));
+            liveness.add(txn, seen, txn.now());
+            Ok(liveness.vitals[node.index()].lost.clone())
+        });
+        assert_eq!(recorded.await.unwrap(), lost);
     }
 }

@@ -81,11 +81,11 @@ impl Reconciler {
         }
         self.commits_on_disk.insert(node, high_water);
         self.readiness.insert(node, (incarnation, heartbeat.readiness.clone()));
-        self.seen.note_heartbeat(heartbeat);
+        self.seen.note_heartbeat(heartbeat, Instant::now());
     }
 
-    /// For a heartbeat that the ledger cache is too old to check. It shows only that the node is
-    /// up, and only if it passes the same checks in the next liveness update.
+    /// For a heartbeat that the ledger cache is too old to check. Its readiness report is ignored,
+    /// and the rest counts only if it passes the same checks in the next liveness update.
     pub fn hear_unchecked(&mut self, heartbeat: Heartbeat) {
         self.seen.note_unchecked(heartbeat);
     }

@@ -47,7 +47,9 @@ fn an_old_disk_in_mid_handoff_counts_against_f(name: &str) {
 
     cluster.swap_disk(name, &cluster.path(name));
     cluster.start_and_await_reports(&[name.into()]);
-    eventually("it shows", || cluster.status().margin_shards == 50);
+    // Any successor counts for a moment after a restart, but only one that lacks uploads is behind.
+    let is_explained = || name == "node-0" || cluster.node(name).behind;
+    eventually("it shows", || is_explained() && cluster.status().margin_shards == 50);
     assert!(cluster.status().changing && cluster.node(name).fault.is_none());
     cluster.let_finish();
     cluster.await_healed(&blobs);
