@@ -12,4 +12,7 @@ It counts against f in volume 0, and goes on trying, until it has them all.
 
 **Cost.** A change can finish with the newest rows on only the 2f + 1 shards that acknowledged them, and on the holders that have room. `status` shows that. A full node that restarts, and lacks rows, counts against f too.
 
-**Left.** A full *successor* is not excused, since its previous holder may have rows that it lacks. With over f such shards the change waits, as it does for their slivers, until they have room or it is superseded by one that retires them.
+**An independent check** found that a full *successor* could still hold a change up for good. It is not excused, since its previous holder may have rows that it lacks. A later change takes from a full node the slices
+that it has yet to receive, but that went by slivers alone. So with over f such shards, adding nodes didn't get the fleet out. Now a slice of volume 0 that is still unread moves too
+(`a_full_successor_gives_up_the_slices_for_which_it_lacks_only_the_record_of_edits`). That costs a move if the full node was only slow to read it back. Until such a change, over f full successors hold up the running one,
+as they do if they lack slivers: that is beyond f. It found no way to lose an acknowledged row within f: an excused holder releases nobody, and counts against f.

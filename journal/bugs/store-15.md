@@ -13,4 +13,8 @@ Refusing inventory queries would have been simpler. But one rotten entry would t
 
 **Cost.** A field in two replies. Beyond f, a leaver stays `retiring` until its salvage ends, and a rebuild is refused until then. That takes some room on the disk.
 
-**Left.** A rebuild doesn't hear of a salvage that begins after the node's inventory, as when a file goes while the rebuild runs.
+**An independent check** read the fix, and found no leaver that it keeps within f: only a slice with a lost stripe looks at who was asked. An ordinary restart begins no salvage.
+A rebuild is refused only while the missing and the salvaging nodes together have over f shards, and each of those has lost something from its disk.
+
+A rebuild doesn't hear of a salvage that begins after the node's inventory, as when a file goes while it runs. That breaks no promise. Such a node has failed, and with at most f shards failed or missing every certified stripe
+is still listed by n − 2f, is kept, and gets its quorum back. Beyond f a stripe that can't be read stops the rebuild, unless it has `--abandon-fragments`.

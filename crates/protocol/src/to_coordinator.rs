@@ -212,7 +212,7 @@ pub struct HeartbeatResponse {
     /// Left out if the node has it.
     #[serde(default)]
     pub roll: Option<Arc<Roll>>,
-    /// It changes when a previous holder of one of the node's slices restarts.
+    /// It changes when a previous holder of one of the node's slices restarts, or is released.
     #[serde(default)]
     pub previous_holders_runs: u64,
 }

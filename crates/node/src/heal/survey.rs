@@ -30,15 +30,17 @@ impl Node {
     }
 
     /// The same whenever one of them restarts. That one can't tell what has gone from its log
-    /// meanwhile, since it compares no kept slice with the live set.
+    /// meanwhile, since it compares no kept slice with the live set. One that was away meanwhile is
+    /// asked when it is back.
     pub(super) async fn survey_again(self: Arc<Self>, me: NodeId, epoch: Epoch, volume: Volume) {
         let runs = || self.state.lock().previous_holders_runs;
-        let mut known = runs();
+        let (mut known, mut away_at) = (runs(), None);
         loop {
             sleep(LOOK_EVERY).await;
             let now = runs();
-            if std::mem::replace(&mut known, now) != now {
-                self.ask_about_all(me, epoch, volume, false).await;
+            let may_be_back = away_at.is_some_and(|it| it < self.state.lock().returns);
+            if std::mem::replace(&mut known, now) != now || may_be_back {
+                (_, away_at) = self.ask_about_all(me, epoch, volume, false).await;
             }
         }
     }
@@ -52,21 +54,29 @@ impl Node {
         volume: Volume,
     ) {
         if self.state.lock().is_surveying {
-            let began = self.ask_about_all(me, epoch, volume, false).await;
+            let (began, mut away_at) = self.ask_about_all(me, epoch, volume, false).await;
             if let Some(followed) = self.state.lock().volume_in(epoch, volume) {
                 followed.note_surveyed(began);
+            }
+            while let Some(returns) = away_at {
+                sleep(LOOK_EVERY).await;
+                if returns < self.state.lock().returns {
+                    (_, away_at) = self.ask_about_all(me, epoch, volume, false).await;
+                }
             }
         }
     }
 
-    /// Gives the time from which its findings count.
+    /// Gives the time from which its findings count. If it has gone on without somebody, also the
+    /// `returns` of the roster that had that one away.
     async fn ask_about_all(
         &self,
         me: NodeId,
         epoch: Epoch,
         volume: Volume,
         is_first: bool,
-    ) -> Instant {
+    ) -> (Instant, Option<u32>) {
+        let mut away_at = None;
         let (mut end, mut found, began) = (None, 0, Instant::now());
         // A roster has no address for a dead node, so each try needs a new one.
         loop {
@@ -74,7 +84,7 @@ impl Node {
                 loop {
                     let next = self.missing_before(epoch, volume, end);
                     let Some((first, missing)) = next.filter(|_| found < ENOUGH) else {
-                        return began;
+                        return (began, away_at);
                     };
                     let asked = missing.stripes();
                     let (no_copy, silent) = self.not_offered(me, volume, &roster, missing).await;
@@ -87,6 +97,7 @@ impl Node {
                     if silent.iter().any(|node| roster.readable.contains(node)) {
                         break;
                     }
+                    away_at = away_at.or((!silent.is_empty()).then_some(roster.returns));
                     self.note_no_copy(epoch, volume, &asked, &no_copy, began);
                     (end, found) = (Some(first), found + usize::from(!no_copy.stripes.is_empty()));
                 }
@@ -135,5 +146,70 @@ impl Node {
         if let Some(followed) = self.state.lock().volume_in(epoch, volume) {
             followed.note_no_copy(asked, no_copy, since, &self.lacking());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        future::ready,
+        sync::atomic::{AtomicBool, Ordering::SeqCst},
+    };
+
+    use protocol::{
+        Code, Many, RpcError, Shard, Slice,
+        to_node::{Holding, InventoryQuery},
+    };
+    use tokio::{task::yield_now, time::timeout};
+    use wire::Router;
+
+    use super::*;
+    use crate::{answer::each, heal::stand_in, local_state::tests::respond};
+
+    const LEAVER: NodeId = NodeId(9);
+
+    #[tokio::test]
+    async fn a_previous_holder_that_was_away_during_a_later_survey_is_asked_when_it_is_back() {
+        let (code, is_back) = (Code::red_stuff(4, 1).unwrap(), Arc::new(AtomicBool::new(false)));
+        let leaver = Router::new(is_back.clone()).exchange(
+            |is_back: Arc<AtomicBool>, calls: Many<InventoryQuery>, _| {
+                let has_all = Holding { shards: vec![Shard(0)], ..Holding::default() };
+                each(calls, move |_| {
+                    let answer = is_back.load(SeqCst).then(|| (vec![has_all.clone()], vec![]));
+                    ready(answer.ok_or(RpcError::unavailable("the node's disk fails reads")))
+                })
+            },
+        );
+        let address = stand_in::serve(leaver.build()).await;
+        let roster = move |is_back: Arc<AtomicBool>, _: GetRoster| {
+            let mut roster = stand_in::first_roster(code, &address);
+            roster.assignments[0].previous_holders.push(LEAVER);
+            roster.addresses.insert(LEAVER, address.clone());
+            roster.readable.extend(is_back.load(SeqCst).then_some(LEAVER));
+            roster.returns = roster.readable.contains(&LEAVER).into();
+            ready(Ok(roster))
+        };
+        let coordinator = Router::new(is_back.clone()).call(roster).build();
+        let node = stand_in::node(code, stand_in::serve(coordinator).await);
+        let is_behind_after_heartbeat = |previous_holders_runs| {
+            let mut state = node.state.lock();
+            let held = [Slice { volume: Volume(0), shard: Shard(0) }];
+            respond(&mut state, &held, [Some(true), None], &[]);
+            state.previous_holders_runs = previous_holders_runs;
+            state.returns = is_back.load(SeqCst).into();
+            !state.behind().is_empty()
+        };
+        let until = async |is_behind| {
+            while is_behind_after_heartbeat(1) != is_behind {
+                sleep(LOOK_EVERY / 5).await;
+            }
+        };
+
+        assert!(!is_behind_after_heartbeat(0));
+        tokio::spawn(node.clone().survey_again(stand_in::ME, Epoch(1), Volume(0)));
+        yield_now().await;
+        timeout(Duration::from_secs(60), until(true)).await.expect("nobody offers the stripe");
+        is_back.store(true, SeqCst);
+        timeout(Duration::from_secs(30), until(false)).await.expect("it is asked again");
     }
 }

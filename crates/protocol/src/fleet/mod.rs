@@ -343,10 +343,15 @@ impl Fleet {
         all
     }
 
-    /// The sum of the incarnations of these slices' previous holders.
+    /// The sum of the incarnations of these slices' previous holders. The high half counts them, so
+    /// that the release of one hides no restart of another.
     pub fn runs_of_previous_holders(&self, slices: &[Slice]) -> u64 {
         let of = |it: &Slice| &self.assignments(it.volume)[it.shard.index()].previous_holders;
-        slices.iter().flat_map(of).map(|&it| u64::from(self.member(it).incarnation.0)).sum()
+        slices
+            .iter()
+            .flat_map(of)
+            .map(|&it| (1 << 32) | u64::from(self.member(it).incarnation.0))
+            .sum()
     }
 
     /// The incarnation that a node of this name gets when it next joins.

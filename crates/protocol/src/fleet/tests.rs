@@ -207,6 +207,18 @@ fn a_holder_that_was_given_up_on_counts_against_f_and_its_predecessor_stays_unti
 }
 
 #[test]
+fn a_restart_of_one_previous_holder_shows_though_another_is_released() {
+    let (mut fleet, slices) = (formed(), [Slice { volume: Volume(0), shard: Shard(0) }]);
+    fleet.members[1].incarnation = Incarnation(1);
+    fleet.members[2].incarnation = Incarnation(0);
+    fleet.committee[0][0].previous_holders = vec![NodeId(1), NodeId(2)];
+    let before = fleet.runs_of_previous_holders(&slices);
+    fleet.committee[0][0].previous_holders.remove(0);
+    fleet.members[2].incarnation = Incarnation(1);
+    assert_ne!(fleet.runs_of_previous_holders(&slices), before);
+}
+
+#[test]
 fn only_a_full_successor_among_those_with_a_fault_lets_its_predecessor_go() {
     use Fault::*;
     for fault in [Silent, CrashLoop, Unreachable, ReadErrors, WriteErrors, CutOffFromGateways, Full]
