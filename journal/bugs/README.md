@@ -11,7 +11,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | --- | --- | --- | --- | --- |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
-| [recovery-6g](recovery-6g.md) | open | A condition is judged by a ledger that went back just after the nodes were heard | `a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put` | a fix needs a new format |
+| [recovery-6g](recovery-6g.md) | open | A condition is judged by a ledger that went back just after the nodes were heard | `a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put` | two fixes failed; one needs a new record and a round |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
