@@ -101,9 +101,10 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     // A node that has missed a whole change may have been replaced in it, and can't know.
     let finished = nodes.all.iter().map(|node| node.memo.finished).max().unwrap_or_default();
     // Its mark says nothing for an old memo: a restored ledger or a rebuild gives it one, and no memo.
-    let is_informed = |node: &Node| match node.memo.epoch {
-        Epoch(0) => node.high_water_mark.epoch >= finished,
-        epoch => epoch >= finished,
+    // It speaks for a node that has no memo, or that may be about to write the first committee's.
+    let is_informed = |Node { memo, high_water_mark, .. }: &Node| {
+        let goes_by_mark = *memo == Memo::default() || finished == Epoch(1);
+        memo.epoch >= finished || goes_by_mark && high_water_mark.epoch >= finished
     };
     let mut memos =
         Vec::from_iter(nodes.all.iter().filter(|it| is_informed(it)).map(|it| &it.memo));

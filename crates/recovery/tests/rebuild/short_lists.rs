@@ -190,12 +190,21 @@ async fn nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards() {
 /// They have been given marks since, by a restored ledger or an earlier rebuild. There is no backup.
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_do_they_for_having_a_mark_of_that_epoch() {
+    marks_do_not_vouch_for_memos_of(Epoch(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_with_a_memo_from_before_the_first_committee() {
+    marks_do_not_vouch_for_memos_of(Epoch(0)).await;
+}
+
+async fn marks_do_not_vouch_for_memos_of(old: Epoch) {
     let (archive, epoch) = (Archive::start().await, Epoch(2));
     archive.add(0..1, content).await;
     for store in &archive.stores {
         let mark = HighWaterMark { epoch, ..store.high_water_mark().unwrap() };
         store.record_high_water_mark(mark).unwrap();
-        store.record_memo(Memo { epoch: Epoch(1), ..store.memo() }).unwrap();
+        store.record_memo(Memo { epoch: old, ..store.memo() }).unwrap();
     }
     let rebuild_once_heard_by = async |stores: &[Store]| {
         for store in stores {
@@ -259,7 +268,7 @@ async fn nor_does_one_whose_successor_only_the_backup_names() {
         store.record_high_water_mark(mark).unwrap();
     }
     for store in &archive.stores[2..] {
-        store.record_memo(Memo { epoch, finished: epoch, ..store.memo() }).unwrap();
+        store.record_memo(Memo { epoch, ..store.memo() }).unwrap();
     }
     let rebuild = async || rebuild_with(&db, &archive.addresses, fragments()).await;
     let why = rebuild().await.unwrap_err();
