@@ -36,3 +36,6 @@ So with about 4 to 7% of the shards lost the change is still late, by up to 3 da
 **Tests.** `a_storms_decodes_take_a_hard_disk_little_more_than_one_scan`, `a_piece_that_is_wanted_alone_is_read_alone`, and `the_bound_has_time_for_a_hard_disks_seeks_in_a_storm_on_the_grid`, which is expected to fail.
 
 **Cost.** Up to 0.2 T more where few stripes are decoded. An editor may wait behind a read of 2 MB, as it does behind a copy's.
+
+**An independent check** read the fix, and changed nothing. The 2 MB are only advice to the page cache, whose errors are ignored. Each sliver is still read and checked by itself, so a bad sector nearby costs no other.
+The advice counts as no bytes, and only reads of 1 MB or more are timed, so the disk's rate is measured as before. Not measured: a real disk may try a bad sector again for each piece of its 2 MB, and a page cache that is too small would have them read again.

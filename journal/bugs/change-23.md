@@ -35,3 +35,8 @@ They then rebuild from symbols as usual. If that fails they still decode for the
 **Cost.** Protocol: one call, `DecodeChecksums`. A survivor keeps up to about 10 MB of answers.
 
 **Limits.** Each pass of up to 30 s first waits 4 s, in case a checksum turns up. The survivors together fetch each stripe once, where each of the five did, so such a rebuild still takes far more than [1.25 times](E8.md) its size in traffic.
+
+**An independent check** found that a survivor kept its roster after a failed decode, so it could refuse for a minute after nodes had moved or come back, and leave the holders to decode. It now drops it, as [the grid's decoder does](moved-holder.md).
+`a_survivor_that_fails_to_decode_checksums_asks_for_the_roster_again` failed before. The rest is by reading. An answer depends only on the stripe and its root, so a superseding switch can't make it wrong.
+A caller can't choose the root, and the answers that are kept and the decodes in hand are both bounded. A false or short answer fails the rebuilt sliver's check, and the holder decodes for itself.
+A survivor that lies can do no more than a helper in the column always could.

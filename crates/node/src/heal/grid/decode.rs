@@ -77,6 +77,11 @@ impl Survivor {
         }
         Ok(self.memory.acquire_many(bytes as u32).await.expect("it is never closed"))
     }
+
+    /// After a failure, since nodes may have moved or come back.
+    pub async fn forget_roster(&self, volume: Volume) {
+        self.rosters.lock().await.remove(&volume);
+    }
 }
 
 impl Node {
@@ -101,7 +106,7 @@ impl Node {
                 });
                 let tell = |outcome| _ = tell.send_replace(Some(outcome));
                 if let Err(why) = node.decode_for_all(code, &call, |it| tell(Ok(it))).await {
-                    node.healing.survivor.rosters.lock().await.remove(&id.volume);
+                    node.healing.survivor.forget_roster(id.volume).await;
                     tell(Err(why));
                 }
             });
@@ -118,7 +123,7 @@ impl Node {
         };
         if answer.is_none() {
             // It may have come back at another address.
-            self.healing.survivor.rosters.lock().await.remove(&id.volume);
+            self.healing.survivor.forget_roster(id.volume).await;
         }
         answer.ok_or_else(|| RpcError::unavailable("the decoder could not call back"))
     }

@@ -140,6 +140,10 @@ impl Node {
             Ok::<Bytes, RpcError>(checksums.copied().collect())
         };
         let kept = self.healing.checksums.entry(stripe, &shards);
-        Ok((DecodedChecksums {}, vec![kept.get_or_try_init(decode).await?.clone()]))
+        let checksums = kept.get_or_try_init(decode).await;
+        if checksums.is_err() {
+            self.healing.survivor.forget_roster(volume).await;
+        }
+        Ok((DecodedChecksums {}, vec![checksums?.clone()]))
     }
 }

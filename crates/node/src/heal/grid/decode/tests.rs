@@ -6,7 +6,7 @@ use protocol::{
     fleet::Contents,
     to_coordinator::Describe,
     to_node::{FetchForDecode, Fetched, Holding, InventoryQuery},
-    to_survivor::Delivered,
+    to_survivor::{DecodeChecksums, Delivered},
 };
 use tokio::time::timeout_at;
 use wire::Router;
@@ -161,4 +161,18 @@ async fn a_holder_that_has_moved_is_served_at_its_next_call() {
     }
     let decoded = node.decode(call, Party::Cluster).await;
     assert!(decoded.expect("the decoder keeps the old address").sent_to_caller);
+}
+
+#[tokio::test]
+async fn a_survivor_that_fails_to_decode_checksums_asks_for_the_roster_again() {
+    let (node, others, Decode { epoch, stripe, caller, wanted, lost, silent }) = decoder(0).await;
+    {
+        let mut rosters = others.rosters.lock();
+        rosters[0] = Roster { readable: [].into(), ..rosters[1].clone() };
+        rosters[0].addresses.values_mut().for_each(|it| *it = "127.0.0.1:1".into());
+    }
+    let call = DecodeChecksums { epoch, stripe, caller, shards: wanted, lost, silent };
+    let ask = || node.clone().decode_checksums(call.clone(), Bytes::new(), Party::Cluster);
+    ask().await.expect_err("it has the old addresses");
+    ask().await.expect("the survivor keeps the old roster");
 }
