@@ -79,6 +79,7 @@ fn to_node() -> Vec<Vec<u8>> {
     let (terms, checksums_from) = (vec![(Shard(0), NodeId(0))], (Shard(1), NodeId(1)));
     let recipe = Recipe { stripe: stripe(), target: Shard(2), terms, checksums_from };
     let decode = Decode {
+        address: "node:1".into(),
         epoch: Epoch(1),
         stripe: stripe(),
         caller: NodeId(1),

@@ -47,6 +47,9 @@ pub struct Decode {
     pub epoch: Epoch,
     pub stripe: Stripe,
     pub caller: NodeId,
+    /// The caller's. It is never called: it only shows whether the decoder's roster is out of date.
+    #[serde(default)]
+    pub address: String,
     /// The caller's shards, which it wants even if a peer claims to have a copy.
     pub wanted: Vec<Shard>,
     /// All that the caller found lost. The roster shows most of them, but no missed writes.

@@ -289,8 +289,15 @@ async fn nobody_can_have_a_stripe_decoded_under_another_root_nor_a_sliver_droppe
     let Sliver { stripe: right, shard, .. } = change.moving[0];
     for stripe in [with_another_root(right), Stripe { data_len: right.data_len - 1, ..right }] {
         let (lost, silent) = Default::default();
-        let call =
-            Decode { epoch: Epoch(2), stripe, caller: NodeId(1), wanted: vec![], lost, silent };
+        let call = Decode {
+            epoch: Epoch(2),
+            stripe,
+            caller: NodeId(1),
+            address: String::new(),
+            wanted: vec![],
+            lost,
+            silent,
+        };
         let refusal = peer.call(&call).await.unwrap_err().to_string();
         assert!(refusal.contains("no stripe with that number and root"), "{refusal}");
         let wanted = vec![(stripe, vec![shard])];

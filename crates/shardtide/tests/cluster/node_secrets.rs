@@ -145,7 +145,15 @@ fn a_nodes_files_open_only_a_nodes_calls_and_a_retired_ones_only_its_farewell() 
     }
 
     let (epoch, lost, silent) = (Epoch(2), Default::default(), Default::default());
-    let decode = Decode { epoch, stripe, caller: NodeId(99), wanted: vec![], lost, silent };
+    let decode = Decode {
+        epoch,
+        stripe,
+        caller: NodeId(99),
+        address: String::new(),
+        wanted: vec![],
+        lost,
+        silent,
+    };
     let refusal = runtime.block_on(Network::new(&working).peer(&victim).call(&decode));
     assert!(refusal.unwrap_err().to_string().contains("another node's name"));
     cluster.put(&Blob::random(1000));

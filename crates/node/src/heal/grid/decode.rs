@@ -96,7 +96,7 @@ impl Node {
         }
         let code = self.grid()?;
         super::check_shards(code, &call.wanted)?;
-        let (id, caller) = (call.stripe.id, call.caller);
+        let (id, caller, address) = (call.stripe.id, call.caller, call.address.clone());
         let start = || {
             let (tell, outcome) = watch::channel(None);
             let node = self.clone();
@@ -122,8 +122,12 @@ impl Node {
             served.answered.contains(&caller).then_some(Decoded { sent_to_caller })
         };
         if answer.is_none() {
-            // It may have come back at another address.
-            self.healing.survivor.forget_roster(id.volume).await;
+            // Only if it has moved. One that can't be called asks hundreds of decoders a second.
+            let mut rosters = self.healing.survivor.rosters.lock().await;
+            let known = rosters.get(&id.volume).and_then(|(_, it)| it.addresses.get(&caller));
+            if known != Some(&address) {
+                rosters.remove(&id.volume);
+            }
         }
         answer.ok_or_else(|| RpcError::unavailable("the decoder could not call back"))
     }

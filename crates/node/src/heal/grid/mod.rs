@@ -218,7 +218,8 @@ impl Rebuild<'_> {
     ) -> Result<(), RpcError> {
         let Rebuild { pass, availability, .. } = self;
         let (epoch, caller, silent) = (pass.epoch(), pass.me, availability.silent());
-        let call = Decode { epoch, stripe, caller, wanted, lost, silent };
+        let address = pass.node.profile.address.clone();
+        let call = Decode { epoch, stripe, caller, address, wanted, lost, silent };
         let mut outcome = Err(RpcError::unavailable("no node is left to decode"));
         for decoder in decoders_of(pass.code, stripe, availability, self.decoders) {
             if self.has_arrived(&call) {

@@ -79,6 +79,7 @@ async fn decoder(may_store: usize) -> (Arc<Node>, Arc<Others>, Decode) {
         epoch: second.epoch,
         stripe,
         caller: second.assignments[usize::from(LOST.start)].holder,
+        address,
         wanted: vec![Shard(LOST.start)],
         lost: LOST.map(Shard).collect(),
         silent: [].into(),
@@ -165,7 +166,8 @@ async fn a_holder_that_has_moved_is_served_at_its_next_call() {
 
 #[tokio::test]
 async fn a_survivor_that_fails_to_decode_checksums_asks_for_the_roster_again() {
-    let (node, others, Decode { epoch, stripe, caller, wanted, lost, silent }) = decoder(0).await;
+    let (node, others, Decode { epoch, stripe, caller, wanted, lost, silent, .. }) =
+        decoder(0).await;
     {
         let mut rosters = others.rosters.lock();
         rosters[0] = Roster { readable: [].into(), ..rosters[1].clone() };
@@ -175,4 +177,17 @@ async fn a_survivor_that_fails_to_decode_checksums_asks_for_the_roster_again() {
     let ask = || node.clone().decode_checksums(call.clone(), Bytes::new(), Party::Cluster);
     ask().await.expect_err("it has the old addresses");
     ask().await.expect("the survivor keeps the old roster");
+}
+
+#[tokio::test]
+async fn one_that_cannot_be_called_at_its_own_address_costs_the_coordinators_nothing() {
+    let (node, others, mut call) = decoder(2 * LOST.len()).await;
+    call.address = "127.0.0.1:1".into();
+    {
+        let mut rosters = others.rosters.lock();
+        rosters[0] = rosters[1].clone();
+        rosters[0].addresses.insert(call.caller, call.address.clone());
+    }
+    node.clone().decode(call, Party::Cluster).await.expect_err("nobody listens there");
+    assert_eq!(node.healing.survivor.rosters.lock().await.len(), 1, "the roster was dropped");
 }
