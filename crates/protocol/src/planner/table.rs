@@ -14,6 +14,11 @@ use crate::NodeId;
 /// That moves 98/90 of the least possible.
 const NEWCOMER_FILL: f64 = 0.98;
 
+/// How many slices a node may be from its share.
+fn leeway(share: f64) -> f64 {
+    f64::max(share * LEEWAY, 1.0)
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Node {
     pub id: NodeId,
@@ -58,7 +63,7 @@ impl Table {
             nodes.extend(shares.nodes[members.nodes.clone()].iter().map(|node| {
                 let [share, ceiling] =
                     [node.shards, node.ceiling].map(|it| it * volumes.len() as f64);
-                let leeway = f64::max(share * LEEWAY, 1.0);
+                let leeway = leeway(share);
                 let (mut least, most) = (ceil(share - leeway), floor(ceiling + leeway));
                 if !holders.remove(&node.id) && growing {
                     least = least.max(floor(share * NEWCOMER_FILL));
@@ -100,12 +105,18 @@ impl Table {
     }
 
     /// Leaves each domain unthinned in which a plan from this table has taken all of a node's slices,
-    /// though that is to stay. Says whether that is new.
+    /// though that is to stay. If it may not gain, and so had no lower bound, it gets one. Says whether
+    /// any of that is new.
     pub fn spare_those_emptied_in(&mut self, planned: &Table) -> bool {
         let mut is_new = false;
         for (at, node) in planned.nodes.iter().enumerate() {
             if node.most > 0 && self.held(at) > 0 && planned.held(at) == 0 {
                 is_new |= self.leave_unthinned(node.domain);
+                if node.may_get == 0 {
+                    let kept = (0..self.volumes).map(|volume| self.limit(at, volume)).sum();
+                    let least = ceil(node.share - leeway(node.share)).min(kept).min(node.most);
+                    is_new |= least > std::mem::replace(&mut self.nodes[at].least, least);
+                }
             }
         }
         is_new

@@ -328,6 +328,29 @@ fn pins_make_no_plan_impossible_and_take_no_domain_past_f() {
 }
 
 /// The racks were too few, and now are enough. Thinning one falls on those that aren't pinned.
+/// A newcomer's share can be met only from the one node of its rack that isn't pinned, and that has
+/// a short fault.
+#[test]
+fn a_newcomer_does_not_empty_a_node_that_may_not_gain_for_want_of_a_pinned_ones_slices() {
+    let (pinned, unwell) = (NodeId(0), NodeId(1));
+    for (pinned_size, unwell_size, new_size) in (0..512).map(|it| (it / 64, it / 8 % 8, it % 8)) {
+        let mut fleet = Fleet::new(12, 3);
+        fleet.add((pinned_size + 1) * TB, Some(0));
+        fleet.add((unwell_size + 1) * TB, Some(0));
+        (0..6).for_each(|it| fleet.add(4 * TB, Some(1 + it % 3)));
+        fleet.change().unwrap();
+        fleet.add((new_size + 1) * TB, Some(0));
+        let candidates = fleet.candidates().into_iter().map(|it| {
+            let is_pinned = it.id == pinned;
+            Candidate { may_gain: !is_pinned && it.id != unwell, is_pinned, ..it }
+        });
+        let planned = plan(fleet.code, &Vec::from_iter(candidates), &fleet.volumes).unwrap();
+        let old = &planned[..fleet.volumes.len()];
+        let sizes = (pinned_size, unwell_size, new_size);
+        assert!(old.iter().flatten().any(|&it| it == unwell), "{sizes:?}");
+    }
+}
+
 #[test]
 fn pins_take_no_other_nodes_last_slice() {
     for seed in 0..1500 {
