@@ -7,9 +7,10 @@
 | the ledger was lost just after | what went wrong | fix | test |
 | --- | --- | --- | --- |
 | a rebuild | It gave each empty slice to anybody. The node that had it forgot it before the other had heard. | The slice starts with a node whose memo has it, which keeps it until the handoff ends. | `a_rebuild_takes_no_empty_slice_out_of_a_memo` |
+| a rebuild with no backup, of a fleet that had shrunk | It left out the last volumes if they were empty, and the next switch added one again. The nodes that had heard of neither still named it, so the others' copies of it counted as late. | It keeps every volume that a memo names. | `nor_a_last_volume_that_is_empty` |
 | a finish | A coordinator whose ledger had gone back within the epoch could write the leavers into the memos again, after they had been unplugged. | An older commit's memo replaces none. | `a_ledger_that_has_gone_back_within_an_epoch_does_not_bring_a_leaver_back_into_a_memo` |
 
-Three of the four seeds lost the ledger just after a rebuild, and pass with the fixes. The second cause comes from reading.
+Three of the four seeds lost the ledger just after a rebuild, and pass with the fixes. The second cause is that of seed 10200353 of 222ae145, and the third comes from reading.
 
 **Cost.** None.
 
@@ -39,7 +40,7 @@ and the second is refused though every node is listed. It changes nothing. They 
 
 ## An independent check
 
-It read the two fixes in the table, and found no way round them. An empty slice that starts with a leaver, or with a node whose memo is old, is planned anew like any other. A memo with an older commit
+It read the first and the last fix in the table, and found no way round them. An empty slice that starts with a leaver, or with a node whose memo is old, is planned anew like any other. A memo with an older commit
 has nothing that the newer lacks, and a rebuild's epoch is above every memo's.
 
 The move of `nor_does_one_that_has_no_memo_yet` to the second epoch kept it as strict there, but gave up the first: nodes that had come back on empty mount points and taken one upload stood for the whole archive,

@@ -67,7 +67,6 @@ pub fn recover(
     keep_secrets_ended(&mut fleet, nodes, backup, progress);
     backup.into_iter().for_each(|backup| keep_track_of_secrets(&mut fleet, backup));
 
-    let volumes = progress.volumes.max(backup.map_or(0, |old| old.committee.len()));
     let mut anybody = (0..nodes.all.len() as u32).map(NodeId).cycle();
     // An empty slice stays with a node that has it in its memo. Otherwise that one could forget it
     // before another had heard of it, and a second rebuild would find it missing.
@@ -76,6 +75,9 @@ pub fn recover(
         let named = node.memo.slices.iter().filter(|(names, _)| !names.is_empty());
         remembered_by.extend(named.flat_map(|(_, slices)| slices).map(|&slice| (slice, id)));
     }
+    let remembered = remembered_by.keys().map(|slice| slice.volume.index() + 1);
+    let volumes =
+        remembered.chain(backup.map(|it| it.committee.len())).fold(progress.volumes, Ord::max);
     let mut assignment = |slice| {
         let mut having = nodes.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
         let (fullest, previous_holders) = (having.next(), Vec::from_iter(having.rev()));

@@ -171,6 +171,25 @@ async fn a_rebuild_takes_no_empty_slice_out_of_a_memo() {
     }
 }
 
+/// The fleet was once larger, so no plan would add that volume again.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_a_last_volume_that_is_empty() {
+    let (archive, db, volume) = (Archive::start().await, Scratch::sqlite(), Volume(20));
+    archive.add(0..1, content).await;
+    for (shard, store) in (0..).map(Shard).zip(&archive.stores) {
+        let mut memo = store.memo();
+        memo.slices.values_mut().for_each(|it| it.extend([Slice { volume, shard }]));
+        store.record_memo(memo).unwrap();
+    }
+    rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
+    let fleet = open(&db).await.cache().view().fleet.clone();
+    assert_eq!(fleet.volumes().last(), Some(volume));
+    for (shard, assignment) in fleet.assignments(volume).iter().enumerate() {
+        let node = fleet.find(&format!("node-{shard}")).unwrap();
+        assert!(assignment.nodes().any(|it| it == node), "shard {shard}");
+    }
+}
+
 /// Two nodes were switched off, and are on the list with the memos that they had then.
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_have_missed_a_whole_change_do_not_stand_for_their_shards() {
