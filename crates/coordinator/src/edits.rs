@@ -129,7 +129,7 @@ async fn absorb(
 
 impl Decide for DropHolds {
     fn prefetches(&self) -> Vec<Prefetch> {
-        vec![Prefetch::blob(self.0), Prefetch::retention()]
+        Vec::from_iter(Prefetch::size_of(self.0).into_iter().chain([Prefetch::retention()]))
     }
 
     async fn decide(self, txn: &mut Txn) -> Result<BlobReferences> {

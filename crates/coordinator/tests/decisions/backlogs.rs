@@ -8,7 +8,10 @@ use ledger::{
     testing::{Postgres, Scratch},
 };
 use protocol::{ContentId, catalog::*};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use crate::{
     line::Line,
@@ -61,6 +64,29 @@ async fn a_coordinator_far_from_the_ledger_deletes_a_backlog() {
 
     far.ask(&grace(0)).await.unwrap();
     eventually(async || far.live().await.is_empty()).await;
+}
+
+/// With a round trip for each they would take 30 s, and uploads would queue behind them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn releases_of_blobs_that_are_not_there_share_their_round_trips() {
+    let db = Scratch::postgres();
+    let [near, _] = cluster(&db, NEVER).await;
+    let Scratch::Postgres(server) = &db else { unreachable!() };
+    let line = Line::to(server, Duration::from_millis(100)).unwrap();
+    let far = Desk::open_at(Postgres::url_of(&[&line.dir]), NEVER).await;
+    for node in 0..NODES {
+        near.start_node(node).await;
+    }
+    eventually(async || far.call(&GetRetention).await.is_ok()).await;
+    near.pause().await;
+
+    let release = async |nth: u16| {
+        let id = ContentId(std::array::from_fn(|at| nth.to_be_bytes()[at % 2]));
+        let answer = far.ask(&Idempotent::new(DropHolds(id, None))).await;
+        assert_eq!(answer.err(), Some(CatalogError::NoSuchBlob));
+    };
+    let all = timeout(Duration::from_secs(10), join_all((0..300).map(release)));
+    all.await.expect("a request may stall for 10 s");
 }
 
 async fn an_edit_passes_hundreds_of_batch_deletions(db: &Scratch) {
