@@ -206,12 +206,22 @@ In seed 9901662 the only gateway was frozen five times, for 14 to 23 s each, and
 so it began only at the thaw, was charged to the cluster, and outlasted four thaws. All but 0.1 s of the stall was that pause. It now counts from when the editor sends, as a drill's does, and the upload ends 0.3 s after the first thaw.
 The judge is unchanged. This was replayed with the change switched on just before that upload, since it alters earlier ones too.
 
-**Seed 10001412 has not been mended.** A release took 10.1 s, of 10. The run had lasted 1,650 s, and at its end the simulator releases every unwanted blob in one instant: here 1,984, through one gateway, on SQLite with up to 3 ms a message.
-No fault was left. All were answered at the first try, after 8 to 10.1 s, which is about 200 a second. None came sooner, probably since each step of an edit queues behind the whole burst. That is read from the history and the code, and not proved.
-Some burst will outlast 10 s at any speed, and this one grows with the length of the run. The check and the burst are unchanged, so a seed that runs as long can fail so again.
+**In seed 10001412** a release took 10.1 s, of 10. After 1,650 s the simulator's ending released 1,984 blobs in one instant, none of which was there. About 7 s of it were one round trip for each under the ledger's lock: [ledger-3b](bugs/ledger-3b.md).
+The check and the burst are unchanged. It was not replayed with the fix.
 
 **An independent check** read the excuse for seed 10000850. It takes a node that `status` named as left out, the operator's `retire`, and that very message, and it lapses once the node has joined. Such a node holds no slice.
 It stands even if that `retire` was refused, which is the only slack. The check also read the heartbeats that `a_restart_counts_against_f_only_if_the_disk_has_gone_back` now repeats: its assertions are the same.
+
+## Seeds of 222ae145
+
+Four of the first 750 from 10200000 failed.
+
+| seed | what it broke | why | with the fix |
+| --- | --- | --- | --- |
+| 10200145 | a node exited | [undone-retirement](bugs/undone-retirement.md) | the same history up to that heartbeat, and it passes |
+| 10200192 | a healthy node was replaced | [change-16c](bugs/change-16c.md) | the same history up to that plan, and it passes |
+| 10200353 | a rebuild with every node was refused | [recovery-2d](bugs/recovery-2d.md): one 0.5 s before had left out an empty volume | not replayed |
+| 10200549 | a rebuild went on without three slivers of a stripe, where f was 2 | A false alarm. A listed holder had lost the third to rot, and only its unlisted predecessor had it still. The simulator [no longer counts that](bugs/recovery-2e.md) | not replayed |
 
 ## Planted bugs
 

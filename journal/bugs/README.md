@@ -136,10 +136,12 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-14](change-14.md) | fixed | Three restarts passed for a crash loop | `a_join_whose_answer_was_lost_is_not_taken_for_a_restart` | a field in `Join` |
 | [change-16](change-16.md) | fixed | A node in maintenance got a neighbour replaced | `a_node_in_maintenance_that_fills_its_domain_gets_no_neighbour_replaced` | its domain is thinned later |
 | [change-16b](change-16b.md) | fixed | The same, if it only nearly filled its domain | `pins_take_no_other_nodes_last_slice` | its domain is thinned later |
+| [change-16c](change-16c.md) | fixed | The same, for a neighbour with a short fault when a newcomer came | `a_newcomer_does_not_empty_a_node_that_may_not_gain_for_want_of_a_pinned_ones_slices` | the newcomer is filled later |
 | [check-9](check-9.md) | fixed | A frozen coordinator got a healthy node called dead | `a_server_that_refuses_late_is_asked_again_while_the_last_is_silent` | an extra heartbeat now and then |
 | [check-11](check-11.md) | fixed | A gateway's memory grew with its cores | `a_gateway_keeps_to_its_memory_however_many_cores_it_has` | 32 cores take 2.3 GB; slower at its bound |
 | [ledger-2](ledger-2.md) | fixed | Months of deletions stopped the cluster | `uploads_go_on_while_the_next_blob_to_delete_cannot_be_found` | a migration |
 | [ledger-3](ledger-3.md) | fixed | Deleting many blobs held the lock | `a_coordinator_far_from_the_ledger_deletes_a_backlog` | none |
+| [ledger-3b](ledger-3b.md) | fixed | So did releasing many that had gone | `releases_of_blobs_that_are_not_there_share_their_round_trips` | one more lookup in a release |
 | [ledger-4](ledger-4.md) | fixed | `ls` of a large holder took every connection | `a_late_page_of_a_large_holder_reads_only_its_own_rows` | three listings at once, not eight |
 | [ledger-6](ledger-6.md) | fixed | DeleteBucket scanned every name | `no_decision_scans_the_names_whatever_the_statistics_say` | a statement in each transaction |
 | [ledger-batches](ledger-batches.md) | fixed | Batch deletions held uploads up | `an_edit_passes_hundreds_of_batch_deletions` | four batches at a time |
@@ -183,7 +185,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-22](change-22.md) | fixed | Sound holders were given up on for want of time to read back | `a_helper_whose_disk_is_never_idle_has_read_back_by_the_bound` | a slow disk that stays can make a change late |
 | [change-23](change-23.md) | fixed | Under Red Stuff, the loss of a whole column made a change late | `the_loss_of_a_whole_column_makes_no_change_late` | one more call; survivors decode for the checksums |
 | [F1f](F1f.md) | fixed | A node at the address of one that lost power could never be called | `a_node_can_be_called_at_the_address_of_one_that_went_silently` | a few handshakes |
-| [moved-holder](moved-holder.md) | fixed | On the grid, a holder at a new address couldn't heal for a minute | `a_holder_that_has_moved_is_served_at_its_next_call` | a roster for each decode that misses its caller |
+| [moved-holder](moved-holder.md) | fixed | On the grid, a holder at a new address couldn't heal for a minute | `a_holder_that_has_moved_is_served_at_its_next_call` | one more field in a call |
+| [undone-retirement](undone-retirement.md) | fixed | A node exited just after its retirement was undone | `a_node_whose_retirement_is_undone_is_not_disowned_by_a_coordinator_that_is_behind` | none |
 | [simulator-1](simulator-1.md) | fixed | A busy helper forgot its symbols | `a_helper_is_idle_only_from_the_end_of_its_last_call` | none |
 | [simulator-6](simulator-6.md) | fixed | New holders received 1.3 times what they stored | `new_holders_receive_little_more_than_they_store_whichever_leavers_crash` | one more term on the network |
 | [simulator-6b](simulator-6b.md) | fixed | The same, at a few KB/s | `new_holders_receive_little_more_than_they_store_however_low_the_rate` | none from 64 KB/s |
