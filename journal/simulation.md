@@ -223,6 +223,10 @@ Four of the first 750 from 10200000 failed.
 | 10200353 | a rebuild with every node was refused | [recovery-2d](bugs/recovery-2d.md): one 0.5 s before had left out an empty volume | not replayed |
 | 10200549 | a rebuild went on without three slivers of a stripe, where f was 2 | A false alarm. A listed holder had lost the third to rot, and only its unlisted predecessor had it still. The simulator [no longer counts that](bugs/recovery-2e.md) | not replayed |
 
+**Seed 35 of `returning-holders`** failed on 6ceee3aa: a change outlasted its bound by 0.2 s. Two holders could not be called, a third had restarted three times and was still healing one stripe, and then a fourth restarted.
+That is 11 shards of a volume where f was 10, since coming back undoes no failure, and a change must not finish without so many. It finished 0.1 s after the third had healed. The simulator had stopped counting that one 2.5 s after its last fault.
+The judge now leaves out of a change's time, and of nothing else, the moments in which over f shards have a fault, or have failed in that change and are not ready. It deals the same faults as before. Why that one stripe took 6.5 s, beside three uncallable nodes, was not traced.
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.

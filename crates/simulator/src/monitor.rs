@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use crate::{
     cluster::Cluster,
-    faults::{RECOVERY, failed_shards},
+    faults::{RECOVERY, failed_shards, unhealed_shards},
     maintenance, report,
     server::Server,
     world::now,
@@ -89,6 +89,9 @@ impl Monitor {
             }
             self.enter(self.conditions());
             self.note_bad_links(since);
+            if unhealed_shards(&self.cluster) > self.cluster.scenario.code.tolerance() {
+                self.cluster.record(Event::UnhealedBeyondF { from: since, to: now() });
+            }
             self.note_slow_disks(&mut watches, since);
             sleep(LOOK_EVERY).await;
         }

@@ -1,6 +1,6 @@
 //! Counting the shards that faults have taken, to keep within f or to know when they haven't.
 
-use std::{cell::RefCell, collections::BTreeMap};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use protocol::{
     Epoch, NodeId,
@@ -38,6 +38,19 @@ pub fn failed_shards(cluster: &Cluster, also: impl Fn(&Server) -> bool) -> Faile
     count(cluster, has_failed, |it| {
         it.contents == Contents::Lacking || it.reading == Reading::Overdue
     })
+}
+
+/// The most shards of a volume whose holders have a fault, or have failed in the running change and
+/// have yet to heal them. No change finishes without more than f.
+pub fn unhealed_shards(cluster: &Cluster) -> usize {
+    let Some(fleet) = cluster.fleet().filter(|it| it.change().is_some()) else { return 0 };
+    let is_unhealed = |it: &&Assignment| {
+        let holder = fleet.member(it.holder);
+        let is_impaired = |node: Rc<Server>| node.was_impaired_after(now());
+        !it.is_ready() && holder.failed_in == Some(fleet.epoch)
+            || cluster.server(&holder.profile.name).is_some_and(is_impaired)
+    };
+    fleet.committee.iter().map(|it| it.iter().filter(is_unhealed).count()).max().unwrap_or(0)
 }
 
 pub fn shards_with(cluster: &Cluster, like: impl Fn(&Server) -> bool) -> usize {

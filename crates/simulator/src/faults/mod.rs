@@ -26,7 +26,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::budget::Losses;
 pub use self::{
-    budget::{RECOVERY, failed_shards},
+    budget::{RECOVERY, failed_shards, unhealed_shards},
     restore::Restoring,
 };
 use crate::{

@@ -40,6 +40,12 @@ pub enum Event {
         name: String,
         kind: Kind,
     },
+    /// For this long over f shards had failed in the running change, and had yet to heal. Some of
+    /// their holders were back, so clients must be served, but the change may not finish.
+    UnhealedBeyondF {
+        from: Moment,
+        to: Moment,
+    },
     /// For this long a node's disk was slow, though it didn't hang, and [repair waited](DiskWatch)
     /// for it.
     WaitedForDisk {

@@ -21,8 +21,13 @@ struct Change {
 
 pub fn check(run: &Run, verdict: &mut Verdict) {
     let changes = changes(run, verdict);
+    let unhealed = run.events.iter().filter_map(|event| match *event {
+        Event::UnhealedBeyondF { from, to } => Some((from, to)),
+        _ => None,
+    });
+    let excused = Spans::from_iter(run.excused.all().chain(unhealed));
     for (epoch, change) in &changes {
-        let took = run.excused.seconds_outside(change.began.1, change.still);
+        let took = excused.seconds_outside(change.began.1, change.still);
         let bound = change.bound.unwrap_or(0.0);
         let limit = limit(run, bound, change.began.0, change.still);
         verdict.expect(Promise::ChangeWithinBound, took <= limit, || {
