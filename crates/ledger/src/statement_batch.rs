@@ -60,6 +60,10 @@ impl Known<'_> {
         self.0.get_mut(prefetch).map(change);
     }
 
+    pub fn forget(&mut self, prefetch: &Prefetch) {
+        self.0.remove(prefetch);
+    }
+
     /// Forgets the reads of a table whose first value is this one.
     pub fn forget_about(&mut self, table: &str, key: impl Into<Value>) {
         let key = Some(&key.into());

@@ -327,7 +327,6 @@ fn pins_make_no_plan_impossible_and_take_no_domain_past_f() {
     }
 }
 
-/// The racks were too few, and now are enough. Thinning one falls on those that aren't pinned.
 /// A newcomer's share can be met only from the one node of its rack that isn't pinned, and that has
 /// a short fault.
 #[test]
@@ -351,6 +350,7 @@ fn a_newcomer_does_not_empty_a_node_that_may_not_gain_for_want_of_a_pinned_ones_
     }
 }
 
+/// The racks were too few, and now are enough. Thinning one falls on those that aren't pinned.
 #[test]
 fn pins_take_no_other_nodes_last_slice() {
     for seed in 0..1500 {
