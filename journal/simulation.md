@@ -225,7 +225,10 @@ Four of the first 750 from 10200000 failed.
 
 **Seed 35 of `returning-holders`** failed on 6ceee3aa: a change outlasted its bound by 0.2 s. Two holders could not be called, a third had restarted three times and was still healing one stripe, and then a fourth restarted.
 That is 11 shards of a volume where f was 10, since coming back undoes no failure, and a change must not finish without so many. It finished 0.1 s after the third had healed. The simulator had stopped counting that one 2.5 s after its last fault.
-The judge now leaves out of a change's time, and of nothing else, the moments in which over f shards have a fault, or have failed in that change and are not ready. It deals the same faults as before. Why that one stripe took 6.5 s, beside three uncallable nodes, was not traced.
+The judge now leaves out of a change's time, and of nothing else, the moments in which over f shards have a fault, or have failed in that change and are not ready. It deals the same faults as before.
+
+**An independent check** replayed that seed, and agreed that the old judge was wrong. The stripe had waited for two nodes in turn that couldn't be called, and had no diagnosis yet. But it found the new judge too lenient, since it took the coordinator's word
+for who had failed, and counted slow disks. A holder now counts only if the simulator has dealt it a failure since the switch. Seed 10201393 of 222ae145, the only other to fail of its first 1,500, is the same: a change was 2 s late, with 12 shards failed for 6 s where f was 10.
 
 ## Planted bugs
 

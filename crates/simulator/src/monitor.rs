@@ -75,6 +75,7 @@ impl Monitor {
 
     async fn keep_looking(&self) {
         let (cluster, mut watches) = (&*self.cluster, BTreeMap::new());
+        let (mut epoch, mut switched) = (None, now());
         loop {
             cluster.truth.check_disks(cluster);
             let (servers, since) = (cluster.servers(), now() - LOOK_EVERY.as_secs_f64());
@@ -89,8 +90,12 @@ impl Monitor {
             }
             self.enter(self.conditions());
             self.note_bad_links(since);
-            if unhealed_shards(&self.cluster) > self.cluster.scenario.code.tolerance() {
-                self.cluster.record(Event::UnhealedBeyondF { from: since, to: now() });
+            let latest = cluster.fleet().map(|fleet| fleet.epoch);
+            if latest != epoch {
+                (epoch, switched) = (latest, since);
+            }
+            if unhealed_shards(cluster, switched) > cluster.scenario.code.tolerance() {
+                cluster.record(Event::UnhealedBeyondF { from: since, to: now() });
             }
             self.note_slow_disks(&mut watches, since);
             sleep(LOOK_EVERY).await;

@@ -216,6 +216,13 @@ impl Server {
             || self.ended.borrow().iter().any(|(kind, at)| *kind != Kind::Clock && *at > moment)
     }
 
+    /// The same, but a slow disk is no failure.
+    pub fn failed_after(&self, moment: Moment) -> bool {
+        let fails = |kind| !matches!(kind, Kind::Clock | Kind::SlowDisk);
+        self.has_fault(fails)
+            || self.ended.borrow().iter().any(|(&kind, &at)| fails(kind) && at > moment)
+    }
+
     pub fn had_after(&self, kind: Kind, moment: Moment) -> bool {
         self.has_fault(|other| other == kind) || self.ended.borrow().get(&kind) > Some(&moment)
     }

@@ -1,11 +1,12 @@
 //! Counting the shards that faults have taken, to keep within f or to know when they haven't.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap};
 
 use protocol::{
     Epoch, NodeId,
     fleet::{Assignment, Contents, Fault, Member, Reading, ReplicaSet},
 };
+use testkit::history::Moment;
 
 use crate::{cluster::Cluster, server::Server, world::now};
 
@@ -40,15 +41,15 @@ pub fn failed_shards(cluster: &Cluster, also: impl Fn(&Server) -> bool) -> Faile
     })
 }
 
-/// The most shards of a volume whose holders have a fault, or have failed in the running change and
-/// have yet to heal them. No change finishes without more than f.
-pub fn unhealed_shards(cluster: &Cluster) -> usize {
+/// The most shards of a volume whose holders have a fault, or have had one since the switch and have
+/// yet to heal them. No change finishes without more than f. What the fleet says can only lower this.
+pub fn unhealed_shards(cluster: &Cluster, switched: Moment) -> usize {
     let Some(fleet) = cluster.fleet().filter(|it| it.change().is_some()) else { return 0 };
     let is_unhealed = |it: &&Assignment| {
         let holder = fleet.member(it.holder);
-        let is_impaired = |node: Rc<Server>| node.was_impaired_after(now());
-        !it.is_ready() && holder.failed_in == Some(fleet.epoch)
-            || cluster.server(&holder.profile.name).is_some_and(is_impaired)
+        let is_healing = !it.is_ready() && holder.failed_in == Some(fleet.epoch);
+        let since = if is_healing { switched } else { now() };
+        cluster.server(&holder.profile.name).is_some_and(|node| node.failed_after(since))
     };
     fleet.committee.iter().map(|it| it.iter().filter(is_unhealed).count()).max().unwrap_or(0)
 }
