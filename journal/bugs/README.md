@@ -47,6 +47,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [recovery-2c](recovery-2c.md) | fixed | A successor with a few uploads stood for its shard in a rebuild | `a_successor_that_has_uploads_and_never_heard_of_its_slice_does_not_stand_for_it` | none |
 | [recovery-2e](recovery-2e.md) | fixed | An old memo stood for a shard whose successor the backup named | `nor_does_one_whose_successor_only_the_backup_names` | none |
 | [recovery-2f](recovery-2f.md) | fixed | A new mark vouched for an old memo in a rebuild | `nor_do_they_for_having_a_mark_of_that_epoch` | a node that wrote no memo in a change counts as missing |
+| [recovery-2g](recovery-2g.md) | fixed | A ledger that had gone back made a rebuild wait for unplugged nodes | `leavers_are_not_missed_once_a_memo_says_that_their_change_has_finished` | one more field |
 | [recovery-3](recovery-3.md) | fixed | Old heartbeats vouched for a restored ledger | `joins_and_heartbeats_from_before_the_restore_vouch_for_nothing` | one more heartbeat |
 | [recovery-4](recovery-4.md) | fixed | A rebuild took a root from one node | `a_stripe_has_the_root_that_most_of_its_shards_have_and_the_others_lack_it` | every node reads all its entries |
 | [recovery-4b](recovery-4b.md) | fixed | A stray on an old disk passed for the stripe | `a_node_with_another_root_under_a_stripes_number_is_not_ready_until_it_has_healed` | a round of marks for each lease |

@@ -62,6 +62,9 @@ pub struct Successors {
     pub epoch: Epoch,
     /// By the node's name.
     pub slices: BTreeMap<String, Vec<Slice>>,
+    /// Of those that are there only as previous holders, the last change that took a slice from each.
+    #[serde(default)]
+    pub replaced_in: BTreeMap<String, Epoch>,
 }
 
 impl Successors {
@@ -72,7 +75,8 @@ impl Successors {
         let finished = finished.map_or(Epoch(0), |it| it.epoch);
         // Otherwise the previous holders' memos name them.
         let has_superseded = earlier.take(1).any(|it| it.finished.is_none());
-        let mut slices = BTreeMap::<_, Vec<_>>::new();
+        let (mut slices, mut replaced_in) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let mut holders = vec![];
         for volume in fleet.volumes() {
             let assignments = (0..).map(Shard).zip(fleet.assignments(volume));
             for (shard, assignment) in assignments.filter(|(_, it)| it.since > finished) {
@@ -81,11 +85,18 @@ impl Successors {
                 };
                 for node in assignment.nodes().filter(is_needed) {
                     let name = fleet.member(node).profile.name.clone();
+                    if node == assignment.holder {
+                        holders.push(name.clone());
+                    } else {
+                        let last = replaced_in.entry(name.clone()).or_insert(assignment.since);
+                        *last = assignment.since.max(*last);
+                    }
                     slices.entry(name).or_default().push(Slice { volume, shard });
                 }
             }
         }
-        Successors { epoch: fleet.epoch, slices }
+        holders.iter().for_each(|name| _ = replaced_in.remove(name));
+        Successors { epoch: fleet.epoch, slices, replaced_in }
     }
 }
 

@@ -123,12 +123,15 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     };
     let mut away = BTreeMap::from_iter(custodians.iter().map(|(&it, word)| (it, unlisted(word.1))));
     // A word from before a switch doesn't name the successor.
-    let Successors { epoch: switched, slices: successors } = &nodes.successors;
+    let Successors { epoch: switched, slices: successors, replaced_in } = &nodes.successors;
     let is_behind = |slice: &&Slice| custodians.get(slice).is_none_or(|word| word.0 < *switched);
     for (name, slices) in
         successors.iter().filter(|it| *switched > finished && !listed.contains(it.0))
     {
-        for &slice in slices.iter().filter(is_behind) {
+        // They are from a ledger that had gone back to before that finish, and the memos know better.
+        let is_replaced = replaced_in.get(name).is_some_and(|&epoch| epoch <= finished);
+        let is_needed = |slice: &&Slice| !is_replaced || !custodians.contains_key(slice);
+        for &slice in slices.iter().filter(is_behind).filter(is_needed) {
             away.entry(slice).or_default().push(name.clone());
         }
     }

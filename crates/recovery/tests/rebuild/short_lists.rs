@@ -141,7 +141,9 @@ async fn the_first_holders_of_a_new_volume_are_not_missing_before_they_have_hear
     let archive = before_a_switch().await;
     let slice = |it| vec![Slice { volume: NEW, shard: Shard(it) }];
     let slices = (0..4).map(|it| (format!("node-{}", it + 1), slice(it))).collect();
-    archive.stores[2].record_successors(&Successors { epoch: Epoch(2), slices }).unwrap();
+    archive.stores[2]
+        .record_successors(&Successors { epoch: Epoch(2), slices, ..Successors::default() })
+        .unwrap();
     let outcome = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await;
     expect_failure("recovery-2d", "lack 4 of the 4 shards of volume 16", || _ = outcome.unwrap());
 }
@@ -255,7 +257,7 @@ async fn in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_fo
     let slices_of = |shard| [0, 1].map(|it| Slice { volume: Volume(it), shard: Shard(shard) });
     let slices =
         [("unheard-of".into(), slices_of(0).into()), ("node-3".into(), slices_of(2).into())];
-    let successors = Successors { epoch: Epoch(2), slices: slices.into() };
+    let successors = Successors { epoch: Epoch(2), slices: slices.into(), ..Successors::default() };
     archive.stores[2].record_successors(&successors).unwrap();
     let why = rebuild().await.unwrap_err();
     assert!(why.contains("lack 2 of the 4 shards") && why.contains("unheard-of"), "{why}");
@@ -263,6 +265,26 @@ async fn in_a_list_that_is_short_a_node_that_missed_the_switch_does_not_stand_fo
     // Its own word is newer, and says that it has its slices back.
     hear_of_the_switch(0);
     rebuild().await.unwrap();
+}
+
+/// A ledger went back to before the second change had finished, and superseded it.
+#[tokio::test(flavor = "multi_thread")]
+async fn leavers_are_not_missed_once_a_memo_says_that_their_change_has_finished() {
+    let archive = Archive::start().await;
+    archive.add(0..1, content).await;
+    for store in &archive.stores {
+        store.record_memo(Memo { epoch: Epoch(2), finished: Epoch(2), ..store.memo() }).unwrap();
+    }
+    let rebuild = async |epoch, replaced_in| {
+        let slices = (0..2).map(|it| Slice { volume: Volume(0), shard: Shard(it) });
+        let slices = [("leaver".into(), slices.collect())].into();
+        let replaced_in = [("leaver".into(), replaced_in)].into();
+        archive.stores[2].record_successors(&Successors { epoch, slices, replaced_in }).unwrap();
+        rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await
+    };
+    let why = rebuild(Epoch(4), Epoch(3)).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards") && why.contains("leaver"), "{why}");
+    rebuild(Epoch(5), Epoch(2)).await.unwrap();
 }
 
 /// Nodes 0 and 1 were replaced while they were off. A mark is all that they have had since.
