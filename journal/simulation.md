@@ -214,7 +214,7 @@ It stands even if that `retire` was refused, which is the only slack. The check 
 
 ## Seeds of 222ae145
 
-Four of the first 750 from 10200000 failed.
+Five of the first 1,500 from 10200000 failed.
 
 | seed | what it broke | why | with the fix |
 | --- | --- | --- | --- |
@@ -222,6 +222,7 @@ Four of the first 750 from 10200000 failed.
 | 10200192 | a healthy node was replaced | [change-16c](bugs/change-16c.md) | the same history up to that plan, and it passes |
 | 10200353 | a rebuild with every node was refused | [recovery-2d](bugs/recovery-2d.md): one 0.5 s before had left out an empty volume | not replayed |
 | 10200549 | a rebuild went on without three slivers of a stripe, where f was 2 | A false alarm. A listed holder had lost the third to rot, and only its unlisted predecessor had it still. The simulator [no longer counts that](bugs/recovery-2e.md) | not replayed |
+| 10201393 | a change ran for 16.7 s of 14.7 | Probably as seed 35, below: the margin was −2, and it waited for two holders that were back and still healing. Why one took 9.9 s was not traced | not replayed |
 
 **Seed 35 of `returning-holders`** failed on 6ceee3aa: a change outlasted its bound by 0.2 s. Two holders could not be called, a third had restarted three times and was still healing one stripe, and then a fourth restarted.
 That is 11 shards of a volume where f was 10, since coming back undoes no failure, and a change must not finish without so many. It finished 0.1 s after the third had healed. The simulator had stopped counting that one 2.5 s after its last fault.
@@ -229,6 +230,8 @@ The judge now leaves out of a change's time, and of nothing else, the moments in
 
 **An independent check** replayed that seed, and agreed that the old judge was wrong. The stripe had waited for two nodes in turn that couldn't be called, and had no diagnosis yet. But it found the new judge too lenient, since it took the coordinator's word
 for who had failed, and counted slow disks. A holder now counts only if the simulator has dealt it a failure since the switch. Seed 10201393 of 222ae145, the only other to fail of its first 1,500, is the same: a change was 2 s late, with 12 shards failed for 6 s where f was 10.
+
+**Seed 13 of `checked-rot`** failed on 0fa09443: [recovery-2g](bugs/recovery-2g.md).
 
 ## Planted bugs
 
