@@ -9,3 +9,5 @@
 **Test.** `a_newcomer_does_not_empty_a_node_that_may_not_gain_for_want_of_a_pinned_ones_slices`, which failed first. The seed has the same history up to that plan, which leaves the node 8 slices, and then passes.
 
 **Cost.** The newcomer gets the rest of its share in a later change. No plan changes unless a node is in maintenance and another would be emptied.
+
+**An independent check,** by reading, found that the planner's loop still ends, and that a plan is still found.

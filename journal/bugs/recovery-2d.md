@@ -52,6 +52,8 @@ and have under half of a volume's stripes. The refusal changes nothing. Nodes of
 Of its 300 `short-lists` seeds, one was refused, and with no new volume: seed 321 lost the ledger again 0.5 s after a rebuild that had lacked 7 shards. The next found 16 of 31 missing, of 10 allowed, in one
 volume that had seen little use. Probably that volume's new holders hadn't heard of it, as above. **The cause is not proved, and this case has no test of its own.**
 
+Two more such refusals follow superseded changes, and have no test either: what [recovery-2g](recovery-2g.md) leaves, and a wiped node that [counts for two shards](../simulation.md#on-e345fdc), one of them as a previous holder.
+
 ## The simulator's limits, read independently
 
 - **Strays** on a node that took another's address are not required to survive. No certificate counts them, and the count of whole shards still applies, so that is as strict as the promise.

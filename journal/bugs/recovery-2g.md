@@ -12,3 +12,5 @@ Those of a superseded change name its leavers too, and being of a later epoch th
 **Cost.** One more field in the successors, which is empty unless a change was superseded.
 
 **What is left.** If the superseding change itself moved one of a leaver's slices again, that leaver still counts as missing. The refusal changes nothing, as in [recovery-2d](recovery-2d.md).
+
+**An independent check,** by reading, found no way for it to let a rebuild go on without over f shards: a successor that was given up on still has its leaver in the memos, and stale memos don't count. Older successors still decode.

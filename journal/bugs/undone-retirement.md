@@ -9,3 +9,5 @@
 **Test.** `a_node_whose_retirement_is_undone_is_not_disowned_by_a_coordinator_that_is_behind`, which failed first. The seed has the same history up to that heartbeat, and then passes.
 
 **Cost.** None.
+
+**An independent check,** by reading, found nothing: the extra mark is sealed, and is dropped after the first answer.
