@@ -304,6 +304,7 @@ All 30 built. **27 were found, and three were not.** The machine was busy, so th
 | `short-list` | 3 | | a rebuild that lacks over f shards changes nothing |
 | `unreplayed-edits` | 3 | | every acknowledged hold stands |
 
+- `change-8` was added later, to show that the judge still finds it. Three seeds of `returning-holders` did, on f5fe1444.
 - `rule-4-tenure` and `missed-uploads` took 194 and 1,022 seeds on 4aaff78, so these misses show little.
 - `rule-5-unproved` is probably hidden by a later fix. It skips the coordinator's own rollback check, and a denial, a confirmed upload and a node's deletions now each need the nodes' marks as well. That is from reading.
   Until a seed finds it, the script ends with a failure, and only other tests guard that check.

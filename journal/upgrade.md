@@ -16,7 +16,7 @@ After each step it checks every byte, name, ETag, hold, token and certificate, a
 | grid | hard disks | SQLite | killed | passed |
 | grid | flash | PostgreSQL | stopped | the old dump couldn't be used ([upgrade-1](bugs/upgrade-1.md)); passed with the fix |
 
-On 2af5bf9 it passed again, under Red Stuff after a stop, and on the grid with hard disks after a kill.
+On 2af5bf9 and on 579af4f4 it passed again, under Red Stuff after a stop, and on the grid with hard disks after a kill.
 
 The rebuild from the old backup is refused without `--abandon-edits`, as the changelog says. With it every blob is back, and every edit since the upgrade. The older tokens are dropped,
 and so is what 6b9345b did to names and holds after that backup, of which it kept no record.

@@ -43,6 +43,19 @@ One more run, of half of slow-disks and with no priority, starved for processors
 On the busy one a traced release build was again unfinished at 120 s, and ready at 121, of a bound of 219. A successor's rebuilt slivers waited up to 9 s for its store's one writer, which uploads fill with 14 of the disk's 25 MB/s.
 That machine leaves the emulated disk idle for a fifth of the time, and the quiet one for a seventh. So this workload has little to spare against its 120 s, though the change keeps its bound.
 
+## The last runs
+
+On a release build of bd5b07af, once each, at full size, and slow-disks without its grace. They had priority over builds and simulations. **None had a violation, a warning, a failed request or a retry.** No stall passed 2 s.
+
+| the change, of its bound, in s | Red Stuff | grid |
+| --- | --- | --- |
+| fleet-storm | 48 of 66 | 21 of 40 |
+| fleet-2000 | 25 of 65 | 15 of 40 |
+| storm-400 | 23 of 73 | 20 of 42 |
+| hard-storm | 57 of 130 | 24 of 52 |
+| deleting-in-a-change | 28 of 114 | 23 of 64 |
+| slow-disks | 79 of 180 | 34 of 72 |
+
 ## Earlier runs
 
 Every run of the referee for this, [storm-2](storm-2.md) and [store-9](store-9.md). All were on five cores, shared with other work, of a machine with a load of 160 to 550. No run lost a blob.
