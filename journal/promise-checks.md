@@ -16,6 +16,8 @@ clients send and get while it deals faults, and judges that record. Every run bu
 | 792a0ca | 505 | all 89 | 230,713 | 771 | 311 | 78 held. **1 broken:** C2 |
 | 2af5bf9 | 606 | all 89 | 234,842 | 794 | 318 | all 79 held |
 | e345fdc | 707 | all 89 | 232,767 | 750 | 310 | all 79 held |
+| 579af4f4 | 808 | all 89 | 224,718 | 744 | 310 | all 79 held |
+| 579af4f4 | 909 | all 89 | 226,839 | 774 | 313 | all 79 held |
 
 The runs of 639b8fd and 8ba77a6 cover later fixes to reading back and to the rebuild. They leave out the scenarios in which C3 was known to break.
 
@@ -49,6 +51,8 @@ One run of each on 792a0ca, with priority over other work on a machine whose loa
 The other nine had no violation or warning. [storm-1](bugs/storm-1.md#reading-once) has the fix for those three, and their later runs.
 
 ## The repros
+
+**On 579af4f4, with the [patches](patches), none of the 56 black-box repros showed its bug.**
 
 On f698d1d, 53 of the 56 black-box repros no longer showed their bug. These did, and their pages say what has been done since:
 

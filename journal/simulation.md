@@ -233,6 +233,17 @@ for who had failed, and counted slow disks. A holder now counts only if the simu
 
 **Seed 13 of `checked-rot`** failed on 0fa09443: [recovery-2g](bugs/recovery-2g.md).
 
+## Seeds of f5fe1444
+
+That is the last commit to change the product. **Three of the first 2,250 from 11000000 failed, and all three still do.** None lost data or gave a wrong answer. No run since 6b9345b has had 10,000 seeds, or 2,000 without a failure.
+Each was replayed, and its cause is read from the log and the code.
+
+| seed | what it broke | why |
+| --- | --- | --- |
+| 11002094 | a healthy node was replaced | [E5d](bugs/E5d.md), which is open |
+| 11000183 | a node refused to start | A false alarm. A fault took one identity file and both checkpoints, and a kill had probably torn the other identity. That refusal is documented |
+| 11000341 | a rebuild went on without three slivers of a stripe, where f was 2 | A false alarm. The third was a stray on a node that had taken another's address, which no certificate counts. The rebuild gave up no blob |
+
 ## Planted bugs
 
 `scripts/plant-bugs` builds one copy with every bug behind a switch, and tries seeds from 0 until one fails that passes without the bug.
