@@ -235,14 +235,20 @@ for who had failed, and counted slow disks. A holder now counts only if the simu
 
 ## Seeds of f5fe1444
 
-That is the last commit to change the product. **Three of the first 2,250 from 11000000 failed, and all three still do.** None lost data or gave a wrong answer. No run since 6b9345b has had 10,000 seeds, or 2,000 without a failure.
-Each was replayed, and its cause is read from the log and the code.
+That is the last commit to change the product. **Ten of 4,750 from 11000000 failed, and all ten still do.** None is known to have lost data or given a wrong answer. No run since 6b9345b has had 10,000 seeds, or 2,000 without a failure.
+All but the last two were replayed, and their causes are read from the log and the code.
 
 | seed | what it broke | why |
 | --- | --- | --- |
-| 11002094 | a healthy node was replaced | [E5d](bugs/E5d.md), which is open |
+| 11003603 | a rebuild went on without over f shards | [recovery-2h](bugs/recovery-2h.md), which is open |
+| 11002094, 11004119 | a healthy node was replaced | [E5d](bugs/E5d.md), which is open |
+| 11003677 | a rebuild with every node was refused | [recovery-2d](bugs/recovery-2d.md), which is open |
+| 11003030 | a release got 410 for a blob that the judge thought held | Probably a false alarm. The upload was never acknowledged, and the simulator's ending dropped its hold with a call that the history leaves out. That is inferred, and not seen |
+| 11004199 | an upload was refused within f | Probably a false alarm. A node that still couldn't join was counted as healed, and was given shards when its retirement was undone |
 | 11000183 | a node refused to start | A false alarm. A fault took one identity file and both checkpoints, and a kill had probably torn the other identity. That refusal is documented |
 | 11000341 | a rebuild went on without three slivers of a stripe, where f was 2 | A false alarm. The third was a stray on a node that had taken another's address, which no certificate counts. The rebuild gave up no blob |
+| 11004714 | a node refused to start | Not traced. Its message is that of 11000183 |
+| 11002902 | a rebuild was refused within f | Not traced |
 
 ## Planted bugs
 

@@ -9,3 +9,5 @@ An operator's `epoch advance` fell between the two, and replaced them. Nothing w
 **Why it is open.** It was found too late to test a fix, and none was tried. Until then, don't advance while `status` warns that many nodes are in trouble.
 
 **Test.** `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` replays that seed, and is expected to fail. Any change to the code may give the seed another history, without fixing this.
+
+Seed 11004119 had no crash. The outage was declared over a second before the last node was back, and an `epoch advance --supersede` in that second replaced it. `nor_does_one_that_ends_before_the_last_node_is_back` replays that.

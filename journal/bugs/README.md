@@ -12,6 +12,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [recovery-6g](recovery-6g.md) | open | A condition is judged by a ledger that went back just after the nodes were heard | `a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put` | two fixes failed; one needs a new record and a round |
+| [recovery-2h](recovery-2h.md) | open | A newcomer that froze at its switch stands for its shards in a rebuild | `a_newcomer_that_froze_at_its_switch_does_not_stand_for_its_shards_in_a_rebuild` | no fix was tried |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
@@ -188,6 +189,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [change-23](change-23.md) | fixed | Under Red Stuff, the loss of a whole column made a change late | `the_loss_of_a_whole_column_makes_no_change_late` | one more call; survivors decode for the checksums |
 | [F1f](F1f.md) | fixed | A node at the address of one that lost power could never be called | `a_node_can_be_called_at_the_address_of_one_that_went_silently` | a few handshakes |
 | [moved-holder](moved-holder.md) | fixed | On the grid, a holder at a new address couldn't heal for a minute | `a_holder_that_has_moved_is_served_at_its_next_call` | one more field in a call |
+| [demo](demo.md) | fixed | The README's first command didn't run | none: run by hand | none |
 | [undone-retirement](undone-retirement.md) | fixed | A node exited just after its retirement was undone | `a_node_whose_retirement_is_undone_is_not_disowned_by_a_coordinator_that_is_behind` | none |
 | [simulator-1](simulator-1.md) | fixed | A busy helper forgot its symbols | `a_helper_is_idle_only_from_the_end_of_its_last_call` | none |
 | [simulator-6](simulator-6.md) | fixed | New holders received 1.3 times what they stored | `new_holders_receive_little_more_than_they_store_whichever_leavers_crash` | one more term on the network |

@@ -59,3 +59,7 @@ Two more such refusals follow superseded changes, and have no test either: what 
 - **Strays** on a node that took another's address are not required to survive. No certificate counts them, and the count of whole shards still applies, so that is as strict as the promise.
 - **No rollback to a disk that a rebuild never saw.** It is turned away by design, which `short-lists` checks.
 - **A node that was impaired just before a restore** counted as a lost disk, whatever its fault, so no other could lose its own. That left out faults within f. Now only a node that has ever lost a disk or a file counts so.
+
+## Seconds after another rebuild
+
+In seed 11003677 of f5fe1444 the ledger went back 4 s after a rebuild, and the next was refused with every node listed. Probably the memos were from before the first. `a_rebuild_with_every_node_is_not_refused_seconds_after_another` replays that, and is expected to fail.
