@@ -117,12 +117,14 @@ pub async fn finish(
     if parts.len() != finish.parts as usize {
         return Err(client::Error::from(CatalogError::NoSuchPart).into());
     }
-    let staged = client.assemble(upload, &parts, Some(id)).await;
-    if let Err(client::Error::WrongId { .. }) = staged {
+    let actual = client.identify(&parts).await?;
+    if actual != id {
         // Nobody can tell which part is wrong, and a client that resumed would send none again.
         client.abort_multipart(upload).await?;
+        return Err(client::Error::WrongId { expected: id, actual }.into());
     }
-    let (certificate, created) = staged?.hold(writer.0.name).await?;
+    let staged = client.assemble(upload, &parts, id).await?;
+    let (certificate, created) = staged.hold(writer.0.name).await?;
     Ok(blobs::saved(&gateway, certificate, created))
 }
 

@@ -1,7 +1,6 @@
 //! Completing a multipart upload.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::{collections::BTreeSet, pin::pin, time::Duration};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::{FutureExt, TryFutureExt};
@@ -10,15 +9,15 @@ use protocol::catalog::{
     CatalogError, Checksum, GetObject, Multipart, Naming, Object, Part, Reference,
 };
 use s3s::{
-    S3Error, S3Request, S3Response,
+    S3Request, S3Response,
     dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart},
 };
-use telemetry::RequestContext;
-use tokio::time::timeout;
+use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     Archive,
     checksum::{self, ALGORITHMS, Hasher, fields},
+    early::Unfinished,
     multipart::Target,
     terms::{self, Error, Reply, Result, about, etag, fail},
 };
@@ -28,9 +27,12 @@ type Request = S3Request<CompleteMultipartUploadInput>;
 /// Of every part but the last, as in S3.
 const LEAST_PART: u64 = 5 << 20;
 
-/// A completion that has to read its parts back may take longer than a client waits in silence.
-/// After this long the answer begins, and is blanks until the outcome is known, as S3's is.
+/// Reading parts back may take longer than a client waits in silence. After this much of it the
+/// answer begins [early](crate::early). Every other wait is short, and ends in a real status.
 const SILENT_FOR: Duration = Duration::from_secs(2);
+
+/// Told the ETag and the checksum that the object will have, if the answer has to begin early.
+type Slow = oneshot::Sender<(String, Option<Checksum>)>;
 
 impl Archive {
     pub async fn complete_multipart_upload(
@@ -40,42 +42,43 @@ impl Archive {
         let (bucket, key) = (request.input.bucket.clone(), request.input.key.clone());
         // Relative to the request's host, which may name the bucket.
         let location = Some(request.uri.path().to_owned());
-        let output = move |object: &Object| {
+        let output = |tag: &str, checksum: Option<&Checksum>| {
             let mut output = CompleteMultipartUploadOutput {
                 location,
                 bucket: Some(bucket),
                 key: Some(key),
-                e_tag: etag(&object.etag),
-                checksum_type: object.checksum.as_ref().map(|c| checksum::kind(c.parts.is_some())),
+                e_tag: etag(tag),
+                checksum_type: checksum.map(|c| checksum::kind(c.parts.is_some())),
                 ..Default::default()
             };
-            checksum::fill(fields!(output &mut), object.checksum.as_ref());
+            checksum::fill(fields!(output &mut), checksum);
             output
         };
-        let mut completion = self.clone().complete_once(request).boxed();
-        match timeout(SILENT_FOR, &mut completion).await {
-            Ok(object) => object.map(|object| about(object.blob, output(&object))),
-            Err(_) => {
-                let late = completion.map_ok(|object| output(&object)).map_err(S3Error::from);
-                let future = Some(match RequestContext::current() {
-                    Some(request) => request.scope(late).boxed(),
-                    None => late.boxed(),
-                });
-                Ok(S3Response::new(CompleteMultipartUploadOutput { future, ..Default::default() }))
+        let (slow, is_slow) = oneshot::channel();
+        let mut completion = self.clone().complete_once(request, slow).boxed();
+        tokio::select! {
+            biased;
+            object = &mut completion => {
+                object.map(|it| about(it.blob, output(&it.etag, it.checksum.as_ref())))
+            }
+            Ok((tag, checksum)) = is_slow => {
+                let mut answer = S3Response::new(output(&tag, checksum.as_ref()));
+                answer.extensions.insert(Unfinished::new(completion.map_ok(drop).err_into()));
+                Ok(answer)
             }
         }
     }
 
     /// A client whose answer was lost asks again, and gets the same. One that asks for another
     /// object than was made doesn't.
-    async fn complete_once(self, request: Request) -> Result<Object> {
+    async fn complete_once(self, request: Request, slow: Slow) -> Result<Object> {
         let input = &request.input;
         let target = Target::new(&input.bucket, &input.key, &input.upload_id)?;
         // Asked first, since that the upload is gone is a denial, which would wait for the nodes.
         if let Some(object) = self.completed(&target, &request).await? {
             return Ok(object);
         }
-        let refusal = match self.complete(&target, &request).await {
+        let refusal = match self.complete(&target, &request, slow).await {
             Err(Error(why)) if why.status_code().is_some_and(|code| code.is_client_error()) => why,
             outcome => return outcome,
         };
@@ -95,7 +98,7 @@ impl Archive {
         }
     }
 
-    async fn complete(&self, target: &Target, request: &Request) -> Result<Object> {
+    async fn complete(&self, target: &Target, request: &Request, slow: Slow) -> Result<Object> {
         let named = request.input.multipart_upload.iter().flat_map(|it| it.parts.iter().flatten());
         let named = BTreeSet::from_iter(named.filter_map(|part| part.part_number));
         let is_named = |number| named.contains(&(number as i32));
@@ -109,8 +112,16 @@ impl Archive {
         let (name, expect) = (target.name.clone(), terms::expect(&request.headers)?);
         self.precheck(&name, &expect).await?;
 
-        let staged = self.client.assemble(target.id, &parts, None).await?;
         let md5s: Vec<_> = parts.iter().filter_map(|part| part.md5).collect();
+        let mut identifying = pin!(self.client.identify(&parts));
+        let id = match timeout(SILENT_FOR, &mut identifying).await {
+            Ok(id) => id?,
+            Err(_) => {
+                slow.send((etag_of(&md5s), checksum.clone())).ok();
+                identifying.await?
+            }
+        };
+        let staged = self.client.assemble(target.id, &parts, id).await?;
         let object = Object {
             blob: staged.id,
             size,

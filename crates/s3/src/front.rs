@@ -17,7 +17,7 @@ use telemetry::RequestContext;
 use crate::{
     Domains,
     body::HeldBody,
-    charge_answer, chunks, head, signing,
+    charge_answer, chunks, early, head, signing,
     terms::{CONTENT_ID, Error, header, set},
 };
 
@@ -34,7 +34,7 @@ pub async fn serve(State(front): State<Front>, request: Request) -> Response {
     let response = finish(forward(front, request).await, is_read).await;
     // This comes last, since a copy of the answer would not be counted.
     match charge_answer(&client, response).await {
-        Ok(response) => response,
+        Ok(response) => early::hold_back(response).await,
         Err(why) => finish(Err(Error::from(why).into()), is_read).await,
     }
 }

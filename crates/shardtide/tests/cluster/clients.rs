@@ -3,6 +3,7 @@
 
 use std::fs;
 
+use drill::faults::disk::{READS, Tracer};
 use protocol::report::NodeState;
 
 use crate::harness::{Blob, Cluster, Ledger, SMALL, nodes, shell};
@@ -140,4 +141,20 @@ fn the_examples_in_the_readme_work() {
             assert!(shell(cluster, &script).contains("# Shardtide"));
         }
     });
+}
+
+#[test]
+fn a_completion_that_waits_in_vain_for_the_ledger_gets_a_real_503() {
+    let cluster = Cluster::up(SMALL);
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    shell(&cluster, &format!("python3 -B '{tests}/late_completion.py' Outage"));
+}
+
+#[test]
+fn a_completion_that_fails_after_its_early_200_ends_short_of_its_length() {
+    let cluster = Cluster::up(&format!("{SMALL} --gateways 2 --dead-after 1h"));
+    let slow_down = |name: &String| Tracer::attach(&cluster.process(name), READS, "delay_enter=4s");
+    let _slow = Vec::from_iter(nodes(0..4).iter().map(|name| slow_down(name).unwrap()));
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    shell(&cluster, &format!("python3 -B '{tests}/late_completion.py' SlowDisks"));
 }

@@ -133,7 +133,11 @@ async fn complete(client: &Arc<Client>, content: &Content, holder: String) -> Re
     if parts.len() != content.parts.len() {
         return Err(CatalogError::NoSuchPart.into());
     }
-    let staged = client.assemble(content.multipart(), &parts, Some(content.id)).await?;
+    let (expected, actual) = (content.id, client.identify(&parts).await?);
+    if actual != expected {
+        return Err(client::Error::WrongId { expected, actual });
+    }
+    let staged = client.assemble(content.multipart(), &parts, actual).await?;
     Ok(staged.hold(holder).await?.0)
 }
 
