@@ -201,6 +201,19 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C4](C4.md) | fixed | The bound went by no disk's writes | `a_disk_is_timed_by_the_repairs_that_it_stores` | slow writes lengthen all of T |
 | [recovery-6c](recovery-6c.md) | fixed; not run at size | A rebuild's change had no time for the record of edits | `the_change_that_a_rebuild_begins_has_time_for_the_record` | a longer bound; a scan of the record |
 | [ledger-5](ledger-5.md) | fixed; not run at 40 PB | New holders' lookups swamped the ledger | `a_successor_that_copies_needs_no_lookup_in_the_ledger` | a new call to the holders that stay |
+| | | **Fixed: the command line and S3** | | |
+| [s3-1](s3-1.md), life-8 | fixed | A completion that failed after 2 s was a 200, which SDKs took for saved | `a_completion_that_waits_in_vain_for_the_ledger_gets_a_real_503` | a late error is a broken connection |
+| [clients-3](clients-3.md) | fixed | Behind nginx, a gateway that died in a long completion gave a clean 200 | `a_completion_that_fails_after_its_early_200_ends_short_of_its_length` | none |
+| [outside-3](outside-3.md) | fixed | `put a b` exited with 0 though `a` grew while `b` was being saved | `put_and_get_believe_neither_dates_nor_their_temporary_files` | none |
+| [cli-7](cli-7.md) | fixed | `put` exited with 0 for a file that changed without getting a new date | `put_and_get_believe_neither_dates_nor_their_temporary_files` | `put` reads each file once more |
+| [clients-6](clients-6.md) | fixed | `put -r *` saved standard input in place of a file called `-` | `put_lists_every_name_exactly_and_takes_no_file_for_standard_input` | none |
+| [cli-2](cli-2.md) | fixed | `put -` saved zeros, and `get -o -` printed zeros, if the temporary disk dropped writes | `put_and_get_believe_neither_dates_nor_their_temporary_files` | `get -o -` syncs and rereads |
+| [cli-1](cli-1.md) | fixed | After a failed sync, the next `get` said "verified" of a corrupt file | `get_puts_only_its_own_file_in_place_and_only_as_its_disk_has_it` | `get` reads its output back |
+| [cli-6](cli-6.md) | fixed | `get` gave another `get`'s unfinished file the output's name | `get_puts_only_its_own_file_in_place_and_only_as_its_disk_has_it` | none |
+| [clients-7](clients-7.md) | fixed | A power cut after `get` brought the old file back | `get_succeeds_only_once_its_file_and_its_folder_are_synced` | none |
+| [life-1](life-1.md) | fixed | `restore A B C` stopped at its first error, and the others were deleted | `a_command_tries_all_its_arguments_and_exits_with_the_worst_code` | none |
+| [cli-12](cli-12.md) | fixed | `rm --holder bob` dropped everybody's holds if a file of settings had `all` | `rm_of_one_holders_hold_drops_no_other_whatever_a_file_of_settings_says` | none |
+| [cli-3](cli-3.md) | fixed | `put -r` printed one file's ID beside another file's path | `put_lists_every_name_exactly_and_takes_no_file_for_standard_input` | none |
 | | | **Breaks no promise** | | |
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
 | [A5](A5.md) | no promise broken | Old copies are released before a successor's fault has shown; a compaction's file is committed unread | – | – |

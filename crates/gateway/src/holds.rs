@@ -34,8 +34,11 @@ pub struct Whose {
 }
 
 impl Whose {
-    fn or(self, own: &Grant) -> Option<String> {
-        (!self.all).then(|| self.holder.unwrap_or_else(|| own.name.clone()))
+    fn or(self, own: &Grant) -> Result<Option<String>, Problem> {
+        if self.all && self.holder.is_some() {
+            return Err(Problem::new(StatusCode::BAD_REQUEST, "give holder or all, but not both"));
+        }
+        Ok((!self.all).then(|| self.holder.unwrap_or_else(|| own.name.clone())))
     }
 }
 
@@ -53,7 +56,7 @@ pub async fn drop_hold(
     Path(id): Path<ContentId>,
     Query(whose): Query<Whose>,
 ) -> Answer<BlobReferences> {
-    let holder = whose.or(&writer.0);
+    let holder = whose.or(&writer.0)?;
     if holder.as_ref() != Some(&writer.0.name) && writer.0.role < Role::Admin {
         return Err(Problem::new(StatusCode::FORBIDDEN, "only an admin may drop others' holds"));
     }
@@ -121,7 +124,7 @@ pub async fn list(
     reader: Reader,
     Query(Which { holder, all, after }): Query<Which>,
 ) -> Answer<Vec<Listed>> {
-    let holder = Whose { holder, all }.or(&reader.0);
+    let holder = Whose { holder, all }.or(&reader.0)?;
     let mut page: Vec<Listed> = gateway.client.ask(&ListBlobs { holder, after }).await?;
     let lost = gateway.client.lost_blobs(page.iter().map(|it| it.id).collect()).await?;
     page.iter_mut().for_each(|it| it.lost = lost.contains(&it.id));

@@ -2,11 +2,12 @@
 
 use std::{
     fs,
+    io::{self, IsTerminal},
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use indicatif::ProgressBar;
 use protocol::{Certificate, ContentId, PublicKey, catalog::BlobReferences, report::Saved};
 use serde_json::{Value, json};
 
@@ -15,7 +16,7 @@ use crate::{
     failure::{is_gone, is_not_found},
     output::{self, Output},
     process::interruptible,
-    transfer::{self, Folder, Source, Stamp},
+    transfer,
 };
 
 #[derive(clap::Subcommand)]
@@ -74,23 +75,18 @@ impl Transfer {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Put { files, recursive: false, transfer } => {
+            Command::Put { files, recursive, transfer } => {
                 let (api, output) = transfer.open()?;
-                for path in files {
-                    let (saved, _) = put(&api, &path).await?;
-                    output.show(&saved, saved.id)?;
-                }
-                Ok(())
-            }
-            Command::Put { files: folders, recursive: true, transfer } => {
-                let (api, output) = transfer.open()?;
-                put_folders(&api, &folders, output).await
+                let show = |path: &Path, saved: &Saved| match recursive {
+                    true => show_with_path(output, path, saved),
+                    false => output.show(saved, saved.id),
+                };
+                transfer::put(&api, &files, recursive, show).await
             }
             Command::Get { id, file, transfer } => {
                 let (api, output) = transfer.open()?;
                 let is_printed = transfer::is_standard_output(&file);
-                let size =
-                    interruptible(transfer::download_into(&api, id, &file, &bar(&file))).await?;
+                let size = interruptible(transfer::download_into(&api, id, &file)).await?;
                 // A report would pass for the end of the blob.
                 if is_printed {
                     return Ok(());
@@ -138,41 +134,22 @@ async fn verify_online(api: &Api, certificate: &Certificate) -> Result<Option<u6
     }
 }
 
-/// Also returns how the file was when it was saved.
-async fn put(api: &Api, path: &Path) -> Result<(Saved, Option<Stamp>)> {
-    let put = async {
-        let source = Source::open(path)?;
-        let saved = transfer::upload(api, source.file.try_clone()?, &bar(path)).await?;
-        source.check_saved(saved.size)?;
-        anyhow::Ok((saved, source.stamp))
-    };
-    put.await.with_context(|| path.display().to_string())
-}
-
-/// Succeeds only if all that the folders hold at the end has been saved.
-async fn put_folders(api: &Api, paths: &[PathBuf], output: Output) -> Result<()> {
-    let mut folders = Vec::from_iter(paths.iter().map(|path| Folder::new(path)));
-    for folder in &mut folders {
-        // What can't be listed holds up no other file, and is named below.
-        for path in folder.files().into_iter().flatten() {
-            let (Saved { id, size, certificate }, stamp) = put(api, &path).await?;
-            let shown = path.to_string_lossy();
-            let saved = json!({"path": shown, "id": id, "size": size, "certificate": certificate});
-            output.show(&saved, format!("{id}  {shown}"))?;
-            folder.note_saved(path, stamp);
-        }
+/// The list may be the only record of which blob is which file, so every path has to come out of it
+/// exactly. A line is escaped as by `b3sum`, and a byte that is not UTF-8 becomes `\xNN`.
+fn show_with_path(output: Output, path: &Path, saved: &Saved) -> Result<()> {
+    let Saved { id, size, certificate } = saved;
+    let mut escaped = String::new();
+    for chunk in path.as_os_str().as_bytes().utf8_chunks() {
+        escaped += &chunk.valid().replace('\\', r"\\").replace('\n', r"\n").replace('\r', r"\r");
+        escaped.extend(chunk.invalid().iter().map(|byte| format!(r"\x{byte:02x}")));
     }
-    let unsaved = Vec::from_iter(folders.iter().flat_map(Folder::unsaved));
-    for why in &unsaved {
-        eprintln!("not saved: {}", output::printable(why));
+    let mut answer =
+        json!({"path": path.to_string_lossy(), "id": id, "size": size, "certificate": certificate});
+    if path.to_str().is_none() {
+        answer["path_bytes"] = path.as_os_str().as_bytes().into();
     }
-    ensure!(unsaved.is_empty(), "not everything has been saved");
-    Ok(())
-}
-
-fn bar(path: &Path) -> ProgressBar {
-    let name = path.file_name().unwrap_or_default();
-    output::bar(name.display(), "{decimal_bytes_per_sec}, {eta} left")
+    let line = format!("{}{id}  {escaped}", if escaped.contains('\\') { "\\" } else { "" });
+    output.show(&answer, if io::stdout().is_terminal() { output::printable(line) } else { line })
 }
 
 fn read_certificate(path: &Path) -> Result<Certificate> {

@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeSet, env, fs, path::Path};
 
-use anyhow::{Context, Result, anyhow};
-use clap::{Arg, Command, Parser, value_parser};
+use anyhow::{Context, Result, anyhow, bail};
+use clap::{Arg, ArgGroup, Command, Parser, parser::ValueSource::DefaultValue, value_parser};
 use toml::{Table, Value};
 
 use crate::failure::usage;
@@ -23,10 +23,44 @@ pub fn parse<T: Parser>() -> Result<T> {
     let mut command = T::command().arg(flag);
     if let Some(path) = named_file() {
         command = read(Path::new(&path))
+            .and_then(|table| without_overruled(&command, table))
             .and_then(|table| apply(command, &table))
             .map_err(|why| usage(format!("{path}: {why:#}")))?;
     }
     Ok(T::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit()))
+}
+
+/// The parser looks for no conflicts among defaults. So a flag cancels the file's value for any
+/// that it conflicts with, and two such values in the file are refused.
+fn without_overruled(command: &Command, mut table: Table) -> Result<Table> {
+    let mut command = apply(command.clone(), &table)?;
+    let (all, mut command) = (command.get_matches_mut(), &command);
+    let mut matches = &all;
+    while let Some((name, inner)) = matches.subcommand() {
+        (command, matches) = (command.find_subcommand(name).expect("it was parsed"), inner);
+    }
+    let is_given = |arg: &Arg| matches.value_source(arg.get_id().as_str()) > Some(DefaultValue);
+    let rivals = |arg| command.get_arguments().filter(move |other| conflict(command, arg, other));
+    for rival in command.get_arguments().filter(|arg| is_given(arg)).flat_map(rivals) {
+        table.remove(rival.get_long().unwrap_or_default());
+    }
+    let is_set = |key: &&str| table.get(*key).is_some_and(|value| value.as_bool() != Some(false));
+    for arg in command.get_arguments() {
+        if let Some(key) = arg.get_long().filter(is_set)
+            && let Some(other) = rivals(arg).find_map(|rival| rival.get_long().filter(is_set))
+        {
+            bail!("--{key} can't be used with --{other}");
+        }
+    }
+    Ok(table)
+}
+
+fn conflict(command: &Command, a: &Arg, b: &Arg) -> bool {
+    let excludes = |a, b| command.get_arg_conflicts_with(a).contains(&b);
+    let has_both =
+        |group: &ArgGroup| [a, b].iter().all(|it| group.get_args().any(|id| id == it.get_id()));
+    let are_choices = command.get_groups().any(|it| !it.clone().is_multiple() && has_both(it));
+    a != b && (excludes(a, b) || excludes(b, a) || are_choices)
 }
 
 /// Found by hand, since the parser can't run until it knows which flags the file supplies.

@@ -140,10 +140,11 @@ struct Edit {
 async fn edit(api: &Api) -> Result<Edit> {
     let mut noise = blake3::Hasher::new_keyed(&rand::random()).finalize_xof();
     let mut file = tempfile::tempfile()?;
-    io::copy(&mut (&mut noise).take(rand::random_range(BLOB_SIZES)), &mut file)?;
+    let (id, size) =
+        transfer::copy_and_hash((&mut noise).take(rand::random_range(BLOB_SIZES)), &mut file)?;
 
     let began = Instant::now();
-    let id = transfer::upload(api, file, &ProgressBar::hidden()).await?.id;
+    transfer::upload(api, file, id, size, &ProgressBar::hidden()).await?;
     let upload = began.elapsed();
     transfer::download(api, id, io::sink(), &ProgressBar::hidden()).await?;
     Ok(Edit { id, upload, read: began.elapsed() - upload })

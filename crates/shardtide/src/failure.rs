@@ -1,7 +1,5 @@
 //! Failures that scripts tell apart, and their exit codes.
 
-use std::io::{self, Write};
-
 use protocol::RpcError;
 
 pub const EXIT_CODES: &str =
@@ -21,6 +19,26 @@ pub enum Failure {
     Later(String),
     #[error("{0}")]
     Conflict(String),
+    /// With its exit code.
+    #[error("some of it failed")]
+    Reported(i32),
+}
+
+/// A command with several arguments tries them all, reports each that fails, and ends with the
+/// worst code.
+#[derive(Default)]
+pub struct Failures(Vec<i32>);
+
+impl Failures {
+    pub fn note<T>(&mut self, outcome: anyhow::Result<T>) -> Option<T> {
+        outcome.map_err(|error| self.0.push(exit_code(Err(error)))).ok()
+    }
+
+    pub fn into_result(self) -> anyhow::Result<()> {
+        // A script that is told to try again will hear of the others then.
+        let worst = self.0.into_iter().max_by_key(|&code| (code == 75, code != 3));
+        worst.map_or(Ok(()), |code| Err(Failure::Reported(code).into()))
+    }
 }
 
 pub fn usage(why: impl ToString) -> anyhow::Error {
@@ -51,8 +69,10 @@ pub fn is_conflict(error: &anyhow::Error) -> bool {
 /// Reports an error on one line, which is how `local` finds it in a child's log.
 pub fn exit_code(outcome: anyhow::Result<()>) -> i32 {
     let Err(error) = outcome else { return 0 };
-    // If the log's disk is full, the code is all that can be said, and a panic would change it.
-    writeln!(io::stderr(), "error: {error:#}").ok();
+    if let Some(&Failure::Reported(code)) = error.downcast_ref() {
+        return code;
+    }
+    eprintln!("error: {error:#}");
     match error.downcast_ref() {
         Some(Failure::Usage(_)) => 2,
         _ if is_not_found(&error) => 3,

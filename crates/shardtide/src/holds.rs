@@ -1,17 +1,23 @@
 //! `ls`, `stat`, `rm`, `restore` and `retention`: seeing and deciding what is kept.
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, stream};
 use protocol::{
     ContentId,
     catalog::{BlobReferences, ChangeRetention, Listed, PAGE, Retention},
     fixity::{Date, Fixity},
 };
 use reqwest::Method;
+use serde::Serialize;
 
 use crate::{
     api::{Api, Connection},
+    failure::Failures,
     output::{self, Output, printable},
 };
+
+/// In an outage each blob takes 15 s, while the others' grace runs.
+const AT_ONCE: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -60,7 +66,7 @@ pub struct Blobs {
     cluster: Connection,
 }
 
-#[derive(clap::Args, serde::Serialize)]
+#[derive(clap::Args, Serialize)]
 pub struct Whose {
     /// Another token's, instead of yours
     #[arg(long, value_name = "NAME")]
@@ -97,7 +103,7 @@ impl Command {
     }
 }
 
-#[derive(serde::Serialize)]
+#[derive(Serialize)]
 struct Stat {
     #[serde(flatten)]
     references: BlobReferences,
@@ -108,29 +114,44 @@ struct Stat {
 impl Blobs {
     async fn stat(self) -> Result<()> {
         let api = self.cluster.open()?;
-        for id in self.ids {
+        let stat = async |id| {
             let paths = ["references", "fixity"].map(|what| format!("/v1/blobs/{id}/{what}"));
             let (references, Fixity { certified, last_checked, .. }) =
-                tokio::try_join!(api.get(&paths[0]), api.get(&paths[1]))
-                    .with_context(|| id.to_string())?;
+                tokio::try_join!(api.get(&paths[0]), api.get(&paths[1]))?;
             let checked = last_checked
                 .map_or("not checked yet".into(), |date| format!("all of it checked since {date}"));
             let text = format!("{}\n  certified {certified}\n  {checked}", describe(&references));
-            self.output.show(&Stat { references, certified, last_checked }, text)?;
-        }
-        Ok(())
+            Ok((Stat { references, certified, last_checked }, text))
+        };
+        try_all(self.ids, self.output, stat).await
     }
 
     async fn each(self, method: Method, path: &str, whose: Option<Whose>) -> Result<()> {
         let api = self.cluster.open()?.for_commands().await?;
-        for id in self.ids {
+        let edit = async |id| {
             let path = format!("/v1/blobs/{id}{path}");
-            let answer = api.ask(|to| to.request(method.clone(), &path).query(&whose)).await;
-            let references: BlobReferences = answer.with_context(|| id.to_string())?;
-            self.output.show(&references, describe(&references))?;
-        }
-        Ok(())
+            let references: BlobReferences =
+                api.ask(|to| to.request(method.clone(), &path).query(&whose)).await?;
+            let text = describe(&references);
+            Ok((references, text))
+        };
+        try_all(self.ids, self.output, edit).await
     }
+}
+
+/// Does the work for every blob, whatever becomes of the others, and shows the answers in order.
+async fn try_all<T: Serialize>(
+    ids: Vec<ContentId>,
+    output: Output,
+    work: impl AsyncFn(ContentId) -> Result<(T, String)>,
+) -> Result<()> {
+    let work = async |id| work(id).await.with_context(|| id.to_string());
+    let (mut answers, mut failures) =
+        (stream::iter(ids).map(&work).buffered(AT_ONCE), Failures::default());
+    while let Some(answer) = answers.next().await {
+        failures.note(answer.and_then(|(answer, text)| output.show(&answer, text)));
+    }
+    failures.into_result()
 }
 
 async fn list(api: &Api, whose: &Whose, output: Output) -> Result<()> {

@@ -1,5 +1,13 @@
 //! The one program. Each group of commands has a file of its own.
 
+/// Takes the place of the standard one, which panics if the log's disk is full or its pipe closed.
+macro_rules! eprintln {
+    ($($words:tt)*) => {{
+        use std::io::Write as _;
+        _ = writeln!(std::io::stderr(), $($words)*);
+    }};
+}
+
 mod api;
 mod blobs;
 mod config;

@@ -30,7 +30,7 @@ impl Output {
     /// Returns whether anybody is still reading.
     pub fn offer(self, answer: &impl Serialize, for_people: impl Display) -> Result<bool> {
         let text = if self.json { printable_json(answer)? } else { for_people.to_string() };
-        match writeln!(io::stdout(), "{}", text.trim_end()) {
+        match writeln!(io::stdout(), "{}", text.trim_end_matches('\n')) {
             // `head` has seen enough.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
             written => Ok(written.map(|()| true)?),

@@ -8,9 +8,20 @@ use protocol::ContentId;
 use reqwest::{Method, StatusCode, header::RANGE};
 
 use crate::{
-    api::{Api, Gateway, cut_off, send},
+    api::{Api, Gateway, cut_off, success},
     failure::may_pass,
 };
+
+/// What has been received is of no use, and must not be resumed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Spoiled(String);
+
+impl Spoiled {
+    pub fn by(error: anyhow::Error) -> Spoiled {
+        Spoiled(format!("{error:#}"))
+    }
+}
 
 /// Writes a blob out and returns its size. Only success says that what was written is the blob.
 pub async fn download(api: &Api, id: ContentId, to: impl Write, bar: &ProgressBar) -> Result<u64> {
@@ -35,7 +46,7 @@ pub async fn download_rest(
         }
     }
     let got = ContentId(download.received.finalize().into());
-    ensure!(got == id, "the bytes that arrived hash to {got}");
+    ensure!(got == id, Spoiled(format!("the bytes that arrived hash to {got}")));
     Ok(download.received.count())
 }
 
@@ -53,10 +64,13 @@ impl<W: Write> Download<'_, W> {
         if from > 0 {
             request = request.header(RANGE, format!("bytes={from}-"));
         }
-        let mut response = send(request).await?;
+        let response = request.send().await.map_err(cut_off)?;
+        let (status, spoiled) = (response.status(), |why: &str| Spoiled(why.into()));
+        ensure!(status != StatusCode::RANGE_NOT_SATISFIABLE, spoiled("the blob is shorter"));
+        let mut response = success(response).await?;
         ensure!(
-            from == 0 || response.status() == StatusCode::PARTIAL_CONTENT,
-            "the gateway ignored a request for a range"
+            from == 0 || status == StatusCode::PARTIAL_CONTENT,
+            spoiled("the gateway ignored a request for a range")
         );
         self.bar.set_length(from + response.content_length().unwrap_or(0));
         while let Some(chunk) = response.chunk().await.map_err(cut_off)? {

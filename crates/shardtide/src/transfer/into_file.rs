@@ -1,61 +1,109 @@
-//! Downloading into a file, which appears whole and verified or not at all.
+//! `get`, in all its forms. The bytes are hashed as they arrive, and again from the disk that they
+//! were written to. A file appears whole, verified and synced, or not at all.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::File,
     io::{self, Seek},
     iter,
-    os::{
-        fd::AsFd,
-        unix::fs::{MetadataExt, OpenOptionsExt},
-    },
+    os::{fd::AsFd, unix::fs::FileTypeExt},
     path::{Path, PathBuf},
-    time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
+use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
 use protocol::ContentId;
 
-use super::download::{download, download_rest};
-use crate::{api::Api, failure::may_pass};
+use super::{
+    bar, blocking, copy_and_hash,
+    download::{Spoiled, download_rest},
+    partial::{Partial, is_at},
+};
+use crate::{api::Api, failure::is_not_found};
 
 /// The kernel follows no more.
 const MOST_LINKS: usize = 40;
 
 /// Returns the blob's size.
-pub async fn download_into(
-    api: &Api,
-    id: ContentId,
-    path: &Path,
-    bar: &ProgressBar,
-) -> Result<u64> {
-    let unwritable = || format!("can't write {}", path.display());
-    if let Some(mut stream) = open_stream(path).with_context(unwritable)? {
-        let mut whole = tempfile::tempfile()?;
-        download(api, id, &whole, bar).await?;
-        whole.rewind()?;
-        return io::copy(&mut whole, &mut stream).with_context(unwritable);
+pub async fn download_into(api: &Api, id: ContentId, path: &Path) -> Result<u64> {
+    let (unwritable, bar) = (|| format!("can't write {}", path.display()), &bar(path));
+    let owned = path.to_owned();
+    if let Some(stream) = blocking(move || open_stream(&owned)).await.with_context(unwritable)? {
+        let whole = tempfile::tempfile().context("can't make a temporary file")?;
+        let size = fill(api, id, &whole, bar).await?;
+        blocking(move || pour(id, whole, stream)).await.with_context(unwritable)?;
+        return Ok(size);
     }
     // The rename is to replace what a link leads to, and never the link.
-    let path = if path.is_symlink() { path.canonicalize() } else { std::path::absolute(path) };
-    let path = &path.with_context(unwritable)?;
-    let partial = path.with_file_name(format!(".shardtide-{id}"));
-    let file = open_partial(&partial).await.with_context(unwritable)?;
-    let outcome = fill(api, id, &file, bar).await;
+    let output = if path.is_symlink() { path.canonicalize() } else { std::path::absolute(path) };
+    let output = output.with_context(unwritable)?;
+    let partial = Partial::beside(&output, id).await.with_context(unwritable)?;
+    let outcome = fill(api, id, &partial.file, bar).await;
+    let is_empty = partial.file.metadata().is_ok_and(|found| found.len() == 0);
     match &outcome {
-        Ok(_) => file.sync_all().and_then(|()| fs::rename(&partial, path)),
-        Err(error) if may_pass(error) && file.metadata()?.len() > 0 => Ok(()),
-        Err(_) => fs::remove_file(&partial),
+        Ok(_) => partial.publish().with_context(unwritable)?,
+        Err(error) if is_empty || error.is::<Spoiled>() || is_not_found(error) => partial.remove(),
+        Err(_) => {}
     }
-    .with_context(unwritable)?;
     outcome
+}
+
+/// Adds what the file lacks of the blob, and makes sure that its disk has all of it.
+async fn fill(api: &Api, id: ContentId, file: &File, bar: &ProgressBar) -> Result<u64> {
+    // Without its last byte it is never whole, so there is always a range to ask for.
+    let mut kept = file.metadata()?.len().saturating_sub(1);
+    loop {
+        let filled = async {
+            let own = file.try_clone()?;
+            let received = blocking(move || keep_only(kept, own).map_err(Spoiled::by)).await?;
+            let size = download_rest(api, id, received, file, bar).await?;
+            let own = file.try_clone()?;
+            blocking(move || check_on_disk(id, own).map_err(Spoiled::by)).await?;
+            anyhow::Ok(size)
+        };
+        match filled.await {
+            // What was there may have been spoiled, as by a power cut.
+            Err(error) if kept > 0 && error.is::<Spoiled>() => kept = 0,
+            outcome => return outcome,
+        }
+    }
+}
+
+fn keep_only(len: u64, mut file: File) -> Result<blake3::Hasher> {
+    file.set_len(len)?;
+    file.rewind()?;
+    Ok(blake3::Hasher::new().update_reader(file)?.clone())
+}
+
+/// Linux reports a failed write once, perhaps to another process, and goes on serving its bytes
+/// from the cache. So they are read around that.
+fn check_on_disk(id: ContentId, mut file: File) -> Result<()> {
+    file.sync_all().context("can't sync it")?;
+    posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED)?;
+    file.rewind()?;
+    let (found, _) = copy_and_hash(file, io::sink()).context("can't read it back")?;
+    ensure!(found == id, "the disk gives other bytes than were written to it");
+    Ok(())
+}
+
+fn pour(id: ContentId, mut whole: File, stream: File) -> Result<()> {
+    whole.rewind()?;
+    let (poured, _) = copy_and_hash(whole, &stream)?;
+    ensure!(poured == id, "the temporary file has been damaged, so the output is not the blob");
+    let kind = stream.metadata()?.file_type();
+    if kind.is_file() || kind.is_block_device() {
+        stream.sync_all()?;
+    }
+    Ok(())
 }
 
 /// Whether the path is `-`, or leads to where this process prints.
 pub fn is_standard_output(path: &Path) -> bool {
-    let identity = |file: fs::Metadata| (file.dev(), file.ino());
-    let own = standard_output().and_then(|file| file.metadata()).map(identity);
-    path == "-" || own.is_ok_and(|own| path.metadata().is_ok_and(|file| identity(file) == own))
+    path.as_os_str() == "-" || leads_to_standard_output(path)
+}
+
+pub fn leads_to_standard_output(path: &Path) -> bool {
+    standard_output().is_ok_and(|own| is_at(&own, path))
 }
 
 fn standard_output() -> io::Result<File> {
@@ -82,38 +130,4 @@ fn names_a_descriptor(path: &Path) -> bool {
     let lists_descriptors = |dir: PathBuf| dir.starts_with("/proc") && dir.ends_with("fd");
     let links = iter::successors(Some(path.to_owned()), follow).take(MOST_LINKS);
     links.filter_map(|link| link.parent()?.canonicalize().ok()).any(lists_descriptors)
-}
-
-/// The file in which a blob gathers. It outlives an interruption, for the next `get` to go on.
-async fn open_partial(path: &Path) -> io::Result<File> {
-    loop {
-        let mut options = File::options();
-        options.read(true).append(true).create(true).custom_flags(nix::libc::O_NOFOLLOW);
-        let file = options.open(path)?;
-        match file.try_lock() {
-            // Another `get` of the same blob may have renamed it meanwhile.
-            Ok(())
-                if fs::metadata(path).ok().map(|now| now.ino()) == Some(file.metadata()?.ino()) =>
-            {
-                return Ok(file);
-            }
-            Err(TryLockError::Error(error)) => return Err(error),
-            _ => tokio::time::sleep(Duration::from_millis(100)).await,
-        }
-    }
-}
-
-async fn fill(api: &Api, id: ContentId, file: &File, bar: &ProgressBar) -> Result<u64> {
-    // Without its last byte it is never whole, so there is always a range to ask for.
-    file.set_len(file.metadata()?.len().saturating_sub(1))?;
-    let mut received = blake3::Hasher::new();
-    let resumed = received.update_reader(file)?.count() > 0;
-    match download_rest(api, id, received, file, bar).await {
-        // What was there may have been spoiled, as by a power cut.
-        Err(error) if resumed && !may_pass(&error) => {
-            file.set_len(0)?;
-            download(api, id, file, bar).await
-        }
-        outcome => outcome,
-    }
 }

@@ -3,7 +3,6 @@
 
 use std::{
     fs::File,
-    io::{Read, Seek},
     num::NonZeroU64,
     ops::Range,
     os::unix::fs::FileExt,
@@ -46,9 +45,14 @@ fn part_len(file_size: u64, fills_a_stripe: NonZeroU64) -> u64 {
     file_size.div_ceil(Multipart::MOST_PARTS.into()).next_multiple_of(fills_a_stripe.get())
 }
 
-pub async fn upload(api: &Api, file: File, size: u64, bar: &ProgressBar) -> Result<Saved> {
+pub async fn upload(
+    api: &Api,
+    file: File,
+    id: ContentId,
+    size: u64,
+    bar: &ProgressBar,
+) -> Result<Saved> {
     let file = Arc::new(file);
-    let id = hash(file.clone(), size, bar.clone()).await.context("can't read it")?;
     if let Some(saved) = hold(api, id).await? {
         return Ok(saved);
     }
@@ -68,18 +72,8 @@ pub async fn upload(api: &Api, file: File, size: u64, bar: &ProgressBar) -> Resu
     Ok(saved)
 }
 
-async fn hash(file: Arc<File>, size: u64, bar: ProgressBar) -> Result<ContentId> {
-    let hash = move || {
-        let mut hasher = blake3::Hasher::new();
-        (&*file).rewind()?;
-        hasher.update_reader(bar.wrap_read(&*file).take(size))?;
-        Ok(ContentId(hasher.finalize().into()))
-    };
-    tokio::task::spawn_blocking(hash).await?
-}
-
 /// Holds the blob, if the cluster already has it and has no need of a fresh copy.
-async fn hold(api: &Api, id: ContentId) -> Result<Option<Saved>> {
+pub async fn hold(api: &Api, id: ContentId) -> Result<Option<Saved>> {
     let held = async {
         let health: BlobHealth = api.get(&format!("/v1/blobs/{id}/health")).await?;
         if health.is_readable() {

@@ -1,54 +1,109 @@
-//! The files that `put -r` has to save. An editor may delete the folder once it has succeeded, so
-//! nothing is passed over in silence.
+//! `put`, in all its forms. An editor may delete its inputs once it has succeeded, so nothing is
+//! passed over in silence, and each gets a last look after all have been saved.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Error, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use protocol::report::Saved;
 use walkdir::{DirEntry, WalkDir};
 
-use super::{Stamp, is_standard_output};
+use super::{
+    bar,
+    into_file::leads_to_standard_output,
+    source::{Input, Snapshot, Source},
+    upload::upload,
+};
+use crate::{
+    api::Api,
+    failure::{Failures, later, may_pass},
+    output::printable,
+};
 
-pub struct Folder<'a> {
-    path: &'a Path,
-    saved: HashMap<PathBuf, Stamp>,
+/// Once so many files in a row have been put off, the rest of their folder is not tried.
+const OUTAGE: usize = 3;
+
+/// Saves what the arguments name, and `show`s each file that has been saved. Succeeds only if all
+/// that they name at the end has been.
+pub async fn put(
+    api: &Api,
+    arguments: &[PathBuf],
+    recursive: bool,
+    show: impl Fn(&Path, &Saved) -> Result<()>,
+) -> Result<()> {
+    let mut failures = Failures::default();
+    // With `None` for one whose failure has been reported.
+    let mut tried: BTreeMap<Input, Option<Snapshot>> = BTreeMap::new();
+    let mut put_off = 0;
+    for argument in arguments {
+        // What can't be listed holds up no other file, and is named in the last look.
+        for (nth, input) in inputs(argument, recursive).into_iter().flatten().enumerate() {
+            let outcome = match put_off {
+                0 => save(api, &input, &show).await,
+                OUTAGE.. if nth > 0 => Err(later("not tried, since the files before it failed")),
+                // The time for retries has been spent.
+                _ => save(&api.retrying_for(Default::default()), &input, &show).await,
+            };
+            put_off = if outcome.as_ref().is_err_and(may_pass) { put_off + 1 } else { 0 };
+            let saved = failures.note(outcome.with_context(|| name(&input)));
+            tried.insert(input, saved);
+        }
+    }
+
+    // As in `put -r . > sums`.
+    let is_report =
+        |input: &Input| matches!(input, Input::Path(it) if leads_to_standard_output(it));
+    // Not every write changes a file's dates, so each is read again. That takes long, so the dates
+    // come last.
+    for (input, saved) in tried.iter_mut().filter(|(input, _)| !is_report(input)) {
+        let check = saved.map_or(Ok(()), |saved| saved.check_bytes(input));
+        *saved = failures.note(check.with_context(|| name(input))).and(*saved);
+    }
+    for input in arguments.iter().flat_map(|argument| inputs(argument, recursive)) {
+        let Some(input) = failures.note(input).filter(|input| !is_report(input)) else { continue };
+        let check = match tried.get(&input) {
+            Some(saved) => saved.map_or(Ok(()), |saved| saved.check_stamp(&input)),
+            None => Err(anyhow!("it appeared meanwhile, and has not been saved")),
+        };
+        failures.note(check.with_context(|| name(&input)));
+    }
+    failures.into_result()
 }
 
-impl Folder<'_> {
-    pub fn new(path: &Path) -> Folder<'_> {
-        Folder { path, saved: HashMap::new() }
-    }
+async fn save(
+    api: &Api,
+    input: &Input,
+    show: impl Fn(&Path, &Saved) -> Result<()>,
+) -> Result<Snapshot> {
+    let bar = bar(input.path());
+    let Source { file, snapshot } = Source::open(input, &bar)?;
+    let saved = upload(api, file, snapshot.id, snapshot.size, &bar).await;
+    drop(bar);
+    // A change would also be why the upload has failed.
+    snapshot.check_stamp(input)?;
+    show(input.path(), &saved?)?;
+    Ok(snapshot)
+}
 
-    /// The files in it and below it, in order, through links too. Whatever can't be looked at, or
-    /// is neither a file nor a folder, is an error.
-    pub fn files(&self) -> Vec<Result<PathBuf>> {
-        let file = |entry: walkdir::Result<DirEntry>| {
-            // Its own words already include those of its cause.
-            let entry = entry.map_err(|error| anyhow!("{error}"))?;
-            let kind = entry.file_type();
-            ensure!(kind.is_file() || kind.is_dir(), "{} is not a file", entry.path().display());
-            Ok(kind.is_file().then(|| entry.into_path()))
-        };
-        let entries = WalkDir::new(self.path).follow_links(true).sort_by_file_name();
-        entries.into_iter().filter_map(|entry| file(entry).transpose()).collect()
-    }
+fn name(input: &Input) -> String {
+    printable(input.path().display())
+}
 
-    pub fn note_saved(&mut self, path: PathBuf, stamp: Option<Stamp>) {
-        self.saved.extend(stamp.map(|stamp| (path, stamp)));
+/// With `recursive`, the files in a folder and below it, in order, through links too. Whatever
+/// can't be looked at, or is neither a file nor a folder, is an error.
+fn inputs(argument: &Path, recursive: bool) -> Vec<Result<Input>> {
+    if !recursive {
+        return vec![Input::named(argument)];
     }
-
-    /// Looks again, and says why each thing that it now holds has not been saved.
-    pub fn unsaved(&self) -> Vec<Error> {
-        let check = |path: PathBuf| {
-            let now = path.metadata().ok().map(|file| Stamp::of(&file));
-            let is_saved = now.is_some_and(|now| self.saved.get(&path) == Some(&now));
-            // As in `put -r . > sums`.
-            let is_report = || is_standard_output(&path);
-            ensure!(is_saved || is_report(), "{} appeared or changed meanwhile", path.display());
-            Ok(())
-        };
-        self.files().into_iter().filter_map(|path| path.and_then(check).err()).collect()
-    }
+    let file = |entry: walkdir::Result<DirEntry>| {
+        // Its own words already include those of its cause.
+        let entry = entry.map_err(|error| anyhow!(printable(error)))?;
+        let (kind, path) = (entry.file_type(), entry.path().display());
+        ensure!(kind.is_file() || kind.is_dir(), "{} is not a file", printable(path));
+        Ok(kind.is_file().then(|| Input::Path(entry.into_path())))
+    };
+    let entries = WalkDir::new(argument).follow_links(true).sort_by_file_name();
+    entries.into_iter().filter_map(|entry| file(entry).transpose()).collect()
 }

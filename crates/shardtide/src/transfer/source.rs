@@ -2,19 +2,66 @@
 
 use std::{
     fs::{self, File, Metadata},
-    io::{self, Read},
+    io::{self, Read, Seek, SeekFrom},
     os::{
         fd::AsFd,
-        unix::fs::{FileExt, MetadataExt},
+        unix::fs::{FileTypeExt, MetadataExt},
     },
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use protocol::ContentId;
 
-/// Differs once a file has been written to or replaced, even by a tool that sets its date back.
+use super::copy_and_hash;
+
+const CHANGED: &str = "it changed while it was being saved; put it again once it is complete";
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Input {
+    Standard,
+    Path(PathBuf),
+}
+
+impl Input {
+    /// What an argument stands for.
+    pub fn named(argument: &Path) -> Result<Input> {
+        if argument.as_os_str() != "-" {
+            return Ok(Input::Path(argument.into()));
+        }
+        // It may have come from `put *`.
+        let why = "there is a file called -; write ./- for that, or /dev/stdin for standard input";
+        ensure!(argument.symlink_metadata().is_err(), why);
+        Ok(Input::Standard)
+    }
+
+    pub fn path(&self) -> &Path {
+        match self {
+            Input::Standard => Path::new("-"),
+            Input::Path(path) => path,
+        }
+    }
+
+    fn open(&self) -> io::Result<File> {
+        match self {
+            Input::Standard => io::stdin().as_fd().try_clone_to_owned().map(File::from),
+            Input::Path(path) => File::open(path),
+        }
+    }
+
+    fn metadata(&self) -> io::Result<Metadata> {
+        match self {
+            Input::Standard => self.open()?.metadata(),
+            Input::Path(path) => fs::metadata(path),
+        }
+    }
+}
+
+/// Differs once a file has grown or been replaced, and after most other writes, even by a tool that
+/// sets its date back.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Stamp {
+struct Stamp {
     inode: (u64, u64),
     size: u64,
     modified: (i64, i64),
@@ -22,66 +69,71 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    pub fn of(file: &Metadata) -> Stamp {
-        Stamp {
+    fn of(file: &Metadata) -> Option<Stamp> {
+        file.is_file().then(|| Stamp {
             inode: (file.dev(), file.ino()),
             size: file.len(),
             modified: (file.mtime(), file.mtime_nsec()),
             changed: (file.ctime(), file.ctime_nsec()),
-        }
-    }
-
-    fn if_file(found: &Metadata) -> Option<Stamp> {
-        found.is_file().then(|| Stamp::of(found))
+        })
     }
 }
 
-pub struct Source<'a> {
-    path: &'a Path,
-    /// It can be read twice, or a retry would have nothing to send.
-    pub file: File,
-    /// A pipe has none.
-    pub stamp: Option<Stamp>,
+/// How an input was when it was first read.
+#[derive(Clone, Copy)]
+pub struct Snapshot {
+    pub id: ContentId,
+    pub size: u64,
+    /// Only a file has one.
+    stamp: Option<Stamp>,
+    /// Where the bytes began in a file or a block device. Nothing else can be read again.
+    start: Option<u64>,
 }
 
-impl Source<'_> {
-    pub fn open(path: &Path) -> Result<Source<'_>> {
-        if path == "-" {
-            // As in `put - < master.mov`, it may be a file.
-            let stamp = Stamp::if_file(&metadata(path)?);
-            return Ok(Source { path, file: spool(io::stdin())?, stamp });
-        }
-        let file = File::open(path)?;
-        let found = file.metadata()?;
-        ensure!(!found.is_dir(), "it is a folder; `put -r` saves the files in it");
-        // A size of 0 may only mean that the file system doesn't know it, as in /proc.
-        let file = if found.is_file() && found.len() > 0 { file } else { spool(file)? };
-        Ok(Source { path, file, stamp: Stamp::if_file(&found) })
+impl Snapshot {
+    pub fn check_stamp(&self, input: &Input) -> Result<()> {
+        ensure!(self.stamp.is_none() || self.stamp == Stamp::of(&input.metadata()?), CHANGED);
+        Ok(())
     }
 
-    /// Fails unless the bytes that were saved are the whole file, as it is now.
-    pub fn check_saved(&self, size: u64) -> Result<()> {
-        let is_same = match self.stamp {
-            Some(stamp) => stamp == Stamp::of(&metadata(self.path)?),
-            None => true,
-        };
-        ensure!(
-            is_same && self.file.read_at(&mut [0], size)? == 0,
-            "it changed while it was being saved; put it again once it is complete"
-        );
+    /// Passes a file that has gone, which its folder no longer holds.
+    pub fn check_bytes(&self, input: &Input) -> Result<()> {
+        let (Some(start), Ok(_)) = (self.start, input.metadata()) else { return Ok(()) };
+        // Or a pipe in its place could keep this waiting.
+        self.check_stamp(input)?;
+        let mut file = input.open()?;
+        file.seek(SeekFrom::Start(start))?;
+        let (id, _) = copy_and_hash(file, io::sink()).context("can't read it again")?;
+        ensure!(id == self.id, CHANGED);
         Ok(())
     }
 }
 
-fn metadata(path: &Path) -> io::Result<Metadata> {
-    match path == "-" {
-        true => File::from(io::stdin().as_fd().try_clone_to_owned()?).metadata(),
-        false => fs::metadata(path),
-    }
+pub struct Source {
+    /// It can be read twice, or a retry would have nothing to send. What it then gives is checked
+    /// against the snapshot's ID, which is that of the bytes as they came in.
+    pub file: File,
+    pub snapshot: Snapshot,
 }
 
-fn spool(mut pipe: impl Read) -> io::Result<File> {
-    let mut copy = tempfile::tempfile()?;
-    io::copy(&mut pipe, &mut copy)?;
-    Ok(copy)
+impl Source {
+    pub fn open(input: &Input, bar: &ProgressBar) -> Result<Source> {
+        let mut file = input.open()?;
+        let found = file.metadata()?;
+        ensure!(!found.is_dir(), "it is a folder; `put -r` saves the files in it");
+        let can_be_read_again = found.is_file() || found.file_type().is_block_device();
+        let start = can_be_read_again.then(|| file.stream_position()).transpose()?;
+        bar.set_length(found.len());
+        // A size of 0 may only mean that the file system doesn't know it, as in /proc.
+        let (id, size) = if start == Some(0) && found.is_file() && found.len() > 0 {
+            let bytes = bar.wrap_read(&file).take(found.len());
+            copy_and_hash(bytes, io::sink()).context("can't read it")?
+        } else {
+            let copy = tempfile::tempfile().context("can't make a temporary file")?;
+            let hashed = copy_and_hash(file, &copy);
+            file = copy;
+            hashed.context("can't copy it to a temporary file")?
+        };
+        Ok(Source { file, snapshot: Snapshot { id, size, stamp: Stamp::of(&found), start } })
+    }
 }

@@ -8,21 +8,25 @@ use std::{
 
 use crate::harness::{Blob, Cluster, Line, Ran, SMALL, eventually, shell};
 
-/// Runs `put`, and does something after that has looked at its files, and before it is answered.
+/// Runs a command, and does something after that has looked at its files, and before it is answered.
 /// The file for `-` is `master`.
-fn put_while(cluster: &Cluster, args: &str, meanwhile: impl FnOnce()) -> Ran {
+fn run_while(cluster: &Cluster, args: &str, meanwhile: impl FnOnce()) -> Ran {
     let (gateway, line) =
         (["gateway-0".into()], Line::to(&cluster.listing().gateways[0], u64::MAX));
     cluster.freeze(&gateway);
-    let mut put = cluster.command(&format!("put {args} --endpoint {}", line.url));
-    if args == "-" {
-        put.stdin(File::open(cluster.path("master")).unwrap());
+    let mut command = cluster.command(&format!("{args} --endpoint {}", line.url));
+    if args == "put -" {
+        command.stdin(File::open(cluster.path("master")).unwrap());
     }
-    let put = thread::spawn(move || Ran::of(&mut put));
-    eventually("put has called", || line.passed() > 0);
+    let command = thread::spawn(move || Ran::of(&mut command));
+    eventually("it has called", || line.passed() > 0);
     meanwhile();
     cluster.thaw(&gateway);
-    put.join().unwrap()
+    command.join().unwrap()
+}
+
+fn put_while(cluster: &Cluster, args: &str, meanwhile: impl FnOnce()) -> Ran {
+    run_while(cluster, &format!("put {args}"), meanwhile)
 }
 
 #[test]
@@ -70,6 +74,92 @@ fn put_fails_if_the_file_changes_while_it_is_being_saved() {
         }
     }
     put_while(&cluster, "-", grow).fails(1, "it changed while it was being saved");
+}
+
+/// The cases are in the script, which can write through a mapping.
+#[test]
+fn put_and_get_believe_neither_dates_nor_their_temporary_files() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/files.py");
+    shell(&Cluster::up(SMALL), &format!("python3 -B '{script}'"));
+}
+
+#[test]
+fn put_lists_every_name_exactly_and_takes_no_file_for_standard_input() {
+    let cluster = Cluster::up(SMALL);
+    let script = r#"mkdir day; cd day
+        for name in - take 'take ' $'take\r' $'take\nold' 'take\nold'; do echo "$name" > "./$name"; done
+        shardtide put -r * < /dev/null > ../sums
+        diff <(sed 's/\r/\\r/; s/^\\//' ../sums | sort) <(b3sum ./* | sed 's/\r/\\r/; s/^\\//; s,  ./,  ,' | sort)
+        if shardtide put * < /dev/null; then exit 1; fi
+        rm ./*; echo 1 > $'caf\xe9'; shardtide put -r . | cut -c68-; shardtide put -r . --json"#;
+    let said = shell(&cluster, script);
+    assert!(said.contains("\n./caf\\xe9\n") && said.contains("[46,47,99,97,102,233]"), "{said}");
+}
+
+#[test]
+fn a_command_tries_all_its_arguments_and_exits_with_the_worst_code() {
+    let cluster = Cluster::up(SMALL);
+    let (unknown, blob) = (Blob::random(100).id, Blob::random(100));
+    fs::write(cluster.path("master"), blob.bytes()).unwrap();
+    let put = cluster.run("put missing master");
+    assert_eq!(put.stdout.trim(), blob.id);
+    put.fails(1, "missing");
+    for (command, then) in [("rm", "nothing refers"), ("restore", "held by"), ("stat", "held by")] {
+        let ran = cluster.run(&format!("{command} {unknown} {}", blob.id));
+        assert!(ran.stdout.contains(then), "{command}: {}", ran.stdout);
+        ran.fails(3, &unknown);
+    }
+    cluster.kill(&["gateway-0".into()]);
+    for files in ["missing master", "master missing"] {
+        cluster.run(&format!("put --retry-for 0s {files}")).fails(75, "missing");
+    }
+}
+
+#[test]
+fn rm_of_one_holders_hold_drops_no_other_whatever_a_file_of_settings_says() {
+    let cluster = Cluster::up(SMALL);
+    let script = r#"echo cut > cut; echo 'all = true' > admin.toml
+        for name in alice bob; do id=$(shardtide put cut --token $(shardtide token create $name)); done
+        curl -s -X DELETE -H "Authorization: Bearer $SHARDTIDE_TOKEN" -o /dev/null -w '%{http_code}' \
+            "$SHARDTIDE_ENDPOINT/v1/blobs/$id?holder=bob&all=true" | grep -x 400
+        shardtide rm --config admin.toml --holder bob $id
+        echo 'holder = "bob"' >> admin.toml
+        shardtide rm --config admin.toml $id || test $? = 2
+        test "$(shardtide stat $id | grep held)" = '  held by alice'"#;
+    shell(&cluster, script);
+}
+
+#[test]
+fn get_puts_only_its_own_file_in_place_and_only_as_its_disk_has_it() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(100_000));
+    cluster.put(&blob);
+    let (copy, partial) = (cluster.path("copy"), cluster.path(&format!(".shardtide-{}", blob.id)));
+    let get = format!("get {} -o copy", blob.id);
+
+    let begin_another = || fs::remove_file(&partial).and_then(|()| fs::write(&partial, "less"));
+    run_while(&cluster, &get, || begin_another().unwrap()).fails(1, "removed or replaced");
+    assert!(!copy.exists() && fs::read(&partial).unwrap() == b"less");
+
+    // It was right when it was hashed, as in a cache whose disk had dropped the writes.
+    fs::write(&partial, &blob.bytes()[..50_001]).unwrap();
+    run_while(&cluster, &get, || fs::write(&partial, [0; 50_000]).unwrap()).ok();
+    assert!(fs::read(&copy).unwrap() == blob.bytes());
+}
+
+#[test]
+fn get_succeeds_only_once_its_file_and_its_folder_are_synced() {
+    let cluster = Cluster::up(SMALL);
+    let script = r#"head -c 100000 /dev/urandom > blob; id=$(shardtide put blob); mkdir out
+        traced() { strace -f -y -o calls -e 'trace=/^(fsync|rename.*)$' "$@"; }
+        if traced -e inject=fsync:error=EIO shardtide get $id -o out/copy; then exit 1; fi
+        test -z "$(ls -A out)"
+        echo old > out/copy; chmod 640 out/copy
+        traced shardtide get $id -o out/copy
+        grep -A9 'rename.*out/copy' calls | grep 'fsync(.*/out>'
+        test $(stat -c %a out/copy) = 640
+        traced shardtide get $id -o - > out/stream
+        grep 'fsync(.*/out/stream>' calls"#;
+    shell(&cluster, script);
 }
 
 #[test]
