@@ -331,6 +331,19 @@ pub(crate) mod tests {
         state.volumes.values_mut().for_each(|volume| volume.check(&lacking));
     }
 
+    /// Takes in a response by which only the first of a volume's three stripes are still live.
+    pub fn respond_with_live(state: &mut LocalState, live: u32) {
+        let commit_number = state.commit_number.next();
+        let counts =
+            LeaseCounts { live: live as _, dropped: (3 - live) as _, closed: Lease::EXTENTS };
+        let live = (0..live).map(|nth| Extent(nth as _).stripe(0)).collect();
+        let updates = vec![LeaseUpdate { block: 0, extents: 0..Lease::EXTENTS, live, counts }];
+        let page = LiveSetPage { volume: Volume(0), updates, next: Cursor::Whole(commit_number) };
+        let lacking = |_, of: &StripeSet| vec![of.clone()];
+        state.adopt(response(commit_number, &SLICES[..1]), vec![page], Instant::now(), &lacking);
+        state.volumes.values_mut().for_each(|volume| volume.check(&lacking));
+    }
+
     pub fn response(commit_number: CommitNumber, held: &[Slice]) -> HeartbeatResponse {
         HeartbeatResponse {
             seal: None,

@@ -28,6 +28,15 @@ impl MissingSet {
         missing
     }
 
+    /// The part that is of these stripes, and of shards that are `held`.
+    pub fn within(&self, stripes: &StripeSet, held: impl Fn(Shard) -> bool) -> MissingSet {
+        let mut part = MissingSet::default();
+        for (&(axis, shard), ours) in self.0.iter().filter(|((_, shard), _)| held(*shard)) {
+            part.add(axis, shard, ours & stripes);
+        }
+        part
+    }
+
     pub fn add(&mut self, axis: Axis, shard: Shard, stripes: StripeSet) {
         if !stripes.is_empty() {
             *self.0.entry((axis, shard)).or_default() |= stripes;

@@ -106,7 +106,7 @@ impl<'a> Pass<'a> {
         let presumed = self.fetch(missing.clone()).await;
         if presumed == Ok(true) && self.misled.load(Relaxed) {
             self.upset.store(false, Relaxed);
-            let left = self.node.still_missing(self.volume, &missing);
+            let left = self.node.review(self.volume, &missing).left;
             self.note(self.fetch(left).await.map(drop));
         }
         self.note(presumed.map(drop));

@@ -2,6 +2,8 @@
 //!
 //! Only the slivers that have been missing longest count. A node that keeps missing uploads has
 //! something easy to repair in every pass, and would otherwise never notice that the rest is stuck.
+//!
+//! And only their arrival counts. An archive deletes all day, which shortens what is missing too.
 
 use std::time::Duration;
 
@@ -9,6 +11,15 @@ use protocol::Epoch;
 use tokio::time::Instant;
 
 use super::missing::MissingSet;
+
+/// What has become of some slivers that were missing.
+#[derive(Default)]
+pub struct Review {
+    /// Those whose stripes are still live, and whose slices this node still holds.
+    pub wanted: MissingSet,
+    /// Those of them that have not arrived.
+    pub left: MissingSet,
+}
 
 pub struct Progress {
     epoch: Epoch,
@@ -21,15 +32,15 @@ impl Progress {
         Progress { epoch: Epoch(0), oldest: MissingSet::default(), made_at: Instant::now() }
     }
 
-    /// Takes in what the next pass is for. `left_of` says what is still missing of an earlier one's.
+    /// Takes in what the next pass is for. `review` says what has become of an earlier one's.
     pub fn note(
         &mut self,
         epoch: Epoch,
         missing: &MissingSet,
-        left_of: impl FnOnce(&MissingSet) -> MissingSet,
+        review: impl FnOnce(&MissingSet) -> Review,
     ) {
-        let left = left_of(&self.oldest);
-        if left != self.oldest {
+        let Review { wanted, left } = review(&self.oldest);
+        if left != wanted {
             self.made_at = Instant::now();
         }
         // A switch brings work that must not pass for stuck because something older is.
@@ -61,7 +72,11 @@ mod tests {
                 Shard(0),
                 stripes.iter().map(|&it| StripeNumber(it.into())).collect(),
             );
-            progress.note(Epoch(epoch), &missing, |oldest| oldest.also_in(&missing));
+            let review = |oldest: &MissingSet| Review {
+                wanted: oldest.clone(),
+                left: oldest.also_in(&missing),
+            };
+            progress.note(Epoch(epoch), &missing, review);
             progress.stalled_for().as_secs()
         };
         a_second_later(1, &[1, 2, 10]).await;
