@@ -170,8 +170,25 @@ async fn the_clock_stands_still_while_the_ledger_is_down(db: &Scratch) {
     let ledger = open(db).await;
     let before = ledger.cache().now();
     db.execute("UPDATE head SET wall_ms = wall_ms - 3600000");
+    tokio::time::sleep(Duration::from_millis(1200)).await;
     let after = ledger.decide(|txn| Ok(txn.now())).await.unwrap();
     assert_eq!(after - before, Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn coordinators_whose_uptimes_differ_do_not_make_the_clock_run_fast() {
+    let db = Scratch::sqlite();
+    let (began, ledgers) = (std::time::Instant::now(), [open(&db).await, open(&db).await]);
+    let now = async |nth: usize| ledgers[nth % 2].decide(|txn| Ok(txn.now())).await.unwrap();
+    let first = now(0).await;
+    for turn in 1..50 {
+        // What one would leave whose uptime was a day less.
+        db.execute("UPDATE head SET wall_ms = wall_ms - 86400000");
+        now(turn).await;
+    }
+    let gained = now(0).await - first;
+    let passed = began.elapsed() + Duration::from_millis(1); // The ledger rounds its time.
+    assert!(Duration::ZERO < gained && gained <= passed, "{gained:?} in {passed:?}");
 }
 
 /// A jump would make heartbeats from before a restore look as if they came after it.

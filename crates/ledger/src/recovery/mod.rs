@@ -60,7 +60,7 @@ impl Remains {
         database.allow_pauses(&mut db).await?;
         // The last commit of a run that has just been killed may still be on its way.
         let mut wait = StatementBatch::new(db);
-        let lock = database.begin(&mut wait).await?;
+        let lock = database.begin(&mut wait, &mut Default::default()).await?;
         wait.write(lock);
         let mut db = wait.commit().await?;
         let (commit_number, clock_ms): (i64, i64) =
@@ -101,7 +101,7 @@ impl Remains {
     /// Begins a transaction that takes no commit number.
     async fn begin_collecting(&mut self) -> Result<StatementBatch> {
         let mut db = StatementBatch::new(self.take_db());
-        let lock = self.database.begin(&mut db).await?;
+        let lock = self.database.begin(&mut db, &mut Default::default()).await?;
         db.write(lock);
         self.check_alone(&mut db).await?;
         Ok(db)
