@@ -27,6 +27,8 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [D10](D10.md) | open | A full node whose reserve another program has drained can't delete | `a_full_disk_whose_reserve_has_been_drained_can_still_be_emptied` | a fix failed the store's soak test; freeing a few blocks ends it |
 | [recovery-2d](recovery-2d.md) | open in part | A rebuild within f is refused if the ledger was lost just after a switch that added a volume, or twice before a node's first memo. Fixed for a finish and for a rebuild | `the_first_holders_of_a_new_volume_are_not_missing_before_they_have_heard_of_it` | none |
 | | | **Fixed: lost or denied data** | | |
+| [life-2](life-2.md) | fixed | A grace ran out while no hold could be made | `a_hold_is_made_though_no_node_has_vouched_for_the_ledger` | an outage delays deletion; fields in two documents |
+| [life-3](life-3.md) | fixed | Two uptimes made SQLite's clock run fast | `coordinators_whose_uptimes_differ_do_not_make_the_clock_run_fast` | none |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
 | [change-3](change-3.md) | fixed | Whoever had a node's address answered for it | `a_node_that_has_anothers_address_does_not_answer_for_it` | fields in seven messages |
 | [change-4](change-4.md) | fixed | Unread rot added up over epochs | `rot_that_nobody_reads_does_not_add_up_over_the_epochs` | **every change reads all that is stored;** the bound gains one T |
@@ -175,6 +177,7 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [local-up](local-up.md) | fixed | A new cluster warned of a gateway that was ready | `status_warns_of_a_fleet_that_cannot_be_planned_for` | up to two heartbeats at a first start |
 | [D11](D11.md) | fixed | `put` never got past parts with dead holders | `put_sends_again_a_part_whose_holders_are_dead_and_replaced` | it may send parts again |
 | | | **Fixed: late changes** | | |
+| [core-1](core-1.md) | fixed | Deletions passed for progress, so repair never fell back | `a_deletion_is_no_progress_of_a_repair` | none |
 | [change-8](change-8.md), simulator-2, simulator-3, check-5, check-6, check-10, C1, C2 | fixed | A change waited past its bound for a failed holder | `a_successor_that_was_down_makes_no_change_late` | a slow holder with one blip is given up on |
 | [C3](C3.md) | fixed, by inference | One trial took 224 s of 219; its settings are lost | `a_holder_that_finds_damage_is_waited_for_only_until_the_bound` | as change-8 |
 | [change-8b](change-8b.md) | fixed | Reading back could end too near the bound for a fault to show | `reading_goes_ahead_of_repair_only_when_it_must_and_while_that_keeps_the_bound` | it goes first 3 s sooner |

@@ -102,6 +102,9 @@ impl Coordinator {
         self: Arc<Self>,
         mut call: Idempotent<CommitBlob>,
     ) -> Reply<CommittedBlob> {
+        if matches!(call.1, CommitBlob { source: None, reference: Reference::Hold(_), .. }) {
+            self.hold_unless_checked(&call).await?;
+        }
         let CommitBlob { id, source, reference } = &mut call.1;
         if let Some(source) = source {
             self.discard_forgeries(&mut source.last).await?;
@@ -119,6 +122,18 @@ impl Coordinator {
             }
             other => other.map(|(kept, _)| kept),
         })
+    }
+
+    /// A hold denies and destroys nothing, and may be all that keeps its blob once the nodes are
+    /// back. So it is made even on a ledger that nobody has vouched for. Only its answer waits.
+    async fn hold_unless_checked(&self, call: &Idempotent<CommitBlob>) -> Result<(), RpcError> {
+        let instance = self.ledger.cache().instance();
+        if !self.reconciler.lock().rollback_check.covers(instance) {
+            let (prefetches, call) = (prefetches_of(call), call.clone());
+            answer(self.ledger.transact(prefetches, |txn| carry_out(txn, call).boxed()).await)?
+                .ok();
+        }
+        Ok(())
     }
 
     async fn delete_bucket(self: Arc<Self>, call: Idempotent<DeleteBucket>) -> Reply<()> {

@@ -18,6 +18,9 @@ use tokio::time::Instant;
 
 const DOCUMENT: &str = "liveness";
 
+/// Gateways and nodes are heard at least every two seconds, unless they are out of touch.
+const OUT_OF_TOUCH: Duration = Duration::from_secs(5);
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Liveness {
     pub evidence: Evidence,
@@ -36,6 +39,9 @@ pub struct Liveness {
     /// been heard from that, by [`NodeId`].
     #[serde(default)]
     newest_heartbeats: Vec<(Option<u64>, u64)>,
+    /// The ledger's time when a gateway was last heard.
+    #[serde(default)]
+    gateway_heard: Duration,
 }
 
 /// What this coordinator has seen since its last liveness update.
@@ -97,6 +103,9 @@ pub async fn read(txn: &mut Txn) -> ledger::Result<Liveness> {
 pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> {
     let now = txn.now();
     let mut liveness = read(txn).await?;
+    if let Some(since) = liveness.out_of_service_since(txn.fleet()) {
+        txn.pause_retention(since).await?;
+    }
     liveness.add(txn, seen, now);
     liveness.updated = now;
     txn.fleet_mut().diagnose(&mut liveness.evidence, now);
@@ -111,6 +120,15 @@ pub async fn update(txn: &mut Txn, seen: Sightings) -> ledger::Result<Liveness> 
 }
 
 impl Liveness {
+    /// From when nothing shows that an editor could have had a hold confirmed, which takes a gateway
+    /// and enough nodes. It is no earlier than the last update, and may be yet to come.
+    fn out_of_service_since(&self, fleet: &Fleet) -> Option<Duration> {
+        let nodes_heard = fleet.vouched(|node| self.evidence.heard_at(node)).unwrap_or_default();
+        let served_until = nodes_heard.min(self.gateway_heard) + OUT_OF_TOUCH;
+        // Nothing is known of the time before the first update, as after a rebuild.
+        (!self.updated.is_zero()).then_some(served_until.max(self.updated))
+    }
+
     fn add(&mut self, txn: &Txn, mut seen: Sightings, now: Duration) {
         self.evidence.note_joins(txn.fleet(), now);
         let Fleet { cluster, history, members, .. } = txn.fleet();
@@ -144,6 +162,7 @@ impl Liveness {
             self.evidence.note(node, run, now.saturating_sub(when.elapsed()), observation);
         }
         if let Some(cut_off) = seen.cut_off {
+            self.gateway_heard = now;
             self.evidence.note_gateways(|node| !cut_off.contains(&node), now);
         }
         self.vitals.resize(members.len(), Vitals::default());

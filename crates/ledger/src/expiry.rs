@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use protocol::{Code, ContentId, MultipartId, Session, Stripe, catalog::Retention};
+use protocol::{Code, ContentId, MultipartId, Session, Stripe};
 use sqlx::{AssertSqlSafe, raw_sql};
 
 use crate::{
-    Reader, Result, connection::SqlConnection, decode, dialect::Dialect, sql::sql,
-    statement_batch::parse, txn,
+    Reader, Result, connection::SqlConnection, decode, dialect::Dialect, retention::Keeping,
+    sql::sql, statement_batch::parse,
 };
 
 /// One decision drops about this many stripes at most, since editors wait for its lock.
@@ -62,7 +62,7 @@ async fn expired(
     code: Code,
     stripes: usize,
 ) -> Result<Expired> {
-    let retention: Retention = txn::document(db, "retention").await?.unwrap_or_default();
+    let keeping = Keeping::read(db).await?;
     let ms_ago = |ago| now.saturating_sub(ago).as_millis() as i64;
     // One round trip, since a far coordinator has time for few.
     let select = sql!(
@@ -74,8 +74,8 @@ async fn expired(
          ) AS abandoned UNION ALL SELECT * FROM (
              SELECT 2, $6, id FROM sessions WHERE renewed_ms < $3 ORDER BY renewed_ms LIMIT 1
          ) AS silent",
-        ms_ago(retention.grace()),
-        ms_ago(retention.abandon_after()),
+        ms_ago(keeping.grace(now)),
+        ms_ago(keeping.abandon_after(now)),
         ms_ago(session_timeout),
         stripes.div_ceil(OVERHEAD) as i64,
         Stripe::capacity(code) as i64,

@@ -120,7 +120,7 @@ impl Txn {
     /// Ends those of these uploads that have been silent for too long, in one round trip.
     pub async fn expire_multiparts(&mut self, multiparts: Vec<MultipartId>) -> Result<()> {
         self.db.declare(Prefetch::to_expire(&multiparts));
-        let (silence, mut due) = (self.retention().await?.abandon_after(), vec![]);
+        let (silence, mut due) = (self.keeping().await?.abandon_after(self.now()), vec![]);
         for id in multiparts {
             due.extend(self.is_due(Prefetch::touched(id), silence).await?.then_some(id));
         }

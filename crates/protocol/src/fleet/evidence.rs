@@ -235,6 +235,10 @@ impl Evidence {
         }
     }
 
+    pub fn heard_at(&self, node: NodeId) -> Duration {
+        self.of(node).map_or(Duration::ZERO, |record| record.heard_at)
+    }
+
     pub fn word_of(&self, node: NodeId) -> Option<Word> {
         self.of(node)?.word
     }

@@ -205,8 +205,9 @@ impl Fleet {
         Hearing { quotas }
     }
 
-    /// The newest commit that enough nodes have vouched for, given the newest for each.
-    pub fn vouched(&self, newest_of: impl Fn(NodeId) -> CommitNumber) -> Option<CommitNumber> {
+    /// The newest commit that enough nodes have vouched for, given the newest for each. Or the
+    /// same for the times at which they did.
+    pub fn vouched<T: Ord>(&self, newest_of: impl Fn(NodeId) -> T) -> Option<T> {
         let mut hearing = self.hearing();
         let mut replicas = Vec::from_iter(hearing.replicas());
         replicas.sort_by_key(|&node| Reverse(newest_of(node)));

@@ -1,0 +1,87 @@
+//! A blob that is restored within its grace is kept, whatever is down meanwhile.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledger::{on_both_databases, testing::Scratch};
+use protocol::{
+    catalog::{
+        BlobReferences, CatalogError, ChangeRetention, CommitBlob, DropHolds, GetReferences,
+        Idempotent, Reference,
+    },
+    to_coordinator::Joined,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    restored::BLOB,
+    rig::{Desk, Gateway, NEVER, NODES, cluster, eventually},
+};
+
+on_both_databases!(
+    a_hold_is_made_though_no_node_has_vouched_for_the_ledger,
+    a_grace_stands_still_while_the_nodes_are_away,
+    a_grace_stands_still_while_no_gateway_runs,
+);
+
+const GRACE: Duration = Duration::from_secs(20);
+
+/// Gives a coordinator, and the gateway that has saved the blob and dropped its hold.
+async fn in_grace(db: &Scratch) -> (Desk, Gateway) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let gateway = desk.gateway().await;
+    let grace = ChangeRetention { grace_seconds: Some(GRACE.as_secs()), abandon_seconds: None };
+    desk.ask(&Idempotent::new(grace)).await.unwrap();
+    desk.ask(&gateway.record(0, BLOB, &[0])).await.unwrap();
+    desk.ask(&Idempotent::new(DropHolds(BLOB, None))).await.unwrap();
+    (desk, gateway)
+}
+
+async fn start_nodes(desk: &Desk) -> Vec<Joined> {
+    join_all((0..NODES).map(|node| desk.start_node(node))).await
+}
+
+async fn references(desk: &Desk) -> Result<BlobReferences, CatalogError> {
+    desk.ask(&GetReferences(BLOB)).await
+}
+
+async fn a_hold_is_made_though_no_node_has_vouched_for_the_ledger(db: &Scratch) {
+    drop(in_grace(db).await);
+    let desk = Desk::open(db, NEVER).await;
+    let hold = CommitBlob { id: BLOB, source: None, reference: Reference::Hold("restorer".into()) };
+    assert!(desk.call(&Idempotent::new(hold)).await.is_err(), "it is not confirmed");
+
+    start_nodes(&desk).await;
+    eventually(async || desk.call(&GetReferences(BLOB)).await.is_ok()).await;
+    assert_eq!(references(&desk).await.unwrap().holds, ["restorer"]);
+}
+
+async fn a_grace_stands_still_while_the_nodes_are_away(db: &Scratch) {
+    outlasts_its_grace(db, [false, true]).await;
+}
+
+async fn a_grace_stands_still_while_no_gateway_runs(db: &Scratch) {
+    outlasts_its_grace(db, [true, false]).await;
+}
+
+/// `up` is whether the nodes run, and whether the gateway does, until the grace would be over.
+async fn outlasts_its_grace(db: &Scratch, up: [bool; 2]) {
+    let (desk, gateway) = in_grace(db).await;
+    let nodes = start_nodes(&desk).await;
+    let look = async |[nodes_run, gateway_runs]: [bool; 2]| {
+        join_all(nodes.iter().filter(|_| nodes_run).map(|&node| desk.heartbeat(node))).await;
+        if gateway_runs {
+            desk.call(&gateway.renew()).await.ok();
+        }
+        desk.call(&GetReferences(BLOB)).await.ok()
+    };
+    let began = Instant::now();
+    while began.elapsed() < GRACE + Duration::from_secs(2) {
+        look(up).await;
+        sleep(Duration::from_millis(200)).await;
+    }
+    let kept = references(&desk).await.expect("it is kept");
+    assert!(kept.grace_left_seconds > Some(0), "{kept:?}");
+
+    eventually(async || matches!(look([true; 2]).await, Some(Err(CatalogError::Deleted)))).await;
+}

@@ -1,0 +1,155 @@
+//! How long things are kept, and the time that doesn't count towards that.
+//!
+//! A grace is there so that somebody can undo a mistake, and an unfinished upload is kept so that it
+//! can be finished. So neither is spent while the cluster serves nobody.
+
+use std::{ops::Range, time::Duration};
+
+use protocol::{catalog::Retention, edits::Outcome};
+use serde::{Deserialize, Serialize};
+
+use crate::{Prefetch, Result, Txn, connection::SqlConnection, txn};
+
+const DOCUMENT: &str = "retention";
+
+/// Many transactions read them. Older ones are joined, which can only lengthen a grace.
+const MOST_PAUSES: usize = 32;
+
+/// It begins like a [`Retention`], which is all that older programs stored.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Keeping {
+    grace_seconds: u64,
+    abandon_seconds: u64,
+    /// In the ledger's time, in order and apart.
+    #[serde(default)]
+    pauses: Vec<Range<Duration>>,
+}
+
+impl Default for Keeping {
+    fn default() -> Keeping {
+        let Retention { grace_seconds, abandon_seconds } = Retention::default();
+        Keeping { grace_seconds, abandon_seconds, pauses: vec![] }
+    }
+}
+
+impl Keeping {
+    pub async fn read(db: &mut SqlConnection) -> Result<Keeping> {
+        Ok(txn::document(db, DOCUMENT).await?.unwrap_or_default())
+    }
+
+    fn retention(&self) -> Retention {
+        Retention { grace_seconds: self.grace_seconds, abandon_seconds: self.abandon_seconds }
+    }
+
+    /// How long ago a grace began that ends now.
+    pub fn grace(&self, now: Duration) -> Duration {
+        self.with_pauses(self.retention().grace(), now)
+    }
+
+    /// How long ago an upload had its last part that expires now.
+    pub fn abandon_after(&self, now: Duration) -> Duration {
+        self.with_pauses(self.retention().abandon_after(), now)
+    }
+
+    pub fn grace_left(&self, since: Duration, now: Duration) -> Duration {
+        let paused = self.pauses.iter().map(|it| it.end.saturating_sub(it.start.max(since)));
+        let spent = now.saturating_sub(since).saturating_sub(paused.sum());
+        self.retention().grace().saturating_sub(spent)
+    }
+
+    fn with_pauses(&self, mut length: Duration, now: Duration) -> Duration {
+        for pause in self.pauses.iter().rev() {
+            if pause.end > now.saturating_sub(length) {
+                length = length.saturating_add(pause.end - pause.start);
+            }
+        }
+        length
+    }
+
+    fn pause(&mut self, pause: Range<Duration>) {
+        match self.pauses.last_mut() {
+            Some(last) if last.end >= pause.start => last.end = last.end.max(pause.end),
+            _ => self.pauses.push(pause),
+        }
+        if self.pauses.len() > MOST_PAUSES {
+            let oldest = self.pauses.remove(0);
+            self.pauses[0].start -= oldest.end - oldest.start;
+        }
+    }
+}
+
+impl Prefetch {
+    pub fn retention() -> Prefetch {
+        Prefetch::document(DOCUMENT)
+    }
+}
+
+impl Txn {
+    pub(crate) async fn keeping(&mut self) -> Result<Keeping> {
+        Ok(self.document(DOCUMENT).await?.unwrap_or_default())
+    }
+
+    pub async fn retention(&mut self) -> Result<Retention> {
+        Ok(self.keeping().await?.retention())
+    }
+
+    pub async fn set_retention(&mut self, retention: Retention) -> Result<()> {
+        self.record(Outcome::Retention { retention });
+        let Retention { grace_seconds, abandon_seconds } = retention;
+        let keeping = Keeping { grace_seconds, abandon_seconds, ..self.keeping().await? };
+        self.set_document(DOCUMENT, &keeping).await
+    }
+
+    /// Has the time from `since` until now count towards no grace, and no upload's expiry.
+    pub async fn pause_retention(&mut self, since: Duration) -> Result<()> {
+        if since >= self.now() {
+            return Ok(());
+        }
+        let mut keeping = self.keeping().await?;
+        keeping.pause(since..self.now());
+        self.set_document(DOCUMENT, &keeping).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{decode, encode};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn paused(grace_seconds: u64, pauses: impl IntoIterator<Item = (u32, u32)>) -> Keeping {
+        let mut keeping = Keeping { grace_seconds, ..Keeping::default() };
+        pauses.into_iter().for_each(|(from, to)| keeping.pause(from * SECOND..to * SECOND));
+        keeping
+    }
+
+    #[test]
+    fn a_grace_is_over_exactly_when_none_of_it_is_left() {
+        let now = 100 * SECOND;
+        for (grace, began) in [(0, 100), (5, 95), (15, 55), (25, 45), (35, 15), (200, 0)] {
+            let keeping = paused(grace, [(20, 40), (60, 70), (70, 90)]);
+            assert_eq!(now.saturating_sub(keeping.grace(now)), began * SECOND, "{grace}");
+            let left = |since: u32| keeping.grace_left(since * SECOND, now);
+            assert!(began == 0 || left(began).is_zero());
+            assert!(grace == 0 || !left(began + 1).is_zero());
+        }
+    }
+
+    #[test]
+    fn many_pauses_take_little_room_and_shorten_no_grace() {
+        let keeping = paused(1000, (0..100).map(|nth| (10 * nth, 10 * nth + 4)));
+        assert_eq!(keeping.pauses.len(), MOST_PAUSES);
+        let left = |since: u32| keeping.grace_left(since * SECOND, 1000 * SECOND);
+        assert_eq!(left(0), 400 * SECOND);
+        assert!((0..100).all(|nth| left(10 * nth) >= (400 + 6 * nth) * SECOND));
+    }
+
+    #[test]
+    fn it_is_read_as_a_retention_and_from_one() {
+        let keeping = paused(9, [(1, 2)]);
+        let retention: Retention = decode(&encode(&keeping)).unwrap();
+        assert_eq!(retention, keeping.retention());
+        assert_eq!(decode::<Keeping>(&encode(&retention)).unwrap().retention(), retention);
+    }
+}
