@@ -9,19 +9,30 @@ use std::{
 use futures::{StreamExt, stream};
 use protocol::{
     Axis, NodeId, Shard, StripeSet, Volume,
-    fleet::{Assignment, Fleet},
+    fleet::{Assignment, Fault, Fleet},
     to_node::{Audit, Holding, InventoryQuery},
 };
 use tokio::time::timeout;
 
 use crate::Client;
 
+/// An upload may be waiting, and the answer comes from memory.
+const AUDIT_WITHIN: Duration = Duration::from_secs(5);
+
 /// How long an audit goes on.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Until {
     AllHaveAnswered,
-    /// Or until enough shards have every stripe. Within f, a frozen node then isn't waited for.
-    Readable,
+    /// Or until so many shards have every stripe. Within f, a frozen node then isn't waited for.
+    Whole(usize),
+}
+
+/// Which copy of a blob some stripes are.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Age {
+    /// An upload's. No rebuild has come since the nodes acknowledged its roots.
+    Fresh,
+    Stored,
 }
 
 /// What the nodes have said of some stripes of one volume.
@@ -33,9 +44,9 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    /// Whether the same shards will do for all the stripes, so that none need be judged alone.
-    pub fn are_plainly_readable(&self, fleet: &Fleet) -> bool {
-        self.whole.len() >= fleet.code.quorum().to_read()
+    /// How many shards have all the stripes. If those are enough, none need be judged alone.
+    pub fn whole(&self) -> usize {
+        self.whole.len()
     }
 
     fn add(&mut self, assignments: &[Assignment], node: NodeId, answer: Vec<Holding>) {
@@ -61,28 +72,34 @@ impl Holdings {
 }
 
 impl Client {
-    /// What each of these nodes has, of those that answer in time.
+    /// What each of these nodes has, of those that answer in time. One whose reads fail has
+    /// nothing, and one that can't tell whose slivers it has is silent.
     pub(crate) async fn audit(
         &self,
         fleet: &Fleet,
         nodes: BTreeSet<NodeId>,
         volume: Volume,
         stripes: &StripeSet,
-        time_limit: Duration,
+        age: Age,
         until: Until,
     ) -> Holdings {
         let assignments = fleet.assignments(volume);
         let ask = |node| async move {
+            if fleet.member(node).fault() == Some(Fault::ReadErrors) {
+                return Some((node, vec![]));
+            }
             let peer = self.reading.member(fleet.member(node));
             let audit = Audit(InventoryQuery { node, volume, stripes: stripes.clone() });
-            Some((node, timeout(time_limit, peer.call(&audit)).await.ok()?.ok()?))
+            let answer = timeout(AUDIT_WITHIN, peer.call(&audit)).await.ok()?.ok()?;
+            let can_tell = age == Age::Fresh || !answer.iter().any(|it| it.is_unchecked);
+            can_tell.then_some((node, answer))
         };
         let mut answers = stream::iter(nodes).map(ask).buffer_unordered(256).filter_map(ready);
         let mut holdings =
             Holdings { stripes: stripes.clone(), answers: BTreeMap::new(), whole: BTreeSet::new() };
         while let Some((node, answer)) = answers.next().await {
             holdings.add(assignments, node, answer);
-            if until == Until::Readable && holdings.are_plainly_readable(fleet) {
+            if matches!(until, Until::Whole(enough) if holdings.whole() >= enough) {
                 break;
             }
         }

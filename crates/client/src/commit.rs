@@ -7,16 +7,17 @@ use protocol::{
     Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
     catalog::{
         Answer, Bucket, CatalogError, CommitBlob, CommittedBlob, CreateBucket, DeleteBucket,
-        DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, NewKey, Question, Reference, Source,
+        DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, Question, Reference, Source,
     },
     edits::FindEdit,
+    fleet::Fleet,
     to_coordinator::{Certify, GetCertificate, Retire, RevokeToken},
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
-    Client, Error, REFRESH_WITHIN, Result, as_requested, deliver::Delivery, lanes::Lane,
-    session::Claim, testimony::Need, with_retries,
+    Client, Error, REFRESH_WITHIN, Result, SILENT_AFTER, audit::Age, deliver::Delivery,
+    health::Silent, lanes::Lane, order::Beginnings, session::Claim, testimony::Need, with_retries,
 };
 
 /// Far more than a round takes, and little for an operator whose nodes are frozen.
@@ -78,13 +79,15 @@ impl Client {
         edit: E,
         denies: impl Fn(&Answer<E::Outcome>) -> bool,
     ) -> Result<E::Outcome> {
-        let edit = self.with_key(edit).await?;
         let destroys = matches!(E::KIND, DeleteObjects::KIND | DropHolds::KIND);
-        self.saved(&edit, self.decide(&edit, destroys, denies).await).await
-    }
-
-    async fn with_key<E: Edit>(&self, edit: E) -> Result<Idempotent<E>> {
-        Ok(as_requested(self.call_with_retries(&NewKey {}).await?, edit))
+        let mut beginnings = Beginnings::new();
+        loop {
+            let edit = self.begin(&mut beginnings, edit.clone()).await?;
+            let outcome = self.decide(&edit, destroys, &denies).await;
+            if !beginnings.go_on(&outcome) {
+                return self.saved(&edit, outcome).await;
+            }
+        }
     }
 
     /// A rebuild replays whatever a ledger has committed, even one that had gone back. So an edit
@@ -117,7 +120,9 @@ impl Client {
     /// Gives an edit's outcome once that would outlive the ledger. So it does a refusal, from which
     /// an editor may learn that an earlier try has worked.
     pub async fn saved<E: Edit, T>(&self, edit: &Idempotent<E>, outcome: Result<T>) -> Result<T> {
-        if !E::NEEDS_SAVING || matches!(outcome, Err(Error::Unavailable(..))) {
+        let says_nothing =
+            matches!(outcome, Err(Error::Unavailable(..) | Error::Denied(CatalogError::Overtaken)));
+        if !E::NEEDS_SAVING || says_nothing {
             return outcome;
         }
         match self.call_with_retries(&FindEdit { key: edit.0 }).await? {
@@ -157,7 +162,7 @@ impl Client {
 
     /// An edit by an operator, who is told at once if the ledger is away.
     pub async fn command<E: Edit>(&self, command: E) -> Result<E::Outcome> {
-        let command = as_requested(self.call(&NewKey {}).await?, command);
+        let command = self.begin_command(command).await?;
         self.saved(&command, self.relay(&command).await).await
     }
 
@@ -167,15 +172,26 @@ impl Client {
 
     /// That it succeeds denies that the bucket has any key.
     pub async fn delete_bucket(&self, name: String) -> Result<()> {
-        let edit = self.with_key(DeleteBucket(name)).await?;
-        let answer = self.call_vouched_with_retries(&edit).await?;
-        self.saved(&edit, answer.map_err(Error::from)).await
+        let mut beginnings = Beginnings::new();
+        loop {
+            let edit = self.begin(&mut beginnings, DeleteBucket(name.clone())).await?;
+            let outcome = self.call_vouched_with_retries(&edit).await?.map_err(Error::from);
+            if !beginnings.go_on(&outcome) {
+                return self.saved(&edit, outcome).await;
+            }
+        }
     }
 
     /// Gives a blob a hold or a name, on which the editor can rely from then on.
     pub async fn commit_blob(&self, commit_blob: CommitBlob) -> Result<CommittedBlob> {
-        let edit = self.with_key(commit_blob).await?;
-        self.confirm_blob(&edit, self.decide_blob(&edit).await).await
+        let mut beginnings = Beginnings::new();
+        loop {
+            let edit = self.begin(&mut beginnings, commit_blob.clone()).await?;
+            let outcome = self.decide_blob(&edit).await;
+            if !beginnings.go_on(&outcome) {
+                return self.confirm_blob(&edit, outcome).await;
+            }
+        }
     }
 
     /// Gives what the ledger has decided about a blob, once an editor may be told.
@@ -232,20 +248,26 @@ pub struct Staged {
 impl Staged {
     pub async fn commit_blob(mut self, reference: Reference) -> Result<CommittedBlob> {
         let Staged { id, multipart, .. } = self;
-        let mut duplicate = Duplicate::Unexamined;
+        let (mut duplicate, mut beginnings) = (Duplicate::Unexamined, Beginnings::new());
         loop {
-            self.check_earlier().await?;
-            let stripes = [&self.earlier[..], &[self.quorum.stripe.id]].concat();
-            let source =
-                Source { stripes, upload: self.claim.id, multipart, last: self.quorum, duplicate };
+            self.check_stripes().await?;
+            let stripes = self.stripes();
+            let source = Source {
+                stripes: stripes.clone(),
+                upload: self.claim.id,
+                multipart,
+                last: self.quorum,
+                duplicate,
+            };
             let commit_blob = CommitBlob { id, source: Some(source), reference: reference.clone() };
-            let edit = self.client.with_key(commit_blob).await?;
+            let edit = self.client.begin(&mut beginnings, commit_blob).await?;
             match self.client.decide_blob(&edit).await {
+                outcome if beginnings.go_on(&outcome) => {}
                 Err(Error::Denied(CatalogError::Retry(retry_reason))) => {
                     self.last.recover_from(retry_reason).await?
                 }
                 Err(Error::Denied(CatalogError::Doubt)) => {
-                    duplicate = self.client.examine(id).await?
+                    duplicate = self.client.choose_copy(id, &stripes).await?
                 }
                 Err(Error::Denied(CatalogError::NoSuchPart)) => {
                     return Err(Error::unavailable(
@@ -265,21 +287,40 @@ impl Staged {
         }
     }
 
-    /// A slow upload may have outlasted a loss. Nearly every upload passes here, so silence is judged
-    /// by the margin, and not by doubt, which any change raises.
-    async fn check_earlier(&self) -> Result<()> {
-        let (_, lost) =
-            self.client.lost_or_suspect(&self.earlier, |fleet, _| fleet.margin() < 0).await?;
-        if !lost.is_empty() {
-            // The nodes may have deleted them before the gateway heard that the upload had expired.
-            timeout(REFRESH_WITHIN, self.client.session.next_renewal()).await.ok();
-            self.claim.check()?;
-            return Err(Error::unavailable(
-                Cause::Nodes,
-                "some of the upload was lost after it had been saved",
-            ));
+    fn stripes(&self) -> Vec<StripeId> {
+        [&self.earlier[..], &[self.quorum.stripe.id]].concat()
+    }
+
+    /// A slow upload may have outlasted a loss, and a disk may take what it can't give back.
+    async fn check_stripes(&self) -> Result<()> {
+        let client = &self.client;
+        // Nearly every upload passes here, so silence is judged by the margin, and not by doubt,
+        // which any change raises.
+        let is_suspect = |fleet: &Fleet, _| fleet.margin() < 0;
+        let (_, lost) = client.lost_or_suspect(&self.earlier, Age::Fresh, is_suspect).await?;
+        let why = if !lost.is_empty() {
+            "some of the upload was lost after it had been saved"
+        } else if client.is_emergency()? && !self.is_safe().await? {
+            "some of the upload is on too few shards to be safe; send it again, or wait for repair"
+        } else {
+            return Ok(());
+        };
+        // The nodes may have deleted them before the gateway heard that the upload had expired.
+        timeout(REFRESH_WITHIN, client.session.next_renewal()).await.ok();
+        self.claim.check()?;
+        Err(Error::unavailable(Cause::Nodes, why))
+    }
+
+    async fn is_safe(&self) -> Result<bool> {
+        let (client, stripes) = (&self.client, self.stripes());
+        let weak = client.unsafe_among(&stripes, Age::Fresh, Silent::HasNothing).await?;
+        if weak.is_empty() {
+            return Ok(true);
         }
-        Ok(())
+        // Slivers beyond the first n − f may still be on their way.
+        sleep(SILENT_AFTER).await;
+        let weak = Vec::from_iter(weak);
+        Ok(client.unsafe_among(&weak, Age::Fresh, Silent::HasNothing).await?.is_empty())
     }
 
     /// Commits it with a hold in a token's name. Returns its certificate, and whether it is new.

@@ -1,9 +1,11 @@
 //! Asking the nodes how much they have of one blob, or of one upload.
+//!
+//! A stripe is *readable* on n − 2f shards, and *safe* on n − f. [`Findings::primaries`] is the one
+//! count of them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, LazyLock},
-    time::Duration,
 };
 
 use futures::future::join_all;
@@ -17,13 +19,10 @@ use protocol::{
 
 use crate::{
     Client, Error, Result,
-    audit::{Holdings, Until},
+    audit::{Age, Holdings, Until},
     failures::NodeFailures,
     with_retries,
 };
-
-/// An upload may be waiting, and the answer comes from memory.
-const AUDIT_WITHIN: Duration = Duration::from_secs(5);
 
 /// Each check of a blob's health calls every node, on the links that reads use. This many at once
 /// leave nearly all of a link's places to those.
@@ -38,7 +37,7 @@ struct Findings<'a> {
 
 /// What is assumed of a living node that gave no answer.
 #[derive(Clone, Copy, PartialEq)]
-enum Silent {
+pub enum Silent {
     HasNothing,
     HasAll,
 }
@@ -58,7 +57,8 @@ impl Client {
         // It keeps its place until the nodes have answered, even if nobody waits for it.
         let check = async move {
             let _place = place;
-            let findings = client.findings(&fleet, stripes, Until::AllHaveAnswered).await;
+            let findings =
+                client.findings(&fleet, stripes, Age::Stored, Until::AllHaveAnswered).await;
             let stripes = findings.stripes.iter().map(|&id| findings.health(id)).collect();
             let (shards, needed) = (fleet.code.shards(), fleet.code.quorum().to_read());
             BlobHealth { shards, needed, stripes }
@@ -66,18 +66,62 @@ impl Client {
         Ok(host::spawn(check).await?)
     }
 
-    /// Judges the blob that an upload or a copy repeats. A guess either way could do harm: it
-    /// would throw away the only good copy, or cut off those who are reading a sound one.
+    /// Judges whether a blob can be read, and fails if too few nodes say.
     pub async fn examine(self: &Arc<Self>, id: ContentId) -> Result<Duplicate> {
+        self.verdict_on(&self.current_stripes(id).await?).await
+    }
+
+    /// Chooses between a blob's stripes and those of an upload that repeats it. The old ones stay
+    /// if the nodes show them to be safe, or if they can be read and the fresh ones are no safer.
+    pub(crate) async fn choose_copy(&self, id: ContentId, fresh: &[StripeId]) -> Result<Duplicate> {
+        let old = self.current_stripes(id).await?;
+        if self.unsafe_among(&old, Age::Stored, Silent::HasNothing).await?.is_empty() {
+            return Ok(Duplicate::Readable);
+        }
+        // In an emergency no upload is committed unless it is safe.
+        if self.is_emergency()?
+            || self.unsafe_among(fresh, Age::Fresh, Silent::HasNothing).await?.is_empty()
+        {
+            return Ok(Duplicate::Lost(old[0]));
+        }
+        self.verdict_on(&old).await
+    }
+
+    /// It has none if it has been deleted since. Any blob that takes its place is new.
+    async fn current_stripes(&self, id: ContentId) -> Result<Vec<StripeId>> {
         self.found.forget(id);
         with_retries(|| self.refresh_view()).await?;
-        // If it has been deleted since, any that takes its place is new.
-        let Some(blob) = self.call_with_retries(&Lookup(id)).await? else {
-            return Ok(Duplicate::Readable);
-        };
-        let stripes = stripes_of(&blob);
-        let (_, lost) = self.lost_among(&stripes).await?;
+        Ok(self.call_with_retries(&Lookup(id)).await?.as_ref().map_or(vec![], stripes_of))
+    }
+
+    async fn verdict_on(&self, stripes: &[StripeId]) -> Result<Duplicate> {
+        let (_, lost) = self.lost_among(stripes, Age::Stored).await?;
         Ok(if lost.is_empty() { Duplicate::Readable } else { Duplicate::Lost(stripes[0]) })
+    }
+
+    /// Whether a loss has been reported, or the fleet is beyond f. Otherwise what was certified
+    /// can be counted on.
+    pub(crate) fn is_emergency(&self) -> Result<bool> {
+        Ok(self.session.knows_of_losses() || self.view()?.fleet.margin() < 0)
+    }
+
+    /// The stripes that would not outlast the loss of f more shards.
+    pub(crate) async fn unsafe_among(
+        &self,
+        stripes: &[StripeId],
+        age: Age,
+        silent: Silent,
+    ) -> Result<BTreeSet<StripeId>> {
+        loop {
+            let fleet = self.view()?.fleet;
+            let needed = fleet.code.quorum().to_write();
+            let findings = self.findings(&fleet, stripes.into(), age, Until::Whole(needed)).await;
+            let weak = stripes.iter().copied().filter(|&id| !findings.is_on(needed, id, silent));
+            let weak = BTreeSet::from_iter(weak);
+            if weak.is_empty() || !self.has_switched_since(fleet.epoch).await {
+                return Ok(weak);
+            }
+        }
     }
 
     /// The stripes that can't be read, and the view that the nodes were asked by. They are always
@@ -85,6 +129,7 @@ impl Client {
     pub(crate) async fn lost_among(
         &self,
         stripes: &[StripeId],
+        age: Age,
     ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
         // Any switch raises doubt, but within f it is no more reason to distrust silence than before.
         // Nodes that can't be called are not slow, and count before the ledger has found them dead.
@@ -92,18 +137,19 @@ impl Client {
             let is_down = |node, _| self.reading.member(fleet.member(node)).is_down();
             fleet.is_in_doubt(volume) && fleet.margin_without(is_down) < 0
         };
-        self.lost_or_suspect(stripes, is_suspect).await
+        self.lost_or_suspect(stripes, age, is_suspect).await
     }
 
     /// The same, with another rule for the volumes in which silence is a reason to fail.
     pub(crate) async fn lost_or_suspect(
         &self,
         stripes: &[StripeId],
+        age: Age,
         is_suspect: impl Fn(&Fleet, Volume) -> bool + Copy,
     ) -> Result<(Arc<Fleet>, BTreeSet<StripeId>)> {
         loop {
             let fleet = self.view()?.fleet;
-            let lost = self.lost_in(&fleet, stripes, is_suspect).await;
+            let lost = self.lost_in(&fleet, stripes, age, is_suspect).await;
             if lost.as_ref().is_ok_and(BTreeSet::is_empty)
                 || !self.has_switched_since(fleet.epoch).await
             {
@@ -116,9 +162,11 @@ impl Client {
         &self,
         fleet: &Fleet,
         stripes: &[StripeId],
+        age: Age,
         is_suspect: impl Fn(&Fleet, Volume) -> bool + Copy,
     ) -> Result<BTreeSet<StripeId>> {
-        let findings = self.findings(fleet, stripes.into(), Until::Readable).await;
+        let until = Until::Whole(fleet.code.quorum().to_read());
+        let findings = self.findings(fleet, stripes.into(), age, until).await;
         let mut lost = BTreeSet::from_iter(findings.stripes.iter().copied());
         lost.retain(|&id| !findings.is_readable(id, Silent::HasNothing));
         let mut suspects = BTreeSet::from_iter(lost.iter().map(|id| id.volume));
@@ -138,6 +186,7 @@ impl Client {
         &self,
         fleet: &'a Fleet,
         stripes: Vec<StripeId>,
+        age: Age,
         until: Until,
     ) -> Findings<'a> {
         let mut volumes = BTreeMap::<_, StripeSet>::new();
@@ -150,7 +199,7 @@ impl Client {
             let asks_all = fleet.is_in_doubt(volume) && *is_beyond_f;
             let nodes = fleet.assignments(volume).iter().flat_map(Assignment::nodes);
             let asked = nodes.filter(|&node| asks_all || !fleet.member(node).is_dead()).collect();
-            (volume, self.audit(fleet, asked, volume, &stripes, AUDIT_WITHIN, until).await)
+            (volume, self.audit(fleet, asked, volume, &stripes, age, until).await)
         });
         let holdings = join_all(audits).await.into_iter().collect();
         Findings { fleet, stripes, holdings }
@@ -163,14 +212,17 @@ pub fn stripes_of(blob: &Blob) -> Vec<StripeId> {
 
 impl Findings<'_> {
     fn is_readable(&self, id: StripeId, silent: Silent) -> bool {
-        let needed = self.fleet.code.quorum().to_read();
-        self.holdings[&id.volume].are_plainly_readable(self.fleet)
-            || self.primaries(id, silent).take(needed).count() == needed
+        self.is_on(self.fleet.code.quorum().to_read(), id, silent)
+    }
+
+    fn is_on(&self, shards: usize, id: StripeId, silent: Silent) -> bool {
+        self.holdings[&id.volume].whole() >= shards
+            || self.primaries(id, silent).take(shards).count() == shards
     }
 
     /// Nodes that are only slow to answer are no reason to refuse anything, within f.
     fn shows_no_harm(&self, id: StripeId) -> bool {
-        self.primaries(id, Silent::HasAll).count() >= self.fleet.code.quorum().to_write()
+        self.is_on(self.fleet.code.quorum().to_write(), id, Silent::HasAll)
     }
 
     fn health(&self, id: StripeId) -> StripeHealth {

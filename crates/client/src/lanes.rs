@@ -26,6 +26,7 @@ use crate::{Result, memory::Pool};
 pub enum Lane {
     /// The client's own view, session and round of marks. No request can add to these.
     Upkeep,
+    /// And the keys for operators' commands.
     Revocations,
     /// Every edit begins with one, which is answered from memory.
     Keys,

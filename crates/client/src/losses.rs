@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{Blob, Cause, ContentId};
 
-use crate::{Client, Error, Result, health::stripes_of};
+use crate::{Client, Error, Result, audit::Age, health::stripes_of};
 
 /// For one page of a listing.
 const LOOKUPS_AT_ONCE: usize = 8;
@@ -24,7 +24,7 @@ impl Client {
     /// Those of these blobs that can't be read. Nobody is asked unless a loss has been reported, or
     /// the fleet is beyond f.
     pub async fn lost_blobs(self: &Arc<Self>, ids: Vec<ContentId>) -> Result<BTreeSet<ContentId>> {
-        if ids.is_empty() || !self.session.knows_of_losses() && self.view()?.fleet.margin() >= 0 {
+        if ids.is_empty() || !self.is_emergency()? {
             return Ok(BTreeSet::new());
         }
         let lost = self.unreadable(ids).await?;
@@ -47,7 +47,7 @@ impl Client {
         let stripes = Vec::from_iter(blobs.iter().flat_map(|blob| stripes_of(blob)));
         // It keeps its place until the nodes have answered, even if nobody waits for it.
         let (client, place) = (self.clone(), self.health_checks.take(1).await?);
-        let check = async move { (client.lost_among(&stripes).await, place).0 };
+        let check = async move { (client.lost_among(&stripes, Age::Stored).await, place).0 };
         let (_, lost) = host::spawn(check).await??;
         let is_lost =
             |blob: &&Arc<Blob>| blob.stripes.iter().any(|it| lost.contains(&it.stripe.id));

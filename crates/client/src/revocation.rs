@@ -4,10 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use protocol::{
-    IdempotencyKey, Revocations, TokenHash,
-    catalog::{CatalogError, Edit, Idempotent},
-    to_coordinator::View,
-    to_node::GetRevocations,
+    Revocations, TokenHash, catalog::CatalogError, to_coordinator::View, to_node::GetRevocations,
 };
 use rand::seq::IteratorRandom;
 use telemetry::RequestContext;
@@ -89,11 +86,6 @@ impl Client {
             false => Ok(()),
         }
     }
-}
-
-/// An edit in the name of the current request's token, which the ledger checks as it applies it.
-pub fn as_requested<E: Edit>(key: IdempotencyKey, edit: E) -> Idempotent<E> {
-    Idempotent(key, edit, current_token())
 }
 
 fn current_token() -> Option<TokenHash> {

@@ -38,7 +38,7 @@ impl Batches {
 }
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
-    let routes = Vouchable(routes.call(Coordinator::new_key))
+    let routes = Vouchable(routes.call(Coordinator::new_key).call(Coordinator::stamp))
         .call(Coordinator::commit_blob)
         .call(Coordinator::edit::<DropHolds>)
         .call(Coordinator::edit::<CreateBucket>)

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 
 use futures::FutureExt;
 use ledger::{Owner, Prefetch, Result, Text, Txn};
-use protocol::{Moment, MultipartId, RpcError, StripeId, UploadId, catalog::*};
+use protocol::{ContentId, Moment, MultipartId, RpcError, StripeId, UploadId, catalog::*};
 
 use crate::{
-    idempotency::apply_once,
+    idempotency::Guard,
     uploads::{
         DedupDecision, certify, choose_stripes, dedup_decision, enter_blob, prefetches_of_blob,
     },
@@ -21,16 +21,28 @@ pub trait Decide: Edit {
     }
 
     fn decide(self, txn: &mut Txn) -> impl Future<Output = Result<Self::Outcome>> + Send;
+
+    /// For a try of a call that has taken effect.
+    fn repeat(
+        self,
+        _: &mut Txn,
+        earlier: Self::Outcome,
+    ) -> impl Future<Output = Result<Self::Outcome>> + Send {
+        async { Ok(earlier) }
+    }
 }
 
-pub fn prefetches_of(
-    Idempotent(idempotency_key, edit, _): &Idempotent<impl Decide>,
-) -> Vec<Prefetch> {
-    [edit.prefetches(), vec![Prefetch::answer_to(*idempotency_key)]].concat()
+pub fn prefetches_of(call: &Idempotent<impl Decide>) -> Vec<Prefetch> {
+    [call.1.prefetches(), Guard::of(call).prefetches()].concat()
 }
 
 pub async fn carry_out<E: Decide>(txn: &mut Txn, call: Idempotent<E>) -> Result<E::Outcome> {
-    apply_once(txn, call.0, call.2, |txn| call.1.decide(txn).boxed()).await
+    Guard::of(&call)
+        .apply_or_repeat(txn, |txn, earlier| match earlier {
+            None => call.1.decide(txn).boxed(),
+            Some(earlier) => call.1.repeat(txn, earlier).boxed(),
+        })
+        .await
 }
 
 impl Decide for CommitBlob {
@@ -45,8 +57,8 @@ impl Decide for CommitBlob {
             }
         }
         if let Reference::Name(naming) = &self.reference {
-            prefetches
-                .extend([Prefetch::bucket(&naming.name.bucket), Prefetch::object(&naming.name)]);
+            let (name, deleted) = (&naming.name, Prefetch::note(Note::of_deleted(&naming.name)));
+            prefetches.extend([Prefetch::bucket(&name.bucket), Prefetch::object(name), deleted]);
         }
         prefetches
     }
@@ -63,33 +75,51 @@ impl Decide for CommitBlob {
         }
         let created = match source {
             None => txn.size_of(id).await.map(|_| false)?,
-            Some(source) => {
-                let dedup = dedup_decision(txn, id, &source).await?;
-                let Source { stripes, upload, multipart, last, .. } = source;
-                // Should a check below fail, the stripe is the upload's, like the others.
-                certify(txn, &last).await?.map_err(CatalogError::Retry)?;
-                if let Some(multipart) = multipart {
-                    absorb(txn, multipart, upload, &stripes).await?;
-                    enter_blob(txn, Owner::Multipart(multipart), id, &stripes, dedup).await?;
-                    txn.end_multipart(multipart).await?;
-                } else {
-                    enter_blob(txn, upload.into(), id, &stripes, dedup).await?;
-                }
-                dedup == DedupDecision::NewBlob
-            }
+            Some(source) => take_stripes(txn, id, source).await? == DedupDecision::NewBlob,
         };
         if !created {
             txn.recommit_blob(id);
         }
-        match reference {
-            Reference::Hold(holder) => txn.add_hold(id, Text::new(&holder)?),
-            Reference::Name(naming) => {
-                let object = Object { blob: id, ..naming.object };
-                txn.put_object(&naming.name, &object, &naming.attributes).await?
+        let object = match reference {
+            Reference::Hold(holder) => {
+                txn.add_hold(id, Text::new(&holder)?);
+                None
             }
-        }
-        Ok(CommittedBlob { moment: moment(txn), created, certificate: None })
+            Reference::Name(naming) => {
+                let last = txn.last_object(&naming.name).await?;
+                let object = Object { blob: id, ..naming.object }.after(last.as_ref(), host::now());
+                txn.put_object(&naming.name, &object, &naming.attributes).await?;
+                Some(object)
+            }
+        };
+        Ok(CommittedBlob { moment: moment(txn), created, certificate: None, object })
     }
+
+    /// The earlier try's copy may have been lost since.
+    async fn repeat(self, txn: &mut Txn, earlier: CommittedBlob) -> Result<CommittedBlob> {
+        if let Some(source) = self.source
+            && txn.blob(self.id).await?.is_some()
+        {
+            take_stripes(txn, self.id, source).await?;
+        }
+        Ok(CommittedBlob { moment: moment(txn), ..earlier })
+    }
+}
+
+/// Makes an upload's stripes the blob's, or drops them.
+async fn take_stripes(txn: &mut Txn, id: ContentId, source: Source) -> Result<DedupDecision> {
+    let dedup = dedup_decision(txn, id, &source).await?;
+    let Source { stripes, upload, multipart, last, .. } = source;
+    // Should a check below fail, the stripe is the upload's, like the others.
+    certify(txn, &last).await?.map_err(CatalogError::Retry)?;
+    if let Some(multipart) = multipart {
+        absorb(txn, multipart, upload, &stripes).await?;
+        enter_blob(txn, Owner::Multipart(multipart), id, &stripes, dedup).await?;
+        txn.end_multipart(multipart).await?;
+    } else {
+        enter_blob(txn, upload.into(), id, &stripes, dedup).await?;
+    }
+    Ok(dedup)
 }
 
 /// For an edit whose high-water mark is replicated before the editor is answered.

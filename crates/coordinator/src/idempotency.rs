@@ -1,12 +1,16 @@
-//! Idempotent edits: each is applied once, however many copies of it arrive, and however late.
+//! Idempotent edits: each is applied once, however many copies of it arrive, and however late, and
+//! none passes a later one (rule 9).
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
-use ledger::{Error, Result, Txn};
+use ledger::{Error, Prefetch, Result, Txn};
 use protocol::{
     IdempotencyKey, RpcError, TokenHash,
-    catalog::{Answer, CatalogError, NewKey},
+    catalog::{
+        Answer, CatalogError, Edit, GetStamp, Idempotent, NewKey, Note, Order, Requester, Stamp,
+        Subjects,
+    },
 };
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -23,6 +27,13 @@ impl Coordinator {
             return Err(RpcError::unavailable("the ledger is unreachable"));
         }
         Ok(IdempotencyKey::issue(cache.now(), &cache.view().fleet.history))
+    }
+
+    pub(crate) async fn stamp(self: Arc<Self>, call: GetStamp) -> Result<Stamp, RpcError> {
+        if call.is_exact {
+            self.current(|_| ()).await?;
+        }
+        Ok(Stamp { key: self.new_key(NewKey {}).await?, date: host::now() })
     }
 }
 
@@ -42,27 +53,128 @@ pub fn check_token(txn: &Txn, token: Option<TokenHash>) -> Answer<()> {
     }
 }
 
-/// Runs the decision, unless an answer is already stored for this idempotency key, or the token
-/// that asks has been revoked.
-pub async fn apply_once<T: Serialize + DeserializeOwned>(
-    txn: &mut Txn,
-    idempotency_key: IdempotencyKey,
-    token: Option<TokenHash>,
-    decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, Result<T>>,
-) -> Result<T> {
-    if let Some(first) = txn.answer_to::<Result<Answer<T>, RpcError>>(idempotency_key).await? {
-        return Ok(first??);
+/// All that decides whether an edit is applied, apart from what it does.
+pub struct Guard {
+    key: IdempotencyKey,
+    requester: Requester,
+    subjects: Subjects,
+    may_take_hours: bool,
+    /// That of its call, and which try of that it is.
+    call: Option<(Note, u32)>,
+}
+
+/// What has come of the tries of a client's call.
+#[derive(Serialize, serde::Deserialize)]
+struct Tries<T> {
+    latest: u32,
+    outcome: Option<T>,
+}
+
+impl Guard {
+    pub fn of<E: Edit>(edit: &Idempotent<E>) -> Guard {
+        let requester = edit.requester();
+        let attempt = requester.order.and_then(|order| order.attempt);
+        Guard {
+            key: edit.0,
+            requester,
+            subjects: edit.1.subjects(),
+            may_take_hours: edit.1.may_take_hours(),
+            call: attempt
+                .and_then(|it| Some((Note::of_call(it, requester.token, &edit.1)?, it.number))),
+        }
     }
-    if txn.may_have_forgotten(idempotency_key) {
-        let why = "the call arrived an hour late or after a rebuild, and may have been carried out";
-        return Err(RpcError::unavailable(why).into());
+
+    pub fn prefetches(&self) -> Vec<Prefetch> {
+        let notes = self.subjects.undone.iter().copied().chain(self.call.map(|(note, _)| note));
+        notes.map(Prefetch::note).chain([Prefetch::answer_to(self.key)]).collect()
     }
-    check_token(txn, token)?;
-    // A catalog error is stored too, or a delayed copy of the request might yet succeed.
-    let first = match answer(decide(txn).await) {
-        Err(Error::Refused(invalid @ RpcError::Invalid(_))) => Err(invalid),
-        other => Ok(other?),
-    };
-    txn.note_answer(idempotency_key, &first);
-    Ok(first??)
+
+    /// Runs the decision, unless the edit or an earlier try of its call has been applied, a later
+    /// edit has overtaken it, or the token that asks has been revoked.
+    pub async fn apply_once<T: Serialize + DeserializeOwned + Send + 'static>(
+        self,
+        txn: &mut Txn,
+        decide: impl FnOnce(&mut Txn) -> BoxFuture<'_, Result<T>> + Send,
+    ) -> Result<T> {
+        self.apply_or_repeat(txn, |txn, earlier| match earlier {
+            Some(outcome) => Box::pin(async { Ok(outcome) }),
+            None => decide(txn),
+        })
+        .await
+    }
+
+    /// The same, but the decision runs with the outcome of an earlier try too, and must then leave
+    /// its subjects alone.
+    pub async fn apply_or_repeat<T: Serialize + DeserializeOwned + Send>(
+        self,
+        txn: &mut Txn,
+        decide: impl FnOnce(&mut Txn, Option<T>) -> BoxFuture<'_, Result<T>> + Send,
+    ) -> Result<T> {
+        if let Some(first) = txn.answer_to::<Result<Answer<T>, RpcError>>(self.key).await? {
+            return Ok(first??);
+        }
+        if txn.may_have_forgotten(self.key) {
+            let why =
+                "the call arrived an hour late or after a rebuild, and may have been carried out";
+            return Err(RpcError::unavailable(why).into());
+        }
+        check_token(txn, self.requester.token)?;
+        // A catalog error is stored too, or a delayed copy of the request might yet succeed.
+        let first = match answer(self.decide_in_order(txn, decide).await) {
+            Err(Error::Refused(invalid @ RpcError::Invalid(_))) => Err(invalid),
+            other => Ok(other?),
+        };
+        txn.note_answer(self.key, &first);
+        Ok(first??)
+    }
+
+    async fn decide_in_order<T: Serialize + DeserializeOwned + Send>(
+        &self,
+        txn: &mut Txn,
+        decide: impl FnOnce(&mut Txn, Option<T>) -> BoxFuture<'_, Result<T>> + Send,
+    ) -> Result<T> {
+        if let Some((note, number)) = self.call {
+            match txn.noted::<Tries<T>>(note).await? {
+                Some(Tries { outcome: Some(earlier), .. }) => {
+                    return decide(txn, Some(earlier)).await;
+                }
+                Some(Tries { latest, .. }) if latest > number => {
+                    return Err(CatalogError::Overtaken.into());
+                }
+                _ => {}
+            }
+        }
+        if self.is_overtaken(txn).await? {
+            return Err(CatalogError::Overtaken.into());
+        }
+        let outcome = decide(txn, None).await;
+        if is_final(&outcome) {
+            self.subjects.edited.iter().for_each(|&note| txn.note(note, &()));
+            if let Some((note, latest)) = self.call {
+                txn.note(note, &Tries { latest, outcome: outcome.as_ref().ok() });
+            }
+        }
+        outcome
+    }
+
+    async fn is_overtaken(&self, txn: &mut Txn) -> Result<bool> {
+        let Some(Order { since, leeway, .. }) = self.requester.order else { return Ok(false) };
+        for &note in &self.subjects.undone {
+            if txn.was_noted_after(note, since.issued().saturating_add(leeway)).await? {
+                return Ok(true);
+            }
+        }
+        Ok(txn.may_have_forgotten(since) && !self.may_take_hours)
+    }
+}
+
+/// Whether the client is told of it, and may go on to other edits. A refusal counts, or an earlier
+/// try might succeed after it.
+fn is_final<T>(outcome: &Result<T>) -> bool {
+    use CatalogError::{Doubt, Expired, Retry};
+    match outcome {
+        Err(Error::Denied(Retry(_) | Doubt | Expired)) => false,
+        Ok(_) | Err(Error::Denied(_) | Error::Refused(RpcError::Invalid(_))) => true,
+        Err(_) => false,
+    }
 }

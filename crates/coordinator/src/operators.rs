@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use ledger::{Prefetch, Txn};
+use ledger::Txn;
 use protocol::{
     Epoch, Extent, RpcError, StripeSet, TokenHash,
     catalog::{Edit, Idempotent},
@@ -18,7 +18,7 @@ use protocol::{
 use crate::{
     Coordinator,
     catalog::Reply,
-    idempotency::{answer, apply_once, check_token},
+    idempotency::{Guard, answer, check_token},
     liveness,
     planning::{Snapshot, switch},
 };
@@ -89,45 +89,41 @@ impl Coordinator {
     /// check.
     async fn apply_command<E: Edit>(
         &self,
-        Idempotent(idempotency_key, command, token): Idempotent<E>,
+        call: Idempotent<E>,
         decide: impl FnOnce(&mut Txn, E) -> Result<(), RpcError> + Send + 'static,
     ) -> Reply<()> {
-        let obeyed = self.ledger.transact(vec![Prefetch::answer_to(idempotency_key)], move |txn| {
-            apply_once(txn, idempotency_key, token, |txn| {
-                async { Ok(decide(txn, command)?) }.boxed()
-            })
-            .boxed()
+        let (guard, command) = (Guard::of(&call), call.1);
+        let obeyed = self.ledger.transact(guard.prefetches(), move |txn| {
+            guard.apply_once(txn, |txn| async { Ok(decide(txn, command)?) }.boxed()).boxed()
         });
         Ok(answer(obeyed.await)?)
     }
 
     /// The fleet must be able to do without those nodes, which takes a plan to find out.
     pub(crate) async fn retire(self: Arc<Self>, call: Idempotent<Retire>) -> Reply<()> {
-        let Idempotent(idempotency_key, Retire { names, undo }, token) = call;
-        if undo {
-            let call = Idempotent(idempotency_key, Retire { names, undo }, token);
+        if call.1.undo {
             let take_back =
                 |txn: &mut Txn, it: Retire| txn.fleet_mut().set_leaving(&it.names, false);
             return self.apply_command(call, take_back).await;
         }
         loop {
             let snapshot = self.snapshot().await?;
-            let (before, names) = (snapshot.fleet.clone(), names.clone());
+            let (before, names) = (snapshot.fleet.clone(), call.1.names.clone());
+            let guard = Guard::of(&call);
             let allowed = may_retire(snapshot, &names).await;
-            let retired =
-                self.ledger.transact(vec![Prefetch::answer_to(idempotency_key)], move |txn| {
-                    Box::pin(async move {
-                        if !txn.fleet().may_use_plan_of(&before) {
-                            return Ok(None);
-                        }
-                        let retired = apply_once(txn, idempotency_key, token, move |txn| {
-                            let retired =
-                                allowed.and_then(|()| txn.fleet_mut().set_leaving(&names, true));
-                            async { Ok(retired?) }.boxed()
-                        });
-                        retired.await.map(Some)
-                    })
-                });
+            let retired = self.ledger.transact(guard.prefetches(), move |txn| {
+                Box::pin(async move {
+                    if !txn.fleet().may_use_plan_of(&before) {
+                        return Ok(None);
+                    }
+                    let retired = guard.apply_once(txn, move |txn| {
+                        let retired =
+                            allowed.and_then(|()| txn.fleet_mut().set_leaving(&names, true));
+                        async { Ok(retired?) }.boxed()
+                    });
+                    retired.await.map(Some)
+                })
+            });
             if let Some(retired) = retired.await.transpose() {
                 return Ok(answer(retired)?);
             }
@@ -148,11 +144,10 @@ impl Coordinator {
     }
 
     pub(crate) async fn grant_token(self: Arc<Self>, call: Idempotent<GrantToken>) -> Reply<()> {
-        let Idempotent(idempotency_key, command, token) = call;
-        let granted =
-            self.ledger.transact(vec![Prefetch::answer_to(idempotency_key)], move |txn| {
-                apply_once(txn, idempotency_key, token, |txn| grant(txn, command).boxed()).boxed()
-            });
+        let (guard, command) = (Guard::of(&call), call.1);
+        let granted = self.ledger.transact(guard.prefetches(), move |txn| {
+            guard.apply_once(txn, |txn| grant(txn, command).boxed()).boxed()
+        });
         Ok(answer(granted.await)?)
     }
 

@@ -184,7 +184,7 @@ pub enum DedupDecision {
     NewBlob,
     /// The blob is a duplicate. The existing stripes stay, since readers may be using them.
     Dropped,
-    /// The editor has brought the only good copy, and is about to be told that it is safe.
+    /// The editor has brought the only safe copy, and is about to be told that it is safe.
     Replacement,
 }
 

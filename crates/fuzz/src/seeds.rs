@@ -273,6 +273,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', GetFsck { id: 1 }),
         spell(b'c', ListFscks {}),
         spell(b'c', NewKey {}),
+        spell(b'c', GetStamp { is_exact: true }),
         spell(b'c', ListFindings { id: 1, from: 0 }),
         edit(CancelFsck { id: 1 }),
     ]
@@ -297,6 +298,7 @@ fn to_catalog() -> Vec<Vec<u8>> {
         checksum: checksum(),
         modified,
         multipart: Some(id),
+        named: None,
     };
     let naming =
         Naming { name: name(), object, attributes: attributes(), expect: Expect::Anything };

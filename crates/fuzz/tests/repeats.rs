@@ -14,7 +14,15 @@ fn a_late_copy_of_an_edit_gets_the_first_answer_and_undoes_nothing() {
     let name = Name { bucket: "reels".into(), key: "a".into() };
     let create = |idempotency_key, etag: &str| {
         let (etag, modified) = (etag.into(), SystemTime::now());
-        let object = Object { blob, size: 1000, etag, checksum: None, modified, multipart: None };
+        let object = Object {
+            blob,
+            size: 1000,
+            etag,
+            checksum: None,
+            modified,
+            multipart: None,
+            named: None,
+        };
         let (name, attributes, expect) = (name.clone(), Attributes::default(), Expect::Nothing);
         let reference = Reference::Name(Naming { name, object, attributes, expect }.into());
         let edit = Idempotent(

@@ -8,7 +8,7 @@ use axum::{
 };
 use protocol::{
     Call, Grant, Role, TokenHash,
-    catalog::{Edit, Idempotent, NewKey},
+    catalog::{Edit, Idempotent},
     to_coordinator::{OnBehalf, Operator},
 };
 use telemetry::RequestContext;
@@ -38,7 +38,7 @@ impl Admin {
         gateway: &Gateway,
         command: E,
     ) -> client::Result<OnBehalf<Idempotent<E>>> {
-        Ok(self.sign(client::as_requested(gateway.client.call(&NewKey {}).await?, command)))
+        Ok(self.sign(gateway.client.begin_command(command).await?))
     }
 }
 

@@ -12,6 +12,7 @@ mod json;
 mod linger;
 mod metrics;
 mod openapi;
+mod origin;
 mod probes;
 mod problem;
 mod range;
@@ -85,7 +86,9 @@ impl Gateway {
         stop: CancellationToken,
     ) -> anyhow::Result<()> {
         let client = self.client.clone();
-        let _client = AbortOnDropHandle::new(host::spawn(async move { client.run().await }));
+        let _client = AbortOnDropHandle::new(host::spawn(async move {
+            tokio::join!(client.run(), client.keep_time())
+        }));
         let s3 = s3::routes(self.client.clone(), self.secrets.clone(), self.s3_domains.clone())
             .layer(middleware::from_fn_with_state(self.clone(), revocation::guard_s3))
             .layer(middleware::from_fn_with_state(self.clone(), metrics::observe_s3))
@@ -115,6 +118,7 @@ impl Gateway {
             .routes(routes!(admin::maintain))
             .routes(routes!(admin::health))
             .routes(routes!(admin::whoami))
+            .routes(routes!(origin::since))
             .routes(routes!(traffic::traffic))
             .routes(routes!(admin::set_repair_rate))
             .routes(routes!(fsck::start, fsck::jobs))

@@ -10,7 +10,7 @@ use axum::{
 use http_body_util::BodyExt;
 use telemetry::RequestContext;
 
-use crate::{Gateway, Via};
+use crate::{Gateway, Via, origin};
 
 pub async fn identify(State(gateway): Via, request: Request, next: Next) -> Response {
     let path: Vec<_> = request.uri().path().split('/').skip(2).collect();
@@ -38,6 +38,7 @@ async fn serve(
 ) -> Response {
     let refusals = is_upload.then(|| gateway.meters.refused_uploads.clone());
     let context = RequestContext::new(request.method().as_str(), request.uri().path(), refusals);
+    let request = origin::note(&gateway.client, &context, request);
     let mut response = context.scope(next.run(request)).await;
     tracing::debug!(parent: context.span(), status = response.status().as_u16(), "answered");
     let id = HeaderValue::from_str(context.id()).expect("hexadecimal digits");

@@ -1,9 +1,9 @@
 //! The answers to recent edits, by idempotency key, so that a retry is answered and not applied
-//! again.
+//! again. The same table has the [notes](Note) that keep edits in order, whose IDs are longer.
 
 use std::time::Duration;
 
-use protocol::IdempotencyKey;
+use protocol::{IdempotencyKey, catalog::Note};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Prefetch, Result, Txn, encode, sql::sql};
@@ -13,13 +13,21 @@ const KEPT_FOR: Duration = Duration::from_secs(3600);
 
 /// How many are deleted at a time. At several times a second, that is more than the ledger can
 /// issue.
-const FORGOTTEN: i64 = 2048;
+const FORGOTTEN: i64 = 4096;
 
 impl Prefetch {
     pub fn answer_to(idempotency_key: IdempotencyKey) -> Prefetch {
+        Prefetch::remembered(&idempotency_key.0)
+    }
+
+    pub fn note(note: Note) -> Prefetch {
+        Prefetch::remembered(&note.0)
+    }
+
+    fn remembered(id: &[u8]) -> Prefetch {
         Prefetch::keyed(
             "idempotency_keys",
-            sql!("SELECT answer, at_ms FROM idempotency_keys WHERE id = $1", idempotency_key.0),
+            sql!("SELECT answer, at_ms FROM idempotency_keys WHERE id = $1", id),
         )
     }
 }
@@ -41,16 +49,38 @@ impl Txn {
 
     pub fn note_answer(&mut self, idempotency_key: IdempotencyKey, answer: &impl Serialize) {
         // A key from before a restore may be ahead of the clock, and is kept until it is too old.
-        let now = self.now().max(idempotency_key.issued()).as_millis() as i64;
-        let answer = encode(answer);
-        self.db
-            .write_row(sql!(
-                "INSERT INTO idempotency_keys VALUES ($1, $2, $3)",
-                idempotency_key.0,
-                now,
-                &answer[..]
-            ))
-            .amend(&Prefetch::answer_to(idempotency_key), |rows| rows.push((answer, now)));
+        self.remember(&idempotency_key.0, self.now().max(idempotency_key.issued()), answer);
+    }
+
+    pub async fn noted<T: DeserializeOwned>(&mut self, note: Note) -> Result<Option<T>> {
+        self.value(Prefetch::note(note)).await
+    }
+
+    /// Whether it was last made after this time of the ledger's.
+    pub async fn was_noted_after(&mut self, note: Note, time: Duration) -> Result<bool> {
+        let rows = self.db.read(Prefetch::note(note)).await?;
+        Ok(rows.iter().any(|&(_, ms)| Duration::from_millis(ms as u64) > time))
+    }
+
+    /// It is kept for as long as an answer is.
+    pub fn note(&mut self, note: Note, value: &impl Serialize) {
+        self.note_for(Duration::ZERO, note, value);
+    }
+
+    pub fn note_for(&mut self, longer: Duration, note: Note, value: &impl Serialize) {
+        self.remember(&note.0, self.now() + longer, value);
+    }
+
+    fn remember(&mut self, id: &[u8], from: Duration, value: &impl Serialize) {
+        let row = (encode(value), from.as_millis() as i64);
+        let upsert = sql!(
+            "INSERT INTO idempotency_keys VALUES ($1, $2, $3)
+             ON CONFLICT (id) DO UPDATE SET at_ms = excluded.at_ms, answer = excluded.answer",
+            id,
+            row.1,
+            &row.0[..]
+        );
+        self.db.overwrite_row(1, upsert).amend(&Prefetch::remembered(id), |rows| *rows = vec![row]);
     }
 
     pub fn forget_old_answers(&mut self) {

@@ -1,8 +1,10 @@
 //! Buckets, and the names in them.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use protocol::{
-    catalog::{Attributes, Bucket, CatalogError, Name, Object},
+    catalog::{Attributes, Bucket, CatalogError, Name, Note, Object},
     edits::Outcome,
 };
 use sqlx::{AssertSqlSafe, raw_sql};
@@ -17,6 +19,10 @@ use crate::{
 
 /// S3's own limit. They are listed in one answer.
 const MOST_BUCKETS: i64 = 10_000;
+
+/// How long a deleted name's date is remembered. An upload is dated by its beginning, and one in parts
+/// may take weeks.
+const DATE_KEPT_FOR: Duration = Duration::from_secs(31 * 24 * 3600);
 
 impl Prefetch {
     pub fn bucket(name: &str) -> Prefetch {
@@ -101,6 +107,14 @@ impl Txn {
         self.value(Prefetch::object(name)).await
     }
 
+    /// What a name stands for, or did before it was deleted.
+    pub async fn last_object(&mut self, name: &Name) -> Result<Option<Object>> {
+        match self.object(name).await? {
+            Some((object, _)) => Ok(Some(object)),
+            None => self.noted(Note::of_deleted(name)).await,
+        }
+    }
+
     /// Gives a name to a blob that exists, and takes it from any other.
     pub async fn put_object(
         &mut self,
@@ -130,6 +144,9 @@ impl Txn {
     /// It is recorded also if there is no such name, which another history may have.
     pub async fn delete_object(&mut self, name: &Name) -> Result<()> {
         self.record(Outcome::Unnamed { name: name.clone() });
+        if let Some((object, _)) = self.object(name).await? {
+            self.note_for(DATE_KEPT_FOR, Note::of_deleted(name), &object);
+        }
         self.remove_object(name).await
     }
 

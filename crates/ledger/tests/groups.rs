@@ -94,8 +94,15 @@ async fn take(txn: &mut Txn, Step { kind, a, b, serial }: Step) -> Result<String
         7 => txn.delete_bucket("b").await?,
         8 => {
             let (size, etag) = (txn.size_of(id).await?, serial.to_string());
-            let object =
-                Object { blob: id, size, etag, checksum: None, modified: EPOCH, multipart: None };
+            let object = Object {
+                blob: id,
+                size,
+                etag,
+                checksum: None,
+                modified: EPOCH,
+                multipart: None,
+                named: None,
+            };
             txn.put_object(&name(b), &object, &Attributes::default()).await?
         }
         9 => txn.delete_object(&name(b)).await?,

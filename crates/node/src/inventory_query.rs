@@ -13,7 +13,6 @@ use protocol::{
 use crate::{
     Node,
     answer::{AnswerMany, each},
-    watchdog::hung,
 };
 
 impl Node {
@@ -49,7 +48,7 @@ impl Node {
                     shards: vec![slice.shard],
                     lacks_primary,
                     lacks_secondary,
-                    is_salvaging: false,
+                    ..Holding::default()
                 }),
             }
         }
@@ -66,7 +65,15 @@ impl Node {
 
     /// An editor's request may fail without this answer, so a node gives it even when it is busy.
     pub(crate) async fn audit(self: Arc<Self>, call: Audit) -> Result<Vec<Holding>, RpcError> {
-        if self.disk.reads_hang() { Err(hung()) } else { self.holdings(call.0) }
+        let slices = self.slices_of(call.0.volume);
+        let is_unchecked = !slices.into_iter().all(|slice| self.state.lock().trusts_roots(slice));
+        let mut holdings = self.holdings(call.0)?;
+        // The index is in memory, and outlives the disk.
+        if self.disk.condition().reads_fail {
+            holdings.clear();
+        }
+        holdings.iter_mut().for_each(|holding| holding.is_unchecked = is_unchecked);
+        Ok(holdings)
     }
 
     pub(crate) async fn describe_held(

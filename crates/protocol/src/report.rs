@@ -205,6 +205,11 @@ impl BlobHealth {
     pub fn is_readable(&self) -> bool {
         self.stripes.iter().all(|stripe| stripe.readable >= self.needed)
     }
+
+    /// Whether it would outlast the loss of f more shards: n − f is halfway from n − 2f to n.
+    pub fn is_safe(&self) -> bool {
+        self.stripes.iter().all(|stripe| 2 * stripe.readable >= self.shards + self.needed)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]

@@ -235,6 +235,9 @@ pub struct Holding {
     /// since it may list no slice at all.
     #[serde(default)]
     pub is_salvaging: bool,
+    /// What it has under those numbers may be another upload's, from before a rebuild.
+    #[serde(default)]
+    pub is_unchecked: bool,
 }
 
 impl Holding {

@@ -127,8 +127,9 @@ impl Archive {
             size,
             etag: etag_of(&md5s),
             checksum,
-            modified: host::now(),
+            modified: upload.began,
             multipart: Some(target.id),
+            named: None,
         };
         let naming = Naming { name, object: object.clone(), attributes: upload.attributes, expect };
         staged.commit_blob(Reference::Name(naming.into())).await?;

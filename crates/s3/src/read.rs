@@ -82,12 +82,15 @@ impl Archive {
         set(&mut headers, "etag", &etag);
         set(&mut headers, "last-modified", &modified);
         if !is_wanted(&object, asked, "")? {
+            // That tells whoever has a copy that the archive has the same.
+            self.client.check_not_lost(object.blob).await?;
             let mut unchanged = s3_error!(NotModified);
             unchanged.set_headers(headers);
             return Err(unchanged.into());
         }
 
-        let (size, same) = (object.size, |known| known == etag || known == modified);
+        let size = object.size;
+        let same = |known| known == etag || known == modified && !object.shares_date();
         let range = match range.filter(|_| header(asked, "if-range").is_none_or(same)) {
             Some(range) => {
                 let Some(range) = range.check(size).ok().filter(|range| !range.is_empty()) else {
@@ -137,6 +140,7 @@ impl Archive {
         };
         let (object, attributes) = self.client.ask_with_retries(&GetObject(name.clone())).await?;
         if !is_wanted(&object, headers, "x-amz-copy-source-")? {
+            self.client.check_not_lost(object.blob).await?;
             fail!(PreconditionFailed, "the source has not changed");
         }
         Ok((name, object, attributes))
@@ -152,7 +156,7 @@ fn is_wanted(object: &Object, headers: &HeaderMap, prefix: &str) -> Result<bool>
     };
     let changed_since = |name| {
         let since = Timestamp::parse(TimestampFormat::HttpDate, given(name)?).ok()?;
-        Some(Timestamp::from(to_the_second(object.modified)) > since)
+        Some(object.has_changed_since(time::OffsetDateTime::from(since).into()))
     };
     if !matches("if-match").or(changed_since("if-unmodified-since").map(|c| !c)).unwrap_or(true) {
         fail!(PreconditionFailed, "the object is not as the request's condition says");

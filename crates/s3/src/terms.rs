@@ -78,6 +78,7 @@ pub fn code_of(catalog_error: CatalogError) -> S3ErrorCode {
         CatalogError::Retry(_)
         | CatalogError::Doubt
         | CatalogError::NoSuchJob
+        | CatalogError::Overtaken
         | CatalogError::Expired => S3ErrorCode::ServiceUnavailable,
         CatalogError::NoSuchBucket => S3ErrorCode::NoSuchBucket,
         CatalogError::NoSuchKey => S3ErrorCode::NoSuchKey,

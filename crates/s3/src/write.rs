@@ -35,8 +35,9 @@ impl Archive {
             size: staged.size,
             etag: hex::encode(md5),
             checksum,
-            modified: host::now(),
+            modified: self.client.date_of_request().await?,
             multipart: None,
+            named: None,
         };
         let output = PutObjectOutput { e_tag: etag(&object.etag), ..Default::default() };
         let mut response = about(object.blob, output);
@@ -63,7 +64,17 @@ impl Archive {
             found => expect.check(Some(&found?.0)),
         };
         if check(self.client.call_with_retries(&get).await?).is_err() {
-            check(self.client.call_vouched_with_retries(&get).await?)?;
+            let found = self.client.call_vouched_with_retries(&get).await?;
+            // A tool that doesn't overwrite takes this refusal to mean that its file is saved.
+            if let (Expect::Nothing, Ok((object, _))) = (expect, &found) {
+                self.client.check_not_lost(object.blob).await?;
+            }
+            match check(found) {
+                // What it finds may be the work of its own earlier try, which the ledger can tell.
+                Err(CatalogError::Unexpected | CatalogError::NoSuchKey)
+                    if self.client.is_retry() => {}
+                checked => checked?,
+            }
         }
         Ok(())
     }
@@ -117,6 +128,10 @@ impl Archive {
             return Ok(Err(client::Error::unavailable(protocol::Cause::Nodes, why)));
         }
 
+        if let Expect::Nothing = expect {
+            self.precheck(&name, &expect).await?;
+        }
+
         // Or it would bring back the old bytes, if a put or a delete has come in between.
         let onto_itself = from == name;
         if onto_itself {
@@ -124,24 +139,26 @@ impl Archive {
             expect = Expect::Etag(source.etag.clone());
         }
 
-        let object = catalog::Object { modified: host::now(), multipart: None, ..source };
+        let modified = self.client.date_of_request().await?;
+        let (id, object) = (source.blob, catalog::Object { modified, multipart: None, ..source });
+        let naming = Naming { name, object: object.clone(), attributes, expect };
+        let reference = Reference::Name(naming.into());
+        let object = match self.client.commit_blob(CommitBlob { id, source: None, reference }).await
+        {
+            Err(client::Error::Denied(CatalogError::Unexpected)) if onto_itself => {
+                fail!(ServiceUnavailable, "the object was replaced meanwhile")
+            }
+            Err(gone @ client::Error::Denied(CatalogError::Deleted)) => return Ok(Err(gone)),
+            kept => kept?.object.unwrap_or(object),
+        };
         let mut result = CopyObjectResult {
             e_tag: etag(&object.etag),
             last_modified: Some(object.modified.into()),
             ..Default::default()
         };
         checksum::fill(fields!(result &mut), object.checksum.as_ref());
-        let id = object.blob;
-        let reference = Reference::Name(Naming { name, object, attributes, expect }.into());
-        match self.client.commit_blob(CommitBlob { id, source: None, reference }).await {
-            Err(client::Error::Denied(CatalogError::Unexpected)) if onto_itself => {
-                fail!(ServiceUnavailable, "the object was replaced meanwhile")
-            }
-            Err(gone @ client::Error::Denied(CatalogError::Deleted)) => return Ok(Err(gone)),
-            kept => _ = kept?,
-        }
         let output = CopyObjectOutput { copy_object_result: Some(result), ..Default::default() };
-        Ok(Ok(about(id, output)))
+        Ok(Ok(about(object.blob, output)))
     }
 
     pub async fn delete_object(

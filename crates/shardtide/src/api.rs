@@ -13,8 +13,10 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, future::select_ok};
 use parking_lot::Mutex;
-use protocol::{Cause, report::Status};
-use reqwest::{Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url};
+use protocol::{Cause, catalog::Since, report::Status};
+use reqwest::{
+    Certificate, Client, Method, RequestBuilder, Response, StatusCode, Url, header::AUTHORIZATION,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
@@ -272,7 +274,28 @@ pub struct Problem {
 
 /// Sends a request. Any answer but success is an error, with the gateway's own words.
 pub async fn send(request: RequestBuilder) -> Result<Response> {
-    success(request.send().await.map_err(cut_off)?).await
+    success(dated(request).await?.send().await.map_err(cut_off)?).await
+}
+
+/// Gives an edit the ledger's time, so that it undoes no later one if it is given up and arrives all
+/// the same. The next try may be another process's. A part needs none, since its bytes never differ.
+async fn dated(request: RequestBuilder) -> Result<RequestBuilder> {
+    let (http, request) = request.build_split();
+    let request = request?;
+    let is_edit = !request.method().is_safe() && !request.url().path().contains("/parts/");
+    let base = request.url().as_str().rsplit_once("/v1/").filter(|_| is_edit);
+    let ask = base.zip(request.headers().get(AUTHORIZATION)).map(|((base, _), token)| {
+        http.get(format!("{base}/v1/since")).header(AUTHORIZATION, token)
+    });
+    let request = RequestBuilder::from_parts(http, request);
+    let Some(ask) = ask else { return Ok(request) };
+    let answer = ask.send().await.map_err(cut_off)?;
+    // It is a cluster of an earlier version.
+    if answer.status() == StatusCode::NOT_FOUND {
+        return Ok(request);
+    }
+    let Since { since } = json(success(answer).await?).await?;
+    Ok(request.header(Since::HEADER, since.to_string()))
 }
 
 pub async fn success(response: Response) -> Result<Response> {

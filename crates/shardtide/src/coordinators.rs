@@ -6,12 +6,12 @@ use anyhow::Result;
 use client::Client;
 use protocol::{
     Call,
-    catalog::{Edit, Idempotent, NewKey},
+    catalog::{Edit, GetStamp, Idempotent, NewKey, Order, Requester, Stamp},
 };
 use tokio::time::sleep;
 use wire::{AnyOf, Network};
 
-use crate::{retry::RetryDeadline, roles::secret};
+use crate::{failure::may_pass, retry::RetryDeadline, roles::secret};
 
 /// For a coordinator to reach its ledger.
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -25,8 +25,20 @@ impl Coordinators {
     }
 
     pub async fn command<E: Edit>(&self, command: E, timeout: Duration) -> Result<E::Outcome> {
-        let key = self.ask(&NewKey {}, timeout).await?;
-        Ok(self.ask(&Idempotent(key, command, None), timeout).await??)
+        Ok(self.ask(&self.begin(command, timeout).await?, timeout).await??)
+    }
+
+    /// A command that is held up on its way must undo no later one.
+    async fn begin<E: Edit>(&self, command: E, timeout: Duration) -> Result<Idempotent<E>> {
+        match self.ask(&GetStamp { is_exact: true }, timeout).await {
+            Ok(Stamp { key, .. }) => {
+                let requester = Requester { token: None, order: Some(Order::since(key)) };
+                Ok(Idempotent(key, command, Some(requester)))
+            }
+            Err(error) if may_pass(&error) => Err(error),
+            // It is a coordinator of an earlier version.
+            Err(_) => Ok(Idempotent(self.ask(&NewKey {}, timeout).await?, command, None)),
+        }
     }
 
     pub async fn ask<C: Call>(&self, call: &C, timeout: Duration) -> Result<C::Reply> {
@@ -50,7 +62,7 @@ pub async fn command_and_save<E: Edit>(
 ) -> Result<E::Outcome> {
     let network = Network::new(&secret::read(secret_file)?);
     let coordinators = Coordinators(AnyOf::new(&network, addresses));
-    let edit = Idempotent(coordinators.ask(&NewKey {}, LEDGER_TIMEOUT).await?, command, None);
+    let edit = coordinators.begin(command, LEDGER_TIMEOUT).await?;
     let outcome = coordinators.ask(&edit, LEDGER_TIMEOUT).await??;
     // It is never run, so it passes for no gateway, and it takes none of that memory.
     let client = Client::new(network, addresses, 1 << 28);

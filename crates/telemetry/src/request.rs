@@ -5,11 +5,13 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family},
     registry::Registry,
 };
-use protocol::{Cause, TokenHash};
+use protocol::{Cause, IdempotencyKey, TokenHash, catalog::Attempt};
+use tokio::time::Instant;
 use tracing::{Instrument, Span};
 
 /// A client chooses the path, and must not choose how long the log's lines are.
@@ -35,6 +37,23 @@ impl RefusedUploads {
     }
 }
 
+/// What is known of when a client sent a request, for keeping its edits in order (rule 9).
+pub struct Origin {
+    pub began: Instant,
+    /// The ledger's time before it was sent, if the client gives that.
+    pub since: Option<IdempotencyKey>,
+    pub attempt: Option<Attempt>,
+    /// That of its last byte, as far as the gateway can tell.
+    pub arrival: Mutex<Arrival>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub at: Instant,
+    /// The last that the gateway had heard of the ledger's time.
+    pub heard: Option<IdempotencyKey>,
+}
+
 /// It goes with the task that serves the request, since errors become answers in places that
 /// are given nothing of the request, such as the S3 library's check of a key.
 #[derive(Clone)]
@@ -42,6 +61,7 @@ pub struct RequestContext {
     id: Arc<str>,
     span: Span,
     token: Arc<OnceLock<TokenHash>>,
+    origin: Arc<OnceLock<Origin>>,
     /// If it is an upload.
     refusals: Option<RefusedUploads>,
 }
@@ -53,7 +73,13 @@ impl RequestContext {
         let path = &path[..path.floor_char_boundary(LOGGED_PATH)];
         // At this level, every line that is logged at all has it.
         let span = tracing::error_span!("request", %id, %method, %path);
-        RequestContext { id: id.into(), span, token: Arc::default(), refusals }
+        RequestContext {
+            id: id.into(),
+            span,
+            token: Arc::default(),
+            origin: Arc::default(),
+            refusals,
+        }
     }
 
     /// That of the request which this task is serving.
@@ -76,6 +102,14 @@ impl RequestContext {
 
     pub fn set_token(&self, token: TokenHash) {
         self.token.get_or_init(|| token);
+    }
+
+    pub fn origin(&self) -> Option<&Origin> {
+        self.origin.get()
+    }
+
+    pub fn set_origin(&self, origin: Origin) {
+        self.origin.get_or_init(|| origin);
     }
 
     /// Does some work as part of this request.

@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Coordinator,
     catalog::Reply,
-    idempotency::{answer, apply_once},
+    idempotency::{Guard, answer},
 };
 
 const CLAIM_EVERY: Duration = Duration::from_secs(1);
@@ -73,8 +73,8 @@ impl Coordinator {
     }
 
     pub(crate) async fn start_fsck(self: Arc<Self>, call: Idempotent<StartFsck>) -> Reply<u32> {
-        let (Idempotent(key, StartFsck { scope }, token), worker) = (call, self.fscks.worker);
-        let mut prefetches = vec![Prefetch::answer_to(key)];
+        let (guard, scope, worker) = (Guard::of(&call), call.1.scope, self.fscks.worker);
+        let mut prefetches = guard.prefetches();
         if let FsckScope::Blobs(ids) = &scope {
             if ids.len() > PAGE {
                 return Err(RpcError::Invalid(format!("an fsck may name at most {PAGE} blobs")));
@@ -82,7 +82,7 @@ impl Coordinator {
             prefetches.extend(ids.iter().copied().map(Prefetch::blob));
         }
         let started = self.ledger.transact(prefetches, move |txn| {
-            apply_once(txn, key, token, move |txn| start(txn, scope, worker).boxed()).boxed()
+            guard.apply_once(txn, move |txn| start(txn, scope, worker).boxed()).boxed()
         });
         let started = answer(started.await)?;
         self.fscks.started.notify_one();
@@ -90,13 +90,10 @@ impl Coordinator {
     }
 
     pub(crate) async fn cancel_fsck(self: Arc<Self>, call: Idempotent<CancelFsck>) -> Reply<()> {
-        let id = call.1.id;
-        let cancelled = self.ledger.transact(vec![Prefetch::fsck(id)], move |txn| {
-            Box::pin(async move {
-                let mut row = txn.fsck(id).await?;
-                (row.job.state, row.job.ended) = (FsckState::Cancelled, Some(host::now().into()));
-                txn.save_fsck(&row, None, &[]).await.map(drop)
-            })
+        let (guard, id) = (Guard::of(&call), call.1.id);
+        let prefetches = [guard.prefetches(), vec![Prefetch::fsck(id)]].concat();
+        let cancelled = self.ledger.transact(prefetches, move |txn| {
+            guard.apply_once(txn, move |txn| cancel(txn, id).boxed()).boxed()
         });
         Ok(answer(cancelled.await)?)
     }
@@ -122,6 +119,12 @@ impl Coordinator {
     async fn fsck_row(&self, id: u32) -> ledger::Result<FsckRow> {
         self.ledger.transact(vec![Prefetch::fsck(id)], move |txn| txn.fsck(id).boxed()).await
     }
+}
+
+async fn cancel(txn: &mut Txn, id: u32) -> ledger::Result<()> {
+    let mut row = txn.fsck(id).await?;
+    (row.job.state, row.job.ended) = (FsckState::Cancelled, Some(host::now().into()));
+    txn.save_fsck(&row, None, &[]).await.map(drop)
 }
 
 async fn start(txn: &mut Txn, mut scope: FsckScope, worker: i64) -> ledger::Result<u32> {

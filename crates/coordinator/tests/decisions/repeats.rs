@@ -14,6 +14,7 @@ on_both_databases!(
     a_late_copy_of_an_upload_restores_no_hold,
     a_late_copy_of_a_command_undoes_no_later_one,
     a_late_copy_of_a_revocation_spares_the_next_token_of_that_name,
+    a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_nothing,
     a_command_that_was_refused_stays_refused,
     a_revoked_token_gets_its_old_answers_and_changes_nothing_more,
     a_revoked_token_starts_no_change,
@@ -69,6 +70,33 @@ async fn a_late_copy_of_a_revocation_spares_the_next_token_of_that_name(db: &Scr
     b.ask(&revoke).await.unwrap();
     let access = a.ask(&Watch { known: CommitNumber(0), at_once: true }).await.unwrap().access;
     assert_eq!((access.check("old"), access.check("new")), (None, Some(&ada())));
+}
+
+async fn begin<E: Edit>(desk: &Desk, edit: E) -> Idempotent<E> {
+    let Stamp { key, .. } = desk.ask(&GetStamp { is_exact: true }).await;
+    // The ledger's clock counts milliseconds.
+    tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    Idempotent(key, edit, Some(Requester { token: None, order: Some(Order::since(key)) }))
+}
+
+async fn a_call_that_was_held_up_passes_no_later_edit_even_one_that_changed_nothing(db: &Scratch) {
+    let [a, b] = cluster(db, NEVER).await;
+    let holder = || "editor".to_owned();
+    let hold = || CommitBlob { id: BLOB, source: None, reference: Reference::Hold(holder()) };
+    let (drop_own, drop_all) = (DropHolds(BLOB, Some(holder())), DropHolds(BLOB, None));
+    let (late_drop, late_drop_of_all) =
+        (begin(&a, drop_own.clone()).await, begin(&a, drop_all).await);
+    let like = begin(&a, hold()).await;
+    a.ask(&a.gateway().await.record(0, BLOB, &[0])).await.unwrap();
+    assert_eq!(b.ask(&late_drop).await.unwrap_err(), CatalogError::Overtaken);
+    assert_eq!(b.ask(&late_drop_of_all).await.unwrap_err(), CatalogError::Overtaken);
+    b.ask(&like).await.expect("one hold undoes no other");
+
+    a.ask(&begin(&a, drop_own.clone()).await).await.unwrap();
+    let late_hold = begin(&a, hold()).await;
+    a.ask(&begin(&a, drop_own).await).await.unwrap();
+    assert_eq!(b.ask(&late_hold).await.unwrap_err(), CatalogError::Overtaken);
+    assert!(a.ask(&GetReferences(BLOB)).await.unwrap().holds.is_empty());
 }
 
 async fn a_command_that_was_refused_stays_refused(db: &Scratch) {

@@ -568,7 +568,7 @@ mod tests {
                 shards: vec![Shard(node.0 as u16)],
                 lacks_primary: StripeSet::new(),
                 lacks_secondary: lacks.iter().copied().map(StripeNumber).collect(),
-                is_salvaging: false,
+                ..Holding::default()
             };
             let (peer, peer_health, told) =
                 (network.peer("nowhere"), PeerHealth::Sound.into(), None.into());

@@ -228,7 +228,7 @@ async fn an_upload_that_waits_for_a_hung_disk_goes_on_when_that_is_replaced() {
 /// The nodes are too few to save the edit.
 async fn retire(client: &Client, name: &str) -> Idempotent<Retire> {
     let key = client.call(&NewKey {}).await.unwrap();
-    client::as_requested(key, Retire { names: vec![name.into()], undo: false })
+    Idempotent(key, Retire { names: vec![name.into()], undo: false }, None)
 }
 
 /// An upload has given up on a frozen holder, and so needs one whose disk hangs. Once the cluster
@@ -532,7 +532,15 @@ async fn an_fsck_outlives_its_coordinator_and_another_can_be_cancelled() {
     client.edit(CreateBucket(Bucket { name: bucket(), created: now })).await.unwrap();
     let names = stream::iter(0..2100).for_each_concurrent(200, async |key| {
         let (blob, etag, key) = (blob_id(), String::new(), format!("{key}"));
-        let object = Object { blob, size: 0, etag, checksum: None, modified: now, multipart: None };
+        let object = Object {
+            blob,
+            size: 0,
+            etag,
+            checksum: None,
+            modified: now,
+            multipart: None,
+            named: None,
+        };
         let (name, attributes) = (Name { bucket: bucket(), key }, Attributes::default());
         let naming = Naming { name, object, attributes, expect: Expect::Anything };
         let reference = Reference::Name(naming.into());

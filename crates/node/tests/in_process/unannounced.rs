@@ -198,8 +198,15 @@ async fn a_put_whose_condition_holds_only_on_the_new_history_is_not_committed() 
         let client = Client::new(network(), coordinators, 1 << 28);
         client.refresh_view().await.unwrap();
         let (blob, etag) = (older(), String::new());
-        let object =
-            Object { blob, size: 1000, etag, checksum: None, modified: now, multipart: None };
+        let object = Object {
+            blob,
+            size: 1000,
+            etag,
+            checksum: None,
+            modified: now,
+            multipart: None,
+            named: None,
+        };
         let name = Name { bucket: "reels".into(), key: "master".into() };
         let naming =
             Naming { name, object, attributes: Default::default(), expect: Expect::Nothing };

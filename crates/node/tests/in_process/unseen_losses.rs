@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use client::Client;
-use futures::future::{join_all, try_join_all};
+use futures::{
+    TryStreamExt,
+    future::{join_all, try_join_all},
+};
 use protocol::{
     Axis, Code, Grant, Role, Stripe, TokenHash,
     catalog::Duplicate,
@@ -11,7 +14,8 @@ use protocol::{
     to_coordinator::{GrantToken, Lookup, View, Watch},
     to_node::Audit,
 };
-use store::Store;
+use rustix::io::Errno;
+use store::{Limits, Store};
 use tokio::{
     select,
     time::{sleep, timeout},
@@ -20,8 +24,8 @@ use tokio_util::sync::CancellationToken;
 use wire::{Network, Router};
 
 use crate::rig::{
-    ADVANCE, SECRET, await_status, change, formed, save, serve, start_coordinator, start_node,
-    with_stores,
+    ADVANCE, InMemory, SECRET, await_status, change, formed, save, serve, settings,
+    start_coordinator, start_node, with_stores,
 };
 
 async fn empty(stores: &[Store]) {
@@ -192,4 +196,41 @@ async fn a_blob_is_not_called_lost_because_the_view_calls_its_nodes_dead() {
     let gateway = gateway_that_sees(view, &direct[0]).await;
     let verdict = gateway.examine(id).await.unwrap();
     assert!(matches!(verdict, Duplicate::Readable), "{verdict:?}");
+}
+
+/// Their nodes go on running, with their indexes in memory, and their writes still work.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved() {
+    let fleet = InMemory::form(settings(Duration::from_secs(4)), Limits::FLASH).await;
+    let client = &fleet.client;
+    let id = save(client, vec![7; 100_000]).await;
+    fleet.nodes[..3].iter().for_each(|node| node.disk.state().fails_reads = Some(Errno::IO));
+    await_status(client, |status| status.margin_shards <= -2).await;
+    client.refresh_view().await.unwrap();
+
+    assert!(!client.health(id).await.unwrap().is_readable());
+    assert!(client.check_not_lost(id).await.is_err());
+    for bytes in [vec![7; 100_000], vec![8; 100_000]] {
+        let upload = async {
+            let mut upload = client.upload().await?;
+            upload.write(bytes.into()).await?;
+            upload.stage(None).await?.hold("editor".into()).await
+        };
+        assert!(upload.await.is_err());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_download_goes_on_with_the_copy_that_has_replaced_its_own() {
+    let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let _running = stop.clone().drop_guard();
+    let (stores, client) = with_stores(&dir, &stop).await;
+    let id = save(&client, vec![7; 100_000]).await;
+    let replaced = client.find(id).await.unwrap();
+    await_status(&client, |_| stores.iter().all(|store| !store.slices().is_empty())).await;
+    empty(&stores).await;
+    save(&client, vec![7; 100_000]).await;
+
+    let frames: Vec<_> = client.download(replaced, 0..100_000).try_collect().await.unwrap();
+    assert!(frames.concat() == [7; 100_000]);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
 
-use super::records::*;
+use super::{About, Requester, records::*};
 use crate::{
     Call, Certificate, ContentId, History, IdempotencyKey, Moment, MultipartId, Purpose, StripeId,
     TokenHash, UploadId,
@@ -50,6 +50,8 @@ pub enum CatalogError {
     Expired,
     #[error("the token has been revoked")]
     Revoked,
+    #[error("the request was held up, and would have undone a later edit; it has changed nothing")]
+    Overtaken,
 }
 
 impl CatalogError {
@@ -64,7 +66,7 @@ impl CatalogError {
 pub type Answer<T> = Result<T, CatalogError>;
 
 /// A change to the catalog, or an operator's command. It travels only inside an [`Idempotent`].
-pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait Edit: About + Serialize + DeserializeOwned + Send + Sync + 'static {
     const KIND: u8;
     /// It goes into the [record of edits](crate::edits), and its answer doesn't say in which commit.
     const NEEDS_SAVING: bool = false;
@@ -77,11 +79,14 @@ pub trait Edit: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub struct Idempotent<E>(
     pub IdempotencyKey,
     pub E,
-    /// The token that asks for it, which must still stand when it is applied.
-    pub Option<TokenHash>,
+    #[serde(with = "super::order")] pub Option<Requester>,
 );
 
 impl<E: Edit> Idempotent<E> {
+    pub fn requester(&self) -> Requester {
+        self.2.unwrap_or_default()
+    }
+
     /// For tests: only a ledger in its first hour takes it. Others need a [`NewKey`].
     pub fn new(edit: E) -> Idempotent<E> {
         Idempotent::by(None, edit)
@@ -89,7 +94,8 @@ impl<E: Edit> Idempotent<E> {
 
     /// For tests too.
     pub fn by(token: Option<TokenHash>, edit: E) -> Idempotent<E> {
-        Idempotent(IdempotencyKey::issue(Duration::ZERO, &History::default()), edit, token)
+        let key = IdempotencyKey::issue(Duration::ZERO, &History::default());
+        Idempotent(key, edit, Some(Requester { token, order: None }))
     }
 }
 
@@ -102,6 +108,7 @@ impl IdempotencyKey {
     pub fn issue(now: Duration, history: &History) -> IdempotencyKey {
         let mut key: [u8; 16] = rand::random();
         key[..4].copy_from_slice(&(now.as_secs() as u32).to_be_bytes());
+        key[4..6].copy_from_slice(&(now.subsec_millis() as u16).to_be_bytes());
         key[14..].copy_from_slice(&history.rebuild_tag());
         IdempotencyKey(key)
     }
@@ -111,8 +118,11 @@ impl IdempotencyKey {
     }
 
     pub fn issued(self) -> Duration {
-        let [a, b, c, d, ..] = self.0;
+        let [a, b, c, d, e, f, ..] = self.0;
+        // An earlier version's has any number there.
+        let millis = u16::from_be_bytes([e, f]) % 1000;
         Duration::from_secs(u32::from_be_bytes([a, b, c, d]).into())
+            + Duration::from_millis(millis.into())
     }
 }
 
@@ -224,7 +234,8 @@ pub struct Source {
 pub enum Duplicate {
     Unexamined,
     Readable,
-    /// The one that begins with this stripe. Another upload may have replaced it since.
+    /// The one that begins with this stripe is lost, or weaker than the new copy. Another upload
+    /// may have replaced it since.
     Lost(StripeId),
 }
 
@@ -272,6 +283,9 @@ pub struct CommittedBlob {
     /// For an upload that is referenced by a hold, unless this is a retry and the blob has gone
     /// since.
     pub certificate: Option<Certificate>,
+    /// For a name: its value, as the ledger has dated it.
+    #[serde(default)]
+    pub object: Option<Object>,
 }
 
 /// Drops one token's hold, or with `None` everybody's.

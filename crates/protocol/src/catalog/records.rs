@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
@@ -30,10 +30,52 @@ pub struct Object {
     pub size: u64,
     pub etag: String,
     pub checksum: Option<Checksum>,
-    /// By the clock of the gateway that wrote it. It is never used for ordering.
+    /// When its upload began, or the date of the name's last value if that is later.
     pub modified: SystemTime,
     /// The upload that it came from, by which a repeated completion is recognised.
     pub multipart: Option<MultipartId>,
+    /// The ledger fills it in. Earlier versions didn't.
+    #[serde(default)]
+    pub named: Option<Named>,
+}
+
+/// How an object came to have its name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Named {
+    pub at: SystemTime,
+    /// The name has had other bytes under the same date, as HTTP gives dates.
+    pub shares_date: bool,
+}
+
+fn second_of(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+impl Object {
+    /// Settles its date, as it takes the place of the name's `last` value. Dates that rose by a second
+    /// with each write would run into the future, and a sync would then skip newer files.
+    pub fn after(self, last: Option<&Object>, now: SystemTime) -> Object {
+        let modified = last.map_or(self.modified, |last| last.modified.max(self.modified));
+        let shares_date = last.is_some_and(|last| {
+            second_of(last.modified) == second_of(modified)
+                && (last.blob != self.blob || last.shares_date())
+        });
+        Object { modified, named: Some(Named { at: now, shares_date }), ..self }
+    }
+
+    /// If it does, its date doesn't tell it from an earlier value.
+    pub fn shares_date(&self) -> bool {
+        self.named.is_some_and(|named| named.shares_date)
+    }
+
+    /// Whether somebody who knows the name as of this date, to the second, may have another value.
+    pub fn has_changed_since(&self, date: SystemTime) -> bool {
+        let (known, modified) = (second_of(date), second_of(self.modified));
+        match known == modified {
+            true => self.shares_date(),
+            false => known < modified || self.named.is_some_and(|it| known < second_of(it.at)),
+        }
+    }
 }
 
 /// What an object's writer wants its readers to be told.

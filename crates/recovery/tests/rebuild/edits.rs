@@ -62,7 +62,15 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
             }
             let padding = if matches!(edit, Large(..)) { 64 << 10 } else { 2000 };
             let (blob, etag, modified) = (blob_id(blob), key.into(), SystemTime::UNIX_EPOCH);
-            let object = Object { blob, size: 1, etag, checksum: None, modified, multipart: None };
+            let object = Object {
+                blob,
+                size: 1,
+                etag,
+                checksum: None,
+                modified,
+                multipart: None,
+                named: None,
+            };
             let metadata = [("padding".into(), "x".repeat(padding))].into();
             let attributes = Attributes { metadata, ..Attributes::default() };
             txn.put_object(&name(key), &object, &attributes).await?

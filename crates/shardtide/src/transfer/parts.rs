@@ -76,10 +76,10 @@ pub async fn upload(
 pub async fn hold(api: &Api, id: ContentId) -> Result<Option<Saved>> {
     let held = async {
         let health: BlobHealth = api.get(&format!("/v1/blobs/{id}/health")).await?;
-        if health.is_readable() {
+        if health.is_safe() {
             api.tell(Method::PUT, &format!("/v1/blobs/{id}/hold"), &()).await?;
         }
-        anyhow::Ok(health.is_readable())
+        anyhow::Ok(health.is_safe())
     };
     match held.await {
         Ok(true) => {}

@@ -88,7 +88,7 @@ fn parts_that_were_lost_are_neither_listed_nor_certified() {
     let upload = Upload::new(&cluster);
     upload.send(1);
     upload.send(2);
-    empty(&cluster, 3);
+    empty(&cluster, 2);
     upload.send(3);
     assert_eq!(upload.listed(), [1, 2, 3], "they can be read");
 
@@ -106,6 +106,25 @@ fn parts_that_were_lost_are_neither_listed_nor_certified() {
     assert_eq!(upload.listed(), [3]);
     assert_eq!(cluster.run("put master").ok().trim(), upload.blob.id);
     cluster.read_back(&[upload.blob]);
+}
+
+#[test]
+fn beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe() {
+    let cluster = Cluster::up("");
+    let (small, large) = (Blob::random(10_000_000), Blob::random(25_000_000));
+    let upload = Upload::new(&cluster);
+    fs::write(cluster.path("large"), large.bytes()).unwrap();
+    cluster.put(&small);
+    cluster.put(&large);
+    (1..=3).for_each(|number| upload.send(number));
+    empty(&cluster, 4);
+    eventually("uploads work", || cluster.try_put(&Blob::random(9)).unwrap().status() == 201);
+
+    assert_try_later(upload.finish());
+    cluster.put(&small);
+    cluster.run("put large master").ok();
+    cluster.kill(&nodes(4..6));
+    cluster.read_back(&[small, large, upload.blob]);
 }
 
 /// It has fewer than f shards, but nobody can tell what it would bring back.
@@ -362,6 +381,11 @@ fn a_blob_that_status_names_as_lost_does_not_pass_for_saved() {
     assert_eq!(listed_as_lost(), [&*blob.id]);
     let head = "aws s3api head-object --bucket reels --key master";
     s3(&cluster, &format!("refused 503 {head}"));
+    let conditions = format!(
+        "refused 503 {head} --if-none-match '*'
+        refused ServiceUnavailable aws s3api put-object --bucket reels --key master --if-none-match '*'"
+    );
+    s3(&cluster, &conditions);
 
     // A sync neither skips it, nor puts an older file in the place of what may yet come back.
     let older = "mkdir old; head -c 100000 /dev/zero >old/master; touch -d 'last year' old/master";

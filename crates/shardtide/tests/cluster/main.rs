@@ -29,6 +29,7 @@ mod healing;
 mod housekeeping;
 mod joining;
 mod judged;
+mod late_edits;
 mod logs;
 mod lost_answers;
 mod lost_bytes;

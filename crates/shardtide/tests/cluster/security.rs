@@ -53,6 +53,7 @@ fn every_route_takes_its_role() {
         (Method::GET, &format!("{}/health", blob.path()), Role::Read),
         (Method::GET, "/v1/traffic", Role::Read),
         (Method::GET, "/v1/whoami", Role::Read),
+        (Method::GET, "/v1/since", Role::Read),
         (Method::PUT, "/v1/blobs", Role::Write),
         (Method::PUT, &blob.path(), Role::Write),
         (Method::POST, "/v1/epoch/advance", Role::Admin),

@@ -51,6 +51,7 @@ pub async fn make(
             Error::Denied(CatalogError::NoSuchPart) | Error::Invalid(_) | Error::WrongId { .. } => {
                 Outcome::Invalid
             }
+            Error::Denied(CatalogError::Overtaken) => Outcome::Unavailable,
             Error::Denied(_) => Outcome::Failed,
             _ => Outcome::Unavailable,
         };

@@ -38,7 +38,7 @@ async fn node_among(wrong: &[usize]) -> (Arc<Node>, Arc<Others>, Stripe, Roster)
             shards,
             lacks_primary: none.clone(),
             lacks_secondary: none,
-            is_salvaging: false,
+            ..Holding::default()
         }]
     };
     let peers = Router::new(others.clone())

@@ -1,0 +1,254 @@
+//! Telling the ledger since when an edit has been on its way (rule 9).
+//!
+//! An open connection doesn't show that a client is still waiting: a proxy may keep it. So a client
+//! is taken to wait only for a few seconds after its last byte. For that long an edit that has been
+//! overtaken begins again. Later it is made only if nothing has overtaken it since that byte.
+
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use protocol::{
+    IdempotencyKey,
+    catalog::{CatalogError, Edit, GetStamp, Idempotent, NewKey, Order, Requester, Stamp},
+};
+use telemetry::{Arrival, Origin, RequestContext};
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, Error, PAUSE, Result, lanes::Lane, with_retries};
+
+/// Less than any client's timeout by default, and more than it takes to save a last stripe.
+pub const CLIENT_WAITS_FOR: Duration = Duration::from_secs(8);
+
+/// How often a gateway asks for the ledger's time, and looks whether it has stood still.
+const TICK: Duration = Duration::from_millis(250);
+
+/// A longer gap is a pause of the process or its machine.
+const STOOD_STILL_AFTER: Duration = Duration::from_secs(2);
+
+/// What is read for this long after a pause may have lain in a socket all through it.
+const WAKING_TAKES: Duration = Duration::from_secs(3);
+
+/// For each time that an edit begins. The first may be overtaken only because its coordinator lags.
+const LEEWAYS_MS: [u64; 8] = [0, 0, 100, 200, 400, 800, 1600, 3200];
+
+/// The ledger's time, as this process has heard it.
+#[derive(Default)]
+pub struct Clock(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    heard: Option<(IdempotencyKey, Instant)>,
+    /// When the process last ran, if anything keeps watch.
+    ran: Option<Instant>,
+    /// The end of its last pause, and what it had heard before that.
+    woke: Option<Arrival>,
+}
+
+impl State {
+    fn wake(&mut self) {
+        self.woke = Some(self.arrival());
+    }
+
+    /// Whatever runs first after a pause has to notice it.
+    fn look_for_pause(&mut self) {
+        if self.ran.is_some_and(|ran| ran.elapsed() > STOOD_STILL_AFTER) {
+            self.ran = Some(Instant::now());
+            self.wake();
+        }
+    }
+
+    fn arrival(&self) -> Arrival {
+        let waking = self.woke.filter(|woke| woke.at.elapsed() < WAKING_TAKES);
+        let heard = waking.map_or(self.heard.map(|(key, _)| key), |woke| woke.heard);
+        Arrival { at: Instant::now(), heard }
+    }
+}
+
+impl Clock {
+    fn now(&self) -> parking_lot::MutexGuard<'_, State> {
+        let mut state = self.0.lock();
+        state.look_for_pause();
+        state
+    }
+
+    fn hear(&self, key: IdempotencyKey) {
+        let mut state = self.now();
+        // A machine's own clock may have stood still with it.
+        let has_leapt = |(last, at): (IdempotencyKey, Instant)| {
+            key.issued() > last.issued() + at.elapsed() + STOOD_STILL_AFTER
+        };
+        if state.heard.is_some_and(has_leapt) {
+            state.wake();
+        }
+        state.heard = Some((key, Instant::now()));
+    }
+
+    fn is_client_waiting(&self, arrival: Arrival) -> bool {
+        arrival.at.elapsed() < CLIENT_WAITS_FOR
+            && self.now().woke.is_none_or(|woke| arrival.at >= woke.at + WAKING_TAKES)
+    }
+}
+
+/// The times that one edit begins, each with a key of its own.
+pub struct Beginnings {
+    arrival: Arrival,
+    nth: usize,
+    is_last: bool,
+}
+
+impl Beginnings {
+    pub fn new() -> Beginnings {
+        let arrival = of_origin(|origin| Some(*origin.arrival.lock()));
+        let arrival = arrival.unwrap_or(Arrival { at: Instant::now(), heard: None });
+        Beginnings { arrival, nth: 0, is_last: false }
+    }
+
+    /// Whether the edit is to begin again after this outcome.
+    pub fn go_on<T>(&mut self, outcome: &Result<T>) -> bool {
+        let again = matches!(outcome, Err(Error::Denied(CatalogError::Overtaken))) && !self.is_last;
+        self.nth += usize::from(again);
+        again
+    }
+
+    fn order(&mut self, clock: &Clock, key: IdempotencyKey) -> Order {
+        let heard = *self.arrival.heard.get_or_insert(key);
+        let late = || (!clock.is_client_waiting(self.arrival)).then_some(heard);
+        let fixed = of_origin(|origin| origin.since).or_else(late);
+        self.is_last = fixed.is_some() || self.nth + 1 == LEEWAYS_MS.len();
+        Order {
+            since: fixed.unwrap_or(key),
+            leeway: Duration::from_millis(if fixed.is_some() { 0 } else { LEEWAYS_MS[self.nth] }),
+            attempt: of_origin(|origin| origin.attempt),
+        }
+    }
+}
+
+fn of_origin<T>(get: impl FnOnce(&Origin) -> Option<T>) -> Option<T> {
+    get(RequestContext::current()?.origin()?)
+}
+
+impl Client {
+    /// A gateway has to run this, for [`Client::arrival`].
+    pub async fn keep_time(&self) {
+        let watch = async {
+            loop {
+                self.clock.now().ran = Some(Instant::now());
+                sleep(TICK).await;
+            }
+        };
+        let ask = async {
+            loop {
+                sleep(if self.stamp(Lane::Upkeep, false).await.is_ok() { TICK } else { PAUSE })
+                    .await;
+            }
+        };
+        tokio::join!(watch, ask);
+    }
+
+    /// For bytes that have just been read from a client.
+    pub fn arrival(&self) -> Arrival {
+        self.clock.now().arrival()
+    }
+
+    /// Whether the current request's client says that it has tried before.
+    pub fn is_retry(&self) -> bool {
+        of_origin(|origin| origin.attempt).is_some_and(|attempt| attempt.number > 1)
+    }
+
+    /// The ledger's time, which no edit that has been answered is later than.
+    pub async fn exact_stamp(&self, is_for_operator: bool) -> Result<Option<Stamp>> {
+        self.stamp(if is_for_operator { Lane::Revocations } else { Lane::Other }, true).await
+    }
+
+    /// When the current request began, by a coordinator's clock.
+    pub async fn date_of_request(&self) -> Result<SystemTime> {
+        let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
+        let now = stamp.map_or_else(host::now, |stamp| stamp.date);
+        let taken = of_origin(|origin| Some(origin.began.elapsed())).unwrap_or_default();
+        Ok(now.checked_sub(taken).unwrap_or(now))
+    }
+
+    /// A coordinator of an earlier version gives none, and takes no [`Order`].
+    async fn stamp(&self, lane: Lane, is_exact: bool) -> Result<Option<Stamp>> {
+        match self.coordinators.call(lane, &GetStamp { is_exact }).await {
+            Err(Error::Invalid(_)) => Ok(None),
+            stamp => Ok(Some(stamp?).inspect(|stamp| self.clock.hear(stamp.key))),
+        }
+    }
+
+    /// Begins an edit for the current request, and waits for the ledger if that is away.
+    pub(crate) async fn begin<E: Edit>(
+        &self,
+        beginnings: &mut Beginnings,
+        edit: E,
+    ) -> Result<Idempotent<E>> {
+        let stamp = with_retries(|| self.stamp(Lane::Keys, false)).await?;
+        let key = match stamp {
+            Some(stamp) => stamp.key,
+            None => self.call_with_retries(&NewKey {}).await?,
+        };
+        Ok(requested(key, edit, stamp.map(|_| beginnings.order(&self.clock, key))))
+    }
+
+    /// Begins an operator's command, once. It is overtaken only by one that was given meanwhile.
+    pub async fn begin_command<E: Edit>(&self, command: E) -> Result<Idempotent<E>> {
+        let mut beginnings = Beginnings::new();
+        let stamp = self.exact_stamp(true).await?;
+        let key = match stamp {
+            Some(stamp) => stamp.key,
+            None => self.call(&NewKey {}).await?,
+        };
+        Ok(requested(key, command, stamp.map(|_| beginnings.order(&self.clock, key))))
+    }
+}
+
+/// An edit in the name of the current request's token, which the ledger checks as it applies it.
+fn requested<E>(key: IdempotencyKey, edit: E, order: Option<Order>) -> Idempotent<E> {
+    let token = RequestContext::current().and_then(|request| request.token());
+    Idempotent(key, edit, Some(Requester { token, order }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(seconds: u64) -> IdempotencyKey {
+        IdempotencyKey::issue(Duration::from_secs(seconds), &Default::default())
+    }
+
+    /// The time that an edit gives, and whether it may begin again.
+    fn order_of(clock: &Clock, arrival: Arrival, now: u64) -> (u64, bool) {
+        let mut beginnings = Beginnings { arrival, nth: 0, is_last: false };
+        clock.hear(at(now));
+        (beginnings.order(clock, at(now)).since.issued().as_secs(), !beginnings.is_last)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_edit_begins_again_only_soon_after_its_last_byte() {
+        let clock = Clock::default();
+        clock.hear(at(100));
+        let arrival = clock.now().arrival();
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(order_of(&clock, arrival, 102), (102, true));
+        sleep(CLIENT_WAITS_FOR).await;
+        assert_eq!(order_of(&clock, arrival, 110), (100, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_is_read_after_a_pause_is_from_before_it_even_if_the_machines_clock_stood_still() {
+        for by_own_clock in [60, 0] {
+            let clock = Clock::default();
+            clock.hear(at(100));
+            clock.now().ran = Some(Instant::now());
+            sleep(Duration::from_secs(by_own_clock)).await;
+            let first = clock.now().arrival();
+            assert_eq!(order_of(&clock, first, 160), (100, false));
+            let second = clock.now().arrival();
+            assert_eq!(order_of(&clock, second, 160), (100, false));
+            clock.now().ran = None;
+            sleep(WAKING_TAKES).await;
+            let later = clock.now().arrival();
+            assert_eq!(order_of(&clock, later, 163), (163, true));
+        }
+    }
+}

@@ -1,0 +1,347 @@
+//! Keeping an edit from passing a later one (rule 9).
+//!
+//! A request may be held up anywhere, until its client has tried again and gone on to other edits.
+//! So each edit says since when it has been on its way, and the ledger refuses it if what it is
+//! about has been edited since. The tries of one call that have an ID take effect only once.
+
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
+
+use super::*;
+use crate::{
+    ContentId, IdempotencyKey, MultipartId, Purpose, TokenHash,
+    fsck::{CancelFsck, StartFsck},
+    to_coordinator::{GrantToken, Maintain, Retire, RevokeToken, SetRepairRate},
+};
+
+/// Asks for a [`Stamp`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetStamp {
+    /// It takes a transaction, so that no edit that has been answered is later than the stamp.
+    pub is_exact: bool,
+}
+
+impl crate::Call for GetStamp {
+    const KIND: u8 = 99;
+    const PURPOSE: Purpose = Purpose::Control;
+    type Reply = Stamp;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamp {
+    /// As from [`NewKey`], so it has the ledger's time.
+    pub key: IdempotencyKey,
+    /// The coordinator's wall clock.
+    pub date: SystemTime,
+}
+
+/// The ledger's time, for a client to send with its next edit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Since {
+    pub since: IdempotencyKey,
+}
+
+impl Since {
+    pub const HEADER: &str = "shardtide-since";
+}
+
+/// Who asks for an edit, and when they did.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Requester {
+    /// It must still stand when the edit is applied.
+    pub token: Option<TokenHash>,
+    /// Earlier versions give none.
+    pub order: Option<Order>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Order {
+    /// A key that was issued while the client was still waiting for this edit.
+    pub since: IdempotencyKey,
+    /// Edits up to this much later may be passed, so that no writer of a busy name starves.
+    pub leeway: Duration,
+    pub attempt: Option<Attempt>,
+}
+
+impl Order {
+    pub fn since(since: IdempotencyKey) -> Order {
+        Order { since, leeway: Duration::ZERO, attempt: None }
+    }
+}
+
+/// One try of a call that its client repeats by itself, as AWS's SDKs do.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The client chooses it, so it counts only with the token and the edit: see [`Note::of_call`].
+    pub call: [u8; 32],
+    /// From 1.
+    pub number: u32,
+}
+
+/// Names something that the ledger remembers for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Note(pub [u8; 32]);
+
+impl Note {
+    fn of(kind: &str, fields: &[&[u8]]) -> Note {
+        let mut hasher = blake3::Hasher::new();
+        for field in [kind.as_bytes()].iter().chain(fields) {
+            hasher.update(&(field.len() as u64).to_be_bytes()).update(field);
+        }
+        Note(hasher.finalize().into())
+    }
+
+    /// What has come of a call's tries.
+    pub fn of_call<E: Edit>(attempt: Attempt, token: Option<TokenHash>, edit: &E) -> Option<Note> {
+        let (content, token) = (edit.content()?, token.map_or([0; 32], |token| token.0));
+        let subjects = Vec::from_iter(edit.subjects().edited.iter().flat_map(|note| note.0));
+        Some(Note::of("call", &[&attempt.call, &token, &[E::KIND], &subjects, &content]))
+    }
+
+    /// The last value of a name that has been deleted.
+    pub fn of_deleted(name: &Name) -> Note {
+        Note::of("deleted", &[name.bucket.as_bytes(), name.key.as_bytes()])
+    }
+
+    /// The object that an upload in parts has made.
+    pub fn of_completed(upload: MultipartId, name: &Name) -> Note {
+        Note::of("completed", &[&upload.0, name.bucket.as_bytes(), name.key.as_bytes()])
+    }
+
+    fn of_name(bucket: &str, key: &str) -> Note {
+        Note::of("name", &[bucket.as_bytes(), key.as_bytes()])
+    }
+
+    /// With no holder, of any.
+    fn of_hold(kind: &str, blob: ContentId, holder: Option<&str>) -> Note {
+        Note::of(kind, &Vec::from_iter([&blob.0[..]].into_iter().chain(holder.map(str::as_bytes))))
+    }
+}
+
+/// What an edit is about. Each note has the time of the last edit of one thing.
+#[derive(Default)]
+pub struct Subjects {
+    pub edited: Vec<Note>,
+    /// The edit would undo any of these that came after it.
+    pub undone: Vec<Note>,
+}
+
+impl Subjects {
+    fn all(notes: impl IntoIterator<Item = Note>) -> Subjects {
+        let edited = Vec::from_iter(notes);
+        Subjects { undone: edited.clone(), edited }
+    }
+
+    fn named(kind: &str, names: &[impl AsRef<str>]) -> Subjects {
+        Subjects::all(names.iter().map(|name| Note::of(kind, &[name.as_ref().as_bytes()])))
+    }
+}
+
+/// Every edit has to say what it is about, so that none goes round the rule.
+pub trait About {
+    fn subjects(&self) -> Subjects;
+
+    /// What else the tries of one call have in common, if a later one can be given the outcome of an
+    /// earlier.
+    fn content(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Whether it can rightly take longer than notes are kept. Only one of its tries can take effect.
+    fn may_take_hours(&self) -> bool {
+        false
+    }
+}
+
+impl About for CommitBlob {
+    fn subjects(&self) -> Subjects {
+        match &self.reference {
+            Reference::Name(it) => Subjects::all([Note::of_name(&it.name.bucket, &it.name.key)]),
+            // One hold doesn't undo another, so uploads of the same bytes never refuse each other.
+            Reference::Hold(holder) => {
+                let both =
+                    |kind| [Some(&**holder), None].map(|it| Note::of_hold(kind, self.id, it));
+                Subjects { edited: both("held").into(), undone: both("dropped").into() }
+            }
+        }
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        match &self.source {
+            // A copy's source may have another value by its next try.
+            None => Some(vec![]),
+            Some(Source { multipart: None, .. }) => Some(self.id.0.into()),
+            Some(_) => None,
+        }
+    }
+
+    fn may_take_hours(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.multipart.is_some())
+    }
+}
+
+impl About for DropHolds {
+    fn subjects(&self) -> Subjects {
+        let note = |kind| vec![Note::of_hold(kind, self.0, self.1.as_deref())];
+        Subjects { edited: note("dropped"), undone: note("held") }
+    }
+}
+
+impl About for DeleteObjects {
+    fn subjects(&self) -> Subjects {
+        // A longer list is refused.
+        let keys = self.keys.iter().take(DeleteObjects::MOST_KEYS);
+        Subjects::all(keys.map(|(key, _)| Note::of_name(&self.bucket, key)))
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(vec![])
+    }
+}
+
+impl About for CreateBucket {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("bucket", &[&self.0.name])
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(vec![])
+    }
+}
+
+impl About for DeleteBucket {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("bucket", &[&self.0])
+    }
+
+    fn content(&self) -> Option<Vec<u8>> {
+        Some(vec![])
+    }
+}
+
+impl About for BeginMultipart {
+    /// It comes before every part of an upload by ID, and undoes nothing.
+    fn subjects(&self) -> Subjects {
+        Subjects { edited: vec![Note::of("upload", &[&self.0.id.0])], undone: vec![] }
+    }
+}
+
+impl About for AbortMultipart {
+    fn subjects(&self) -> Subjects {
+        Subjects::all([Note::of("upload", &[&self.0.0])])
+    }
+}
+
+impl About for AddPart {
+    fn subjects(&self) -> Subjects {
+        Subjects::all([Note::of("part", &[&self.multipart.0, &self.part.number.to_be_bytes()])])
+    }
+}
+
+impl About for ChangeRetention {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("setting", &["retention"])
+    }
+}
+
+impl About for SetRepairRate {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("setting", &["repair rate"])
+    }
+}
+
+impl About for Retire {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("retirement", &self.names)
+    }
+}
+
+impl About for Maintain {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("maintenance", &self.names)
+    }
+}
+
+impl About for GrantToken {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("token", &[&self.grant.name])
+    }
+}
+
+impl About for RevokeToken {
+    fn subjects(&self) -> Subjects {
+        Subjects::named("token", &[&self.0])
+    }
+}
+
+impl About for StartFsck {
+    fn subjects(&self) -> Subjects {
+        Subjects { edited: vec![], undone: vec![Note::of("cancelled an fsck", &[])] }
+    }
+}
+
+impl About for CancelFsck {
+    /// A job's number is never given again.
+    fn subjects(&self) -> Subjects {
+        Subjects { edited: vec![Note::of("cancelled an fsck", &[])], undone: vec![] }
+    }
+}
+
+/// Earlier versions have an `Option<TokenHash>` here, which is encoded as the first two are.
+#[derive(Serialize, Deserialize)]
+enum Encoded {
+    Nobody,
+    Token(TokenHash),
+    Ordered(Requester),
+}
+
+pub(super) fn serialize<S: Serializer>(it: &Option<Requester>, to: S) -> Result<S::Ok, S::Error> {
+    match it.unwrap_or_default() {
+        Requester { token, order: None } => token.map_or(Encoded::Nobody, Encoded::Token),
+        ordered => Encoded::Ordered(ordered),
+    }
+    .serialize(to)
+}
+
+pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Option<Requester>, D::Error> {
+    Ok(match Encoded::deserialize(from)? {
+        Encoded::Nobody => None,
+        Encoded::Token(token) => Some(Requester { token: Some(token), order: None }),
+        Encoded::Ordered(requester) => Some(requester),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        encoding::{decode, encode},
+        to_coordinator::{OnBehalf, Operator},
+    };
+
+    #[test]
+    fn an_edit_with_no_order_is_encoded_as_earlier_versions_have_it() {
+        #[derive(Serialize)]
+        struct Earlier(IdempotencyKey, RevokeToken, Option<TokenHash>);
+        /// A value that ends a struct is encoded differently.
+        #[derive(Serialize, Deserialize)]
+        struct Last<T> {
+            call: T,
+        }
+        for token in [None, Some(TokenHash::of("secret"))] {
+            let edit = Idempotent::by(token, RevokeToken("ada".into()));
+            let earlier = || Earlier(edit.0, edit.1.clone(), token);
+            let by = || Operator { token: "admin".into(), request: None, hash: None };
+            assert_eq!(encode(&edit), encode(&earlier()));
+            assert_eq!(encode(&OnBehalf(by(), &edit)), encode(&OnBehalf(by(), earlier())));
+            assert_eq!(encode(&Last { call: &edit }), encode(&Last { call: earlier() }));
+            let read: Last<Idempotent<RevokeToken>> =
+                decode(&encode(&Last { call: earlier() })).unwrap();
+            assert_eq!(read.call.requester().token, token);
+        }
+    }
+}

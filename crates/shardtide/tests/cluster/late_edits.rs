@@ -1,0 +1,115 @@
+//! Requests that are held up until their clients have tried again, and have gone on to other edits.
+
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use reqwest::Method;
+
+use crate::harness::{Blob, Cluster, SMALL, shell};
+
+fn status_on(mut socket: &TcpStream) -> String {
+    let mut line = [0; 12];
+    socket.read_exact(&mut line).unwrap();
+    String::from_utf8_lossy(&line[9..]).into()
+}
+
+#[test]
+fn writers_that_retry_are_linearizable_by_their_calls() {
+    let cluster = Cluster::up(&format!("{SMALL} --gateways 2"));
+    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+    let pid = cluster.process("gateway-0").pid;
+    shell(&cluster, &format!("python3 -B '{tests}/retries.py' {pid}"));
+}
+
+/// Its client sends nothing by which the request could be told from a new one.
+#[test]
+fn a_gateway_that_was_paused_undoes_nothing_with_what_waited_in_its_sockets() {
+    let (cluster, blob) = (Cluster::up(&format!("{SMALL} --gateways 2")), Blob::random(10));
+    let (listing, paused) = (cluster.listing(), ["gateway-0".to_owned()]);
+    cluster.put(&blob);
+    cluster.use_gateway(1);
+    cluster.freeze(&paused);
+    let mut late = TcpStream::connect(listing.address(0)).unwrap();
+    let head = format!("host: x\r\nauthorization: Bearer {}", listing.token);
+    write!(late, "DELETE {} HTTP/1.1\r\n{head}\r\n\r\n", blob.path()).unwrap();
+    thread::sleep(Duration::from_secs(3));
+    assert_eq!(cluster.request(Method::DELETE, &blob.path()).send().unwrap().status(), 200);
+    cluster.put(&blob);
+
+    cluster.thaw(&paused);
+    assert_eq!(status_on(&late), "503");
+    assert!(cluster.run(&format!("stat {}", blob.id)).ok().contains("held by"));
+}
+
+/// A relay that passes reads on. It keeps any other request, and hangs up on its client.
+fn keeping_edits(gateway: String) -> (String, mpsc::Receiver<Vec<u8>>) {
+    let (listener, (keep, kept)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let Ok(mut far) = TcpStream::connect(&gateway) else { continue };
+            let (mut from, mut to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+            let keep = keep.clone();
+            thread::spawn(move || {
+                let (mut buffer, mut edit) = (vec![0; 64 << 10], vec![]);
+                while let Ok(len @ 1..) = near.read(&mut buffer) {
+                    if edit.is_empty() && buffer.starts_with(b"GET ") {
+                        far.write_all(&buffer[..len]).ok();
+                    } else {
+                        edit.extend(&buffer[..len]);
+                        let text = String::from_utf8_lossy(&edit);
+                        if text
+                            .find("\r\n\r\n")
+                            .is_some_and(|end| edit.len() >= end + 4 + length(&text))
+                        {
+                            keep.send(edit).ok();
+                            break;
+                        }
+                    }
+                }
+                near.shutdown(Shutdown::Both).ok();
+            });
+        }
+    });
+    (url, kept)
+}
+
+fn length(request: &str) -> usize {
+    let value = request.lines().find_map(|line| line.strip_prefix("content-length: "));
+    value.map_or(0, |value| value.parse().unwrap())
+}
+
+#[test]
+fn a_command_that_was_given_up_undoes_nothing_wherever_it_was_held_up() {
+    let (cluster, blob) = (Cluster::up("--nodes 5 --shards 4 --tolerate 1"), Blob::random(10));
+    let gateway = cluster.listing().address(0).to_string();
+    let (relay, kept) = keeping_edits(gateway.clone());
+    fs::write(cluster.path("master"), blob.bytes()).unwrap();
+    let (rm, restore) = (&*format!("rm {}", blob.id), &*format!("restore {}", blob.id));
+    cluster.operate("token create ada").ok();
+    for (first, then) in [
+        ("put master --retry-for 0s", rm),
+        (rm, restore),
+        (&format!("{rm} --all"), "put master"),
+        (restore, rm),
+        ("retention --grace 1m", "retention --grace 1h"),
+        ("token revoke ada", "token create ada"),
+        ("repair-rate 1KB", "repair-rate auto"),
+        ("retire node-0", "retire node-0 --undo"),
+    ] {
+        assert_eq!(cluster.run(&format!("{first} --endpoint {relay}")).code, 75, "{first}");
+        let request = kept.recv().unwrap();
+        cluster.operate(first).ok();
+        cluster.operate(then).ok();
+        let mut late = TcpStream::connect(&gateway).unwrap();
+        late.write_all(&request).unwrap();
+        assert_eq!(status_on(&late), "503", "{first}");
+    }
+}

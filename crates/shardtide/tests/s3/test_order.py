@@ -1,0 +1,84 @@
+"""The order of a key's values, and their dates."""
+
+import os
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import Case, Signed, sha256
+
+
+class Tries(Case):
+    def attempt(self, call, number, method, body=b"", headers={}):
+        sdk = {"amz-sdk-invocation-id": call, "amz-sdk-request": f"attempt={number}; max=5"}
+        return Signed(method, f"/{self.bucket}/a", sha256(body), headers).send(body, sdk)[0]
+
+    def test_the_tries_of_one_call_take_effect_once_in_any_order(self):
+        self.put("source", b"draft")
+        copy = {"x-amz-copy-source": f"{self.bucket}/source"}
+        for request, status in (("PUT", b"draft"), 200), (("PUT", b"", copy), 200), (("DELETE",), 204):
+            for first, second in (1, 2), (2, 1):
+                call = uuid.uuid4().hex
+                self.assertEqual(self.attempt(call, first, *request), status)
+                self.put("a", b"master")
+                self.put("source", call.encode())
+                self.assertEqual(self.attempt(call, second, *request), status)
+                self.assertEqual(self.read("a"), b"master")
+
+    def test_a_retry_does_not_fail_the_condition_that_its_first_try_made_false(self):
+        call, absent = uuid.uuid4().hex, {"if-none-match": "*"}
+        self.assertEqual([self.attempt(call, n, "PUT", b"x", absent) for n in (1, 2)], [200, 200])
+
+    def test_an_earlier_try_does_not_succeed_after_its_retry_was_refused(self):
+        call, absent = uuid.uuid4().hex, {"if-none-match": "*"}
+        self.put("a", b"master")
+        self.assertEqual(self.attempt(call, 2, "PUT", b"x", absent), 412)
+        self.s3.delete_object(**self.at("a"))
+        self.assertEqual(self.attempt(call, 1, "PUT", b"x", absent), 503)
+        self.assertEqual(self.keys(), [])
+
+    def test_a_success_is_not_given_again_for_other_bytes(self):
+        call = uuid.uuid4().hex
+        for number, body in enumerate([b"one", b"two"], 1):
+            self.assertEqual(self.attempt(call, number, "PUT", body), 200)
+            self.assertEqual(self.read("a"), body)
+
+    def test_no_writer_of_a_busy_key_starves(self):
+        self.put("source", b"x")
+        copy = lambda n: (self.s3, self.other)[n % 2].copy_object(**self.at("a"), CopySource=self.at("source"))
+        with ThreadPoolExecutor(20) as pool:
+            list(pool.map(copy, range(100)))
+
+
+class Dates(Case):
+    def date(self, key):
+        return self.other.head_object(**self.at(key))["LastModified"]
+
+    def begin(self, key):
+        upload = self.at(key) | {"UploadId": self.s3.create_multipart_upload(**self.at(key))["UploadId"]}
+        part = self.s3.upload_part(**upload, PartNumber=1, Body=b"slow")
+        parts = {"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
+        return lambda: self.s3.complete_multipart_upload(**upload, MultipartUpload=parts)
+
+    def test_an_upload_is_dated_by_its_beginning_but_never_before_the_keys_last_value(self):
+        keys = "new", "replaced", "deleted"
+        completions = [self.begin(key) for key in keys]
+        time.sleep(1.1)
+        for key in keys[1:]:
+            self.put(key, b"quick")
+        dates = {key: self.date(key) for key in keys[1:]}
+        self.s3.delete_object(**self.at("deleted"))
+        for complete in completions:
+            complete()
+        self.assertLess(self.date("new"), dates["replaced"])
+        for key, known in dates.items():
+            self.assertEqual(self.date(key), known)
+            self.assertEqual(self.read(key, IfModifiedSince=known), b"slow")
+            self.refused("PreconditionFailed", self.read, key, IfUnmodifiedSince=known)
+            if_range = {"range": "bytes=2-", "if-range": known.strftime("%a, %d %b %Y %T GMT")}
+            self.assertEqual(Signed("GET", f"/{self.bucket}/{key}", sha256(b""), if_range).send()[0], 200)
+
+    def test_dates_do_not_run_into_the_future(self):
+        for _ in range(10):
+            self.put("a", os.urandom(8))
+        self.assertLessEqual(self.date("a").timestamp(), time.time())
