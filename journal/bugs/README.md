@@ -204,6 +204,18 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [C4](C4.md) | fixed | The bound went by no disk's writes | `a_disk_is_timed_by_the_repairs_that_it_stores` | slow writes lengthen all of T |
 | [recovery-6c](recovery-6c.md) | fixed; not run at size | A rebuild's change had no time for the record of edits | `the_change_that_a_rebuild_begins_has_time_for_the_record` | a longer bound; a scan of the record |
 | [ledger-5](ledger-5.md) | fixed; not run at 40 PB | New holders' lookups swamped the ledger | `a_successor_that_copies_needs_no_lookup_in_the_ledger` | a new call to the holders that stay |
+| | | **Fixed: clusters and ledgers** | | |
+| [outside-2](outside-2.md) | fixed | A new cluster was founded over a lost ledger | `local_up_founds_no_cluster_over_a_lost_ledger` | fields; a wrong token gets 503 at epoch 0 |
+| [ops-1](ops-1.md) | fixed | The first `local up` deleted blobs that it had certified | `a_first_local_up_that_is_interrupted_keeps_what_it_has_certified` | none |
+| [ops-2](ops-2.md) | fixed | A sound ledger was condemned after its server had come up empty | `another_clusters_ledger_is_neither_read_nor_changed` | none |
+| [ops-3](ops-3.md) | fixed | A new coordinator beside an old one ruined the ledger | `a_ledger_is_not_migrated_under_an_earlier_program` | a migration, which stops every coordinator |
+| [ops-7](ops-7.md) | fixed | A gateway kept an empty cluster's view | `all_goes_on_without_a_restart_when_the_ledger_is_back_in_place_of_an_empty_one` | 16 bytes a call |
+| [fleet-2](fleet-2.md) | fixed | Commands on a copy of a local directory worked on the original | `no_command_on_a_copy_of_a_running_cluster_touches_the_original` | none |
+| [fleet-3](fleet-3.md) | fixed | A role's file took `rack` or `grace`, and ignored it | `a_role_refuses_a_setting_that_it_would_ignore` | roles can't share a file |
+| [fleet-8](fleet-8.md) | fixed | The documented `pg_dump` emptied the last backup | `the_documented_dump_harms_no_earlier_one_while_the_ledger_is_away` | none |
+| [net-6](net-6.md) | fixed | A commit whose wait for the standby was cancelled passed for replicated | `a_commit_whose_wait_for_a_standby_is_cancelled_proves_nothing` | none |
+| [net-7](net-7.md) | fixed | A start dropped the live ledger's tables, once its user had a schema | `a_new_schema_does_not_hide_the_ledger` | none |
+| [rebuild-1](rebuild-1.md) | fixed | After a failover, reads went to the old primary | `neither_a_start_nor_a_read_goes_to_a_deposed_primary` | a start may wait a second |
 | | | **Fixed: the command line and S3** | | |
 | [s3-1](s3-1.md), life-8 | fixed | A completion that failed after 2 s was a 200, which SDKs took for saved | `a_completion_that_waits_in_vain_for_the_ledger_gets_a_real_503` | a late error is a broken connection |
 | [clients-3](clients-3.md) | fixed | Behind nginx, a gateway that died in a long completion gave a clean 200 | `a_completion_that_fails_after_its_early_200_ends_short_of_its_length` | none |

@@ -16,8 +16,15 @@ use protocol::{
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Client, Error, REFRESH_WITHIN, Result, SILENT_AFTER, audit::Age, deliver::Delivery,
-    health::Silent, lanes::Lane, order::Beginnings, session::Claim, testimony::Need, with_retries,
+    Client, Error, REFRESH_WITHIN, Result, SILENT_AFTER,
+    audit::Age,
+    deliver::Delivery,
+    health::Silent,
+    lanes::Lane,
+    order::Beginnings,
+    session::Claim,
+    testimony::{Need, check_is_new},
+    with_retries,
 };
 
 /// Far more than a round takes, and little for an operator whose nodes are frozen.
@@ -127,7 +134,9 @@ impl Client {
         }
         match self.call_with_retries(&FindEdit { key: edit.0 }).await? {
             // There is nobody to ask. The first committee fetches the record as soon as it is formed.
-            Some(Moment { epoch: Epoch(0), .. }) => {}
+            Some(Moment { epoch: Epoch(0), .. }) => {
+                self.view().iter().try_for_each(|view| check_is_new(&view.fleet))?
+            }
             Some(moment) if E::KIND == RevokeToken::KIND => {
                 self.replicate_revocation(moment.commit_number).await?
             }

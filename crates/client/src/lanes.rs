@@ -4,8 +4,10 @@
 //! at a time from one link. So each call first takes a place in the lane for its kind, and keeps it
 //! until it is answered. The lanes together don't fill the link, so no backlog delays another lane.
 
+use std::sync::OnceLock;
+
 use protocol::{
-    Call,
+    Call, ClusterId,
     catalog::{
         AddPart, CommitBlob, DeleteObjects, GetMultipart, Idempotent, ListBlobs, ListBuckets,
         ListMultiparts, ListObjects, NewKey,
@@ -77,17 +79,24 @@ impl Lane {
 
 pub struct Lanes {
     coordinators: AnyOf,
+    /// Those of the first cluster that the client has known with a committee.
+    ours: OnceLock<AnyOf>,
     places: [Pool; Lane::PLACES.len()],
 }
 
 impl Lanes {
     pub fn new(coordinators: AnyOf) -> Lanes {
-        Lanes { coordinators, places: Lane::PLACES.map(Pool::new) }
+        Lanes { coordinators, ours: OnceLock::new(), places: Lane::PLACES.map(Pool::new) }
+    }
+
+    /// From now on no other cluster's coordinator answers.
+    pub fn bind(&self, cluster: ClusterId) {
+        self.ours.get_or_init(|| self.coordinators.with_body(cluster.0.to_vec().into()));
     }
 
     pub async fn call<C: Call>(&self, lane: Lane, call: &C) -> Result<C::Reply> {
         let place = self.places[lane as usize].take(1).await?;
-        Ok(self.coordinators.call_holding(call, place).await?)
+        Ok(self.ours.get().unwrap_or(&self.coordinators).call_holding(call, place).await?)
     }
 }
 

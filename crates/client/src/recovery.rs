@@ -16,7 +16,7 @@ use crate::{Client, Error, Result, compute, deliver::slivers_of};
 impl Client {
     /// Goes by this view, for want of a coordinator to give one.
     pub fn assume(&self, view: View) {
-        self.adopt(Some(view));
+        self.adopt(view).ok();
     }
 
     /// The manifest that a blob's last stripe carries.

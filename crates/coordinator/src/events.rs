@@ -27,6 +27,12 @@ impl EventLog {
     /// Logs what is new since the last call.
     pub fn catch_up(&mut self, cache: &LedgerCache, outage: bool) {
         let (fleet, now) = (&cache.view().fleet, cache.now());
+        if self.fleet.cluster != fleet.cluster {
+            *self = EventLog::new(cache);
+        }
+        if let Some(doubt) = fleet.doubt().filter(|_| self.fleet.doubt().is_none()) {
+            warn!("{doubt}");
+        }
         if !Arc::ptr_eq(&self.fleet, fleet) {
             let before = std::mem::replace(&mut self.fleet, fleet.clone());
             log_health(&before, fleet);

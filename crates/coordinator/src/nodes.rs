@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use ledger::LedgerCache;
 use protocol::{
-    ClusterId, CommitNumber, HighWaterMark, Incarnation, LiveSetPage, Memo, NodeId, Party,
-    Revocations, RpcError, Stripe, Volume, check_stripe_count,
+    CommitNumber, HighWaterMark, Incarnation, LiveSetPage, Memo, NodeId, Party, Revocations,
+    RpcError, Stripe, Volume, check_stripe_count,
     fleet::{Assignment, Fault, Fleet, NodeAssignments, Profile, Roll},
     to_coordinator::{
         Describe, GetRoster, Heartbeat, HeartbeatResponse, Join, Joined, Roster, Watched,
@@ -19,6 +19,7 @@ use crate::{
     callers::{self, has_ended, unsealed},
     reconcile::lag_limit,
     rollback_check::RollbackCheck,
+    strangers::same_cluster,
 };
 
 /// Joins that may be in the ledger's queue. Each walks the committee, so when the whole fleet
@@ -34,18 +35,8 @@ pub struct AssignmentsCache {
     revocations: Revocations,
 }
 
-fn same_cluster(nodes: ClusterId, ledgers: ClusterId) -> Result<(), RpcError> {
-    if nodes == ledgers {
-        return Ok(());
-    }
-    Err(RpcError::Invalid(format!(
-        "this node's data directory belongs to cluster {nodes}, but the ledger is that of \
-         cluster {ledgers}; if the ledger was lost, run `shardtide ledger rebuild`"
-    )))
-}
-
 fn check_not_missed(fleet: &Fleet, name: &str, seen: HighWaterMark) -> Result<(), RpcError> {
-    same_cluster(seen.cluster, fleet.cluster)?;
+    same_cluster(seen.cluster, fleet)?;
     if fleet.history.missed(fleet.find(name), seen.commit_number) {
         return Err(RpcError::invalid(
             "the ledger was rebuilt without this node's data directory, which may hold blobs that \
@@ -59,7 +50,7 @@ fn check_not_missed(fleet: &Fleet, name: &str, seen: HighWaterMark) -> Result<()
 /// that, it may be of any age.
 fn check_if_markless(fleet: &Fleet, call: &Join) -> Result<(), RpcError> {
     let seen = match (call.high_water_mark, call.earlier_mark) {
-        (None, Some(it)) => same_cluster(it.cluster, fleet.cluster).map(|()| it.commit_number)?,
+        (None, Some(it)) => same_cluster(it.cluster, fleet).map(|()| it.commit_number)?,
         (None, None) if call.stored_bytes > 0 => CommitNumber(0),
         _ => return Ok(()),
     };
@@ -97,6 +88,7 @@ impl Coordinator {
         if !caller.may_be_called(&call.profile.name) {
             return Err(RpcError::invalid("this node's secret was made for another name"));
         }
+        self.check_joining(&call, &caller)?;
         let seen = call.high_water_mark;
         let is_believed =
             seen.is_some_and(|it| self.believes(&caller, it.cluster, it.commit_number, call.seal));
@@ -207,6 +199,7 @@ impl Coordinator {
             // Checked only now, so that a node which is rejected can still reveal a restored
             // ledger.
             name_is_free?;
+            txn.fleet_mut().forget_stranger(&call.profile.name);
             let (node, incarnation) = txn.fleet_mut().join(call.profile);
             txn.fleet_mut().members[node.index()].process = Some(call.process);
             txn.fleet_mut().note_secret(node, caller.serial());
@@ -229,6 +222,7 @@ impl Coordinator {
         call: Heartbeat,
         caller: Party,
     ) -> Result<Option<HeartbeatResponse>, RpcError> {
+        self.check_beating(&call, &caller)?;
         // The others may refuse it too, and this coordinator be the first to get the lock.
         let refuse = |call: Heartbeat, why| {
             let view = self.ledger.cache().view().clone();
@@ -241,7 +235,6 @@ impl Coordinator {
             Ok(fleet) => fleet,
             Err(why) => return refuse(call, why),
         };
-        same_cluster(call.cluster, fleet.cluster)?;
         if fleet.history.was_recovered_after(call.commit_number) {
             return Ok(None); // Its number may be another node's now.
         }
@@ -262,6 +255,7 @@ impl Coordinator {
             (reconciler.rollback_check, reconciler.liveness.vouched)
         };
         let (mut response, fleet, is_retired) = self.with_cache(|cache| {
+            same_cluster(call.cluster, &cache.view().fleet)?;
             if call.all_seen().any(|it| cache.lacks(it)) {
                 return Err(unsealed());
             }

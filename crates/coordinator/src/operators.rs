@@ -73,6 +73,9 @@ impl Coordinator {
                             if epoch.is_some() && call.trust_ledger {
                                 txn.fleet_mut().witnesses.clear();
                             }
+                            if epoch == Some(Epoch(1)) {
+                                txn.fleet_mut().strangers.clear();
+                            }
                             Ok(epoch)
                         }
                         done => Ok(done),
@@ -174,6 +177,11 @@ fn already_advanced(
         from if from < epoch => Ok(Some(from.next())),
         from if from > epoch => {
             Err(RpcError::Invalid(format!("the epoch is {epoch}, not yet {from}")))
+        }
+        _ if let Some(doubt) = fleet.doubt().filter(|_| !call.new_cluster) => {
+            Err(RpcError::Invalid(format!(
+                "{doubt}. Only to found another cluster, without any of its blobs, add --new-cluster"
+            )))
         }
         _ if !believed && epoch > Epoch(0) => Err(RpcError::unavailable(
             "too few nodes have been heard to tell whether the ledger was restored from a backup; \

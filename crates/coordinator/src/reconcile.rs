@@ -11,7 +11,7 @@ use std::{
 use futures::FutureExt;
 use ledger::{Prefetch, Txn};
 use protocol::{
-    CommitNumber, Incarnation, NodeId, PublicKey,
+    ClusterId, CommitNumber, Incarnation, NodeId, PublicKey, RpcError,
     fleet::{Observation, Reports},
     to_coordinator::Heartbeat,
 };
@@ -35,6 +35,10 @@ pub fn lag_limit(dead_after: Duration) -> Duration {
 }
 
 pub struct Reconciler {
+    /// All the rest is about this one. The ledger drops one that has had no committee for another.
+    cluster: ClusterId,
+    /// The last process of another cluster to call since the last pass, and its name.
+    pub stranger: Option<(ClusterId, String)>,
     seen: Sightings,
     blackouts: Blackouts,
     /// Each node's newest readiness report since the last pass that took them.
@@ -53,8 +57,10 @@ pub struct Reconciler {
 }
 
 impl Reconciler {
-    pub fn new() -> Reconciler {
+    pub fn new(cluster: ClusterId) -> Reconciler {
         Reconciler {
+            cluster,
+            stranger: None,
             seen: Sightings::default(),
             blackouts: Blackouts::default(),
             readiness: BTreeMap::new(),
@@ -70,6 +76,9 @@ impl Reconciler {
     }
 
     pub fn hear(&mut self, heartbeat: Heartbeat) {
+        if heartbeat.cluster != self.cluster {
+            return;
+        }
         self.seen.note_vouched(heartbeat.node, heartbeat.commit_number);
         self.condemned_by =
             self.condemned_by.max(heartbeat.condemned_by.min(heartbeat.commit_number));
@@ -153,6 +162,10 @@ impl Coordinator {
         let pass = {
             let (cache, now) = (self.ledger.cache(), Instant::now());
             let (settings, mut reconciler) = (cache.view().fleet.settings, self.reconciler.lock());
+            if reconciler.cluster != cache.view().fleet.cluster {
+                *reconciler = Reconciler::new(cache.view().fleet.cluster);
+                reconciler.liveness_due = now;
+            }
             let liveness_due = reconciler.rollback_check.is_in_question(&cache)
                 || cache.view().fleet.confirming_since().is_some()
                 || now >= reconciler.liveness_due;
@@ -178,6 +191,14 @@ impl Coordinator {
         let (this, updates_liveness) = (self.clone(), pass.updates_liveness);
         let decided = self.ledger.transact(pass.prefetches(), move |txn| {
             let mut reconciler = this.reconciler.lock();
+            if reconciler.cluster != txn.fleet().cluster {
+                let replaced = RpcError::unavailable("the ledger has been replaced");
+                return std::future::ready(Err(replaced.into())).boxed();
+            }
+            if let Some((cluster, name)) = reconciler.stranger.take() {
+                let now = txn.now();
+                txn.fleet_mut().note_stranger(cluster, &name, now);
+            }
             // Taken only now, or the wait for the lock would count as the nodes' silence.
             let seen = updates_liveness.then(|| mem::take(&mut reconciler.seen));
             let words_from = reconciler.blackouts.clock_has_run_since(txn.now());

@@ -188,10 +188,11 @@ impl Coordinator {
             if self.reconciler.lock().rollback_check.covers(instance) {
                 return Ok(instance);
             }
-            if self.with_cache(|cache| cache.view().fleet.epoch)? == Epoch(0) {
-                return Err(RpcError::unavailable(
-                    "the cluster has no committee yet; start its nodes and advance the epoch",
-                ));
+            let fleet = self.with_cache(|cache| cache.view().fleet.clone())?;
+            if fleet.epoch == Epoch(0) {
+                let new = "the cluster has no committee yet; if it is new, start its nodes and \
+                           advance the epoch";
+                return Err(RpcError::unavailable(fleet.doubt().as_deref().unwrap_or(new)));
             }
             if began.elapsed() > CHECK_WITHIN {
                 return Err(RpcError::unavailable(

@@ -152,6 +152,7 @@ fn status(cache: &LedgerCache, liveness: &Liveness, change: Option<Progress>) ->
     let (margin_shards, nodes_can_fail) =
         (fleet.margin_without(is_behind), fleet.nodes_can_fail(is_behind));
     let mut warnings = Vec::from_iter(warnings::margin(fleet, margin_shards, nodes_can_fail));
+    warnings.extend(warnings::strangers(fleet, now));
     warnings.extend(warnings::faults(&nodes, liveness.evidence.is_outage()));
     warnings.extend(warnings::late_change(fleet, now).or_else(|| warnings::gave_up(fleet, &nodes)));
     Status {

@@ -79,9 +79,11 @@ impl Coordinator {
         if self.ledger.cache().is_restored() {
             return Err(ledger::Error::Restored.into());
         }
-        match self.ledger.reader().blob(id).await? {
-            Some(blob) => Ok(Some(blob)),
-            None => Ok(self.prove(prefetches_of_blob(id), move |txn| txn.blob(id).boxed()).await?),
+        match self.ledger.reader().blob(id).await {
+            Ok(Some(blob)) => Ok(Some(blob)),
+            Err(away @ ledger::Error::Unreachable(_)) => Err(away.into()),
+            // If the server is not the one expected, a transaction tells why.
+            _ => Ok(self.prove(prefetches_of_blob(id), move |txn| txn.blob(id).boxed()).await?),
         }
     }
 

@@ -11,11 +11,12 @@ use futures::TryStreamExt;
 use sqlx::{AssertSqlSafe, Either, FromRow, Row, any::AnyRow, raw_sql};
 
 use crate::{
-    Result,
+    Error, Result,
     connection::SqlConnection,
     dialect::Dialect,
     sql::{Sql, Value},
     unsent::Unsent,
+    warnings,
 };
 
 /// A read that a decision can declare in advance. To declare too few or too many costs only time.
@@ -199,7 +200,13 @@ impl StatementBatch {
     pub async fn commit(mut self) -> Result<SqlConnection> {
         // Both databases stop at the first statement that fails.
         self.push(&Sql { text: "COMMIT", values: vec![] });
-        self.send().await?;
+        let (sent, warned) = warnings::during(self.send()).await;
+        sent?;
+        if warned {
+            let why =
+                "it warned as it committed, as it does if the wait for a standby is cancelled";
+            return Err(Error::Unreachable(why.into()));
+        }
         Ok(self.db)
     }
 

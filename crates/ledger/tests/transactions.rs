@@ -90,6 +90,7 @@ async fn a_newer_format_is_refused(db: &Scratch) {
 async fn a_dump_of_6b9345b_is_migrated_though_its_restore_leaves_the_newer_tables(db: &Scratch) {
     open(db).await.close().await;
     db.execute("DELETE FROM migrations WHERE version > 6");
+    db.execute("ALTER TABLE head RENAME COLUMN view_number TO view_commit");
     Remains::open(&db.url()).await.unwrap();
 }
 

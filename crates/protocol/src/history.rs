@@ -27,6 +27,14 @@ pub struct HighWaterMark {
     pub commit_number: CommitNumber,
 }
 
+impl HighWaterMark {
+    /// Whether a data directory with this mark is as good as new. It may have joined a database that
+    /// had come up empty, and must not belong to that for good.
+    pub fn is_unused(self, has_slivers: bool) -> bool {
+        self.epoch == Epoch(0) && !has_slivers
+    }
+}
+
 /// Commit numbers that somebody has seen. A higher one stands for a lower only if they are of one
 /// history, so each is kept until a ledger is known to have both.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

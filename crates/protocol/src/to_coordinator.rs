@@ -1,6 +1,9 @@
 //! The RPCs that a coordinator serves. Any coordinator serves any of them, and all may be retried
 //! when their answer is lost. Those whose late copy could do harm travel in an
 //! [`Idempotent`](crate::catalog::Idempotent).
+//!
+//! Once a gateway has known a committee, the body of each of its calls is its [`ClusterId`], and a
+//! coordinator of another cluster refuses them all.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -416,6 +419,9 @@ pub struct Advance {
     /// Goes ahead though too few nodes are left to show that the ledger is not a restored backup.
     #[serde(default)]
     pub trust_ledger: bool,
+    /// Forms a first committee, though nodes or gateways of another cluster have called.
+    #[serde(default)]
+    pub new_cluster: bool,
 }
 
 /// Marks nodes to leave at the next epoch, or takes that back.

@@ -100,6 +100,16 @@ impl Nodes {
             silent[0]
         );
 
+        // An empty node may have joined the cluster that a coordinator made in the ledger's place.
+        let is_unused = |it: &Inventory| {
+            it.high_water_mark.is_none_or(|mark| mark.is_unused(!it.slices.is_empty()))
+        };
+        let used = inventories.values().find(|(inventory, ..)| !is_unused(inventory));
+        if let Some(ours) = used.and_then(|(inventory, ..)| inventory.high_water_mark) {
+            for (inventory, ..) in inventories.values_mut().filter(|it| is_unused(&it.0)) {
+                inventory.high_water_mark.take_if(|mark| mark.cluster != ours.cluster);
+            }
+        }
         let marks = inventories.values().filter_map(|(inventory, ..)| inventory.high_water_mark);
         let newest = marks.max_by_key(|high_water_mark| high_water_mark.commit_number);
         let high_water_mark = newest.context("none of these nodes has ever joined a cluster")?;

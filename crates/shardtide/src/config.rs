@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, env, fs, path::Path};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Arg, ArgGroup, Command, Parser, parser::ValueSource::DefaultValue, value_parser};
 use toml::{Table, Value};
 
@@ -23,11 +23,30 @@ pub fn parse<T: Parser>() -> Result<T> {
     let mut command = T::command().arg(flag);
     if let Some(path) = named_file() {
         command = read(Path::new(&path))
+            .and_then(|table| check_role(&command, &table).map(|()| table))
             .and_then(|table| without_overruled(&command, table))
             .and_then(|table| apply(command, &table))
             .map_err(|why| usage(format!("{path}: {why:#}")))?;
     }
     Ok(T::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit()))
+}
+
+/// A role's file is its own, so a setting that the role would ignore is a mistake. Other commands
+/// borrow that file, and take only what they need.
+fn check_role(command: &Command, table: &Table) -> Result<()> {
+    let named = command.clone().ignore_errors(true).try_get_matches().ok();
+    let name = named.as_ref().and_then(|it| it.subcommand_name());
+    let name = name.filter(|it| matches!(*it, "node" | "coordinator" | "gateway"));
+    let Some(role) = name.and_then(|name| command.find_subcommand(name)) else { return Ok(()) };
+    for (key, value) in table {
+        let Some(arg) = role.get_arguments().find(|arg| arg.get_long() == Some(key)) else {
+            let advice = if key == "rack" { "; a node's rack is its `domain`" } else { "" };
+            bail!("there is no flag --{key} of `shardtide {role}`{advice}");
+        };
+        let is_list = arg.get_value_delimiter().is_some();
+        ensure!(!value.is_table() && (is_list || !value.is_array()), "{key} takes one value");
+    }
+    Ok(())
 }
 
 /// The parser looks for no conflicts among defaults. So a flag cancels the file's value for any

@@ -50,6 +50,9 @@ pub enum Command {
         /// Go ahead though too few nodes are left to check the ledger. Never after a restore
         #[arg(long)]
         trust_ledger: bool,
+        /// Form a first committee though another cluster's nodes have called. Never if its ledger is lost
+        #[arg(long)]
+        new_cluster: bool,
         #[command(flatten)]
         output: Output,
         #[command(flatten)]
@@ -64,9 +67,18 @@ impl Command {
                 let forecast: Forecast = cluster.open()?.get("/v1/epoch/plan").await?;
                 output.show(&forecast, describe_forecast(&forecast))
             }
-            Command::Advance { wait, from, supersede, trust_ledger, output, cluster } => {
+            Command::Advance {
+                wait,
+                from,
+                supersede,
+                trust_ledger,
+                new_cluster,
+                output,
+                cluster,
+            } => {
                 let api = cluster.open()?;
-                let command = Advance { from: from.map(Epoch), supersede, trust_ledger };
+                let command =
+                    Advance { from: from.map(Epoch), supersede, trust_ledger, new_cluster };
                 let mut epoch = advance(&api, command).await?;
                 let mut done = format!("The change to epoch {epoch} has begun.");
                 if wait {

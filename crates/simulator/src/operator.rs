@@ -162,7 +162,7 @@ impl Operator {
         let began = now();
         eventually("a change can be started", STUCK_AFTER, async || {
             let from = Some(self.status(0.0).await.epoch);
-            let command = Advance { from, supersede: true, trust_ledger: false };
+            let command = Advance { from, supersede: true, ..Advance::default() };
             let outcome = self.cluster.ask(async move |client| Ok(client.call(&command).await));
             let outcome = outcome.await?;
             if let Err(client::Error::Invalid(_)) = outcome {

@@ -177,6 +177,17 @@ impl Identity {
         Ok(())
     }
 
+    pub fn leave_cluster(&self) -> Result<(), Error> {
+        let mut register = self.register.lock();
+        let (high_water_mark, marks, memo) = Default::default();
+        let saved = Saved { high_water_mark, marks, memo, ..self.saved() };
+        saved.save(&mut register)?;
+        *self.high_water_mark.lock() = saved.high_water_mark;
+        *self.marks.lock() = saved.marks;
+        *self.memo.lock() = saved.memo;
+        Ok(())
+    }
+
     pub fn memo(&self) -> Memo {
         self.memo.lock().clone()
     }

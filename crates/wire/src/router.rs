@@ -14,10 +14,13 @@ use crate::{
 type Handler =
     Box<dyn Fn(Incoming, &Party) -> BoxFuture<'static, Result<Outgoing, RpcError>> + Send + Sync>;
 
+type Guard = Arc<dyn Fn(&[u8], &Party) -> Result<(), RpcError> + Send + Sync>;
+
 /// The calls that a process answers.
 #[derive(Clone)]
 pub struct Router {
     handlers: Arc<HashMap<u8, Handler>>,
+    guard: Option<Guard>,
     pub(crate) background: Option<host::Runtime>,
     pub(crate) relayed: &'static [u8],
     pub(crate) for_nodes: ForNodes,
@@ -53,6 +56,14 @@ impl Router {
         Router { for_nodes, ..self }
     }
 
+    /// Has this judge the body of every call, before its handler does.
+    pub fn guarded(
+        self,
+        guard: impl Fn(&[u8], &Party) -> Result<(), RpcError> + Send + Sync + 'static,
+    ) -> Router {
+        Router { guard: Some(Arc::new(guard)), ..self }
+    }
+
     /// Every call gets an answer, or its caller would wait for ever on a living server.
     pub(crate) async fn answer(
         &self,
@@ -62,6 +73,7 @@ impl Router {
     ) -> Outgoing {
         let handle = async {
             let call = call?;
+            self.guard.iter().try_for_each(|guard| guard(&call.body, caller))?;
             let unknown =
                 || RpcError::Invalid(format!("this process serves no call of kind {kind}"));
             self.handlers.get(&kind).ok_or_else(unknown)?(call, caller).await
@@ -150,6 +162,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
     pub fn build(self) -> Router {
         Router {
             handlers: Arc::new(self.handlers),
+            guard: None,
             background: None,
             relayed: &[],
             for_nodes: ForNodes::default(),

@@ -133,7 +133,8 @@ async fn a_revoked_token_starts_no_change(db: &Scratch) {
     let grant = GrantToken::new(hash, Grant { name: name.clone(), role: Role::Admin });
     a.ask(&Idempotent::new(grant)).await.unwrap();
     let thief = Operator { token: name.clone(), request: None, hash: Some(hash) };
-    let advance = OnBehalf(thief, Advance { from: None, supersede: true, trust_ledger: true });
+    let advance =
+        OnBehalf(thief, Advance { supersede: true, trust_ledger: true, ..Advance::default() });
     let epoch = b.ask(&advance).await;
 
     a.ask(&Idempotent::new(RevokeToken(name))).await.unwrap();

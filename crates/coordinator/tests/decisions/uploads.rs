@@ -13,7 +13,8 @@ use protocol::{
 use crate::rig::{Desk, Gateway, NEVER, VOLUME, cluster, eventually};
 
 const BLOB: ContentId = ContentId([7; 32]);
-const SUPERSEDE: Advance = Advance { from: None, supersede: true, trust_ledger: false };
+const SUPERSEDE: Advance =
+    Advance { from: None, supersede: true, trust_ledger: false, new_cluster: false };
 
 on_both_databases!(
     only_a_quorum_of_this_epoch_certifies,

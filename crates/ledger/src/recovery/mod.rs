@@ -23,7 +23,7 @@ use crate::{
     Result,
     connection::SqlConnection,
     database::Database,
-    decode, encode,
+    decode, encode, migrations,
     sql::{Sql, sql},
     statement_batch::{StatementBatch, parse},
     txn,
@@ -56,7 +56,7 @@ impl Remains {
     pub async fn open(url: &str) -> Result<Remains> {
         let database = Database::new(url)?;
         let mut db = database.connect_within(TIMEOUT).await?;
-        database.migrate(&mut db).await?;
+        migrations::migrate(&mut db, Duration::MAX).await?;
         database.allow_pauses(&mut db).await?;
         // The last commit of a run that has just been killed may still be on its way.
         let mut wait = StatementBatch::new(db);

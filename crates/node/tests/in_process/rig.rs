@@ -29,7 +29,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use wire::{Network, Router};
 
 pub const SECRET: Secret = Secret([1; 32]);
-pub const ADVANCE: Advance = Advance { from: None, supersede: true, trust_ledger: false };
+pub const ADVANCE: Advance =
+    Advance { from: None, supersede: true, trust_ledger: false, new_cluster: false };
 
 /// Gives its address, as the list that nodes and clients take.
 pub async fn start_coordinator(

@@ -249,12 +249,14 @@ async fn nor_is_an_older_blob_read_by_its_id() {
     .await;
 }
 
+/// It may be a ledger that has been lost, whose nodes are yet to call.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_new_cluster_needs_no_node_to_refuse_a_token_or_make_one() {
+async fn a_new_cluster_needs_no_node_to_make_a_token_and_calls_none_wrong() {
     let db = Scratch::sqlite();
     let (coordinators, _running) = Coordinator::open(&db).await.run().await;
     let client = Client::new(network(), &coordinators, 1 << 28);
-    assert_eq!(client.grant_of("wrong").await.unwrap(), None);
+    let unknown = client.grant_of("wrong").await.unwrap_err();
+    assert!(matches!(&unknown, client::Error::Unavailable(_, why) if why.contains("no committee")));
     client.check_no_edit_is_lost().await.unwrap();
 }
 

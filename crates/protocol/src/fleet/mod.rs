@@ -16,6 +16,7 @@ mod packed;
 mod roll;
 mod schedule;
 mod space;
+mod strangers;
 mod watchers;
 mod word;
 
@@ -34,6 +35,7 @@ pub use roll::{Ended, Roll};
 pub use schedule::Trigger;
 use serde::{Deserialize, Serialize};
 pub use space::Usage;
+pub use strangers::{OTHER_CLUSTER, Stranger};
 pub use word::Word;
 
 use crate::{
@@ -78,6 +80,9 @@ pub struct Fleet {
     /// they are retired.
     #[serde(default)]
     pub left_out: BTreeMap<String, Serial>,
+    /// Oldest first.
+    #[serde(default)]
+    pub strangers: Vec<Stranger>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -294,6 +299,7 @@ impl Fleet {
             ended: Ended::default(),
             cut_off: BTreeSet::new(),
             left_out: BTreeMap::new(),
+            strangers: vec![],
         }
     }
 

@@ -14,12 +14,13 @@
 use std::{
     fs::{self, File},
     io::Write,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use protocol::{AccessKey, TokenHash, new_token};
+use protocol::{AccessKey, ClusterId, TokenHash, new_token};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -75,11 +76,69 @@ impl Process {
     }
 }
 
+/// How far the cluster has come. Each stage is on the disk before anything is done that needs it.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// No committee has been asked for, so nothing can have been saved.
+    New,
+    /// One has been asked of this cluster, and may have been formed.
+    Founding(ClusterId),
+    Founded(ClusterId),
+    /// An earlier version made the directory, and kept it only if the cluster had come up.
+    #[default]
+    FoundedEarlier,
+}
+
+/// Tells a directory from its copies. A renamed one keeps its device and inode.
+#[derive(Serialize, Deserialize)]
+struct Home {
+    path: String,
+    inode: (u64, u64),
+}
+
+impl Home {
+    fn at(dir: &Path) -> Result<Home> {
+        let metadata = fs::metadata(dir)?;
+        Ok(Home { path: dir.display().to_string(), inode: (metadata.dev(), metadata.ino()) })
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct State {
     shape: Shape,
     block: Block,
     processes: Vec<Process>,
+    #[serde(default)]
+    stage: Stage,
+    /// Where those processes were started.
+    #[serde(default)]
+    home: Option<Home>,
+}
+
+impl State {
+    /// A copy has the original's pids, addresses and secret, and would pass for it.
+    fn check_is_no_copy(&self, here: &Home) -> Result<()> {
+        let Some(home) = self.home.as_ref().filter(|it| it.inode != here.inode) else {
+            return Ok(());
+        };
+        let (copy, original) = (&here.path, &home.path);
+        if let Some(pid) = self.processes.iter().flat_map(|it| &it.pid).find(|it| it.is_alive()) {
+            bail!(
+                "{copy} is a copy of the cluster that was started in {original}, which is running \
+                 (pid {}); stop that, and copy it again",
+                pid.number
+            );
+        }
+        let still_there = Home::at(Path::new(original)).is_ok_and(|it| it.inode == home.inode)
+            && Path::new(original).join(STATE).exists();
+        ensure!(
+            self.shape.ledger.is_none() || !still_there,
+            "{copy} is a copy of the cluster in {original}, and would change its ledger; if this \
+             is to take its place, rename or remove that directory"
+        );
+        Ok(())
+    }
 }
 
 /// Other commands on the same directory wait until this is dropped.
@@ -98,7 +157,7 @@ impl ClusterDir {
         ClusterDir::read(dir, lock)
     }
 
-    /// Also says whether the cluster is new.
+    /// Also says whether it has made the directory.
     pub fn open_or_create(dir: &Path, shape: &Shape) -> Result<(ClusterDir, bool)> {
         fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
         let (dir, lock) = lock(dir)?;
@@ -111,7 +170,9 @@ impl ClusterDir {
                 dir.display()
             );
         }
-        let state = State { shape: shape.clone(), block: Block::draw()?, processes: vec![] };
+        let (block, home) = (Block::draw()?, Some(Home::at(&dir)?));
+        let state =
+            State { shape: shape.clone(), block, processes: vec![], stage: Stage::New, home };
         let mut cluster_dir = ClusterDir { dir, token: new_token(), state, _lock: lock };
         cluster_dir.enlist(Role::Coordinator, shape.coordinators.get())?;
         cluster_dir.enlist(Role::Gateway, shape.gateways.get())?;
@@ -126,15 +187,42 @@ impl ClusterDir {
     }
 
     fn read(dir: PathBuf, lock: File) -> Result<ClusterDir> {
-        let state = serde_json::from_slice(&fs::read(dir.join(STATE))?).with_context(|| {
-            format!("{} is damaged, or was made by Shardtide 0.1", dir.join(STATE).display())
-        })?;
+        let mut state: State =
+            serde_json::from_slice(&fs::read(dir.join(STATE))?).with_context(|| {
+                format!("{} is damaged, or was made by Shardtide 0.1", dir.join(STATE).display())
+            })?;
+        let here = Home::at(&dir)?;
+        state.check_is_no_copy(&here)?;
+        state.home = Some(here);
         let token = fs::read_to_string(dir.join("token")).context("can't read the token")?;
         Ok(ClusterDir { dir, token, state, _lock: lock })
     }
 
     pub fn shape(&self) -> &Shape {
         &self.state.shape
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.state.stage
+    }
+
+    pub fn reach(&mut self, stage: Stage) -> Result<()> {
+        if std::mem::replace(&mut self.state.stage, stage) != stage {
+            self.save()?;
+            File::open(&self.dir)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// The addresses alone don't tell: the original of a copy has the same.
+    pub fn check_has_coordinator(&self) -> Result<()> {
+        let is_alive = |at| self.process(at).pid.as_ref().is_some_and(Pid::is_alive);
+        ensure!(
+            self.all(Role::Coordinator).into_iter().any(is_alive),
+            "the coordinator that answers was not started in {}; is that a copy of a running cluster?",
+            self.dir.display()
+        );
+        Ok(())
     }
 
     pub fn process(&self, index: usize) -> &Process {
@@ -356,9 +444,14 @@ impl ClusterDir {
         Ok(())
     }
 
-    /// Undoes the creation of a cluster that never came up, so that other flags can be tried.
+    /// Undoes the creation of a cluster that never came up, so that other flags can be tried. One
+    /// that may have certified something is only stopped.
     pub async fn discard(self) -> Result<()> {
         self.stop().await?;
+        if self.stage() != Stage::New {
+            eprintln!("The cluster is stopped, and its data stays. `local up` goes on with it.");
+            return Ok(());
+        }
         for path in CONTENTS.map(|name| self.dir.join(name)) {
             if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
         }

@@ -157,6 +157,7 @@ pub async fn add(dir: &Path, count: usize) -> Result<Vec<String>> {
         .ask(&GetStatus, LEDGER_TIMEOUT)
         .await
         .context("new nodes would have nobody to join")?;
+    cluster_dir.check_has_coordinator()?;
     let nodes = cluster_dir.enlist(Role::Node, count)?;
     launch(&mut cluster_dir, &nodes).await?.wait(TIMEOUT).await?.all_ready()?;
     Ok(nodes.into_iter().map(|index| cluster_dir.process(index).name.clone()).collect())

@@ -6,16 +6,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use protocol::{
     Cause, Epoch, Grant, TokenHash,
     report::{NodeState, Status},
-    to_coordinator::{Advance, GetStatus, GrantToken},
+    to_coordinator::{Advance, GetStatus, GrantToken, PreviewEpoch},
 };
 
 use super::{
     Shape, TIMEOUT,
-    cluster_dir::{ClusterDir, Role},
+    cluster_dir::{ClusterDir, Role, Stage},
     launch::launch,
 };
 use crate::{
@@ -36,6 +36,7 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<(ClusterDir, Status)> {
     match interruptible(bring_up(&mut cluster_dir, new)).await {
         Ok(status) => Ok((cluster_dir, status)),
         Err(error) if new => cluster_dir.discard().await.and(Err(error)),
+        Err(error) if error.is::<WrongLedger>() => Err(error),
         Err(error) => Err(error.context("what could start is running, but uploads don't work")),
     }
 }
@@ -44,6 +45,24 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<(ClusterDir, Status)> {
 const REDIAL: Duration = Duration::from_secs(10);
 
 const FIRST_REPORTS: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct WrongLedger(String);
+
+fn is_not_its_ledger(stage: Stage, ledger: &Status) -> Option<&'static str> {
+    match stage {
+        Stage::New => None,
+        Stage::Founding(cluster) if cluster == ledger.cluster => None,
+        _ if ledger.epoch == Epoch(0) => {
+            Some("this cluster has been used, but its ledger is empty")
+        }
+        Stage::Founding(cluster) | Stage::Founded(cluster) if cluster != ledger.cluster => {
+            Some("that ledger belongs to another cluster")
+        }
+        _ => None,
+    }
+}
 
 pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status> {
     // A cluster that has data is better up in part than not at all.
@@ -63,7 +82,17 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
             .all_ready(),
     )?;
     let before = coordinators.ask(&GetStatus, LEDGER_TIMEOUT).await?;
+    cluster_dir.check_has_coordinator()?;
     ensure!(!new || before.epoch == Epoch(0), "that ledger belongs to another cluster");
+    let founding = before.epoch == Epoch(0);
+    if let Some(why) = is_not_its_ledger(cluster_dir.stage(), &before) {
+        // Nothing may join that ledger, or answer from it.
+        cluster_dir.stop().await?;
+        bail!(WrongLedger(format!(
+            "{why}. Bring its own back, or if that is lost, run `shardtide ledger rebuild --dir {}`",
+            cluster_dir.dir.display()
+        )));
+    }
 
     let retired = before.nodes.iter().filter(|node| node.state == NodeState::Retired);
     let retired: HashSet<_> = retired.map(|node| &node.name).collect();
@@ -72,11 +101,14 @@ pub async fn bring_up(cluster_dir: &mut ClusterDir, new: bool) -> Result<Status>
     cluster_dir.move_ousted_gateways().await?;
     excuse(launch(cluster_dir, &rest).await?.wait(TIMEOUT).await?.all_ready())?;
 
-    let founding = before.epoch == Epoch(0);
     if founding {
         coordinators.grant_token(cluster_dir).await?;
+        // A plan that is refused founds nothing, and leaves other flags to be tried.
+        coordinators.ask(&PreviewEpoch {}, TIMEOUT).await?;
+        cluster_dir.reach(Stage::Founding(before.cluster))?;
         coordinators.ask(&Advance { from: Some(Epoch(0)), ..Advance::default() }, TIMEOUT).await?;
     }
+    cluster_dir.reach(Stage::Founded(before.cluster))?;
     for gateway in cluster_dir.gateways() {
         let api = cluster_dir.api(std::slice::from_ref(&gateway))?;
         await_ready(&api).await.with_context(|| format!("{gateway} isn't ready"))?;

@@ -39,6 +39,7 @@ mod margin;
 mod node_secrets;
 mod openapi;
 mod operating;
+mod other_clusters;
 mod overload;
 mod processes;
 mod reading_back;

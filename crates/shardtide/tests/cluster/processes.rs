@@ -66,6 +66,11 @@ fn a_first_start_waits_until_status_has_the_gateways_as_ready() {
     for part in ["cluster/ledger", "cluster/data"].map(|it| cluster.path(it)) {
         fs::remove_dir_all(&part).and_then(|()| fs::create_dir(&part)).unwrap();
     }
+    let state = cluster.path("cluster/local.json");
+    let mut as_if_new: serde_json::Value =
+        serde_json::from_slice(&fs::read(&state).unwrap()).unwrap();
+    as_if_new["stage"] = "new".into();
+    fs::write(state, as_if_new.to_string()).unwrap();
     cluster.local("start coordinator-0").ok();
     let runtime = Runtime::new().unwrap();
     let _entered = runtime.enter();

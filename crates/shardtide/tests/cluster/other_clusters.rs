@@ -1,0 +1,224 @@
+//! No cluster, ledger or directory passes for another.
+
+use std::{
+    fs,
+    process::{Command, Stdio},
+};
+
+use ledger::testing::Scratch;
+use nix::{sys::signal::Signal, unistd::Pid};
+use protocol::{
+    Epoch,
+    report::Status,
+    to_coordinator::{Advance, GetStatus},
+};
+use tokio::runtime::Runtime;
+use wire::Network;
+
+use crate::harness::{Blob, Cluster, Ran, Running, SMALL, eventually, nodes, signal, wait_for};
+
+fn empty(cluster: &Cluster, folder: &str) {
+    let path = cluster.path("cluster").join(folder);
+    fs::remove_dir_all(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+}
+
+/// With the join secret, since no token may work.
+fn call<C: protocol::Call>(cluster: &Cluster, call: &C) -> Result<C::Reply, wire::Error> {
+    let secrets = cluster.secret().parse().unwrap();
+    let ask = async { Network::new(&secrets).peer(&cluster.coordinator()).call(call).await };
+    Runtime::new().unwrap().block_on(ask)
+}
+
+fn await_status(cluster: &Cluster, what: &str, holds: impl Fn(&Status) -> bool) {
+    eventually(what, || call(cluster, &GetStatus).is_ok_and(|status| holds(&status)));
+}
+
+fn warns(status: &Status, words: &str) -> bool {
+    status.warnings.iter().any(|warning| warning.contains(words))
+}
+
+fn up_with_a_blob(flags: &str) -> (Cluster, Blob) {
+    let (cluster, blob) = (Cluster::up(&format!("{SMALL} {flags}")), Blob::random(100_000));
+    cluster.put(&blob);
+    (cluster, blob)
+}
+
+fn await_readable(cluster: &Cluster, blob: &Blob) {
+    eventually("the blob is read", || {
+        let status = cluster.get(blob).status();
+        assert!(status == 200 || status == 503, "{status}");
+        status == 200
+    });
+}
+
+fn named(name: &str) -> [String; 1] {
+    [name.into()]
+}
+
+#[test]
+fn local_up_founds_no_cluster_over_a_lost_ledger() {
+    let (cluster, blob) = up_with_a_blob("");
+    cluster.local("down").ok();
+    empty(&cluster, "ledger");
+    empty(&cluster, "data/node-3");
+    cluster.local("up --detach").fails(1, "ledger rebuild");
+    cluster.run("ledger rebuild --dir cluster").ok();
+    await_readable(&cluster, &blob);
+}
+
+#[test]
+fn nor_does_an_advance_and_the_node_that_joined_it_is_no_obstacle_to_a_rebuild() {
+    let (cluster, blob) = up_with_a_blob("");
+    cluster.local("down").ok();
+    empty(&cluster, "ledger");
+    empty(&cluster, "data/node-3");
+    cluster.local("start coordinator-0 gateway-0 node-3").ok();
+    assert_eq!(cluster.get(&blob).status(), 503);
+    let _waiting = Running::of(&mut cluster.command("node --config cluster/config/node-0.toml"));
+    await_status(&cluster, "it warns", |status| warns(status, "node-0 belongs to cluster"));
+    drop(_waiting);
+
+    let refusal = call(&cluster, &Advance::default()).unwrap_err().to_string();
+    assert!(refusal.contains("ledger rebuild"), "{refusal}");
+    let made = cluster.run("token create admin --config cluster/config/gateway-0.toml");
+    assert!(made.code == 0 && made.stderr.contains("ledger rebuild"), "{}", made.stderr);
+
+    cluster.run("ledger rebuild --dir cluster").ok();
+    await_readable(&cluster, &blob);
+    eventually("all have joined", || cluster.status().nodes.len() == 4);
+}
+
+#[test]
+fn a_running_gateway_shows_the_loss_and_a_flag_overrules_it() {
+    let (cluster, blob) = up_with_a_blob("");
+    cluster.kill(&[&named("coordinator-0")[..], &nodes(0..4)].concat());
+    empty(&cluster, "ledger");
+    empty(&cluster, "data/node-3");
+    cluster.local("start coordinator-0 node-3").ok();
+    await_status(&cluster, "it warns", |status| warns(status, "a running gateway belongs"));
+    assert!(call(&cluster, &Advance::default()).is_err());
+
+    let anyway = Advance { new_cluster: true, ..Advance::default() };
+    assert_eq!(wait_for("it is founded", || call(&cluster, &anyway).ok()), Epoch(1));
+    assert_eq!(cluster.get(&Blob::random(9)).status(), 503);
+    assert_ne!(cluster.get(&blob).status(), 404);
+    cluster.run("status").fails(75, "another cluster's");
+    cluster.local("start node-0").fails(1, "belongs to cluster");
+    await_status(&cluster, "it warns", |status| warns(status, "node-0 was refused"));
+}
+
+#[test]
+fn all_goes_on_without_a_restart_when_the_ledger_is_back_in_place_of_an_empty_one() {
+    let db = Scratch::postgres();
+    let (cluster, blob) = up_with_a_blob(&format!("--gateways 2 --ledger {}", db.url()));
+    let restarted = ["coordinator-0", "gateway-0", "node-2", "node-3"].map(String::from);
+    cluster.kill(&restarted);
+    db.back_up();
+    db.lose();
+    empty(&cluster, "data/node-3");
+    // Each start takes the empty ledger's numbers further beyond the real one's.
+    for _ in 0..4 {
+        cluster.start(&restarted[..1]);
+        cluster.kill(&restarted[..1]);
+    }
+    cluster.local("start coordinator-0 gateway-0 node-3").ok();
+    let _waiting = Running::of(&mut cluster.command("node --config cluster/config/node-2.toml"));
+    await_status(&cluster, "the empty node has joined", |status| status.nodes.len() == 1);
+    assert_eq!(cluster.get(&blob).status(), 503);
+
+    db.restore();
+    await_readable(&cluster, &blob);
+    cluster.await_healed(&[blob]);
+    assert!(cluster.process("node-3").is_alive());
+}
+
+#[test]
+fn a_first_local_up_that_is_interrupted_keeps_what_it_has_certified() {
+    let cluster = Cluster::unstarted();
+    let mut up = cluster.command(&format!("local up --dir cluster --gateways 2 {SMALL}"));
+    let mut up = Running::of(up.stdout(Stdio::null()));
+    let pid = [Pid::from_raw(up.0.id() as i32)];
+    // It is held still from its first look at a gateway, which follows the advance.
+    eventually("there is a committee", || {
+        let has_begun = cluster.driver.process("node-3").is_ok();
+        has_begun && call(&cluster, &GetStatus).is_ok_and(|status| status.epoch == Epoch(1))
+    });
+    signal(&pid, Signal::SIGSTOP);
+    let blob = Blob::random(1000);
+    fs::write(cluster.path("in"), blob.bytes()).unwrap();
+    cluster.operate("put in").ok();
+    signal(&pid, Signal::SIGTERM);
+    signal(&pid, Signal::SIGCONT);
+    up.0.wait().unwrap();
+
+    cluster.local("up --detach").ok();
+    await_readable(&cluster, &blob);
+}
+
+#[test]
+fn no_command_on_a_copy_of_a_running_cluster_touches_the_original() {
+    let (cluster, blob) = up_with_a_blob("");
+    let copy = || {
+        fs::remove_dir_all(cluster.path("copy")).ok();
+        Command::new("cp").args(["-a", "cluster", "copy"]).current_dir(cluster.path("")).status()
+    };
+    copy().unwrap();
+    for command in ["local up --detach", "local add 1", "local down", "ledger rebuild"] {
+        cluster.run(&format!("{command} --dir copy")).fails(1, "is a copy");
+    }
+    await_readable(&cluster, &blob);
+
+    // One that was made while it was stopped has none of its pids, and all its addresses.
+    cluster.local("down").ok();
+    copy().unwrap();
+    cluster.local("up --detach").ok();
+    for command in ["local add 1", "local up --detach"] {
+        cluster.run(&format!("{command} --dir copy")).fails(1, "a copy");
+    }
+
+    fs::rename(cluster.path("cluster"), cluster.path("renamed")).unwrap();
+    cluster.run("local down --dir renamed").ok();
+}
+
+#[test]
+fn a_role_refuses_a_setting_that_it_would_ignore() {
+    let machine = Cluster::unstarted();
+    for (role, setting, why) in [
+        ("node", "rack = 'r1'", "its `domain`"),
+        ("node", "delete-after = '9d'", "no flag --delete-after"),
+        ("node", "domain = ['r1', 'r2']", "one value"),
+        ("coordinator", "grace = '90d'", "no flag --grace"),
+        ("gateway", "ledger = 'sqlite://x'", "no flag --ledger"),
+    ] {
+        fs::write(machine.path("role.toml"), setting).unwrap();
+        machine.run(&format!("{role} --config role.toml")).fails(2, why);
+        machine.run(&format!("--config role.toml {role}")).fails(2, why);
+    }
+}
+
+#[test]
+fn the_documented_dump_harms_no_earlier_one_while_the_ledger_is_away() {
+    let (db, machine) = (Scratch::postgres(), Cluster::unstarted());
+    let manual = include_str!("../../../../docs/ledger.md");
+    let steps = manual.split("\n\n").find(|it| it.starts_with("    ") && it.contains("pg_dump"));
+    let steps = Vec::from_iter(steps.unwrap().lines().filter(|it| !it.contains("sqlite3")));
+    let dump = |url: &str| {
+        let mut sh = Command::new("sh");
+        Ran::of(sh.args(["-c", &steps.join("\n")]).env("URL", url).current_dir(machine.path("")))
+            .code
+    };
+    let dumps = || {
+        let paths = crate::harness::files(&machine.path("")).into_iter();
+        let dumps = paths.filter(|path| path.extension().is_some_and(|it| it == "dump"));
+        Vec::from_iter(dumps.map(|path| fs::read(path).unwrap()))
+    };
+    assert_eq!(dump(&db.url()), 0);
+    let first = dumps();
+    assert!(first.len() == 1 && !first[0].is_empty());
+    assert_ne!(dump("postgres://shardtide@localhost/postgres?host=/nowhere"), 0);
+    assert!(dumps() == first);
+
+    // Nor does the dump of a database that has come up empty.
+    assert_eq!(dump(&db.url()), 0);
+    assert!(dumps().len() == 2 && dumps().contains(&first[0]));
+}

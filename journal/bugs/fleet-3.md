@@ -1,0 +1,13 @@
+# fleet-3: a role's file took another command's flag, and ignored it
+
+**Found by** an independent test of `scripts/fleet` and local clusters.
+
+**Seen.** `rack` in `node.toml` and `grace` in `coordinator.toml` were taken without a word. The loss of one rack then cost a blob.
+
+**Cause.** A key counted as used if any command had such a flag.
+
+**Fix.** `node`, `coordinator` and `gateway` [refuse](../../crates/shardtide/src/config.rs) a key that is not their own, and a list where they take one value. Other commands still borrow those files.
+
+**Test.** `a_role_refuses_a_setting_that_it_would_ignore`.
+
+**Cost.** A role whose file has such a key no longer starts, so the three can't share one file.
