@@ -9,6 +9,55 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 
 | ID | state | what | main test | cost |
 | --- | --- | --- | --- | --- |
+| | | **Open, with a script in [repros](../../repros) that is expected to show it** | | |
+| [slivers-5](slivers-5.md) | open | `fsck` passes a node whose disk refused all its reads, if that node restarts during the job | `scripts/repros slivers-5` | no fix was tried |
+| [slivers-6](slivers-6.md) | open | `fsck` can pass a node that restarts during the job, without the rest of its disk being read | `scripts/repros slivers-6` | no fix was tried |
+| [words-5](words-5.md) | open | `fsck --nodes` of a leaver checks nothing, and exits with 0 even if its disk is dead | `scripts/repros words-5` | no fix was tried |
+| [words-3](words-3.md) | open | On a restored ledger, before the nodes are up, `fsck ID` says that a certified blob was never certified | `scripts/repros words-3` | no fix was tried |
+| [words-4](words-4.md) | open | `fsck` of a bucket or of IDs says "0 unreadable" of blobs on dead disks | `scripts/repros words-4` | no fix was tried |
+| [words-6](words-6.md) | open | With over 2f shards dead, `status` names no lost blob, and `ShardtideDataLost` doesn't fire | `scripts/repros words-6` | no fix was tried |
+| [life-7](life-7.md) | open | A gateway with no coordinator goes on serving a deleted blob, once the oldest nodes have retired | `scripts/repros life-7` | no fix was tried |
+| [core-3](core-3.md) | open | After many small blobs are deleted, a fleet that is 77% full can show 3%, and fill until it can't replace a node | `scripts/repros core-3` | no fix was tried |
+| [words-7](words-7.md) | open | `/readyz` is 200 while every upload is refused for dead disks, or for nodes that haven't joined | `scripts/repros words-7` | no fix was tried |
+| [clients-10](clients-10.md) | open | `stat` shows 100 of a blob's names as if they were all | `scripts/repros clients-10` | no fix was tried |
+| [words-9](words-9.md) | open | `fsck --findings` shows four of a blob's names as if they were all | `scripts/repros words-9` | no fix was tried |
+| [handoff-4](handoff-4.md) | open | During a change, one rack's outage can show a negative margin, though each committee is within f | `scripts/repros handoff-4` | no fix was tried |
+| [handoff-5](handoff-5.md) | open | A healthy machine that takes a retired name is called sick, and the next change leaves it out | `scripts/repros handoff-5` | no fix was tried |
+| [net-1](net-1.md) | open | With the name servers away, one crashed machine makes gateways hang, while `/readyz` is 200 | `scripts/repros net-1` | no fix was tried |
+| [net-2](net-2.md) | open | With the first of two name servers dead, no process can open a new connection | `scripts/repros net-2` | no fix was tried |
+| [net-4](net-4.md) | open | A coordinator that is cut off in the middle of a statement keeps the ledger's lock, and all uploads stop | `scripts/repros net-4` | no fix was tried |
+| [core-4](core-4.md) | open | A full fleet that deletes its large blobs, and keeps many small ones, stays full for three days | `scripts/repros core-4` | no fix was tried |
+| [heal-7](heal-7.md) | open | Where a retired node shares a file system with its successor, uploads can stop at 46% full, for three days | `scripts/repros heal-7` | no fix was tried |
+| [handoff-3](handoff-3.md) | open | `retire` and `epoch plan` accept, without a word, a change that takes the fleet past 80% and stops uploads | `scripts/repros handoff-3` | no fix was tried |
+| [handoff-6](handoff-6.md) | open | A full fleet stays full if nodes are added to only some of its n/f domains, and nothing says why | `scripts/repros handoff-6` | no fix was tried |
+| [heal-6](heal-6.md) | open | With no spare node, `epoch advance --supersede` exits with 0 but keeps dead newcomers, and uploads stay refused | `scripts/repros heal-6` | no fix was tried |
+| [life-4](life-4.md) | open | At 80% full, an upload in parts that has begun is refused its next part | `scripts/repros life-4` | no fix was tried |
+| [s3-10](s3-10.md) | open | At 80% full, an S3 multipart upload that has begun is refused its next part | `scripts/repros s3-10` | no fix was tried |
+| [life-5](life-5.md) | open | While the ledger is away, a gateway refuses a blob that it had looked up, if it was since held, copied or uploaded again | `scripts/repros life-5` | no fix was tried |
+| [life-6](life-6.md) | open | While the ledger is away, a gateway refuses a blob of thousands of stripes that it had looked up | `scripts/repros life-6` | no fix was tried |
+| [net-3](net-3.md) | open | A rolling reboot of the coordinators gives a few reads 503 | `scripts/repros net-3` | no fix was tried |
+| [net-8](net-8.md) | open | A few reads get 503 after PostgreSQL, or a proxy, has closed idle connections | `scripts/repros net-8` | no fix was tried |
+| [access-7](access-7.md) | open | Sixteen completions of uploads with unaligned parts get a single reader refused as overload | `scripts/repros access-7` | no fix was tried |
+| [s3-11](s3-11.md) | open | On a gateway with little memory, completions get other clients refused, though there are under 32 | `scripts/repros s3-11` | no fix was tried |
+| [ops-4](ops-4.md) | open | `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago | `scripts/repros ops-4` | no fix was tried |
+| [admin-7](admin-7.md) | open | If a name's new machine has the join secret, `retire --undo` revives the old machine's secret | `scripts/repros admin-7` | no fix was tried |
+| [ops-8](ops-8.md) | open | A process with a retired node's secret keeps that name's new machine out | `scripts/repros ops-8` | no fix was tried |
+| [access-1](access-1.md) | open | One node with a `domain` of 16 MB stops every gateway, even after it has retired | `scripts/repros access-1` | no fix was tried |
+| [access-6](access-6.md) | open | Strangers can make a gateway take gigabytes, with S3 queries of many short parameters | `scripts/repros access-6` | no fix was tried |
+| [access-3](access-3.md) | open | A writer can make a gateway take many times its `--memory`, with completions of empty parts | `scripts/repros access-3` | no fix was tried |
+| [access-5](access-5.md) | open | A writer can make a gateway take many times its `--memory`, with unsigned chunks of one byte | `scripts/repros access-5` | no fix was tried |
+| [access-4](access-4.md) | open | A token that takes all of a gateway's connections keeps its own revocation out | `scripts/repros access-4` | no fix was tried |
+| [access-2](access-2.md) | open | Thousands of uploads that stall under 64 KiB keep every other upload out | `scripts/repros access-2` | no fix was tried |
+| [access-10](access-10.md) | open | A password in the ledger's URL can reach the log, if it isn't percent-encoded or is `sslpassword` | `scripts/repros access-10` | no fix was tried |
+| [access-8](access-8.md) | open | An admin's `rm --all` or `rm --holder` is not logged | `scripts/repros access-8` | no fix was tried |
+| [heal-4](heal-4.md) | open | After a loss, a released copy that turns up late keeps every change from finishing | `scripts/repros heal-4` | no fix was tried |
+| [handoff-1](handoff-1.md) | open | A change that supersedes another can be told far too short a bound, and give up on sound nodes | `scripts/repros handoff-1` | no fix was tried |
+| [handoff-2](handoff-2.md) | open | A leaver that freezes on and off makes the change late, and `status` blames its successor | `scripts/repros handoff-2` | no fix was tried |
+| [core-6](core-6.md) | open | Under Red Stuff, within `--delete-after` of a fourfold growth, a rebuild makes the change late | `scripts/repros core-6` | no fix was tried |
+| [core-5](core-5.md) | open | In a small archive, an unfinished upload can make a change late with no failure | `scripts/repros core-5` | no fix was tried |
+| [disks-7](disks-7.md) | open | A node that can't open its `edits-N` makes changes late, shows no fault, and is never replaced | `scripts/repros disks-7` | no fix was tried |
+| [net-5](net-5.md) | open | A successor whose link drops large packets makes a change take twice its bound | `scripts/repros net-5` | no fix was tried |
+| [core-7](core-7.md) | open | Under Red Stuff, in a small fleet, the loss of an added node is rebuilt by fetching every blob | `scripts/repros core-7` | no fix was tried |
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [recovery-6g](recovery-6g.md) | open | A condition is judged by a ledger that went back just after the nodes were heard | `a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put` | two fixes failed; one needs a new record and a round |

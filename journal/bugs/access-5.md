@@ -1,0 +1,15 @@
+# access-5: tiny unsigned chunks take many times the gateway's memory (open)
+
+**Found by** an independent test of access and overload.
+
+**It takes.** A write token.
+
+**Trigger.** `--memory 200MB`. 300 connections each put 120,000 bytes with `STREAMING-UNSIGNED-PAYLOAD-TRAILER`, in chunks of one byte.
+
+**Seen.** The gateway grows by 1.04 GB, where 435 MB are promised. That is 3.5 MB a connection, or 35 GB for 10,000, and it is held for long: no upload had ended after 30 s.
+
+**Cause.** s3/src/chunks.rs, `State::pass`, turns a whole read buffer of 256 KiB into one `Vec`, with three `Bytes` and a new string for each chunk of 6 bytes. The `Vec` lives until `s3s` has taken its last piece.
+
+**Why it is open.** No fix has been tried yet. Suggested, from reading: join the data of all the unsigned chunks in one buffer into one chunk. That also saves the processor time.
+
+**Test.** `scripts/repros access-5` runs [its script](../../repros/access/tiny-unsigned-chunks-take-many-times-the-gateways-memory.py), which is expected to show the bug.

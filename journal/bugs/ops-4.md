@@ -1,0 +1,17 @@
+# ops-4: `retire --undo --rack` or `--machine` revives the secrets of machines that left long ago (open)
+
+**Found by** an independent test of the operator's tools.
+
+**It takes.** Plain use, and somebody who has a retired machine's secret.
+
+**Trigger.** A node of rack-0 retires and leaves. Later the operator runs `retire --rack rack-0`, as for a dead rack, and takes that back with `retire --undo --rack rack-0`. Retired nodes stay on the list for at least 30 days, so with weekly changes most racks have some.
+
+**Seen.** The old retirement is undone too. A stranger's process with that secret, at an address of its own, goes from `retired` to working. The next change gave it 7 shards, with 826,560 plain bytes of a master that was saved after the machine had left. The command's output names at most eight nodes, and gives no warning. Even with no stranger, the machines that have left become `dead` nodes whose secrets work.
+
+**Cause.** crates/shardtide/src/nodes.rs, `Choice::names` and `among`, expand `--rack` and `--machine` to every node on the list, retired ones too. `Fleet::set_leaving` then clears `leaving` for all.
+
+**The same mistake.** `--machine`, after a new machine has taken an old one's host name or address.
+
+**Why it is open.** No fix has been tried yet. Suggested, from reading: leave `retired` nodes out of `--rack` and `--machine`, at least for `--undo`, and say that they were left out. Such a node should be revived only by its name.
+
+**Test.** `scripts/repros ops-4` runs [its script](../../repros/ops/undoing-a-racks-retirement-revives-machines-that-have-left.py), which is expected to show the bug.
