@@ -61,7 +61,6 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Open, with a test that is expected to fail** | | |
 | [A3](A3.md) | open | Far beyond f, a backup from before a switch is believed | `nodes_that_missed_a_switch_do_not_vouch_for_a_backup_that_lacks_uploads` | a fix stopped uploads, and was undone |
 | [recovery-6g](recovery-6g.md) | open | A condition is judged by a ledger that went back just after the nodes were heard | `a_condition_that_only_a_loss_made_true_replaces_no_confirmed_put` | two fixes failed; one needs a new record and a round |
-| [recovery-2h](recovery-2h.md) | open | A newcomer that froze at its switch stands for its shards in a rebuild | `a_newcomer_that_froze_at_its_switch_does_not_stand_for_its_shards_in_a_rebuild` | no fix was tried |
 | [F1c](F1c.md) | open | A node that is asked for help can answer with a forgery | `a_leaver_cannot_hand_over_a_forgery` | outside the promises; a fix needs a new format or protocol |
 | [store-11](store-11.md) | open | A partly zeroed file is claimed until it is read | `slivers_at_the_zeroed_end_of_a_segment_are_not_claimed` | no fix is possible |
 | [A6](A6.md) | partly fixed | `fsck` passes a sliver that a faulty gateway got wrong before its checksum | `a_clean_fsck_leaves_no_parity_that_was_wrong_before_its_checksum_was_made` | a holder that is reported decodes the stripe |
@@ -278,6 +277,18 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [life-1](life-1.md) | fixed | `restore A B C` stopped at its first error, and the others were deleted | `a_command_tries_all_its_arguments_and_exits_with_the_worst_code` | none |
 | [cli-12](cli-12.md) | fixed | `rm --holder bob` dropped everybody's holds if a file of settings had `all` | `rm_of_one_holders_hold_drops_no_other_whatever_a_file_of_settings_says` | none |
 | [cli-3](cli-3.md) | fixed | `put -r` printed one file's ID beside another file's path | `put_lists_every_name_exactly_and_takes_no_file_for_standard_input` | none |
+| [restore-5](restore-5.md), disks-1 | fixed | Reads that failed during the scan made sound stripes "fragments" | `a_node_that_can_not_read_does_not_say_that_it_lacks_a_stripe` | a refused run lists again |
+| [restore-2](restore-2.md) | fixed | An empty mount point stood for its end of a handoff | `an_empty_mount_point_does_not_stand_for_its_end_of_a_handoff` | a migration, new fields, a flag |
+| [restore-3](restore-3.md) | fixed | A backup answered for a mount point that had once joined | `a_backup_does_not_answer_for_mount_points_that_once_joined` | none |
+| [restore-1](restore-1.md) | fixed | A rebuilt ledger denied, and then deleted, what the old one confirmed after the scan | `it_does_not_finish_if_a_node_has_followed_a_ledger_since_the_scan` | 503 until another rebuild |
+| [outside-1](outside-1.md) | fixed | A rebuild pointed a blob at its discarded copy, on retired nodes | `no_blob_and_no_slice_is_left_with_a_retired_node` | leaving a node out repeats the count |
+| [restore-6](restore-6.md) | fixed | A rebuild of a full fleet made retired nodes the only holders of their old shards | `nor_in_a_fleet_that_is_too_full_for_any_plan` | none |
+| [rebuild-2](rebuild-2.md), ops-5, admin-1 | fixed | A rebuild that lacked an earlier join secret had the nodes delete their record of edits | `edits_are_believed_under_every_join_secret_that_the_nodes_remember` | none |
+| [restore-7](restore-7.md) | fixed | The row of an overwrite that was never answered deleted a confirmed name in a later rebuild | `an_overwrite_that_was_never_confirmed_deletes_no_name_when_its_blob_has_gone` | none |
+| [rebuild-3](rebuild-3.md), ops-6 | fixed | `ledger rebuild --dir` brought a revoked admin's token back | `what_a_rebuild_gives_up_is_not_denied_and_comes_back_with_its_disks` | a new token |
+| [rebuild-6](rebuild-6.md), restore-8 | fixed | A rebuild brought back blobs that were deleted long ago | `a_blob_that_the_backup_has_as_deleted_comes_back_only_for_a_later_edit` | none |
+| [restore-9](restore-9.md) | fixed | The change that a rebuild began ran out of time, and gave up on every node | `the_change_begins_when_the_rebuild_ends` | none |
+| [recovery-2h](recovery-2h.md), restore-4 | fixed | Newcomers that missed their switch stood for their shards in a rebuild | `newcomers_that_missed_their_switch_do_not_stand_for_their_shards` | none |
 | | | **Breaks no promise** | | |
 | [F2](F2.md), D7 | no promise broken | What a token's role allows: deleting any name, undoing a takedown, using up a gateway | – | – |
 | [A5](A5.md) | no promise broken | Old copies are released before a successor's fault has shown; a compaction's file is committed unread | – | – |

@@ -1,11 +1,13 @@
-# recovery-2h: a newcomer that froze at its switch stands for its shards in a rebuild (open)
+# recovery-2h: newcomers that missed their switch stood for their shards in a rebuild
 
-**Seen.** In seed 11003603 of f5fe1444 a rebuild went on without two nodes that alone had 12 slivers of a stripe, where f was 10. It should have refused. The stripe was healed, and no blob that was still held seems to have been given up.
-With more missing, `--abandon-fragments` could give up blobs that the unlisted nodes would have saved.
+**Found by** the simulator, in seed 11003603 of f5fe1444, and on real processes by an independent test of the ledger's backup, restore and rebuild (restore-4).
 
-**Cause.** A newcomer froze as a switch gave it one of those nodes' shards, and then took only new uploads. Probably its memo, which is of the epoch before and names no slice, is too old for `is_late` in `coverage.rs`, so its partial copies count as whole.
-That is read from the log and the code, and not proved.
+**How it showed.** Five newcomers lost their link to the coordinator at the switch, and took uploads. The ledger was lost, and the leavers were not listed. The rebuild missed nothing, and with `--abandon-fragments` gave up every older blob.
 
-**Why it is open.** It was found too late to test a fix, and none was tried. List every node that has data.
+**Cause.** A volume's age was taken from the memos that name it. Once the others had heard of the switch it looked newer than the newcomers' memos, so their few uploads passed for the whole shard.
 
-**Test.** `a_newcomer_that_froze_at_its_switch_does_not_stand_for_its_shards_in_a_rebuild` replays that seed, and is expected to fail. Any change to the code may give the seed another history, without fixing this.
+**Fix.** A memo says how many volumes there were. A copy in one of those, of a slice that the memo doesn't mention, never stands for its shard. The [check of the result](../rebuild-gives-up-nothing.md) catches it without that.
+
+**Test.** `newcomers_that_missed_their_switch_do_not_stand_for_their_shards`.
+
+**Cost.** A field in the memo.

@@ -22,9 +22,9 @@ impl Client {
     }
 
     /// Those of these blobs that can't be read. Nobody is asked unless a loss has been reported, or
-    /// the fleet is beyond f.
+    /// the fleet is beyond f, or a rebuild has given some up.
     pub async fn lost_blobs(self: &Arc<Self>, ids: Vec<ContentId>) -> Result<BTreeSet<ContentId>> {
-        if ids.is_empty() || !self.is_emergency()? {
+        if ids.is_empty() || !self.is_emergency()? && self.view()?.fleet.lost_blobs == 0 {
             return Ok(BTreeSet::new());
         }
         let lost = self.unreadable(ids).await?;
@@ -37,6 +37,9 @@ impl Client {
         let find = |id| async move {
             match self.find(id).await {
                 Err(Error::Denied(_)) => Ok(None),
+                Err(Error::Unavailable(_, why)) if why == Blob::GIVEN_UP => {
+                    Ok(Some(Arc::new(Blob { id, size: 0, stripes: vec![] })))
+                }
                 // An empty blob is read without the nodes.
                 found => found.map(|blob| Some(blob).filter(|blob| blob.size > 0)),
             }
@@ -49,8 +52,9 @@ impl Client {
         let (client, place) = (self.clone(), self.health_checks.take(1).await?);
         let check = async move { (client.lost_among(&stripes, Age::Stored).await, place).0 };
         let (_, lost) = host::spawn(check).await??;
-        let is_lost =
-            |blob: &&Arc<Blob>| blob.stripes.iter().any(|it| lost.contains(&it.stripe.id));
+        let is_lost = |blob: &&Arc<Blob>| {
+            blob.stripes.is_empty() || blob.stripes.iter().any(|it| lost.contains(&it.stripe.id))
+        };
         Ok(blobs.iter().filter(is_lost).map(|blob| blob.id).collect())
     }
 }

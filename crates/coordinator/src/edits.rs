@@ -74,7 +74,10 @@ impl Decide for CommitBlob {
             }
         }
         let created = match source {
-            None => txn.size_of(id).await.map(|_| false)?,
+            None => {
+                txn.refuse_if_given_up(id).await?;
+                txn.size_of(id).await.map(|_| false)?
+            }
             Some(source) => take_stripes(txn, id, source).await? == DedupDecision::NewBlob,
         };
         if !created {

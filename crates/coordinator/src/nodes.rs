@@ -35,9 +35,9 @@ pub struct AssignmentsCache {
     revocations: Revocations,
 }
 
-fn check_not_missed(fleet: &Fleet, name: &str, seen: HighWaterMark) -> Result<(), RpcError> {
+fn check_not_missed(fleet: &Fleet, call: &Join, seen: HighWaterMark) -> Result<(), RpcError> {
     same_cluster(seen.cluster, fleet)?;
-    if fleet.history.missed(fleet.find(name), seen.commit_number) {
+    if fleet.history.missed(fleet.find(&call.profile.name), call.disk, seen.commit_number) {
         return Err(RpcError::invalid(
             "the ledger was rebuilt without this node's data directory, which may hold blobs that \
              it lacks; rebuild it again with this node, or empty the directory",
@@ -55,13 +55,20 @@ fn check_if_markless(fleet: &Fleet, call: &Join) -> Result<(), RpcError> {
         _ => return Ok(()),
     };
     let name = &call.profile.name;
-    if fleet.history.missed(fleet.find(name), seen) || fleet.has_forgotten(name, seen) {
+    if fleet.history.missed(fleet.find(name), call.disk, seen) || fleet.has_forgotten(name, seen) {
         return Err(RpcError::invalid(
             "this data directory's identity has rotted, and the ledger may have been rebuilt without \
              it, or its node forgotten; if no blob is missing, empty it, or else rebuild with it",
         ));
     }
     Ok(())
+}
+
+/// That is no restart, though the node is a member, and the change is running.
+fn is_first_join_after_a_rebuild(fleet: &Fleet, name: &str) -> bool {
+    let member = fleet.find(name).map(|node| fleet.member(node));
+    fleet.history.rebuilt().is_some()
+        && member.is_some_and(|it| it.process.is_none() && !it.is_dead())
 }
 
 /// Refuses a secret that has ended, and gives the answer for one whose node has retired.
@@ -123,7 +130,7 @@ impl Coordinator {
             check_if_markless(&view.fleet, call)?;
         }
         if let Some(seen) = call.high_water_mark.filter(|_| answer != Ok(None)) {
-            check_not_missed(&view.fleet, &call.profile.name, seen)?;
+            check_not_missed(&view.fleet, call, seen)?;
             self.require_commits(is_believed.then_some(seen.commit_number).into_iter().collect())
                 .await?;
         }
@@ -164,12 +171,17 @@ impl Coordinator {
             }
             if let Some(seen) = call.high_water_mark {
                 let fleet = txn.fleet();
-                check_not_missed(fleet, &call.profile.name, seen)?;
-                if !is_believed && txn.lacks(seen.commit_number) {
+                check_not_missed(fleet, &call, seen)?;
+                let has_strayed = (fleet.find(&call.profile.name))
+                    .is_some_and(|node| fleet.history.has_strayed(node, seen.commit_number));
+                if !is_believed && (has_strayed || txn.lacks(seen.commit_number)) {
                     return Err(unsealed());
                 }
                 let forgotten = fleet.has_forgotten(&call.profile.name, seen.commit_number);
                 txn.check_rollback(seen.commit_number);
+                if has_strayed {
+                    txn.note_rollback();
+                }
                 if forgotten {
                     return Err(RpcError::invalid(
                         "this data directory is that of a node that was retired long ago, and has \
@@ -200,8 +212,11 @@ impl Coordinator {
             // ledger.
             name_is_free?;
             txn.fleet_mut().forget_stranger(&call.profile.name);
+            let is_first = is_first_join_after_a_rebuild(txn.fleet(), &call.profile.name);
             let (node, incarnation) = txn.fleet_mut().join(call.profile);
-            txn.fleet_mut().members[node.index()].process = Some(call.process);
+            let member = &mut txn.fleet_mut().members[node.index()];
+            (member.process, member.disk) = (Some(call.process), call.disk);
+            member.failed_in.take_if(|_| is_first);
             txn.fleet_mut().note_secret(node, caller.serial());
             if liveness
                 .evidence
@@ -322,7 +337,8 @@ impl Coordinator {
             live_sets,
             ask_again: ask_again || call.sent_after < view.fleet.word_counts_from(cache.now()),
             page_size: view.fleet.settings.page_size,
-            memo: Memo::new(&view.fleet, cache.commit_number(), &assignments),
+            memo: Memo::new(&view.fleet, cache.commit_number(), call.node, &assignments),
+            spared: view.fleet.spared.clone(),
             previous_holders_runs: view.fleet.runs_of_previous_holders(&assignments.held),
             assignments,
             rollback_checked: rollback_check.covers(cache.instance()),

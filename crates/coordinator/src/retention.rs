@@ -48,7 +48,11 @@ impl Coordinator {
     }
 
     async fn delete(&self, expired: Expired, session_timeout: Duration) -> ledger::Result<()> {
-        let Expired { blobs, multiparts, session } = expired;
+        let Expired { blobs, multiparts, session, abandoned_before } = expired;
+        let fleet = self.ledger.cache().view().fleet.clone();
+        if !fleet.spared.is_empty() && fleet.spared_since < abandoned_before {
+            self.prove(vec![Prefetch::retention()], |txn| txn.expire_fragments().boxed()).await?;
+        }
         if let Some(session) = session {
             self.prove(Prefetch::to_end(session), move |txn| {
                 txn.end_session_if_silent(session, session_timeout).boxed()

@@ -98,7 +98,10 @@ impl Coordinator {
     pub(crate) async fn attest(self: Arc<Self>, call: Attest) -> Result<Attested, RpcError> {
         let Attest { commit_number, marks, saved } = call;
         let attest = move |txn: &mut Txn| {
-            marks.iter().chain([commit_number]).for_each(|seen| txn.check_rollback(seen));
+            // A gateway that has outlasted a rebuild may know of commits that no node ever stored.
+            let own =
+                Some(commit_number).filter(|&it| !txn.fleet().history.was_recovered_after(it));
+            marks.iter().chain(own).for_each(|seen| txn.check_rollback(seen));
             if txn.commits().has_forgotten(commit_number) {
                 return Err(RpcError::unavailable("that commit is too old to be attested").into());
             }

@@ -70,6 +70,12 @@ impl Coordinator {
             };
         }
         status.warnings.splice(..0, warnings::lost(&Vec::from_iter(names)));
+        let count = self.ledger.cache().view().fleet.lost_blobs;
+        if count > 0 {
+            let some = self.ledger.reader().given_up(LOST_NAMED).await.unwrap_or_default();
+            status.warnings.insert(0, warnings::given_up(count, &some));
+            status.lost_blobs.extend(some);
+        }
     }
 
     /// Also samples the change's rate, so the reconcile loop calls it whether or not anybody is

@@ -83,7 +83,15 @@ impl Coordinator {
             Ok(Some(blob)) => Ok(Some(blob)),
             Err(away @ ledger::Error::Unreachable(_)) => Err(away.into()),
             // If the server is not the one expected, a transaction tells why.
-            _ => Ok(self.prove(prefetches_of_blob(id), move |txn| txn.blob(id).boxed()).await?),
+            _ => {
+                // The gateway denies nothing on this alone. It asks why, and hears that it exists.
+                let found = self.prove(prefetches_of_blob(id), move |txn| {
+                    Box::pin(async move {
+                        if txn.is_given_up(id).await? { Ok(None) } else { txn.blob(id).await }
+                    })
+                });
+                Ok(found.await?)
+            }
         }
     }
 
@@ -197,6 +205,9 @@ pub async fn dedup_decision(
     source: &Source,
 ) -> ledger::Result<DedupDecision> {
     Blob::check_stripe_count(source.stripes.len())?;
+    if txn.is_given_up(id).await? {
+        return Ok(DedupDecision::Replacement);
+    }
     let Some(old) = txn.blob(id).await? else { return Ok(DedupDecision::NewBlob) };
     let fleet = txn.fleet();
     match source.duplicate {

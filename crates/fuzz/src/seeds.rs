@@ -192,6 +192,7 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
                 process: 1,
                 seal: None,
                 earlier_mark: None,
+                disk: None,
             },
         ),
         spell(

@@ -17,8 +17,9 @@ use crate::{
     statement_batch::parse,
 };
 
-/// A day more than the age of the oldest backup that is promised to do.
-const KEPT_FOR: Duration = Duration::from_secs(31 * 24 * 3600);
+/// The age of the oldest backup that is promised to do.
+const PROMISED_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+const KEPT_FOR: Duration = PROMISED_FOR.saturating_add(Duration::from_secs(24 * 3600));
 
 /// How many are deleted at a time. Once a heartbeat, that is more than the ledger can write.
 const FORGOTTEN: i64 = 4096;
@@ -182,8 +183,11 @@ pub(crate) fn has_a_token(row: &Row) -> bool {
 }
 
 impl Reader {
-    /// The IDs of the oldest row and the newest, and the rows that follow this one. They miss
-    /// nothing up to that commit.
+    /// An ID before which every row has expired, that of the newest row, and the rows that follow
+    /// this one. They miss nothing up to that commit.
+    ///
+    /// The oldest row shows that only if it is about to expire itself. A rebuild may have gone on
+    /// without earlier ones, which the nodes still have.
     pub async fn edits(
         &self,
         since: CommitNumber,
@@ -193,9 +197,11 @@ impl Reader {
         self.read_since(since, move |db| {
             async move {
                 let ends = query_as(
-                    "SELECT (SELECT id FROM edits ORDER BY id LIMIT 1),
+                    "SELECT (SELECT id FROM (SELECT id, at_ms FROM edits ORDER BY id LIMIT 1) AS first
+                             WHERE at_ms < (SELECT clock_ms FROM head) - $1),
                             (SELECT id FROM edits ORDER BY id DESC LIMIT 1)",
                 );
+                let ends = ends.bind(PROMISED_FOR.as_millis() as i64);
                 let (oldest, newest) = ends.fetch_one(&mut *db).await?;
                 let (oldest, newest) = (id_or_first(oldest)?, id_or_first(newest)?);
                 if after >= newest {

@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use protocol::{Code, ContentId, MultipartId, Session, Stripe};
+use protocol::{Code, ContentId, MultipartId, Session, Spared, Stripe};
 use sqlx::{AssertSqlSafe, raw_sql};
 
 use crate::{
-    Reader, Result, connection::SqlConnection, decode, dialect::Dialect, retention::Keeping,
+    Reader, Result, Txn, connection::SqlConnection, decode, dialect::Dialect, retention::Keeping,
     sql::sql, statement_batch::parse,
 };
 
@@ -26,6 +26,8 @@ pub struct Expired {
     pub blobs: Vec<ContentId>,
     pub multiparts: Vec<MultipartId>,
     pub session: Option<Session>,
+    /// What has waited since before this time is as old as an abandoned upload.
+    pub abandoned_before: Duration,
 }
 
 /// The first of these owners, each given with its number of stripes, that have up to so many
@@ -91,5 +93,18 @@ async fn expired(
         }
     }
     let (blobs, multiparts) = (first_with(stripes, blobs), first_with(stripes, multiparts));
-    Ok(Expired { blobs, multiparts, session })
+    let abandoned_before = now.saturating_sub(keeping.abandon_after(now));
+    Ok(Expired { blobs, multiparts, session, abandoned_before })
+}
+
+impl Txn {
+    /// Lets the nodes delete the fragments that a rebuild has found, once they have waited as long as
+    /// an abandoned upload does.
+    pub async fn expire_fragments(&mut self) -> Result<()> {
+        let waited = self.now().saturating_sub(self.fleet().spared_since);
+        if waited > self.keeping().await?.abandon_after(self.now()) {
+            self.fleet_mut().spared = Spared::default();
+        }
+        Ok(())
+    }
 }

@@ -39,7 +39,7 @@ impl Prefetch {
     }
 }
 
-fn first_object_in(bucket: &str) -> Sql {
+pub(crate) fn first_object_in(bucket: &str) -> Sql {
     let select = "SELECT 1 FROM objects WHERE path >= $1 AND path < $2 ORDER BY path LIMIT 1";
     sql!(select, path(bucket, ""), beyond(&path(bucket, "")))
 }

@@ -216,8 +216,8 @@ async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &
         let mut remains = Remains::open(&db.url()).await.unwrap();
         let (mut fleet, commit_number) =
             (remains.fleet.clone().unwrap(), CommitNumber(remains.commit_number.0 + 9));
-        fleet.history = History::recovered(commit_number, 0);
-        remains.take_over(fleet, commit_number, &()).await.unwrap();
+        fleet.history = History::recovered(commit_number, vec![]);
+        remains.take_over(fleet.clone(), commit_number, &()).await.unwrap();
         remains.clear(9, &()).await.unwrap();
         // The last blob owns the stripe, until a later page finds that another has it too.
         for (page, &id) in ids.iter().rev().enumerate() {
@@ -226,7 +226,7 @@ async fn a_recovery_replaces_the_blobs_and_a_shared_stripe_outlives_either(db: &
             remains.add_blobs(&[], |_| (assembled, ())).await.unwrap();
         }
         remains.prune(commit_number, None, 100, |_, _| ()).await.unwrap();
-        remains.finish().await.unwrap();
+        remains.finish(|_| fleet, None).await.unwrap();
         open(db).await
     };
     let drop_holds = async |ledger: &Ledger, id| {

@@ -67,6 +67,8 @@ impl Node {
             memo: self.store.memo(),
             successors: self.store.successors(),
             is_salvaging,
+            disk: Some(self.store.disk_id()),
+            disk_rate: self.store.background_rate(),
         })
     }
 
@@ -96,7 +98,8 @@ impl Node {
         self.stripes_in(call.slice, call.stripes).await
     }
 
-    /// Those that the slice has under these numbers.
+    /// Those that the slice has under these numbers. It fails if any that is held can't be read,
+    /// which the caller would take for absent.
     pub(crate) async fn stripes_in(
         &self,
         slice: Slice,
@@ -106,9 +109,16 @@ impl Node {
         let mut found = vec![];
         for numbers in Vec::from_iter(stripes).chunks(DESCRIBED_AT_ONCE).map(<[_]>::to_vec) {
             let store = self.store.clone();
-            let describe = move |number| store.describe(slice, number);
-            let read = unblock(move || Vec::from_iter(numbers.into_iter().filter_map(describe)));
-            found.extend(self.downloads.watch(read).await??);
+            let describe = move |number| {
+                let is_held = || Axis::BOTH.into_iter().any(|it| store.holds(slice, it, number));
+                match store.describe(slice, number) {
+                    None if is_held() => Some(Err(RpcError::unavailable("the disk fails reads"))),
+                    found => found.map(Ok),
+                }
+            };
+            let read = move || numbers.into_iter().filter_map(describe).collect();
+            let read: Result<Vec<_>, _> = self.downloads.watch(unblock(read)).await??;
+            found.extend(read?);
         }
         Ok(found)
     }

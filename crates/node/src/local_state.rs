@@ -6,7 +6,7 @@ use std::{
 };
 
 use protocol::{
-    CommitNumber, Cursor, Epoch, LiveSetPage, PageSize, Revocations, Seal, Slice, StripeId,
+    CommitNumber, Cursor, Epoch, LiveSetPage, PageSize, Revocations, Seal, Slice, Spared, StripeId,
     StripeSet, Volume,
     fleet::{NodeAssignments, Readiness},
     to_coordinator::HeartbeatResponse,
@@ -37,6 +37,7 @@ pub struct LocalState {
     pub ledger_time: Duration,
     /// [`History::rebuilt`](protocol::History::rebuilt).
     pub rebuilt: Option<CommitNumber>,
+    spared: Spared,
     pub assignments: NodeAssignments,
     /// [`Fleet::returns`](protocol::fleet::Fleet::returns). No finding of a loss is older.
     pub returns: u32,
@@ -132,7 +133,7 @@ impl LocalState {
         (self.asked, self.delete_after) = (Some(asked), response.delete_after);
         (self.page_size, self.ledger_time) = (response.page_size, response.now);
         (self.vouched, self.seal) = (response.vouched, response.seal);
-        self.rebuilt = response.rebuilt;
+        (self.rebuilt, self.spared) = (response.rebuilt, response.spared);
         self.previous_holders_runs = response.previous_holders_runs;
         if self.is_cut_off() {
             self.back_at = Some(Instant::now());
@@ -190,11 +191,13 @@ impl LocalState {
 
     /// Those of these stripes of a slice that the node no longer has to keep (rules 2 and 4).
     pub fn condemned(&self, slice: Slice, held: &StripeSet) -> StripeSet {
-        match self.volumes.get(&slice.volume) {
+        let mut condemned = match self.volumes.get(&slice.volume) {
             _ if self.releases(slice) => held.clone(),
             Some(volume) => volume.live_set().garbage(held),
             None => StripeSet::new(),
-        }
+        };
+        self.spared.remove_from(slice.volume, &mut condemned);
+        condemned
     }
 
     pub fn arrived(&mut self, id: StripeId) {
@@ -372,6 +375,7 @@ pub(crate) mod tests {
             due: None,
             rebuilt: None,
             previous_holders_runs: 0,
+            spared: Spared::default(),
         }
     }
 

@@ -32,6 +32,10 @@ pub struct Blob {
 }
 
 impl Blob {
+    /// Why one that a rebuild has given up can't be had.
+    pub const GIVEN_UP: &str = "the ledger was rebuilt without the blob's bytes; unless another \
+                                rebuild finds them, upload it again";
+
     /// A blob is recorded in one transaction and looked up in one answer. In full stripes this is
     /// over a terabyte.
     pub const MOST_STRIPES: usize = 1 << 16;

@@ -123,6 +123,17 @@ pub enum Outcome {
     },
 }
 
+impl Outcome {
+    /// The blob that it gives a hold or a name.
+    pub fn claims(&self) -> Option<ContentId> {
+        match self {
+            Outcome::Named { object, .. } => Some(object.blob),
+            Outcome::Held { blob, .. } => Some(*blob),
+            _ => None,
+        }
+    }
+}
+
 /// All the rows that a ledger had after one and up to another. A coordinator signs it, since a node
 /// could otherwise make up a row that grants it a token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,7 +210,7 @@ pub struct CopyEdits {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CopiedEdits {
     pub page: Option<RowPage>,
-    /// Of the ledger's rows. Older ones have expired.
+    /// Older rows have expired.
     pub oldest: RowId,
     pub newest: RowId,
 }

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Code, CommitNumber, Epoch, NodeId, Seal};
+use crate::{ClusterId, Code, CommitNumber, DiskId, Epoch, NodeId, Seal};
 
 /// Nodes forget an old commit number as soon as they see a newer one, so only recent gaps matter.
 const GAPS_REMEMBERED: usize = 1024;
@@ -101,15 +101,31 @@ pub struct History {
     /// That rebuild has noted on the disks that it had checked their roots.
     #[serde(default)]
     has_noted_disks: bool,
+    /// By [`NodeId`], what it was recovered from.
+    #[serde(default)]
+    scanned: Vec<Scanned>,
+    /// The highest of their marks. One between this and `recovered` is from a ledger that has gone on
+    /// since, and the rebuild has not seen what that confirmed.
+    #[serde(default)]
+    highest_scanned: Option<CommitNumber>,
+}
+
+/// A data directory, as a rebuild found it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Scanned {
+    pub disk: Option<DiskId>,
+    pub mark: CommitNumber,
 }
 
 impl History {
-    pub fn recovered(commit_number: CommitNumber, nodes: usize) -> History {
+    pub fn recovered(commit_number: CommitNumber, scanned: Vec<Scanned>) -> History {
         History {
             gaps: vec![],
             recovered: commit_number,
-            first_uncounted: NodeId(nodes as u32),
+            first_uncounted: NodeId(scanned.len() as u32),
             has_noted_disks: true,
+            highest_scanned: scanned.iter().map(|it| it.mark).max(),
+            scanned,
         }
     }
 
@@ -128,7 +144,10 @@ impl History {
     /// Whether a commit number was skipped, or is beyond this ledger's `newest`.
     pub fn lacks(&self, seen: CommitNumber, newest: CommitNumber) -> bool {
         let gap = self.gaps.get(self.gaps.partition_point(|gap| gap.end <= seen));
-        seen > newest || gap.is_some_and(|gap| gap.contains(&seen))
+        let is_unscanned = self.highest_scanned.is_some_and(|highest| seen > highest);
+        seen > newest
+            || gap.is_some_and(|gap| gap.contains(&seen))
+            || is_unscanned && self.was_recovered_after(seen)
     }
 
     /// Zero if there has been none.
@@ -153,7 +172,34 @@ impl History {
 
     /// Whether a data directory that last saw this commit number may hold blobs that the ledger was
     /// recovered without.
-    pub fn missed(&self, node: Option<NodeId>, seen: CommitNumber) -> bool {
-        self.was_recovered_after(seen) && node.is_none_or(|node| node >= self.first_uncounted)
+    pub fn missed(&self, node: Option<NodeId>, disk: Option<DiskId>, seen: CommitNumber) -> bool {
+        let is_another = |node: NodeId| {
+            let scanned = self.scanned.get(node.index()).and_then(|it| it.disk);
+            node >= self.first_uncounted || scanned.zip(disk).is_some_and(|(then, now)| then != now)
+        };
+        self.was_recovered_after(seen) && node.is_none_or(is_another)
+    }
+
+    /// Whether a node has followed another ledger between the last rebuild's scan and this ledger.
+    /// Its mark need not be the highest for that, since some nodes may have met a restored backup.
+    pub fn has_strayed(&self, node: NodeId, seen: CommitNumber) -> bool {
+        self.was_recovered_after(seen)
+            && self.scanned.get(node.index()).is_some_and(|it| seen > it.mark)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rebuild_has_missed_another_disk_under_a_name_that_it_counted() {
+        let (own, node) = (Some(DiskId(1)), Some(NodeId(0)));
+        let scanned = Scanned { disk: own, mark: CommitNumber(5) };
+        let history = History::recovered(CommitNumber(100), vec![scanned]);
+        assert!(history.missed(node, Some(DiskId(2)), CommitNumber(5)));
+        // An older copy of it, and a directory that is newer than the rebuild.
+        assert!(!history.missed(node, own, CommitNumber(4)));
+        assert!(!history.missed(node, Some(DiskId(2)), CommitNumber(100)));
     }
 }

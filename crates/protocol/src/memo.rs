@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitNumber, Epoch, NodeId, PublicKey, Shard, Slice,
+    CommitNumber, DiskId, Epoch, NodeId, PublicKey, Shard, Slice,
     fleet::{Contents, Ended, Fleet, NodeAssignments},
 };
 
@@ -26,29 +26,49 @@ pub struct Memo {
     /// The node adds this from its [`Roll`](crate::fleet::Roll).
     #[serde(default)]
     pub ended: Ended,
+    /// The data directories that are meant by the names in `slices`.
+    #[serde(default)]
+    pub disks: BTreeMap<String, DiskId>,
+    /// How many there were. Another node had any slice of those that this one doesn't mention.
+    #[serde(default)]
+    pub volumes: usize,
+    /// The node was to leave, and had handed everything over.
+    #[serde(default)]
+    pub has_retired: bool,
 }
 
 impl Memo {
     /// For the node with these assignments, which adds the slices that it has been released from.
-    pub fn new(fleet: &Fleet, commit_number: CommitNumber, its: &NodeAssignments) -> Memo {
+    pub fn new(
+        fleet: &Fleet,
+        commit_number: CommitNumber,
+        node: NodeId,
+        its: &NodeAssignments,
+    ) -> Memo {
         let mut slices = BTreeMap::<_, Vec<_>>::new();
         for &slice in its.held.iter().chain(&its.kept) {
             slices.entry(custodians(fleet, slice)).or_default().push(slice);
         }
         let name = |node| fleet.member(node).profile.name.clone();
+        let disk = |&node| Some((name(node), fleet.member(node).disk?));
+        let disks = slices.keys().flatten().filter_map(disk).collect();
+        let has_retired = slices.is_empty() && fleet.member(node).leaving;
         let named = |(nodes, slices): (Vec<_>, _)| (nodes.into_iter().map(name).collect(), slices);
         let slices = slices.into_iter().map(named).collect();
         let finished = fleet.changes.iter().rfind(|it| it.finished.is_some());
         let finished = finished.map_or(Epoch(0), |it| it.epoch);
         let (keys, ended) = (fleet.keys.clone(), Ended::default());
-        Memo { epoch: fleet.epoch, commit_number, keys, slices, finished, ended }
+        let (epoch, volumes) = (fleet.epoch, fleet.committee.len());
+        Memo { epoch, commit_number, keys, slices, finished, ended, disks, volumes, has_retired }
     }
 
     /// Whether to write it over that one. An earlier epoch or commit is that of a ledger that has
     /// gone back, and may name nodes that have been unplugged since.
     pub fn supersedes(&self, old: &Memo) -> bool {
         let has_news = (&self.keys, &self.slices, self.finished, &self.ended)
-            != (&old.keys, &old.slices, old.finished, &old.ended);
+            != (&old.keys, &old.slices, old.finished, &old.ended)
+            || (&self.disks, self.volumes, self.has_retired)
+                != (&old.disks, old.volumes, old.has_retired);
         let is_newer = self.commit_number >= old.commit_number;
         self.epoch > old.epoch || self.epoch == old.epoch && is_newer && has_news
     }
@@ -102,10 +122,12 @@ impl Successors {
 
 fn custodians(fleet: &Fleet, slice: Slice) -> Vec<NodeId> {
     let assignment = &fleet.assignments(slice.volume)[slice.shard.index()];
-    let (holder, is_alone) = (assignment.holder, assignment.previous_holders.is_empty());
+    let has_lost_a_disk = |node| fleet.member(node).lost_a_disk_in.is_some();
     match assignment.contents {
-        Contents::Complete | Contents::Unconfirmed => vec![holder],
-        _ if is_alone && fleet.member(holder).lost_a_disk_in.is_some() => vec![],
+        Contents::Complete | Contents::Unconfirmed => vec![assignment.holder],
+        Contents::Lacking | Contents::AllButLost if assignment.nodes().any(has_lost_a_disk) => {
+            vec![]
+        }
         Contents::Lacking | Contents::Arriving | Contents::AllButLost => {
             assignment.nodes().collect()
         }

@@ -48,6 +48,8 @@ numbers! {
     Incarnation(u32);
     /// One run of a gateway, drawn at random. Its leases and uploads end with it.
     Session(u64);
+    /// A data directory, drawn at random when it is made. A copy of it has the same.
+    DiskId(u32);
 }
 
 impl Incarnation {

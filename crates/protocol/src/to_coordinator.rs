@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, Epoch,
-    Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Marks, Memo, Moment, NodeId,
-    PageSize, Purpose, Revocations, Seal, Session, Slice, Space, Stripe, StripeId, StripeSet,
-    TokenHash, UploadId, Volume,
+    Access, Ack, Blob, Call, Certificate, ClusterId, Code, CommitNumber, ContentId, Cursor, DiskId,
+    Epoch, Extent, Grant, HighWaterMark, Incarnation, Lease, LiveSetPage, Marks, Memo, Moment,
+    NodeId, PageSize, Purpose, Revocations, Seal, Session, Slice, Space, Spared, Stripe, StripeId,
+    StripeSet, TokenHash, UploadId, Volume,
     call::calls,
     edits::RowId,
     fleet::{Assignment, Condition, Fleet, NodeAssignments, Profile, Readiness, Roll, Word},
@@ -66,6 +66,8 @@ pub struct Join {
     /// One that it once had, if the high-water mark has been lost with its identity files.
     #[serde(default)]
     pub earlier_mark: Option<HighWaterMark>,
+    #[serde(default)]
+    pub disk: Option<DiskId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -218,6 +220,9 @@ pub struct HeartbeatResponse {
     /// It changes when a previous holder of one of the node's slices restarts, or is released.
     #[serde(default)]
     pub previous_holders_runs: u64,
+    /// [`Fleet::spared`].
+    #[serde(default)]
+    pub spared: Spared,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

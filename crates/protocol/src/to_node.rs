@@ -9,9 +9,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Axis, ClusterId, Code, CommitNumber, Epoch, Extent, HighWaterMark, Marks, Memo, NodeId,
-    Revocations, RpcError, Runs, Seal, Shard, Slice, Stripe, StripeId, StripeNumber, StripeSet,
-    Successors, Volume, call::calls, edits::RowPage, fleet::Profile,
+    Ack, Axis, ClusterId, Code, CommitNumber, DiskId, Epoch, Extent, HighWaterMark, Marks, Memo,
+    NodeId, Revocations, RpcError, Runs, Seal, Shard, Slice, Stripe, StripeId, StripeNumber,
+    StripeSet, Successors, Volume, call::calls, edits::RowPage, fleet::Profile,
 };
 
 calls! {
@@ -365,6 +365,11 @@ pub struct Inventory {
     /// It may yet find more in its log.
     #[serde(default)]
     pub is_salvaging: bool,
+    #[serde(default)]
+    pub disk: Option<DiskId>,
+    /// As in its [`Vitals`](crate::to_coordinator::Vitals).
+    #[serde(default)]
+    pub disk_rate: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,9 +1,12 @@
 //! Putting blobs together from their manifests, which name stripes by root.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use ledger::{Assembled, Candidate, FoundManifest};
-use protocol::{Blob, CertifiedStripe, Root};
+use protocol::{Blob, CertifiedStripe, ContentId, Root};
 
 /// The stripes that have one root. Those on the most shards come first.
 #[derive(Default)]
@@ -50,6 +53,14 @@ pub fn assemble(manifests: &[FoundManifest], mut candidates: Vec<Candidate>) -> 
     assembled
 }
 
+/// The blobs of which [`assemble`] would make any.
+pub fn whole(manifests: &[FoundManifest], stripes: Vec<CertifiedStripe>) -> BTreeSet<ContentId> {
+    let free = |certified| Duplicates(vec![Candidate { certified, is_taken: false }]);
+    let by_root = stripes.into_iter().map(|it| (it.stripe.root, free(it))).collect();
+    let whole = manifests.iter().filter(|it| strength(it, &by_root).is_some());
+    whole.map(|it| it.manifest.id).collect()
+}
+
 /// On how many shards an upload's weakest stripe is, if it has them all.
 fn strength(upload: &FoundManifest, by_root: &BTreeMap<Root, Duplicates>) -> Option<u16> {
     let best: Vec<_> =
@@ -60,7 +71,7 @@ fn strength(upload: &FoundManifest, by_root: &BTreeMap<Root, Duplicates>) -> Opt
 
 #[cfg(test)]
 mod tests {
-    use protocol::{ContentId, Epoch, Manifest, Stripe, StripeId, StripeNumber, Volume};
+    use protocol::{Epoch, Manifest, Stripe, StripeId, StripeNumber, Volume};
 
     use super::*;
 

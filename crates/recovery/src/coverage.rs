@@ -2,12 +2,15 @@
 //!
 //! The slivers can't tell: a certified stripe whose other holders were left out looks just like a
 //! failed upload. Nor can the backup, which is older than the last changes. The nodes' memos can.
+//!
+//! This is an inference, and what counts is [the result](crate::claims). But with no backup, nothing
+//! else speaks for the blobs that are older than the record of edits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use ledger::Remains;
-use protocol::{Epoch, Memo, Shard, Slice, Successors, Volume};
+use protocol::{DiskId, Epoch, Memo, Shard, Slice, Successors, Volume};
 
 use crate::nodes::{Node, Nodes};
 
@@ -34,15 +37,20 @@ pub fn presume(nodes: &Nodes, remains: &Remains) -> Presumed {
         return presumed;
     };
     let (by_name, blank) = (BTreeMap::from_iter(nodes.names().zip(&nodes.all)), nodes.blank());
+    let finished = nodes.finished();
     for volume in backup.volumes() {
         for (shard, assignment) in (0..).map(Shard).zip(backup.assignments(volume)) {
-            let (slice, name) =
-                (Slice { volume, shard }, &backup.member(assignment.holder).profile.name);
+            let (slice, member) = (Slice { volume, shard }, backup.member(assignment.holder));
+            let name = &member.profile.name;
             // A holder that has had time to hear of it, and has nothing at all, is not on its own disk.
             let is_new = assignment.since == epoch && backup.change().is_some();
             if (is_new || !blank.contains(name))
                 && assignment.previous_holders.is_empty()
-                && by_name.get(name).is_some_and(|holder| !mentions(&holder.memo, slice))
+                && by_name.get(name).is_some_and(|holder| {
+                    holder.is_informed(finished)
+                        && holder.is_on(member.disk)
+                        && !holder.mentions(slice)
+                })
             {
                 presumed.entry(name.clone()).or_default().push(slice);
             }
@@ -52,29 +60,31 @@ pub fn presume(nodes: &Nodes, remains: &Remains) -> Presumed {
 }
 
 /// Refuses if a certified stripe may be unreadable for want of nodes: it had n − f shards, so that
-/// takes more than f. Otherwise gives a line for each volume that lacks any.
+/// takes more than f. Otherwise gives how many each volume lacks, if any.
 pub fn check(
     nodes: &Nodes,
     remains: &Remains,
     presumed: &Presumed,
     is_waived: impl Fn(Volume) -> bool,
-) -> Result<Vec<String>> {
+) -> Result<BTreeMap<Volume, usize>> {
     let blank = nodes.blank();
     let absent = absent(nodes, remains, presumed);
     let code = nodes.high_water_mark.code;
     let mut short = Vec::from_iter(absent.iter().filter(|(_, it)| it.shards > code.tolerance()));
     short.retain(|(volume, _)| !is_waived(**volume));
     let Some((worst, Absent { shards, .. })) = short.iter().max_by_key(|(_, it)| it.shards) else {
-        let line = |(volume, Absent { shards, .. })| {
-            format!("Going on without {shards} of the {} shards of volume {volume}", code.shards())
-        };
-        return Ok(absent.into_iter().map(line).collect());
+        return Ok(absent.into_iter().map(|(volume, it)| (volume, it.shards)).collect());
     };
 
     let mut names = BTreeSet::from_iter(short.iter().flat_map(|(_, it)| it.nodes.iter().cloned()));
     for Node { profile, .. } in nodes.all.iter().filter(|node| node.is_salvaging) {
         if names.remove(&profile.name) {
             names.insert(format!("{} (still salvaging its log, which takes room)", profile.name));
+        }
+    }
+    for name in nodes.names() {
+        if names.remove(name) && !blank.contains(name) {
+            names.insert(format!("{name} (listed, but out of date or on another disk)"));
         }
     }
     names.extend(nodes.empty.iter().chain(blank).map(|name| format!("{name} (listed, but empty)")));
@@ -89,7 +99,7 @@ pub fn check(
     bail!(
         "nothing was changed: these nodes lack {shards} of the {} shards of volume {worst}, and at \
          most {} may be missing. List every node that has data, with its disk mounted.{} If they \
-         are gone for good, --abandon-volumes {volumes} gives up whatever can't be read without them",
+         are gone for good, --abandon-volumes {volumes} goes on with whatever can be read without them",
         code.shards(),
         code.tolerance(),
         if names.is_empty() { names } else { format!(" Look for {names}, and any newer nodes.") },
@@ -98,35 +108,28 @@ pub fn check(
 
 /// For each volume that may have data and lacks anything.
 fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Volume, Absent> {
-    // A node that has missed a whole change may have been replaced in it, and can't know.
-    let finished = nodes.all.iter().map(|node| node.memo.finished).max().unwrap_or_default();
-    // Its mark says nothing for an old memo: a restored ledger or a rebuild gives it one, and no memo.
-    // It speaks for a node that has no memo, or that may be about to write the first committee's.
-    let is_informed = |Node { memo, high_water_mark, .. }: &Node| {
-        let goes_by_mark = *memo == Memo::default() || finished == Epoch(1);
-        memo.epoch >= finished || goes_by_mark && high_water_mark.epoch >= finished
-    };
-    let mut memos =
-        Vec::from_iter(nodes.all.iter().filter(|it| is_informed(it)).map(|it| &it.memo));
-    memos.sort_by_key(|memo| (memo.epoch, memo.commit_number));
-    // The newest word on each slice stays.
-    let mut custodians = BTreeMap::new();
-    for memo in &memos {
-        for (names, slices) in memo.slices.iter().filter(|(names, _)| !names.is_empty()) {
-            custodians.extend(slices.iter().map(|&it| (it, (memo.epoch, names))));
-        }
-    }
+    let (finished, memos, custodians) = (nodes.finished(), nodes.memos(), nodes.custodians());
     let settled = nodes.all.iter().filter(|node| !node.is_salvaging);
-    let listed = BTreeSet::from_iter(settled.map(|node| &node.profile.name));
-    let unlisted = |names: &[String]| {
-        Vec::from_iter(names.iter().filter(|name| !listed.contains(name)).cloned())
+    let listed = BTreeMap::from_iter(settled.map(|node| (&node.profile.name, node)));
+    // A name is not enough: an empty mount point or an old machine may go by it.
+    let blank = nodes.blank();
+    let is_listed = |name: &String, disk: Option<DiskId>| {
+        listed.get(name).is_some_and(|node| {
+            node.is_informed(finished)
+                && node.is_on(disk)
+                && (node.disk.and(disk).is_some() || !blank.contains(name))
+        })
     };
-    let mut away = BTreeMap::from_iter(custodians.iter().map(|(&it, word)| (it, unlisted(word.1))));
+    let unlisted = |&(memo, names): &(&Memo, &[String])| {
+        let is_away = |name: &&String| !is_listed(name, memo.disks.get(*name).copied());
+        Vec::from_iter(names.iter().filter(is_away).cloned())
+    };
+    let mut away = BTreeMap::from_iter(custodians.iter().map(|(&it, word)| (it, unlisted(word))));
     // A word from before a switch doesn't name the successor.
     let Successors { epoch: switched, slices: successors, replaced_in } = &nodes.successors;
-    let is_behind = |slice: &&Slice| custodians.get(slice).is_none_or(|word| word.0 < *switched);
+    let is_behind = |slice: &&Slice| custodians.get(slice).is_none_or(|it| it.0.epoch < *switched);
     for (name, slices) in
-        successors.iter().filter(|it| *switched > finished && !listed.contains(it.0))
+        successors.iter().filter(|it| *switched > finished && !is_listed(it.0, None))
     {
         // They are from a ledger that had gone back to before that finish, and the memos know better.
         let is_replaced = replaced_in.get(name).is_some_and(|&epoch| epoch <= finished);
@@ -141,12 +144,13 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
     if let Some(backup) =
         remains.fleet.as_ref().filter(|it| (finished..=latest).contains(&it.epoch))
     {
-        for (&slice, &(epoch, _)) in &custodians {
+        for (&slice, (memo, _)) in &custodians {
             let assignments = backup.committee.get(slice.volume.index());
             let assignment = assignments.and_then(|it| it.get(slice.shard.index()));
-            let successor = assignment.filter(|it| it.since > epoch).map(|it| it.holder);
-            let name = successor.map(|it| &backup.member(it).profile.name);
-            away.entry(slice).or_default().extend(name.filter(|it| !listed.contains(it)).cloned());
+            let successor = assignment.filter(|it| it.since > memo.epoch).map(|it| it.holder);
+            let successor = successor.map(|it| backup.member(it));
+            let unlisted = successor.filter(|it| !is_listed(&it.profile.name, it.disk));
+            away.entry(slice).or_default().extend(unlisted.map(|it| it.profile.name.clone()));
         }
     }
     let mut volumes = nodes.volumes();
@@ -165,25 +169,28 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
             .flatten()
             .for_each(|it| _ = known_by.entry(it.volume).or_insert(memo.epoch));
     }
-    let is_late = |memo: &Memo, volume, primaries| {
+    let is_late = |memo: &Memo, volume: Volume, primaries| {
         let is_first =
             || !has_switched && nodes.copies_in(volume).all(|it| it.primaries <= 2 * primaries);
-        known_by.get(&volume).is_some_and(|&epoch| {
-            *memo == Memo::default() && !is_first() || memo.epoch >= finished.max(epoch)
-        })
+        volume.index() < memo.volumes
+            || known_by.get(&volume).is_some_and(|&epoch| {
+                *memo == Memo::default() && !is_first() || memo.epoch >= finished.max(epoch)
+            })
     };
     let has_a_copy = |slice: Slice| {
         nodes.copies.get(&slice).into_iter().flatten().any(|copy| {
             let node = &nodes.all[copy.node.index()];
-            is_informed(node)
-                && !mentions(&node.memo, slice)
+            node.is_informed(finished)
+                && !node.mentions(slice)
                 && !is_late(&node.memo, slice.volume, copy.primaries)
         })
     };
-    let presumed = presumed.iter().filter(|(name, _)| listed.contains(name));
+    let presumed = presumed.iter().filter(|(name, _)| listed.contains_key(name));
     let presumed = BTreeSet::from_iter(presumed.flat_map(|(_, slices)| slices));
     let is_there = |slice| has_a_copy(slice) || presumed.contains(&slice);
     let mut absent = BTreeMap::<_, Absent>::new();
+    // It has the record of edits, even if it has no stripe. But that alone refuses no list.
+    let is_first_unused = volumes.insert(Volume(0));
     for volume in volumes {
         for shard in (0..nodes.high_water_mark.code.shards() as u16).map(Shard) {
             let slice = Slice { volume, shard };
@@ -195,9 +202,9 @@ fn absent(nodes: &Nodes, remains: &Remains, presumed: &Presumed) -> BTreeMap<Vol
             }
         }
     }
+    let tolerance = nodes.high_water_mark.code.tolerance();
+    if is_first_unused && absent.range(Volume(1)..).all(|(_, it)| it.shards <= tolerance) {
+        absent.remove(&Volume(0));
+    }
     absent
-}
-
-fn mentions(memo: &Memo, slice: Slice) -> bool {
-    memo.slices.values().any(|slices| slices.contains(&slice))
 }

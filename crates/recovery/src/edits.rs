@@ -1,6 +1,9 @@
 //! Collecting the [record of edits](protocol::edits) from the nodes, and finding its gaps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
@@ -19,7 +22,7 @@ const NODES_AT_ONCE: usize = 32;
 /// The rows that follow the last one that the ledger is sure of. Only their IDs are in memory.
 pub struct Record {
     cluster: ClusterId,
-    /// The keys of the backup and of the join secrets. A node could name any other.
+    /// The cluster's [keys](crate::fleet::keys). A node could name any other.
     trusted: Vec<PublicKey>,
     vouched: RowId,
     /// With the row before each. The ledger's own are among them, since it may have passed a gap.
@@ -103,9 +106,27 @@ impl Record {
     }
 
     /// The secrets that have ended in these rows, or whose nodes are to leave.
-    pub fn retired(&self) -> BTreeSet<Serial> {
+    fn retired(&self) -> BTreeSet<Serial> {
         let standing = self.retirements.iter().filter(|(_, (_, is_undone))| !is_undone);
         standing.map(|(&serial, _)| serial).collect()
+    }
+
+    /// Where a history has gone on without some rows. Either those were never confirmed, or that
+    /// history had gone back. In order, and no two touch.
+    fn bypassed(&self) -> Vec<Range<RowId>> {
+        let mut spans = Vec::<Range<RowId>>::new();
+        for (&end, &previous) in &self.rows {
+            let mut between = self.rows.range(..end).rev().map(|it| *it.0);
+            if between.next().is_some_and(|last| last > previous) {
+                let mut after = self.rows.range(previous..).map(|it| *it.0);
+                let mut start = after.find(|&it| it > previous).expect("the last is one");
+                while let Some(earlier) = spans.pop_if(|it| it.end >= start) {
+                    start = start.min(earlier.start);
+                }
+                spans.push(start..end);
+            }
+        }
+        spans
     }
 
     fn gaps(&self) -> Vec<Gap> {
@@ -133,17 +154,29 @@ impl Record {
         gaps
     }
 
-    /// Refuses a gap after a backup, unless the operator has allowed it. Gives the end of the last.
-    pub fn check(&self, has_backup: bool, consent: &Consent) -> Result<Option<RowId>> {
+    /// Notes what the rest of the rebuild needs of it. A gap is refused, unless the operator has allowed
+    /// it. With no backup only one is that the right secret would close.
+    pub fn check(
+        &self,
+        has_backup: bool,
+        consent: &Consent,
+        progress: &mut Progress,
+    ) -> Result<()> {
         let gaps = self.gaps();
-        let Some(end) = gaps.iter().map(|gap| gap.before).max() else {
-            if !has_backup && !self.is_on_the_nodes {
+        progress.gap = gaps.iter().map(|gap| gap.before).max();
+        progress.has_a_record = has_backup || self.is_on_the_nodes;
+        progress.has_every_edit = gaps.is_empty();
+        let end = "of the last moments, which only the missing nodes may have";
+        progress.lacks_edits = progress.may_lack_last_edits.then(|| end.into());
+        (progress.retired, progress.bypassed) = (self.retired(), self.bypassed());
+        if gaps.is_empty() {
+            if !progress.has_a_record {
                 (consent.tell)(
                     "With no backup and no record, no name, hold or token is left".into(),
                 );
             }
-            return Ok(None);
-        };
+            return Ok(());
+        }
         let spans = gaps.iter().take(10).map(|Gap { after, before, why }| {
             let from = match (after.is_origin(), has_backup) {
                 (true, true) => "the backup".into(),
@@ -154,17 +187,16 @@ impl Record {
             format!("from {from} to {to}{why}")
         });
         let spans = Vec::from_iter(spans).join(", and ");
-        if has_backup && !consent.edits {
+        let has_unsigned = self.unsigned.keys().any(|id| !self.rows.contains_key(id));
+        if (has_backup || has_unsigned) && !consent.edits {
             bail!(
                 "nothing was changed: neither the backup nor these nodes have the edits of buckets, \
                  names, holds and tokens {spans}. Restore a newer backup. If there is none, \
                  --abandon-edits goes on without them, and drops every token that is older"
             );
         }
-        (consent.tell)(format!(
-            "Going on without the edits of buckets, names, holds and tokens {spans}, and without \
-             any token that is older"
-        ));
-        Ok(Some(end))
+        let and_end = progress.lacks_edits.take().map(|it| format!(", and those {it}"));
+        progress.lacks_edits = Some(spans + &and_end.unwrap_or_default());
+        Ok(())
     }
 }

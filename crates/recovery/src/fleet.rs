@@ -1,60 +1,158 @@
 //! A fleet and its committee, from the slices that the nodes have.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Result, bail};
 use ledger::Remains;
 use protocol::{
-    CommitNumber, Epoch, History, NodeId, Notary, Secrets, Shard, Slice, Volume,
-    fleet::{Assignment, Contents, Fleet, Plan, Reading, Settings},
+    CommitNumber, Epoch, History, NodeId, Notary, PublicKey, Scanned, Secrets, Shard, Slice,
+    Volume,
+    fleet::{Assignment, Contents, Fleet, Reading, Settings, Usage},
+    report::NodeState,
 };
 
-use crate::{nodes::Nodes, progress::Progress};
+use crate::{
+    nodes::{Node, Nodes},
+    progress::Progress,
+};
 
 /// Far more than can have passed without any node noting it.
 const EPOCHS_SKIPPED: u32 = 100;
 const COMMITS_SKIPPED: u64 = 1 << 44;
 
-/// Gives a fleet at the start of a change, so that every copy of a slice is kept until its holder
-/// has reported ready (rule 4), and the commit number with which its history begins.
+/// The fleet that a rebuild founds. It begins with a change, so that every copy of a slice is kept
+/// until its holder has reported ready (rule 4).
+pub struct NewFleet {
+    /// With which its history begins.
+    pub commit_number: CommitNumber,
+    /// If not, each slice stays with the node that has the most of it.
+    pub has_a_plan: bool,
+    /// Before the switch, and with no slice for any [source](sources).
+    found: Fleet,
+    /// After it.
+    holders: Vec<Vec<NodeId>>,
+    sources: Vec<(Slice, NodeId)>,
+    usage: Usage,
+    /// About how many each volume has.
+    stripes: Vec<u64>,
+    edits_bytes: u64,
+}
+
+impl NewFleet {
+    /// The names of the sources that have anything of these volumes.
+    pub fn sources_in(&self, volumes: impl Fn(Volume) -> bool) -> BTreeSet<&String> {
+        let sources = self.sources.iter().filter(|(slice, _)| volumes(slice.volume));
+        sources.map(|&(_, node)| &self.found.member(node).profile.name).collect()
+    }
+
+    /// Just after the switch. In the volumes that need them, the sources are previous holders.
+    pub fn switched(
+        &self,
+        needs_sources: impl Fn(Volume) -> bool,
+        blobs: u64,
+        now: Duration,
+    ) -> Fleet {
+        let mut fleet = self.found.clone();
+        for &(Slice { volume, shard }, node) in &self.sources {
+            let assignment = &mut fleet.committee[volume.index()][shard.index()];
+            if needs_sources(volume) && assignment.holder != node {
+                assignment.previous_holders.insert(0, node);
+            }
+        }
+        let per_stripe = blobs as f64 / self.stripes.iter().sum::<u64>().max(1) as f64;
+        let blobs = self.stripes.iter().map(|&it| (it as f64 * per_stripe).round() as u64);
+        let usage = Usage { blobs: blobs.collect(), ..self.usage.clone() };
+        fleet.switch(&fleet.plan_for(self.holders.clone(), &usage), now);
+        fleet.allow_for_fetching_edits(self.edits_bytes);
+        fleet
+    }
+}
+
+/// The names of the nodes that have handed over all that they had. They may be erased at any moment,
+/// so their slivers are read, but count for nothing. What they still have is garbage too, such as a
+/// discarded copy of a blob, which no successor has.
+pub fn sources(nodes: &Nodes, remains: &Remains) -> BTreeSet<String> {
+    let (custodians, finished) = (nodes.custodians(), nodes.finished());
+    let (mut in_use, mut in_doubt) = (BTreeSet::<&String>::new(), BTreeSet::new());
+    in_use.extend(custodians.values().flat_map(|(_, names)| *names));
+    for (&slice, copies) in &nodes.copies {
+        for node in copies.iter().map(|copy| &nodes.all[copy.node.index()]) {
+            // It may be the holder, and have lost a disk or not have heard.
+            if !custodians.contains_key(&slice)
+                || node.is_informed(finished) && !node.mentions(slice)
+            {
+                in_doubt.insert(&node.profile.name);
+            }
+        }
+    }
+    let mut retired = BTreeSet::new();
+    if let Some(backup) = &remains.fleet {
+        let members = backup.members.iter().zip(backup.shares());
+        let gone = members.filter(|(member, share)| member.state(*share) == NodeState::Retired);
+        retired.extend(gone.map(|(member, _)| &member.profile.name));
+    }
+    retired.extend(nodes.all.iter().filter(|it| it.memo.has_retired).map(|it| &it.profile.name));
+    let having = nodes.copies.values().flatten().map(|copy| copy.node).collect::<BTreeSet<_>>();
+    let names = having.into_iter().map(|node| &nodes.all[node.index()].profile.name);
+    let is_source = |name: &&String| {
+        !in_use.contains(name) && (retired.contains(name) || !in_doubt.contains(name))
+    };
+    names.filter(is_source).cloned().collect()
+}
+
+/// The fleet that the ledger has, unless it has never had this cluster's.
+pub fn backup<'a>(nodes: &Nodes, remains: &'a Remains) -> Result<Option<&'a Fleet>> {
+    let cluster = nodes.high_water_mark.cluster;
+    match &remains.fleet {
+        Some(old) if old.cluster == cluster => Ok(Some(old)),
+        // A coordinator that finds no ledger founds a cluster, which nobody can have used.
+        Some(other) if other.epoch > Epoch(0) => {
+            bail!("that ledger is cluster {}'s, and the nodes are {cluster}'s", other.cluster)
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Every key that has signed certificates or edits. No one node can add to them.
+pub fn keys(nodes: &Nodes, backup: Option<&Fleet>, secrets: &Secrets) -> Vec<PublicKey> {
+    let (mut keys, remembered) = (vec![], nodes.remembered(|memo| memo.keys.clone()));
+    let current = secrets.accepted().iter().map(|secret| Notary::new(secret).public_key());
+    for key in backup.iter().flat_map(|old| old.keys.clone()).chain(remembered).chain(current) {
+        if !keys.contains(&key) {
+            keys.push(key);
+        }
+    }
+    keys
+}
+
 pub fn recover(
     nodes: &Nodes,
     progress: &Progress,
     remains: &Remains,
     settings: Settings,
     secrets: &Secrets,
-) -> Result<(Fleet, CommitNumber)> {
+    edits_bytes: u64,
+) -> Result<NewFleet> {
     let seen = nodes.high_water_mark;
-    let backup = match &remains.fleet {
-        Some(old) if old.cluster == seen.cluster => Some(old),
-        // A coordinator that finds no ledger founds a cluster, which nobody can have used.
-        Some(other) if other.epoch > Epoch(0) => {
-            bail!(
-                "that ledger is cluster {}'s, and the nodes are {}'s",
-                other.cluster,
-                seen.cluster
-            )
-        }
-        _ => None,
-    };
+    let backup = backup(nodes, remains)?;
     let mut fleet =
         Fleet::new(seen.cluster, seen.code, backup.map_or(settings, |old| old.settings));
     for node in &nodes.all {
         let (id, _) = fleet.join(node.profile.clone());
         fleet.note_secret(id, node.serial);
+        let member = &mut fleet.members[id.index()];
+        (member.disk, member.leaving) = (node.disk, node.memo.has_retired);
     }
-    let remembered = nodes.remembered(|memo| memo.keys.clone());
-    let current = secrets.accepted().iter().map(|secret| Notary::new(secret).public_key());
-    for key in backup.iter().flat_map(|old| old.keys.clone()).chain(remembered).chain(current) {
-        if !fleet.keys.contains(&key) {
-            fleet.keys.push(key);
-        }
-    }
+    fleet.keys = keys(nodes, backup, secrets);
     fleet.epoch =
         Epoch(backup.map_or(seen.epoch, |old| old.epoch.max(seen.epoch)).0 + EPOCHS_SKIPPED);
     let commit_number =
         CommitNumber(seen.commit_number.max(remains.commit_number).0 + COMMITS_SKIPPED);
-    fleet.history = History::recovered(commit_number, nodes.all.len());
+    let scanned = |it: &Node| Scanned { disk: it.disk, mark: it.high_water_mark.commit_number };
+    fleet.history = History::recovered(commit_number, nodes.all.iter().map(scanned).collect());
     // Those that are unplugged or wiped too, or they could come back as new nodes.
     for old in backup.iter().flat_map(|old| &old.members).filter(|old| old.leaving) {
         let node = fleet.find(&old.profile.name).unwrap_or_else(|| {
@@ -67,19 +165,66 @@ pub fn recover(
     keep_secrets_ended(&mut fleet, nodes, backup, progress);
     backup.into_iter().for_each(|backup| keep_track_of_secrets(&mut fleet, backup));
 
-    let mut anybody = (0..nodes.all.len() as u32).map(NodeId).cycle();
+    let is_source = |node: &NodeId| progress.is_source(&nodes.all[node.index()]);
+    fleet.committee = committee(&fleet, nodes, backup, progress.volumes, is_source);
+    let copies = nodes.copies.iter().flat_map(|(&at, all)| all.iter().map(move |it| (at, it.node)));
+    let sources = Vec::from_iter(copies.filter(|(_, node)| is_source(node)));
+
+    // The slices that are missing will be as large as the others.
+    let mut sums = vec![(0, 0); fleet.committee.len()];
+    for (slice, copies) in &nodes.copies {
+        let (bytes, count) = &mut sums[slice.volume.index()];
+        (*bytes, *count) = (*bytes + copies[0].bytes, *count + 1);
+    }
+    let slice_bytes = Vec::from_iter(sums.into_iter().map(|(bytes, count)| bytes / count.max(1)));
+    let mut without_sources = fleet.clone();
+    sources.iter().for_each(|(_, node)| without_sources.members[node.index()].leaving = true);
+    // A fleet that is too small or too full to plan for can still serve what it has.
+    let plan = |fleet: &Fleet| fleet.plan(&slice_bytes, remains.now).ok();
+    let plan = plan(&without_sources).or_else(|| plan(&fleet));
+    let holders = |all: &Vec<Assignment>| all.iter().map(|it| it.holder).collect();
+    let disk_rates = nodes.all.iter().map(|node| node.disk_rate).collect();
+    Ok(NewFleet {
+        commit_number,
+        has_a_plan: plan.is_some(),
+        holders: plan
+            .map_or_else(|| fleet.committee.iter().map(holders).collect(), |it| it.holders),
+        sources,
+        usage: Usage { slice_bytes, disk_rates, ..Usage::default() },
+        stripes: fleet.volumes().map(|volume| nodes.stripes_in(volume)).collect(),
+        edits_bytes,
+        found: fleet,
+    })
+}
+
+/// Gives each slice to the node that has the most of it, with the others as previous holders.
+fn committee(
+    fleet: &Fleet,
+    nodes: &Nodes,
+    backup: Option<&Fleet>,
+    volumes: usize,
+    is_source: impl Fn(&NodeId) -> bool,
+) -> Vec<Vec<Assignment>> {
+    let mut staying = Vec::from_iter((0..nodes.all.len() as u32).map(NodeId));
+    let stays = |node: &NodeId| !is_source(node) && !fleet.member(*node).leaving;
+    if staying.iter().any(stays) {
+        staying.retain(stays);
+    }
+    let mut anybody = staying.into_iter().cycle();
     // An empty slice stays with a node that has it in its memo. Otherwise that one could forget it
     // before another had heard of it, and a second rebuild would find it missing.
-    let mut remembered_by = BTreeMap::new();
+    let (mut remembered_by, mut volumes) = (BTreeMap::new(), volumes);
     for (id, node) in (0..).map(NodeId).zip(&nodes.all) {
         let named = node.memo.slices.iter().filter(|(names, _)| !names.is_empty());
-        remembered_by.extend(named.flat_map(|(_, slices)| slices).map(|&slice| (slice, id)));
+        for &slice in named.flat_map(|(_, slices)| slices) {
+            volumes = volumes.max(slice.volume.index() + 1);
+            remembered_by.extend((!is_source(&id)).then_some((slice, id)));
+        }
     }
-    let remembered = remembered_by.keys().map(|slice| slice.volume.index() + 1);
-    let volumes =
-        remembered.chain(backup.map(|it| it.committee.len())).fold(progress.volumes, Ord::max);
+    let volumes = volumes.max(backup.map_or(0, |it| it.committee.len()));
     let mut assignment = |slice| {
-        let mut having = nodes.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
+        let having = nodes.copies.get(&slice).into_iter().flatten().map(|copy| copy.node);
+        let mut having = having.filter(|node| !is_source(node));
         let (fullest, previous_holders) = (having.next(), Vec::from_iter(having.rev()));
         let contents = match fullest {
             None => Contents::Lacking,
@@ -90,25 +235,9 @@ pub fn recover(
         let holder = holder.expect("some node had a high-water mark");
         Assignment { holder, since: Epoch(0), contents, previous_holders, reading: Reading::Due }
     };
-    for volume in (0..volumes as u16).map(Volume) {
-        let shards = (0..seen.code.shards() as u16).map(Shard);
-        fleet.committee.push(shards.map(|shard| assignment(Slice { volume, shard })).collect());
-    }
-
-    let mut slice_bytes = vec![0; volumes];
-    for (slice, copies) in &nodes.copies {
-        slice_bytes[slice.volume.index()] += copies[0].bytes;
-    }
-    slice_bytes.iter_mut().for_each(|bytes| *bytes /= seen.code.shards() as u64);
-    // A fleet that is too small to plan for can still serve what it has.
-    let plan = fleet.plan(&slice_bytes, remains.now).unwrap_or_else(|_| {
-        let holders = |assignments: &Vec<Assignment>| {
-            assignments.iter().map(|assignment| assignment.holder).collect()
-        };
-        Plan { holders: fleet.committee.iter().map(holders).collect(), ..Plan::default() }
-    });
-    fleet.switch(&plan, remains.now);
-    Ok((fleet, commit_number))
+    let shards = (0..fleet.code.shards() as u16).map(Shard);
+    let of = |volume| shards.clone().map(|shard| assignment(Slice { volume, shard })).collect();
+    (0..volumes as u16).map(Volume).map(of).collect()
 }
 
 /// The record of edits has the secrets that have ended since the backup was taken. The memos have

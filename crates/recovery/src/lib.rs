@@ -2,9 +2,10 @@
 //!
 //! Nodes can't tell a certified stripe from one that wasn't, so every stripe that can be read is
 //! kept, and is [given a quorum](mend). One that can't may be a certified stripe whose other slivers
-//! are on a node that is away. So it stops the recovery until the operator gives it up, and so does
-//! a [list that lacks too many nodes](coverage). A node that was away can't join the recovered ledger
-//! with its data ([`protocol::History::missed`]), and so deletes nothing for it.
+//! are on a node that is away. So it stops the recovery until the operator gives it up, and so do
+//! a [list that lacks too many nodes](coverage) and a [blob that is missed](claims). Giving up destroys
+//! nothing at once: such a blob stays in the catalog, and fragments are [spared](protocol::Spared). A
+//! disk that was away can't join the recovered ledger ([`protocol::History::missed`]).
 //!
 //! It goes through the [stages](Stage) a page at a time. Each page is a transaction that also saves
 //! the place, so memory holds one page, and a run that is killed loses one page.
@@ -12,6 +13,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod blobs;
+mod claims;
 mod coverage;
 mod edits;
 mod fleet;
@@ -26,12 +28,12 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use client::Client;
 use futures::future::try_join_all;
 use ledger::Remains;
 use protocol::{
-    CommitNumber, ContentId, Extent, Lease, Notary, Secrets, StripeId, Volume,
+    Access, ContentId, Extent, Lease, Secrets, StripeId, Volume,
     catalog::BlobReferences,
     edits::RowId,
     fleet::{Fleet, Settings},
@@ -43,6 +45,7 @@ use wire::Network;
 pub use crate::progress::Abandoned;
 use crate::{
     edits::Record,
+    fleet::NewFleet,
     nodes::Nodes,
     progress::{Progress, Stage},
     scan::Scanner,
@@ -70,6 +73,8 @@ pub struct Config {
 /// What the operator lets a rebuild give up.
 pub struct Consent {
     pub fragments: bool,
+    /// Those that have a hold or a name.
+    pub blobs: bool,
     /// Those in which to go on though more than f shards are missing.
     pub volumes: Vec<Volume>,
     /// Those that are newer than the backup, and that the nodes' record lacks.
@@ -80,7 +85,13 @@ pub struct Consent {
 
 impl Default for Consent {
     fn default() -> Consent {
-        Consent { fragments: false, volumes: vec![], edits: false, tell: Box::new(drop) }
+        Consent {
+            fragments: false,
+            blobs: false,
+            volumes: vec![],
+            edits: false,
+            tell: Box::new(drop),
+        }
     }
 }
 
@@ -99,6 +110,13 @@ pub struct Report {
     pub resumed: bool,
     /// Some edits of buckets, names, holds or tokens were in neither the backup nor the record.
     pub lacks_edits: bool,
+    /// The backup and the record have every token that was ever revoked.
+    #[serde(skip)]
+    pub has_every_revocation: bool,
+    #[serde(skip)]
+    pub access: Arc<Access>,
+    /// For how long the nodes keep the fragments and the spare stripes, for another rebuild.
+    pub kept_seconds: u64,
 }
 
 /// Where a rebuild is, for people.
@@ -136,10 +154,8 @@ struct Rebuild {
     remains: Remains,
     nodes: Nodes,
     client: Arc<Client>,
-    /// The new fleet, until the ledger has it.
-    founding: Option<Fleet>,
-    /// With which its history begins.
-    commit_number: CommitNumber,
+    fleet: NewFleet,
+    has_taken_over: bool,
     progress: Progress,
     /// About how many stripes a page has.
     page: usize,
@@ -152,56 +168,82 @@ impl Rebuild {
         let network = Network::new(secrets);
         let mut remains = Remains::open(&config.ledger).await?;
         let mut nodes = Nodes::at(&network, &config.nodes).await?;
-        let earlier = remains.progress::<Progress>()?;
-        // What was given up for this very list needs no leave again.
-        let have_passed = earlier
-            .as_ref()
-            .is_some_and(|it| it.stage.follows_the_scan() && it.nodes == nodes.fingerprints());
-        let earlier = earlier.and_then(|it| it.resume(nodes.fingerprints()));
-        let (resumed, mut progress) = (
-            earlier.is_some(),
-            earlier.unwrap_or_else(|| Progress::new(&nodes, coverage::presume(&nodes, &remains))),
-        );
+        let earlier = remains.progress::<Progress>()?.filter(|it| it.has_included(&nodes));
+        let resumed = earlier.is_some();
+        let is_the_same_list = earlier.as_ref().is_some_and(|it| it.nodes == nodes.fingerprints());
+        let mut progress = earlier.unwrap_or_else(|| Progress {
+            sources: Some(fleet::sources(&nodes, &remains)),
+            ..Progress::new(&nodes, coverage::presume(&nodes, &remains))
+        });
         nodes.high_water_mark = progress.high_water_mark;
 
-        let (mut fleet, commit_number) =
-            fleet::recover(&nodes, &progress, &remains, config.settings, secrets)?;
+        let backup = fleet::backup(&nodes, &remains)?;
+        let (has_backup, keys) = (backup.is_some(), fleet::keys(&nodes, backup, secrets));
+        // What was given up for this very list needs no leave again.
+        let have_passed = is_the_same_list && progress.stage.replaces();
         let is_waived = |volume| have_passed || config.consent.volumes.contains(&volume);
         let absent = coverage::check(&nodes, &remains, &progress.presumed, is_waived)?;
         let empty = nodes.empty.iter().map(|it| format!("Going on without {it}, which is empty"));
-        empty.chain(absent).for_each(&config.consent.tell);
+        empty.for_each(&config.consent.tell);
+        let code = nodes.high_water_mark.code;
+        for (volume, shards) in &absent {
+            (config.consent.tell)(format!(
+                "Going on without {shards} of the {} shards of volume {volume}",
+                code.shards()
+            ));
+        }
+        // Another secret may close the gap.
+        let has_a_new_key = keys.iter().any(|key| !progress.keys.contains(key));
+        let has_news = progress.gap.is_some() && has_a_new_key;
         if !resumed {
             remains.start_over(&progress).await?;
+        } else if !is_the_same_list || progress.is_refused || has_news {
+            // The counts have a node that has gone, or the fault that it was refused for has passed.
+            progress = progress.looking_again(&nodes);
+            progress.has_edits &= !has_news;
+            remains.look_again(&progress).await?;
         }
         if !progress.has_edits {
-            let backup = remains.fleet.as_ref().filter(|it| it.cluster == fleet.cluster);
-            let current = secrets.accepted().iter().map(|it| Notary::new(it).public_key());
-            let keys = backup.iter().flat_map(|it| it.keys.clone()).chain(current).collect();
-            let has_backup = backup.is_some();
-            let record = Record::collect(&nodes, &mut remains, keys, &progress).await?;
-            (progress.gap, progress.has_edits) = (record.check(has_backup, &config.consent)?, true);
-            progress.retired = record.retired();
-            if !progress.retired.is_empty() {
-                // Once more, so that those nodes get no slices.
-                (fleet, _) = fleet::recover(&nodes, &progress, &remains, config.settings, secrets)?;
-            }
+            let record = Record::collect(&nodes, &mut remains, keys.clone(), &progress).await?;
+            // A confirmed row is on the holders of over 2f shards of that volume.
+            progress.may_lack_last_edits = absent.get(&Volume(0)) > Some(&(2 * code.tolerance()));
+            record.check(has_backup, &config.consent, &mut progress)?;
+            (progress.has_edits, progress.keys) = (true, keys);
         }
-        fleet.allow_for_fetching_edits(remains.edits_bytes().await?);
-        let client = Client::new(network, &[], 1 << 30);
+        progress.has_every_edit &= absent.values().all(|&shards| shards <= code.tolerance());
+        if let Some(times) = &progress.lacks_edits {
+            (config.consent.tell)(format!(
+                "Going on without the edits of buckets, names, holds and tokens {times}, and without \
+                 any token that is older"
+            ));
+        }
+        if let Some(times) = &remains.lacks_edits {
+            (config.consent.tell)(format!(
+                "An earlier rebuild of this ledger went on without the edits {times}. To look for \
+                 them again, begin with a backup from before that, or with an empty database"
+            ));
+        }
+        let edits_bytes = remains.edits_bytes().await?;
+        let fleet =
+            fleet::recover(&nodes, &progress, &remains, config.settings, secrets, edits_bytes)?;
+        let (client, to_read) =
+            (Client::new(network, &[], 1 << 30), fleet.switched(|_| true, 0, remains.now));
+        let page = 2 * to_read.settings.page_size.extents();
         client.assume(View {
-            commit_number,
-            fleet: Arc::new(fleet.clone()),
+            commit_number: fleet.commit_number,
+            fleet: Arc::new(to_read),
             access: Arc::default(),
         });
+        let (consent, has_taken_over) = (config.consent, false);
         Ok(Rebuild {
             remains,
             nodes,
             client,
-            page: 2 * fleet.settings.page_size.extents(),
-            founding: Some(fleet),
-            commit_number,
+            fleet,
+            has_taken_over,
             progress,
-            consent: config.consent,
+            page,
+            consent,
             resumed,
         })
     }
@@ -212,6 +254,8 @@ impl Rebuild {
             Stage::Scanning(_) => (1, "listing the nodes' stripes", self.nodes.stripes()),
             Stage::Indexing => (2, "indexing them", 0),
             Stage::Renumbering(_) => (3, "parting stripes that have one number", flawed),
+            Stage::NotingClaims(_) => (3, "reading the edits since the backup", 0),
+            Stage::CheckingClaims(_) | Stage::Deciding => (3, "looking for every blob", manifests),
             Stage::Clearing => (3, "clearing the ledger", 0),
             Stage::Mending(_) => (4, "mending weak stripes", flawed),
             Stage::Assembling(_) => (4, "putting blobs together", manifests),
@@ -226,22 +270,27 @@ impl Rebuild {
     /// Does one page, and gives the progress that was saved with it.
     async fn step(&mut self) -> Result<Progress> {
         let stage = self.progress.stage.clone();
-        if !matches!(stage, Stage::Scanning(_)) {
-            self.check_fragments()?;
-        }
-        if stage.follows_the_scan() {
+        if stage.replaces() {
             self.take_over().await?;
         }
         match stage {
             Stage::Scanning(places) => self.scan(places).await.context("run it again to go on"),
             Stage::Indexing => {
                 let renumbering = self.progress.has_rivals.then_some(Stage::Renumbering(None));
-                let progress =
-                    self.progress.advanced(0, None, renumbering.unwrap_or(Stage::Clearing));
+                let next = renumbering.unwrap_or(Stage::NotingClaims(None));
+                let progress = self.progress.advanced(0, None, next);
                 self.remains.index_roots(&progress).await?;
                 Ok(progress)
             }
             Stage::Renumbering(after) => self.renumber(after).await,
+            Stage::NotingClaims(after) => {
+                claims::note(&mut self.remains, &self.progress, after).await
+            }
+            Stage::CheckingClaims(after) => {
+                claims::check(&mut self.remains, &self.progress, after, self.page, &self.consent)
+                    .await
+            }
+            Stage::Deciding => self.decide().await,
             Stage::Clearing => self.clear().await,
             Stage::Mending(after) => self.mend(after).await,
             Stage::Assembling(after) => self.assemble(after).await,
@@ -253,14 +302,16 @@ impl Rebuild {
     }
 
     async fn scan(&mut self, mut places: BTreeMap<Volume, Extent>) -> Result<Progress> {
-        let scanner = &Scanner { nodes: &self.nodes, client: self.client.clone(), page: self.page };
-        let begun = Vec::from_iter(std::iter::from_fn(|| places.pop_first()).take(VOLUMES_AT_ONCE));
-        let scans =
-            try_join_all(begun.iter().map(|&(volume, from)| scanner.scan(volume, from))).await?;
-        let (pages, nexts): (Vec<_>, Vec<_>) = scans.into_iter().unzip();
-        places.extend(
-            begun.iter().zip(nexts).filter_map(|(&(volume, _), next)| Some((volume, next?))),
-        );
+        let (nodes, progress) = (&self.nodes, &self.progress);
+        let scanner = &Scanner { nodes, progress, client: self.client.clone(), page: self.page };
+        let begun = std::iter::from_fn(|| places.pop_first()).take(VOLUMES_AT_ONCE);
+        let listed = try_join_all(begun.map(|(volume, from)| scanner.list(volume, from))).await?;
+        let mut scans = vec![];
+        for (copies, span) in listed {
+            places.extend(span.next.map(|next| (span.volume, next)));
+            scans.push(scanner.scan((copies, span), self.remains.sound_stripes(span).await?));
+        }
+        let pages = try_join_all(scans).await?;
 
         let count = pages.iter().map(|page| page.stripes.len()).sum();
         let same = (!places.is_empty()).then_some(Stage::Scanning(places));
@@ -270,26 +321,20 @@ impl Rebuild {
         Ok(progress)
     }
 
-    /// Once the ledger has been cleared, they have been given up.
-    fn check_fragments(&self) -> Result<()> {
-        let is_undecided = matches!(
-            self.progress.stage,
-            Stage::Indexing | Stage::Renumbering(_) | Stage::Clearing
-        );
-        match self.progress.some_fragment {
-            Some(example) if is_undecided && !self.consent.fragments => bail!(
-                "{} stripes, such as {example}, have too few slivers on these nodes to be read. Either \
-                 a node is missing from the list, or they are left from uploads that failed. If every \
-                 node that still has data is listed, --abandon-fragments goes on, and deletes them",
-                self.progress.fragments,
-            ),
-            _ => Ok(()),
-        }
+    async fn decide(&mut self) -> Result<Progress> {
+        let decided = claims::decide(&self.progress, &self.consent);
+        let progress = match decided {
+            Ok(()) => self.progress.advanced(0, None, Stage::Clearing),
+            Err(_) => Progress { is_refused: true, ..self.progress.clone() },
+        };
+        self.remains.note_progress(&progress).await?;
+        decided.map(|()| progress)
     }
 
     async fn take_over(&mut self) -> Result<()> {
-        if let Some(fleet) = self.founding.take() {
-            self.remains.take_over(fleet, self.commit_number, &self.progress).await?;
+        if !std::mem::replace(&mut self.has_taken_over, true) {
+            let fleet = self.fleet.switched(|_| false, 0, self.remains.now);
+            self.remains.take_over(fleet, self.fleet.commit_number, &self.progress).await?;
         }
         Ok(())
     }
@@ -303,7 +348,7 @@ impl Rebuild {
     async fn renumber(&mut self, after: Option<StripeId>) -> Result<Progress> {
         let flawed = self.remains.flawed(after, MENDED_A_PAGE).await?;
         let same = flawed.last().map(|last| Stage::Renumbering(Some(last.found.stripe.id)));
-        let mut progress = self.progress.advanced(flawed.len(), same, Stage::Clearing);
+        let mut progress = self.progress.advanced(flawed.len(), same, Stage::NotingClaims(None));
         let (quorum, mut copies) = (self.nodes.high_water_mark.code.quorum(), vec![]);
         for (nth, rival) in (0..).zip(flawed.into_iter().flat_map(|it| it.rivals)) {
             let old @ StripeId { volume, .. } = rival.stripe.id;
@@ -358,9 +403,12 @@ impl Rebuild {
         let weak = flawed.iter().map(|it| it.found).filter(|it| !it.has_quorum(quorum));
         // In a volume that lacks more than f shards that may be every stripe, which only the nodes
         // can repair in any useful time.
-        let weak = weak.filter(|it| !self.consent.volumes.contains(&it.stripe.id.volume));
-        let mended = mend::strengthen(&self.client, weak.collect()).await;
+        let (left, weak): (Vec<_>, Vec<_>) =
+            weak.partition(|it| self.consent.volumes.contains(&it.stripe.id.volume));
+        progress.weak_volumes.extend(left.iter().map(|it| it.stripe.id.volume));
+        let mended = mend::strengthen(&self.client, weak).await;
         for it in mended.iter().filter(|it| !it.has_quorum(quorum)) {
+            progress.weak_volumes.insert(it.stripe.id.volume);
             (self.consent.tell)(format!(
                 "Keeping stripe {} on only {} shards",
                 it.stripe.id, it.shards
@@ -372,10 +420,23 @@ impl Rebuild {
     }
 
     async fn assemble(&mut self, after: Option<ContentId>) -> Result<Progress> {
-        let manifests = self.remains.manifests(after, self.page).await?;
+        let mut manifests = self.remains.manifests(after, self.page).await?;
         let same = manifests.last().map(|last| Stage::Assembling(Some(last.manifest.id)));
         let mut progress =
             self.progress.advanced(manifests.len(), same, Stage::KeepingSpares(None));
+        if let (Some(first), Some(last)) = (manifests.first(), manifests.last())
+            && progress.has_every_edit
+        {
+            // An old disk or a spare copy can have all of one, however long ago it was deleted.
+            let deleted = self.remains.deleted_blobs(first.manifest.id, last.manifest.id).await?;
+            let deleted = BTreeSet::from_iter(deleted);
+            manifests.retain(|it| !deleted.contains(&it.manifest.id));
+            for id in deleted {
+                (self.consent.tell)(format!(
+                    "Leaving out blob {id}, which the backup has as deleted"
+                ));
+            }
+        }
         let added = self.remains.add_blobs(&manifests, |candidates| {
             let assembled = blobs::assemble(&manifests, candidates);
             progress.blobs += assembled.blobs.len() as u64;
@@ -401,7 +462,8 @@ impl Rebuild {
                 (self.consent.tell)(format!("Giving up the fragments of stripes {names}"));
             }
             let same = ids.last().map(|&last| Stage::KeepingSpares(Some(last)));
-            let progress = before.advanced(ids.len(), same, Stage::Replaying(None));
+            let mut progress = before.advanced(ids.len(), same, Stage::Replaying(None));
+            fragments.iter().for_each(|&id| progress.spared.add(id));
             Progress { spare_stripes: before.spare_stripes + kept, ..progress }
         });
         Ok(added.await?)
@@ -409,44 +471,67 @@ impl Rebuild {
 
     async fn replay(&mut self, after: Option<RowId>) -> Result<Progress> {
         let Progress { cleared, gap, .. } = self.progress;
-        let replayed = self.remains.replay(cleared, after, gap, |ids| {
-            let same = ids.last().map(|&last| Stage::Replaying(Some(last)));
-            self.progress.advanced(ids.len(), same, Stage::Pruning(None))
-        });
-        Ok(replayed.await?)
+        let rows = claims::rows_after(&mut self.remains, &self.progress, after, &self.consent.tell)
+            .await?;
+        let same = rows.last().map(|last| Stage::Replaying(Some(last.id)));
+        let progress = self.progress.advanced(rows.len(), same, Stage::Pruning(None));
+        if rows.is_empty() && self.progress.may_lack_last_edits {
+            self.remains.revoke_every_token(&self.progress).await?;
+        }
+        self.remains.replay(cleared, after, rows, gap, &progress).await?;
+        Ok(progress)
     }
 
     async fn prune(&mut self, after: Option<ContentId>) -> Result<Progress> {
         let pruned = self.remains.prune(self.progress.cleared, after, self.page, |ids, gone| {
+            let same = ids.last().map(|&last| Stage::Pruning(Some(last)));
+            let mut progress = self.progress.advanced(ids.len(), same, Stage::Finishing);
             for BlobReferences { id, holds, names, .. } in gone {
+                if holds.is_empty() && names.is_empty() {
+                    (self.consent.tell)(format!("Forgetting blob {id}, which had been deleted"));
+                    progress.abandoned.backed_up_blobs += 1;
+                    continue;
+                }
                 (self.consent.tell)(format!(
                     "Giving up the backup's blob {id}, with the names {names:?} and holds {holds:?}"
                 ));
+                progress.abandoned.lost_blobs += 1;
+                progress.abandoned.note([*id].into_iter());
             }
-            let same = ids.last().map(|&last| Stage::Pruning(Some(last)));
-            let mut progress = self.progress.advanced(ids.len(), same, Stage::Finishing);
-            progress.abandoned.backed_up_blobs += gone.len() as u64;
-            progress.abandoned.note(gone.iter().map(|it| it.id));
             progress
         });
         Ok(pruned.await?)
     }
 
+    /// The change begins only now, or the rebuild would have used up its time.
     async fn finish(mut self) -> Result<Report> {
         self.take_over().await?;
-        mend::note_roots_checked(&self.nodes, self.commit_number).await;
-        self.remains.finish().await?;
-        let Progress { blobs, bytes, spare_stripes, fragments, abandoned, .. } = self.progress;
+        mend::note_roots_checked(&self.nodes, self.fleet.commit_number).await?;
+        let Rebuild { remains, nodes, fleet, progress, consent, resumed, .. } = self;
+        let Progress { blobs, spared, weak_volumes, .. } = progress;
+        let is_weak = |volume| weak_volumes.contains(&volume);
+        for name in fleet.sources_in(is_weak) {
+            (consent.tell)(format!("{name} is needed again, until weak stripes have healed"));
+        }
+        if !fleet.has_a_plan {
+            (consent.tell)("No plan fits these nodes, so no slice is moved. Add nodes".into());
+        }
+        let lacks_edits = progress.lacks_edits.is_some() || remains.lacks_edits.is_some();
+        let fleet = |now| Fleet { spared, ..fleet.switched(is_weak, blobs, now) };
+        let (kept_for, access) = remains.finish(fleet, progress.lacks_edits.as_ref()).await?;
         Ok(Report {
-            nodes: self.nodes.all.len(),
+            nodes: nodes.all.len(),
             blobs,
-            bytes,
-            spare_stripes,
-            abandoned_fragments: fragments,
-            abandoned,
-            empty_nodes: self.nodes.empty,
-            resumed: self.resumed,
-            lacks_edits: self.progress.gap.is_some(),
+            bytes: progress.bytes,
+            spare_stripes: progress.spare_stripes,
+            abandoned_fragments: progress.fragments,
+            abandoned: progress.abandoned,
+            empty_nodes: nodes.empty,
+            resumed,
+            lacks_edits,
+            has_every_revocation: progress.has_a_record && !lacks_edits,
+            access,
+            kept_seconds: kept_for.as_secs(),
         })
     }
 }

@@ -15,7 +15,7 @@ use futures::{
 };
 use ledger::{Flawed, Found};
 use protocol::{
-    CertifiedStripe, CommitNumber, Quorum, Stripe, StripeId,
+    CertifiedStripe, CommitNumber, Quorum, RpcError, Stripe, StripeId,
     to_node::{DropStrays, NoteRootsChecked},
 };
 
@@ -59,13 +59,17 @@ pub async fn drop_strays(nodes: &Nodes, stripes: &[Stripe]) -> Result<()> {
     Ok(())
 }
 
-/// A node that this misses checks its disk by itself, as one with an older disk does.
-pub async fn note_roots_checked(nodes: &Nodes, rebuilt: CommitNumber) {
+/// A node that this misses checks its disk by itself, as one with an older disk does. But it fails if
+/// one says that it has changed since the scan.
+pub async fn note_roots_checked(nodes: &Nodes, rebuilt: CommitNumber) -> Result<()> {
     let note = async |node: &Node| {
         let (name, high_water_mark) = (node.profile.name.clone(), node.high_water_mark);
-        node.call(&NoteRootsChecked { name, high_water_mark, rebuilt }).await
+        node.call(&NoteRootsChecked { name, high_water_mark, rebuilt }).await.err()
     };
-    join_all(nodes.all.iter().map(note)).await;
+    let mut failures = join_all(nodes.all.iter().map(note)).await.into_iter().flatten();
+    failures
+        .find(|why| matches!(why.downcast_ref(), Some(wire::Error::Refused(RpcError::Invalid(_)))))
+        .map_or(Ok(()), Err)
 }
 
 /// Gives them with the shards that they are on now. One that fails stays as it was found.

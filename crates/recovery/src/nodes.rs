@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use protocol::{
-    Call, HighWaterMark, Memo, NodeId, Serial, Shard, Slice, Successors, Volume,
+    Call, DiskId, Epoch, HighWaterMark, Memo, NodeId, Serial, Shard, Slice, Successors, Volume,
     fleet::Profile,
     to_node::{Inventory, TakeInventory},
 };
@@ -44,10 +44,30 @@ pub struct Node {
     pub serial: Option<Serial>,
     /// It may have more than it lists, so it stands for none of its shards.
     pub is_salvaging: bool,
+    pub disk: Option<DiskId>,
+    pub disk_rate: Option<u64>,
     peer: Peer,
 }
 
 impl Node {
+    /// A node that has missed a whole change may have been replaced in it, and can't know.
+    pub fn is_informed(&self, finished: Epoch) -> bool {
+        // Its mark says nothing for an old memo: a restored ledger or a rebuild gives it one, and no
+        // memo. It speaks for a node that has no memo, or that may be about to write the first
+        // committee's.
+        let goes_by_mark = self.memo == Memo::default() || finished == Epoch(1);
+        self.memo.epoch >= finished || goes_by_mark && self.high_water_mark.epoch >= finished
+    }
+
+    pub fn mentions(&self, slice: Slice) -> bool {
+        self.memo.slices.values().any(|slices| slices.contains(&slice))
+    }
+
+    /// Whether it has the data directory that is meant, as far as either side says.
+    pub fn is_on(&self, disk: Option<DiskId>) -> bool {
+        self.disk.zip(disk).is_none_or(|(own, meant)| own == meant)
+    }
+
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
         let Profile { name, address, .. } = &self.profile;
         call_within(&self.peer, call, ANSWER_WITHIN)
@@ -125,12 +145,9 @@ impl Nodes {
         Ok(nodes)
     }
 
-    fn add(
-        &mut self,
-        Inventory { profile, high_water_mark, slices, memo, successors, is_salvaging }: Inventory,
-        serial: Option<Serial>,
-        peer: Peer,
-    ) -> Result<()> {
+    fn add(&mut self, inventory: Inventory, serial: Option<Serial>, peer: Peer) -> Result<()> {
+        let Inventory { profile, high_water_mark, slices, memo, successors, .. } = inventory;
+        let Inventory { is_salvaging, disk, disk_rate, .. } = inventory;
         let Some(high_water_mark @ HighWaterMark { cluster, epoch, .. }) = high_water_mark else {
             let name = &profile.name;
             ensure!(slices.is_empty(), "{name} can't say whose slivers it has; leave it out");
@@ -149,12 +166,46 @@ impl Nodes {
             let copy = SliceCopy { node, primaries: it.primaries, bytes: it.bytes };
             self.copies.entry(it.slice).or_default().push(copy);
         }
-        self.all.push(Node { profile, high_water_mark, memo, serial, is_salvaging, peer });
+        self.all.push(Node {
+            profile,
+            high_water_mark,
+            memo,
+            serial,
+            is_salvaging,
+            disk,
+            disk_rate,
+            peer,
+        });
         Ok(())
     }
 
     pub fn names(&self) -> impl Iterator<Item = &String> {
         self.all.iter().map(|node| &node.profile.name)
+    }
+
+    /// The last change that any of them knows to have finished.
+    pub fn finished(&self) -> Epoch {
+        self.all.iter().map(|node| node.memo.finished).max().unwrap_or_default()
+    }
+
+    /// The memos of those that are informed, the newest last.
+    pub fn memos(&self) -> Vec<&Memo> {
+        let finished = self.finished();
+        let informed = self.all.iter().filter(|it| it.is_informed(finished));
+        let mut memos = Vec::from_iter(informed.map(|it| &it.memo));
+        memos.sort_by_key(|memo| (memo.epoch, memo.commit_number));
+        memos
+    }
+
+    /// For each slice, the newest memo that says who has it, and those names.
+    pub fn custodians(&self) -> BTreeMap<Slice, (&Memo, &[String])> {
+        let mut custodians = BTreeMap::new();
+        for memo in self.memos() {
+            for (names, slices) in memo.slices.iter().filter(|(names, _)| !names.is_empty()) {
+                custodians.extend(slices.iter().map(|&it| (it, (memo, &names[..]))));
+            }
+        }
+        custodians
     }
 
     /// The names of those that have joined, but have no sliver and no memo. So it is with an empty
@@ -210,8 +261,11 @@ impl Nodes {
 
     /// About how many stripes they have between them.
     pub fn stripes(&self) -> u64 {
-        let most = |volume| self.copies_in(volume).map(|copy| copy.primaries).max();
-        self.volumes().into_iter().filter_map(most).sum()
+        self.volumes().into_iter().map(|volume| self.stripes_in(volume)).sum()
+    }
+
+    pub fn stripes_in(&self, volume: Volume) -> u64 {
+        self.copies_in(volume).map(|copy| copy.primaries).max().unwrap_or(0)
     }
 
     /// A number for each node, which changes whenever the node joins a ledger or gets another disk.

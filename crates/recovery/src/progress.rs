@@ -1,14 +1,21 @@
 //! How far a rebuild has come. The ledger saves this with each page, and a later run goes on from it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use ledger::Found;
 use protocol::{
-    CommitNumber, ContentId, Extent, HighWaterMark, Lease, Serial, StripeId, Volume, edits::RowId,
+    CommitNumber, ContentId, Extent, HighWaterMark, Lease, PublicKey, Serial, Spared, StripeId,
+    Volume, edits::RowId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{coverage::Presumed, nodes::Nodes};
+use crate::{
+    coverage::Presumed,
+    nodes::{Node, Nodes},
+};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Progress {
@@ -50,6 +57,40 @@ pub struct Progress {
     /// By the record of edits.
     #[serde(default)]
     pub retired: BTreeSet<Serial>,
+    /// The [sources](crate::fleet::sources). A run of a version that knew of none is not resumed.
+    #[serde(default)]
+    pub sources: Option<BTreeSet<String>>,
+    /// Those that have a stripe that is too weak without them.
+    #[serde(default)]
+    pub weak_volumes: BTreeSet<Volume>,
+    /// It was refused for what the scan had found.
+    #[serde(default)]
+    pub is_refused: bool,
+    /// How many blobs have a hold or a name, and can't be put together.
+    #[serde(default)]
+    pub missing_blobs: u64,
+    #[serde(default)]
+    pub some_missing_blob: Option<ContentId>,
+    #[serde(default)]
+    pub spared: Spared,
+    /// The times whose edits it goes on without, for people.
+    #[serde(default)]
+    pub lacks_edits: Option<String>,
+    /// Some node has a record of edits, or the ledger was a backup.
+    #[serde(default)]
+    pub has_a_record: bool,
+    /// The record has no gap, and no volume lacks more than f shards. So it has every confirmed edit.
+    #[serde(default)]
+    pub has_every_edit: bool,
+    /// Rows that a later one has [bypassed](crate::edits::Record::bypassed).
+    #[serde(default)]
+    pub bypassed: Vec<Range<RowId>>,
+    /// Those by which the record was believed.
+    #[serde(default)]
+    pub keys: Vec<PublicKey>,
+    /// So many shards of the first volume are missing that the last edits may be on no listed node.
+    #[serde(default)]
+    pub may_lack_last_edits: bool,
 }
 
 /// What a rebuild has had to give up, apart from fragments.
@@ -57,12 +98,15 @@ pub struct Progress {
 pub struct Abandoned {
     /// Blobs of which the nodes have the manifest, but not every stripe.
     pub incomplete_blobs: u64,
-    /// The backup's blobs that the nodes don't have. Some may be among the incomplete too.
+    /// Blobs that the nodes don't have, and that had been deleted. Some may be among the incomplete.
     pub backed_up_blobs: u64,
-    /// The first of both.
+    /// The first of the incomplete and the lost.
     pub some_blobs: BTreeSet<ContentId>,
     /// Stripes that were kept, but could not be given a quorum.
     pub weak_stripes: u64,
+    /// Blobs that the nodes don't have, and that stay in the catalog for their holds and names.
+    #[serde(default)]
+    pub lost_blobs: u64,
 }
 
 impl Abandoned {
@@ -73,8 +117,8 @@ impl Abandoned {
     }
 }
 
-/// In order, but that renumbering comes before clearing, mending after it, and replaying before
-/// pruning. Each has the place from which its next page begins.
+/// They come in the order of [`Rebuild::step`](crate::Rebuild::step). Each has the place from which
+/// its next page begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
     Scanning(BTreeMap<Volume, Extent>),
@@ -87,11 +131,24 @@ pub enum Stage {
     Mending(Option<StripeId>),
     Renumbering(Option<StripeId>),
     Replaying(Option<RowId>),
+    NotingClaims(Option<RowId>),
+    CheckingClaims(Option<ContentId>),
+    Deciding,
 }
 
 impl Stage {
-    pub fn follows_the_scan(&self) -> bool {
-        !matches!(self, Stage::Scanning(_) | Stage::Indexing)
+    /// Whether it has passed the last refusal, and changes what coordinators read.
+    pub fn replaces(&self) -> bool {
+        use Stage::*;
+        !matches!(
+            self,
+            Scanning(_)
+                | Indexing
+                | Renumbering(_)
+                | NotingClaims(_)
+                | CheckingClaims(_)
+                | Deciding
+        )
     }
 }
 
@@ -119,18 +176,59 @@ impl Progress {
             gap: None,
             presumed,
             retired: BTreeSet::new(),
+            sources: None,
+            weak_volumes: BTreeSet::new(),
+            is_refused: false,
+            missing_blobs: 0,
+            some_missing_blob: None,
+            spared: Spared::default(),
+            lacks_edits: None,
+            has_a_record: false,
+            has_every_edit: false,
+            bypassed: vec![],
+            keys: vec![],
+            may_lack_last_edits: false,
         }
     }
 
-    /// Goes on with these nodes, unless one of them may have stripes that the pages so far lack.
-    /// Fewer will do, since one disk among thousands may well fail during a rebuild.
-    pub fn resume(self, nodes: BTreeSet<u64>) -> Option<Progress> {
-        nodes.is_subset(&self.nodes).then_some(Progress { nodes, ..self })
+    /// Whether none of these nodes may have stripes that the pages so far lack. Fewer will do, since
+    /// one disk among thousands may well fail during a rebuild.
+    pub fn has_included(&self, nodes: &Nodes) -> bool {
+        self.sources.is_some() && nodes.fingerprints().is_subset(&self.nodes)
+    }
+
+    /// Goes back to the scan, with all that doesn't follow from that.
+    pub fn looking_again(self, nodes: &Nodes) -> Progress {
+        // A volume may have no node left.
+        let volumes = (0..self.volumes as u16).map(Volume).chain(nodes.volumes());
+        let places = BTreeMap::from_iter(volumes.map(|it| (it, Extent(0))));
+        Progress {
+            high_water_mark: self.high_water_mark,
+            volumes: places.len(),
+            stage: Stage::Scanning(places),
+            last_block: self.last_block,
+            has_edits: self.has_edits,
+            gap: self.gap,
+            retired: self.retired,
+            sources: self.sources,
+            lacks_edits: self.lacks_edits,
+            has_a_record: self.has_a_record,
+            has_every_edit: self.has_every_edit,
+            bypassed: self.bypassed,
+            keys: self.keys,
+            may_lack_last_edits: self.may_lack_last_edits,
+            ..Progress::new(nodes, self.presumed)
+        }
+    }
+
+    pub fn is_source(&self, node: &Node) -> bool {
+        self.sources.as_ref().is_some_and(|names| names.contains(&node.profile.name))
     }
 
     pub fn count(&mut self, page: &Found) {
         self.stripes += page.stripes.len() as u64;
-        self.manifests += page.manifests.len() as u64;
+        self.manifests +=
+            page.stripes.iter().filter(|it| it.stripe.manifest_len > 0).count() as u64;
         self.flawed += page.flawed.len() as u64;
         self.has_rivals |= page.flawed.iter().any(|it| !it.rivals.is_empty());
         self.fragments += page.fragments.len() as u64;

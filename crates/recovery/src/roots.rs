@@ -17,6 +17,8 @@ use crate::nodes::Node;
 /// A page of each slice that one node has of a volume.
 pub struct Copies<'a> {
     pub node: &'a Node,
+    /// Its slivers can be read, but count for nothing.
+    pub is_source: bool,
     pub pages: Vec<HeldPage>,
 }
 
@@ -72,7 +74,7 @@ async fn guess(volume: Volume, copies: &[Copies<'_>], mut unknown: StripeSet) ->
     let mut stripes = Stripes::new();
     // From a node drawn at random, so that the answers spread over the network.
     let (before, after) = copies.split_at(rand::random_range(0..copies.len()));
-    for Copies { node, pages } in after.iter().chain(before) {
+    for Copies { node, pages, .. } in after.iter().chain(before) {
         for page in pages {
             if unknown.is_empty() {
                 return Ok(stripes);

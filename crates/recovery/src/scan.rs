@@ -2,17 +2,19 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use ledger::{Flawed, Found, FoundManifest};
+use ledger::{Flawed, Found, FoundManifest, Span};
 use protocol::{
-    Axis, CertifiedStripe, Code, Extent, HighWaterMark, Shard, Stripe, StripeId, StripeSet, Volume,
+    Axis, CertifiedStripe, Code, Extent, HighWaterMark, Shard, Stripe, StripeId, StripeNumber,
+    StripeSet, Volume,
     to_node::{HeldPage, ListHeld},
 };
 
 use crate::{
     nodes::Nodes,
+    progress::Progress,
     roots::{Copies, Identified, identify},
 };
 
@@ -24,6 +26,7 @@ const MANIFESTS_AT_ONCE: usize = 8;
 
 pub struct Scanner<'a> {
     pub nodes: &'a Nodes,
+    pub progress: &'a Progress,
     /// It reads from the nodes that were found to have each slice.
     pub client: Arc<Client>,
     /// About how many stripes a page has.
@@ -31,16 +34,22 @@ pub struct Scanner<'a> {
 }
 
 impl Scanner<'_> {
-    /// What there is from this extent on, and where the next page begins.
-    pub async fn scan(&self, volume: Volume, from: Extent) -> Result<(Found, Option<Extent>)> {
-        let (mut copies, next) = self.list(volume, from).await?;
+    /// What a page adds up to. No disk is asked about the stripes that an earlier look found `sound`.
+    pub async fn scan(
+        &self,
+        (mut copies, span): (Vec<Copies<'_>>, Span),
+        sound: Vec<CertifiedStripe>,
+    ) -> Result<Found> {
+        let volume = span.volume;
         let mut held = StripeSet::new();
         for page in copies.iter().flat_map(|it| &it.pages) {
             held |= &page.primaries;
             held |= &page.secondaries;
         }
-        let mut stripes = vec![];
-        for chunk in Vec::from_iter(held.iter()).chunks(IDENTIFIED_AT_ONCE) {
+        let known = StripeSet::from_iter(sound.iter().map(|it| it.stripe.id.number));
+        let sound = sound.into_iter().map(|it| it.stripe).filter(|it| held.contains(it.id.number));
+        let mut stripes = Vec::from_iter(sound.map(|stripe| Identified { stripe, strays: vec![] }));
+        for chunk in Vec::from_iter(&held - &known).chunks(IDENTIFIED_AT_ONCE) {
             stripes.extend(identify(volume, &mut copies, chunk.iter().copied().collect()).await?);
         }
 
@@ -61,23 +70,28 @@ impl Scanner<'_> {
             }
         }
         found.fragments = held.iter().map(|number| StripeId { volume, number }).collect();
-        let lasts =
-            Vec::from_iter(found.stripes.iter().copied().filter(|it| it.stripe.manifest_len > 0));
+        for id in &found.fragments {
+            ensure!(
+                gaps.primaries(id.number) < code.quorum().to_read(),
+                "the nodes list stripe {id}, and none can read it; look at their disks"
+            );
+        }
+        let is_new_last = |it: &CertifiedStripe| {
+            it.stripe.manifest_len > 0 && !known.contains(it.stripe.id.number)
+        };
+        let lasts = Vec::from_iter(found.stripes.iter().copied().filter(is_new_last));
         let manifests = stream::iter(lasts).map(|last| manifest(&self.client, last));
         found.manifests = manifests.buffered(MANIFESTS_AT_ONCE).try_collect().await?;
-        Ok((found, next))
+        Ok(Found { span: Some(span), ..found })
     }
 
     /// Every copy of every slice, up to the extent at which the shortest of their pages ends.
-    async fn list(
-        &self,
-        volume: Volume,
-        from: Extent,
-    ) -> Result<(Vec<Copies<'_>>, Option<Extent>)> {
+    pub async fn list(&self, volume: Volume, from: Extent) -> Result<(Vec<Copies<'_>>, Span)> {
         let calls = self.nodes.having(volume).map(async |node| {
             let (name, high_water_mark) = (node.profile.name.clone(), node.high_water_mark);
             let call = ListHeld { name, high_water_mark, volume, from, stripes: self.page as u32 };
-            anyhow::Ok(Copies { node, pages: node.call(&call).await? })
+            let is_source = self.progress.is_source(node);
+            anyhow::Ok(Copies { node, is_source, pages: node.call(&call).await? })
         });
         let mut copies = try_join_all(calls).await?;
         let next = copies.iter().flat_map(|it| &it.pages).filter_map(|page| page.next).min();
@@ -87,7 +101,7 @@ impl Scanner<'_> {
                 page.secondaries.remove_within(next..);
             }
         }
-        Ok((copies, next))
+        Ok((copies, Span { volume, from, next }))
     }
 }
 
@@ -106,15 +120,17 @@ struct Gaps {
     code: Code,
     /// Both have only the shards that lack anything.
     primaries: BTreeMap<Shard, StripeSet>,
+    /// Without the sources.
     any: BTreeMap<Shard, StripeSet>,
 }
 
 impl Gaps {
     fn new(code: Code, held: &StripeSet, copies: &[Copies]) -> Gaps {
-        let lacking = |has: &dyn Fn(&HeldPage) -> StripeSet| {
+        let lacking = |has: &dyn Fn(&HeldPage) -> StripeSet, with_sources: bool| {
             let shards = (0..code.shards() as u16).map(Shard);
             let mut by_shard = BTreeMap::from_iter(shards.map(|shard| (shard, held.clone())));
-            for page in copies.iter().flat_map(|it| &it.pages) {
+            let copies = copies.iter().filter(|it| with_sources || !it.is_source);
+            for page in copies.flat_map(|it| &it.pages) {
                 by_shard.entry(page.shard).and_modify(|lacks| *lacks -= &has(page));
             }
             by_shard.retain(|_, lacks| !lacks.is_empty());
@@ -124,20 +140,24 @@ impl Gaps {
             true => &page.primaries & &page.secondaries,
             false => page.primaries.clone(),
         };
-        Gaps { code, primaries: lacking(&|page| page.primaries.clone()), any: lacking(&whole) }
+        let primaries = lacking(&|page| page.primaries.clone(), true);
+        Gaps { code, primaries, any: lacking(&whole, false) }
     }
 
-    /// How many have all their slivers, as one that acknowledges does.
+    fn primaries(&self, number: StripeNumber) -> usize {
+        self.code.shards() - self.primaries.values().filter(|it| it.contains(number)).count()
+    }
+
+    /// How many have all their slivers, as one that acknowledges does, on nodes that will stay.
     fn shards_if_readable(&self, stripe: &Stripe) -> Option<u16> {
         let (code, lacks) = (self.code, |lacks: &StripeSet| lacks.contains(stripe.id.number));
-        let count =
-            |gaps: &BTreeMap<_, _>| code.shards() - gaps.values().filter(|it| lacks(it)).count();
         // A short stripe may need fewer than a quorum.
         let having = (0..code.shards() as u16)
             .map(Shard)
             .filter(|it| !self.primaries.get(it).is_some_and(lacks));
-        let is_readable = count(&self.primaries) >= code.quorum().to_read()
+        let is_readable = self.primaries(stripe.id.number) >= code.quorum().to_read()
             || stripe.layout(code).can_decode(having.map(|shard| stripe.sliver_on(code, shard)));
-        is_readable.then(|| count(&self.any) as u16)
+        is_readable
+            .then(|| (code.shards() - self.any.values().filter(|it| lacks(it)).count()) as u16)
     }
 }

@@ -14,7 +14,7 @@ use recovery::{Abandoned, Config, Consent, Report, Status, recover};
 use crate::{
     failure::usage,
     local,
-    output::{self, Output, percent, size},
+    output::{self, Output, percent, size, time},
     parameters::{Schedule, SettingsArgs},
     roles::secret,
 };
@@ -44,9 +44,12 @@ pub struct Rebuild {
     /// In place of those three, a local cluster's directory. The cluster is restarted
     #[arg(long, value_name = "DIR", conflicts_with_all = ["ledger", "secret_file", "nodes"])]
     dir: Option<PathBuf>,
-    /// Delete the stripes of which too little is left to read
+    /// Go on without the stripes of which too little is left to read. They are deleted later
     #[arg(long)]
     abandon_fragments: bool,
+    /// Go on though blobs that have a hold or a name can't be put together. They then answer 503
+    #[arg(long)]
+    abandon_blobs: bool,
     /// Go on though these volumes lack more than f shards. Certified blobs may be lost
     #[arg(long, value_name = "VOLUME", value_delimiter = ',')]
     abandon_volumes: Vec<u16>,
@@ -74,6 +77,7 @@ impl Command {
         let show = progress(line.clone());
         let consent = Consent {
             fragments: flags.abandon_fragments,
+            blobs: flags.abandon_blobs,
             volumes: flags.abandon_volumes.into_iter().map(Volume).collect(),
             edits: flags.abandon_edits,
             tell: Box::new(move |text| line.suspend(|| _ = writeln!(io::stderr(), "{text}."))),
@@ -113,19 +117,29 @@ fn progress(line: ProgressBar) -> impl FnMut(Status) {
 
 fn describe(report: &Report) -> String {
     let Report { nodes, blobs, bytes, spare_stripes, abandoned_fragments, .. } = report;
-    let Abandoned { incomplete_blobs, backed_up_blobs, some_blobs, weak_stripes } =
+    let Abandoned { incomplete_blobs, backed_up_blobs, some_blobs, weak_stripes, lost_blobs } =
         &report.abandoned;
     let mut text = format!(
         "Recovered {blobs} blobs, {} in all, from {nodes} nodes.\n\
          Kept {spare_stripes} stripes that no blob needs, and gave up {abandoned_fragments} fragments.\n",
         size(*bytes)
     );
+    if *backed_up_blobs > 0 {
+        text += &format!("Forgot {backed_up_blobs} blobs that had been deleted.\n");
+    }
     if !some_blobs.is_empty() {
         text += &format!(
-            "Gave up {backed_up_blobs} blobs that the backup has, and {incomplete_blobs} that lack a \
-             stripe, such as:\n"
+            "Gave up {lost_blobs} blobs that keep their holds and names, and {incomplete_blobs} that \
+             lack a stripe, such as:\n"
         );
         text.extend(some_blobs.iter().map(|id| format!("  {id}\n")));
+    }
+    if *abandoned_fragments > 0 || !some_blobs.is_empty() {
+        text += &format!(
+            "The nodes keep what is left of all that for {}. If a missing disk turns up by then, \
+             rebuild again with it, from the same backup.\n",
+            time(report.kept_seconds as f64)
+        );
     }
     if *weak_stripes > 0 {
         text += &format!("{weak_stripes} stripes are on too few shards until they have healed.\n");

@@ -103,6 +103,7 @@ impl Bench {
                 process: 1,
                 seal: None,
                 earlier_mark: None,
+                disk: None,
             };
             let joined = loop {
                 match self.peer.call(&join).await? {

@@ -55,7 +55,8 @@ impl BlobDamage {
         volumes: &BTreeMap<Volume, VolumeDamage>,
         survivable: usize,
     ) -> BlobDamage {
-        let mut damage = BlobDamage::default();
+        // One that a rebuild has given up has no stripes.
+        let mut damage = BlobDamage { unreadable: blob.stripes.is_empty(), nodes: [].into() };
         for (volume, stripes) in stripes_by_volume([blob]) {
             let VolumeDamage { incomplete, lost } = &volumes[&volume];
             let lacking = incomplete.iter().filter(|(_, lacks)| !stripes.is_disjoint(lacks));

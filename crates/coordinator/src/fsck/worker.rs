@@ -122,7 +122,7 @@ impl Worker<'_> {
         for DatedBlob { blob, certified, .. } in &blobs {
             let mut damage = BlobDamage::new(blob, &volumes, 2 * fleet.code.tolerance());
             damage.nodes.retain(|&node| self.covers(&fleet, node));
-            if damage.nodes.is_empty() {
+            if damage.nodes.is_empty() && !blob.stripes.is_empty() {
                 self.row.job.found.blobs += 1;
                 whole.extend(self.reads().then_some((blob.id, certified.commit_number, date)));
                 continue;
@@ -170,9 +170,11 @@ impl Worker<'_> {
             let Some(dated) = self.coordinator.ledger.reader().dated_blob(id).await? else {
                 continue;
             };
+            let is_on_the_nodes = matches!(self.row.job.scope, FsckScope::Nodes(_));
             // The scrub has not read a blob that is newer than the job.
             if dated.certified.commit_number <= self.row.since
                 && dated.blob.stripes.iter().any(|it| volumes.contains(&it.stripe.id.volume))
+                || dated.blob.stripes.is_empty() && !is_on_the_nodes
             {
                 (stripes, bytes) = (stripes + dated.blob.stripes.len(), bytes + dated.blob.size);
                 blobs.push(dated);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::{Ledger, on_both_databases, testing::Scratch};
 use protocol::{
-    CommitNumber, Epoch, HighWaterMark, History,
+    CommitNumber, Epoch, HighWaterMark, History, Scanned,
     catalog::Idempotent,
     fleet::{Fleet, Readiness},
     to_coordinator::{GetStatus, Heartbeat, Joined, Maintain, Watch},
@@ -17,6 +17,7 @@ on_both_databases!(
     a_restart_counts_against_f_only_if_the_disk_has_gone_back,
     a_disk_that_has_the_newest_mark_counts_too_until_its_node_has_reported,
     a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark,
+    a_rebuilt_ledger_notices_a_node_that_has_followed_the_old_one_since,
 );
 
 async fn a_restart_counts_against_f_only_if_the_disk_has_gone_back(db: &Scratch) {
@@ -77,7 +78,8 @@ async fn a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark(db
     let ledger = Ledger::open(&db.url(), desk.fleet().await).await.unwrap();
     drop(desk);
     let rebuild = ledger.decide(|txn| {
-        txn.fleet_mut().history = History::recovered(txn.changes(), NODES);
+        let scanned = Scanned { disk: None, mark: txn.commit_number() };
+        txn.fleet_mut().history = History::recovered(txn.changes(), vec![scanned; NODES]);
         Ok(())
     });
     rebuild.await.unwrap();
@@ -96,4 +98,26 @@ async fn a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark(db
     desk.join_without_its_mark(0, None).await.unwrap();
     // That directory is newer than the rebuild, so it may come back when its own identity has rotted.
     desk.join_without_its_mark(NODES, mark(newer)).await.unwrap();
+}
+
+/// Another node had met a restored backup, so this one's mark is not the highest.
+async fn a_rebuilt_ledger_notices_a_node_that_has_followed_the_old_one_since(db: &Scratch) {
+    let [desk, _] = cluster(db, NEVER).await;
+    let Joined { cluster, code, commit_number: scanned, .. } = desk.join(0, None).await.unwrap();
+    let later = desk.join(1, None).await.unwrap().commit_number;
+    let ledger = Ledger::open(&db.url(), desk.fleet().await).await.unwrap();
+    drop(desk);
+    let rebuild = ledger.decide(move |txn| {
+        let mut all = vec![Scanned { disk: None, mark: scanned }; NODES];
+        all[NODES - 1].mark = txn.commit_number();
+        txn.fleet_mut().history = History::recovered(txn.changes(), all);
+        Ok(())
+    });
+    rebuild.await.unwrap();
+    let desk = Desk::open(db, NEVER).await;
+
+    let mark =
+        |commit_number| Some(HighWaterMark { cluster, code, epoch: Epoch(1), commit_number });
+    desk.join(0, mark(scanned)).await.unwrap();
+    assert!(crate::restored::says_restored(desk.join(1, mark(later)).await));
 }

@@ -52,6 +52,7 @@ impl OwnSecret {
             process: rand::random(),
             seal: mark.and_then(|it| it.1),
             earlier_mark: None,
+            disk: None,
         };
         loop {
             match desk.peer_for(&self.secrets).call(&join).await? {

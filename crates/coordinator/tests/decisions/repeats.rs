@@ -153,6 +153,7 @@ async fn a_join_whose_answer_was_lost_is_not_taken_for_a_restart(db: &Scratch) {
         process: 7,
         seal: None,
         earlier_mark: None,
+        disk: None,
     };
     a.ask(&join).await.unwrap();
     let joined = loop {
@@ -195,10 +196,10 @@ async fn a_copy_that_comes_after_a_rebuild_is_refused(db: &Scratch) {
     let mut remains = Remains::open(&db.url()).await.unwrap();
     let mut fleet = remains.fleet.clone().unwrap();
     let commit_number = CommitNumber((remains.commit_number.0 + 1) | 1);
-    fleet.history = History::recovered(commit_number, 0);
-    remains.take_over(fleet, commit_number, &()).await.unwrap();
+    fleet.history = History::recovered(commit_number, vec![]);
+    remains.take_over(fleet.clone(), commit_number, &()).await.unwrap();
     remains.clear(0, &()).await.unwrap();
-    remains.finish().await.unwrap();
+    remains.finish(|_| fleet, None).await.unwrap();
 
     let desk = Desk::open(db, NEVER).await;
     let again = desk.call(&command).await;

@@ -211,6 +211,7 @@ impl Desk {
             process: rand::random(),
             seal: None,
             earlier_mark,
+            disk: None,
         };
         loop {
             match self.call(&join).await? {

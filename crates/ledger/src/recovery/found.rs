@@ -1,13 +1,15 @@
 //! What the nodes hold, collected in scratch tables. The database matches manifests with stripes, which
 //! would not fit in memory.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-use protocol::{CertifiedStripe, ContentId, Manifest, Root, StripeId, StripeNumber, Volume};
+use protocol::{
+    CertifiedStripe, ContentId, Extent, Manifest, Root, StripeId, StripeNumber, Volume,
+};
 use serde::{Deserialize, Serialize};
 use sqlx::{AssertSqlSafe, query_as};
 
-use super::Remains;
+use super::{Remains, claims};
 use crate::{
     Result, decode, encode,
     sql::{Sql, sql},
@@ -20,11 +22,29 @@ const NUMBER_BITS: u32 = 50;
 /// One page of what the nodes hold.
 #[derive(Default)]
 pub struct Found {
+    /// It takes the place of whatever an earlier look had found here.
+    pub span: Option<Span>,
     /// Those that can be read, each with the number of shards that have all its slivers.
     pub stripes: Vec<CertifiedStripe>,
     pub fragments: Vec<StripeId>,
     pub manifests: Vec<(StripeId, FoundManifest)>,
     pub flawed: Vec<Flawed>,
+}
+
+/// A volume's extents from one on, and up to another unless they are the last.
+#[derive(Clone, Copy)]
+pub struct Span {
+    pub volume: Volume,
+    pub from: Extent,
+    pub next: Option<Extent>,
+}
+
+impl Span {
+    fn keys(self) -> Range<i64> {
+        let first =
+            |extent: Extent| key(StripeId { volume: self.volume, number: extent.stripe(0) });
+        first(self.from)..self.next.map_or(first(Extent(0)) + (1 << NUMBER_BITS), first)
+    }
 }
 
 /// A stripe that can be read, but lacks a quorum or has strays.
@@ -86,13 +106,37 @@ impl Remains {
         let mut db = self.begin_collecting().await?;
         db.write(sql!("DROP INDEX IF EXISTS found_by_root"));
         db.truncate(TABLES);
+        db.truncate(claims::TABLES);
         self.commit_collected(db, progress).await
+    }
+
+    /// The same, but keeps the edits, and each page of stripes until it is collected again.
+    pub async fn look_again(&mut self, progress: &impl Serialize) -> Result<()> {
+        let mut db = self.begin_collecting().await?;
+        db.write(sql!("DROP INDEX IF EXISTS found_by_root"));
+        db.truncate(claims::TABLES);
+        self.commit_collected(db, progress).await
+    }
+
+    /// Those in which an earlier look found no flaw.
+    pub async fn sound_stripes(&mut self, span: Span) -> Result<Vec<CertifiedStripe>> {
+        let select = query_as(
+            "SELECT body FROM found_stripes WHERE id >= $1 AND id < $2 AND body IS NOT NULL
+               AND id NOT IN (SELECT id FROM found_flaws WHERE id >= $1 AND id < $2)",
+        );
+        let select = select.bind(span.keys().start).bind(span.keys().end);
+        let rows: Vec<(Vec<u8>,)> = select.fetch_all(self.db()).await?;
+        rows.iter().map(|(body,)| decode(body)).collect()
     }
 
     pub async fn collect(&mut self, pages: &[Found], progress: &impl Serialize) -> Result<()> {
         const INSERT: &str = "INSERT INTO found_stripes VALUES ($1, $2, $3, $4)";
         let mut db = self.begin_collecting().await?;
-        for Found { stripes, fragments, manifests, flawed } in pages {
+        for Range { start, end } in pages.iter().filter_map(|it| it.span).map(Span::keys) {
+            db.write(sql!("DELETE FROM found_stripes WHERE id >= $1 AND id < $2", start, end));
+            db.write(sql!("DELETE FROM found_flaws WHERE id >= $1 AND id < $2", start, end));
+        }
+        for Found { stripes, fragments, manifests, flawed, .. } in pages {
             for found @ CertifiedStripe { stripe, shards, .. } in stripes {
                 let (root, rank) = (prefix(stripe.root), -i64::from(*shards));
                 _ = db.write_row(sql!(INSERT, key(stripe.id), root, rank, encode(found)));
@@ -109,7 +153,7 @@ impl Remains {
             }
             for (id, found) in manifests {
                 _ = db.write_row(sql!(
-                    "INSERT INTO found_manifests VALUES ($1, $2, $3)",
+                    "INSERT INTO found_manifests VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
                     found.manifest.id.0,
                     key(*id),
                     encode(found)
@@ -178,14 +222,25 @@ impl Remains {
         rows.iter().map(|(body,)| decode(body)).collect()
     }
 
-    /// The stripes with these roots: of each, all or more than it is needed, and always the best.
-    pub(super) async fn stripes_with(
+    pub async fn manifests_of(&mut self, blob: ContentId) -> Result<Vec<FoundManifest>> {
+        let select = query_as("SELECT body FROM found_manifests WHERE blob = $1");
+        let rows: Vec<(Vec<u8>,)> = select.bind(blob.0.to_vec()).fetch_all(self.db()).await?;
+        rows.iter().map(|(body,)| decode(body)).collect()
+    }
+
+    /// The stripes with the roots that these name: of each root, all or more than it is needed, and
+    /// always the best.
+    pub async fn stripes_for(
         &mut self,
-        needed: &BTreeMap<Root, usize>,
+        manifests: &[FoundManifest],
     ) -> Result<Vec<CertifiedStripe>> {
         const AT_ONCE: usize = 1000;
+        let mut needed = BTreeMap::<Root, usize>::new();
+        for root in manifests.iter().flat_map(FoundManifest::roots) {
+            *needed.entry(root).or_default() += 1;
+        }
         let mut found: Vec<CertifiedStripe> = vec![];
-        for chunk in Vec::from_iter(needed).chunks(AT_ONCE) {
+        for chunk in Vec::from_iter(&needed).chunks(AT_ONCE) {
             let limit = 4 * chunk.len();
             let roots = chunk.iter().map(|(root, _)| **root);
             let rows = self.select_by_roots(roots, EVERY_RANK, limit).await?;

@@ -5,6 +5,7 @@
 //! [replaces](replace) any of that, it marks the ledger as restored, and only its last transaction
 //! takes the mark away. So no coordinator ever serves a ledger that is half rebuilt.
 
+mod claims;
 mod found;
 mod replace;
 mod replay;
@@ -16,7 +17,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use sqlx::{query_as, query_scalar};
 
 pub use self::{
-    found::{Candidate, Flawed, Found, FoundManifest},
+    claims::Claim,
+    found::{Candidate, Flawed, Found, FoundManifest, Span},
     replace::Assembled,
 };
 use crate::{
@@ -34,6 +36,9 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 const PROGRESS: &str = "SELECT body FROM documents WHERE name = 'rebuild'";
 
+/// The document for [`Remains::lacks_edits`].
+const LACKS_EDITS: &str = "lacks_edits";
+
 /// What is left of a ledger: nothing, an old backup, or what an earlier rebuild made of either.
 pub struct Remains {
     database: Database,
@@ -50,6 +55,8 @@ pub struct Remains {
     pub last_block: u32,
     /// Those in which it has any live stripe.
     pub volumes_in_use: Vec<Volume>,
+    /// The times whose edits an earlier rebuild of it went on without.
+    pub lacks_edits: Option<String>,
 }
 
 impl Remains {
@@ -81,6 +88,7 @@ impl Remains {
             fleet: txn::document(&mut db, "fleet").await?,
             last_block: last_block as u32,
             volumes_in_use: in_use.into_iter().map(|volume| Volume(volume as u16)).collect(),
+            lacks_edits: txn::document(&mut db, LACKS_EDITS).await?,
             db: Some(db),
         })
     }
@@ -88,6 +96,11 @@ impl Remains {
     /// What an unfinished rebuild last saved.
     pub fn progress<P: DeserializeOwned>(&self) -> Result<Option<P>> {
         self.progress.as_deref().map(decode).transpose()
+    }
+
+    pub async fn note_progress(&mut self, progress: &impl Serialize) -> Result<()> {
+        let db = self.begin_collecting().await?;
+        self.commit_collected(db, progress).await
     }
 
     fn db(&mut self) -> &mut SqlConnection {

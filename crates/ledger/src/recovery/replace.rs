@@ -4,10 +4,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use protocol::{
-    Blob, CertifiedStripe, CommitNumber, ContentId, Lease, MultipartId, Root, StripeId,
+    Access, Blob, CertifiedStripe, CommitNumber, ContentId, Lease, MultipartId, StripeId,
     catalog::{Attributes, BlobReferences, Multipart},
     fleet::Fleet,
     to_coordinator::View,
@@ -15,12 +16,12 @@ use protocol::{
 use serde::Serialize;
 
 use super::{
-    Candidate, FoundManifest, Remains,
+    Candidate, FoundManifest, LACKS_EDITS, Remains, claims,
     found::{TABLES, mark_taken},
 };
 use crate::{
-    Owner, Result, Text, Txn, decode, leases::LeaseRow, sql::sql, statement_batch::parse,
-    txn::Connection,
+    Owner, Result, Text, Txn, blobs::no_stripes, decode, leases::LeaseRow, sql::sql,
+    statement_batch::parse, txn::Connection,
 };
 
 /// Who else had asked for a blob to be kept is not known, so this holds it for them.
@@ -42,6 +43,7 @@ const CLEARED: &[&str] = &[
     "scrubs",
     "fscks",
     "findings",
+    "lost_blobs",
 ];
 
 /// The blobs of one page of manifests.
@@ -94,12 +96,7 @@ impl Remains {
         manifests: &[FoundManifest],
         assemble: impl FnOnce(Vec<Candidate>) -> (Assembled, P),
     ) -> Result<P> {
-        let mut needed = BTreeMap::<Root, usize>::new();
-        manifests
-            .iter()
-            .flat_map(FoundManifest::roots)
-            .for_each(|root| *needed.entry(root).or_default() += 1);
-        let found = self.stripes_with(&needed).await?;
+        let found = self.stripes_for(manifests).await?;
         let mut txn = self.begin().await?;
         txn.add_closed_leases(found.iter().map(|it| Lease::of(it.stripe.id)).collect()).await?;
         let mut candidates = vec![];
@@ -114,7 +111,7 @@ impl Remains {
     }
 
     /// Keeps those of the next stripes that no blob has taken, for as long as any unfinished upload's,
-    /// and closes the leases of fragments, which makes them garbage. `progress` gets the stripes that
+    /// and closes the leases of fragments, which are then only spared. `progress` gets the stripes that
     /// were looked at, the fragments among them, and how many were kept.
     pub async fn add_spares<P: Serialize>(
         &mut self,
@@ -142,8 +139,9 @@ impl Remains {
         Ok(progress)
     }
 
-    /// Of the next blobs, deletes those that have not been recorded since the ledger was cleared: the
-    /// nodes no longer have them. `progress` gets the blobs that were looked at, and those that go.
+    /// Of the next blobs, deals with those that have not been recorded since the ledger was cleared:
+    /// the nodes no longer have them. One that has a hold or a name is given up, and any other had
+    /// been deleted. `progress` gets the blobs that were looked at, and those.
     pub async fn prune<P: Serialize>(
         &mut self,
         cleared: CommitNumber,
@@ -161,15 +159,23 @@ impl Remains {
             if CommitNumber(certified as u64) > cleared {
                 continue;
             }
-            gone.push(txn.references(decode(&id)?).await?);
-            for statement in [
-                "INSERT INTO deletions VALUES ($1, NULL) ON CONFLICT (blob) DO UPDATE SET since_ms = NULL",
-                "DELETE FROM holds WHERE blob = $1",
-                "DELETE FROM objects WHERE blob = $1",
-                "DELETE FROM blobs WHERE id = $1",
-            ] {
-                txn.db.write(sql!(statement, &id[..]));
-            }
+            let references = txn.references(decode(&id)?).await?;
+            let statements: &[_] = if references.holds.len() + references.names.len() > 0 {
+                txn.head.blobs += 1;
+                txn.head.bytes += references.size;
+                &[
+                    "UPDATE blobs SET stripes = $2 WHERE id = $1",
+                    "INSERT INTO lost_blobs VALUES ($1)",
+                ]
+            } else {
+                &[
+                    "INSERT INTO deletions VALUES ($1, NULL) ON CONFLICT (blob) DO UPDATE SET since_ms = NULL",
+                    "DELETE FROM blobs WHERE id = $1",
+                ]
+            };
+            statements.iter().for_each(|&it| txn.db.write(sql!(it, &id[..], no_stripes())));
+            txn.changes();
+            gone.push(references);
             txn.db.send_if_long().await?;
         }
         let progress = progress(&ids, &gone);
@@ -177,15 +183,30 @@ impl Remains {
         Ok(progress)
     }
 
-    /// Lets coordinators serve the ledger.
-    pub async fn finish(mut self) -> Result<()> {
+    /// Lets coordinators serve the ledger, with the fleet that is made for the ledger's time now.
+    /// Gives for how long it keeps what no blob needs, and its tokens.
+    pub async fn finish(
+        mut self,
+        fleet: impl FnOnce(Duration) -> Fleet,
+        lacks_edits: Option<&String>,
+    ) -> Result<(Duration, Arc<Access>)> {
         let mut txn = self.begin().await?;
+        let lost = txn.db.first(sql!("SELECT count(*) FROM lost_blobs")).await?;
+        let (lost_blobs, now) = (lost.map_or(0, |(count,): (i64,)| count as u64), txn.now());
+        *txn.fleet_mut() = Fleet { lost_blobs, spared_since: now, ..fleet(now) };
+        if let Some(times) = lacks_edits {
+            txn.set_document(LACKS_EDITS, times).await?;
+        }
+        // The spares wait from now, as the fragments do.
+        txn.db.write(sql!("UPDATE multiparts SET touched_ms = $1", txn.ms_ago(Duration::ZERO)));
+        let kept_for = txn.retention().await?.abandon_after();
         txn.db.write(sql!("DROP INDEX IF EXISTS found_by_root"));
         txn.db.truncate(TABLES);
+        txn.db.truncate(claims::TABLES);
         txn.db.write(sql!("DELETE FROM documents WHERE name = 'rebuild'"));
         txn.head.restored = false;
         txn.changes();
-        txn.commit().await.map(drop)
+        txn.commit().await.map(|(_, update)| (kept_for, update.view.access))
     }
 
     pub(super) async fn begin(&mut self) -> Result<Txn> {

@@ -16,9 +16,9 @@ use sqlx::{query, query_as, query_scalar};
 use super::{Remains, replace::HOLDER};
 use crate::{
     Prefetch, Result, Text, Txn, decode,
-    edits::{has_a_token, id_or_first, page_of, stored},
+    edits::{has_a_token, id_or_first, page_of},
+    objects::first_object_in,
     sql::sql,
-    walk::{beyond, path},
 };
 
 impl Remains {
@@ -66,36 +66,45 @@ impl Remains {
         self.commit_collected(db, progress).await
     }
 
-    /// Replays the next rows, and adds them to the ledger's record. With no `after` it begins. No
-    /// token outlasts a `gap`, since it may have been revoked in it. `progress` gets the rows' IDs.
-    pub async fn replay<P: Serialize>(
+    /// The next rows, of the ledger's own and those that have been collected. With no `after` they
+    /// are the first that are to be replayed.
+    pub async fn rows_after(&mut self, after: Option<RowId>) -> Result<Vec<Row>> {
+        let after = match after {
+            Some(after) => after,
+            None => self.edits_vouched().await?,
+        };
+        let own = self.edits_after(after).await?;
+        let select = query_as(page_of!("found_edits")).bind(after.0.to_vec());
+        let found: Vec<(Vec<u8>, Vec<u8>)> = select.fetch_all(self.db()).await?;
+        let found = found.iter().map(|(_, body)| decode(body)).collect::<Result<Vec<Row>>>()?;
+        // Beyond the end of either page, its table may have rows that belong between the other's.
+        let end = [&own, &found].into_iter().filter_map(|rows| Some(rows.last()?.id)).min();
+        let rows = own.into_iter().chain(found).filter(|row| Some(row.id) <= end);
+        Ok(BTreeMap::from_iter(rows.map(|row| (row.id, row))).into_values().collect())
+    }
+
+    /// Replays these rows, which are [those that follow](Remains::rows_after) `after`, and adds them
+    /// to the ledger's record. No token outlasts a `gap`, since it may have been revoked in it.
+    pub async fn replay(
         &mut self,
         cleared: CommitNumber,
         after: Option<RowId>,
+        rows: Vec<Row>,
         gap: Option<RowId>,
-        progress: impl FnOnce(&[RowId]) -> P,
-    ) -> Result<P> {
+        progress: &impl Serialize,
+    ) -> Result<()> {
         let start = self.edits_vouched().await?;
         let mut txn = self.begin().await?;
         if after.is_none() && gap.is_some() {
             txn.access_mut().drop_tokens();
         }
-        let after = after.unwrap_or(start);
-        let own = stored(txn.db.query(sql!(page_of!("edits"), after.0)).await?)?;
-        let found = stored(txn.db.query(sql!(page_of!("found_edits"), after.0)).await?)?;
-        // Beyond the end of either page, its table may have rows that belong between the other's.
-        let end = [&own, &found].into_iter().filter_map(|rows| Some(rows.last()?.0)).min();
-        let rows = own.iter().chain(&found).filter(|(id, _)| Some(*id) <= end);
-        let rows = rows.map(|(id, body)| Ok((*id, decode(body)?)));
-        let rows: BTreeMap<RowId, Row> = rows.collect::<Result<_>>()?;
-
-        let outcomes = rows.values().flat_map(|row| &row.outcomes);
+        let (after, end) = (after.unwrap_or(start), rows.last().map(|row| row.id));
+        let outcomes = rows.iter().flat_map(|row| &row.outcomes);
         txn.db.declare(outcomes.filter_map(|outcome| match outcome {
             Outcome::Named { name, .. } | Outcome::Unnamed { name } => Some(Prefetch::object(name)),
             _ => None,
         }));
-        let ids = Vec::from_iter(rows.keys().copied());
-        for Row { id, outcomes, .. } in rows.into_values() {
+        for Row { id, outcomes, .. } in rows {
             for outcome in outcomes {
                 if Some(id) >= gap || !matches!(outcome, Outcome::Granted { .. }) {
                     txn.replay(outcome, cleared).await?;
@@ -111,9 +120,18 @@ impl Remains {
             }
             None => {}
         }
-        let progress = progress(&ids);
-        self.commit(txn, &progress).await?;
-        Ok(progress)
+        self.commit(txn, progress).await
+    }
+
+    /// For when any may have been revoked in rows that are missing, and no gap shows it. It adds that
+    /// to the record, so no later rebuild brings them back either.
+    pub async fn revoke_every_token(&mut self, progress: &impl Serialize) -> Result<()> {
+        let mut txn = self.begin().await?;
+        txn.outcomes = Some(vec![]);
+        for name in Vec::from_iter(txn.access().grants().map(|it| it.name.clone())) {
+            txn.access_mut().revoke(&name)?;
+        }
+        self.commit(txn, progress).await
     }
 }
 
@@ -145,25 +163,31 @@ impl Txn {
     async fn replay(&mut self, outcome: Outcome, cleared: CommitNumber) -> Result<()> {
         match outcome {
             Outcome::BucketMade { bucket } => self.put_bucket(&bucket),
-            Outcome::BucketDeleted { name } => self.delete_unless_used(&name, cleared).await?,
+            Outcome::BucketDeleted { name } => self.delete_unless_used(&name).await?,
             Outcome::Named { name, object, attributes } => {
                 // Its creation may be beyond the record's reach.
                 if !self.has_bucket(&name.bucket).await? {
-                    self.put_bucket(&Bucket { name: name.bucket.clone(), created: object.modified });
+                    self.put_bucket(&Bucket {
+                        name: name.bucket.clone(),
+                        created: object.modified,
+                    });
                 }
-                self.expect_blob(object.blob);
+                self.expect_blob(object.blob, object.size);
                 self.put_object(&name, &object, &attributes).await?;
             }
             Outcome::Unnamed { name } => self.delete_object(&name).await?,
             Outcome::Held { blob, holder } => {
-                self.expect_blob(blob);
+                self.expect_blob(blob, 0);
                 self.add_hold(blob, Text::new(&holder)?);
             }
+            // This rebuild's own hold stays. That of an earlier one goes, or the blob would be missed.
             Outcome::Dropped { blob, holder } => self.db.write(sql!(
-                "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder) AND holder <> $3",
+                "DELETE FROM holds WHERE blob = $1 AND holder = coalesce($2, holder)
+                   AND (holder <> $3 OR (SELECT certified FROM blobs WHERE id = $1) <= $4)",
                 blob.0,
                 holder.as_deref().map(Text::new).transpose()?,
                 HOLDER,
+                cleared.0 as i64,
             )),
             Outcome::Granted { token, grant } => self.access_mut().replay_grant(token, grant),
             Outcome::Revoked { token } => self.access_mut().replay_revocation(token),
@@ -172,28 +196,20 @@ impl Txn {
         Ok(())
     }
 
-    /// A name from later, or from another history, keeps its bucket. One that is about to be pruned
-    /// doesn't: an earlier rebuild may have pruned it, which no row records.
-    async fn delete_unless_used(&mut self, bucket: &str, cleared: CommitNumber) -> Result<()> {
-        let first_that_stays = sql!(
-            "SELECT 1 FROM objects WHERE path >= $1 AND path < $2
-               AND (SELECT certified FROM blobs WHERE blobs.id = objects.blob) > $3
-             ORDER BY path LIMIT 1",
-            path(bucket, ""),
-            beyond(&path(bucket, "")),
-            cleared.0 as i64,
-        );
-        if self.db.first::<()>(first_that_stays).await?.is_none() {
+    /// A name from later, or from another history, keeps its bucket.
+    async fn delete_unless_used(&mut self, bucket: &str) -> Result<()> {
+        if self.db.first::<()>(first_object_in(bucket)).await?.is_none() {
             self.db.write(sql!("DELETE FROM buckets WHERE name = $1", bucket.as_bytes()));
         }
         Ok(())
     }
 
     /// If the nodes didn't have it, this leaves a row that is pruned like those of the backup.
-    fn expect_blob(&mut self, id: ContentId) {
+    fn expect_blob(&mut self, id: ContentId, size: u64) {
         _ = self.db.write_row(sql!(
-            "INSERT INTO blobs VALUES ($1, 0, $2, 0, 0, $3, NULL) ON CONFLICT DO NOTHING",
+            "INSERT INTO blobs VALUES ($1, $2, $3, 0, 0, $4, NULL) ON CONFLICT DO NOTHING",
             id.0,
+            size as i64,
             Vec::new(),
             crate::blobs::today(),
         ));

@@ -158,6 +158,12 @@ impl Fleet {
         }
     }
 
+    /// What it takes to get to these holders.
+    pub fn plan_for(&self, holders: Vec<Vec<NodeId>>, usage: &Usage) -> Plan {
+        let bytes = |volume: Volume| usage.slice_bytes.get(volume.index()).copied().unwrap_or(0);
+        self.forecast(holders, bytes, usage)
+    }
+
     fn forecast(
         &self,
         holders: Vec<Vec<NodeId>>,

@@ -39,8 +39,8 @@ pub use strangers::{OTHER_CLUSTER, Stranger};
 pub use word::Word;
 
 use crate::{
-    Ack, ClusterId, Code, CommitNumber, Epoch, History, Incarnation, NodeId, PageSize, PublicKey,
-    RpcError, Serial, Shard, ShardSet, Slice, Volume,
+    Ack, ClusterId, Code, CommitNumber, DiskId, Epoch, History, Incarnation, NodeId, PageSize,
+    PublicKey, RpcError, Serial, Shard, ShardSet, Slice, Spared, Volume,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -83,6 +83,15 @@ pub struct Fleet {
     /// Oldest first.
     #[serde(default)]
     pub strangers: Vec<Stranger>,
+    /// Where the last rebuild found fragments, until they are as old as an abandoned upload.
+    #[serde(default)]
+    pub spared: Spared,
+    /// When it finished.
+    #[serde(default)]
+    pub spared_since: Duration,
+    /// How many blobs a rebuild has given up, that have been neither uploaded again nor deleted.
+    #[serde(default)]
+    pub lost_blobs: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -145,6 +154,9 @@ pub struct Member {
     /// If not, this incarnation has the join secret.
     #[serde(default)]
     pub uses_own_secret: bool,
+    /// The data directory that this incarnation has.
+    #[serde(default)]
+    pub disk: Option<DiskId>,
 }
 
 /// Who has one slice.
@@ -300,6 +312,9 @@ impl Fleet {
             cut_off: BTreeSet::new(),
             left_out: BTreeMap::new(),
             strangers: vec![],
+            spared: Spared::default(),
+            spared_since: Duration::ZERO,
+            lost_blobs: 0,
         }
     }
 
@@ -391,6 +406,7 @@ impl Fleet {
             failed_in: earlier.and(self.change()).map(|change| change.epoch),
             serial: earlier.and_then(|member| member.serial),
             uses_own_secret: false,
+            disk: None,
         };
         match self.members.get_mut(node.index()) {
             Some(earlier) => *earlier = member,

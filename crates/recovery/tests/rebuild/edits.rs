@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use ledger::{Text, Txn};
 use protocol::{
-    ContentId, Grant, Notary, Role, Secret, TokenHash,
+    ContentId, Grant, Notary, Role, Secret, Secrets, TokenHash,
     catalog::{Attributes, Bucket, Expect, Name, Object},
     edits::RowPage,
 };
@@ -20,8 +20,10 @@ ledger::on_both_databases!(
     a_name_that_was_revoked_last_has_no_token_of_a_lost_history,
     a_gap_stops_the_rebuild_and_then_costs_the_older_tokens,
     a_rebuild_that_has_passed_a_gap_hides_it_from_no_later_one,
-    a_name_for_a_blob_that_is_gone_is_pruned_and_listed,
-    a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted,
+    a_name_for_a_blob_that_is_gone_stops_the_rebuild_and_then_stays,
+    a_bucket_that_was_deleted_with_the_names_of_lost_blobs_stays_deleted,
+    a_blob_that_was_let_go_since_the_backup_is_not_missed,
+    a_blob_that_the_backup_has_as_deleted_comes_back_only_for_a_later_edit,
     a_name_from_another_history_keeps_its_bucket,
     the_change_that_a_rebuild_begins_has_time_for_the_record,
     rows_that_a_node_has_made_up_are_never_replayed,
@@ -43,6 +45,7 @@ enum Edit {
     DeleteBucket,
     Hold(u64, &'static str),
     Release(u64, &'static str),
+    ReleaseAll(u64),
     /// A name, and the token.
     Create(&'static str, &'static str),
     Revoke(&'static str),
@@ -79,6 +82,7 @@ async fn apply(txn: &mut Txn, edit: Edit) -> ledger::Result<()> {
         DeleteBucket => txn.delete_bucket("reels").await?,
         Hold(blob, holder) => txn.add_hold(blob_id(blob), Text::new(holder)?),
         Release(blob, holder) => txn.drop_holds(blob_id(blob), Some(holder.into())).await?,
+        ReleaseAll(blob) => txn.drop_holds(blob_id(blob), None).await?,
         Create(name, token) => {
             let grant = Grant { name: name.into(), role: Role::Admin };
             txn.access_mut().grant(TokenHash::of(token), grant)?
@@ -331,33 +335,168 @@ async fn a_rebuild_that_has_passed_a_gap_hides_it_from_no_later_one(db: &Scratch
     }
 }
 
-async fn a_name_for_a_blob_that_is_gone_is_pruned_and_listed(db: &Scratch) {
+fn losing_blobs() -> Consent {
+    Consent { blobs: true, ..Consent::default() }
+}
+
+async fn a_name_for_a_blob_that_is_gone_stops_the_rebuild_and_then_stays(db: &Scratch) {
     let rig = Rig::start(db).await;
     rig.edit(&[Put("a", 0)]).await;
     rig.back_up().await;
     rig.edit(&[Put("a", 99), Hold(98, "ada")]).await;
     db.restore();
-    let told = rig.rebuild(Consent::default()).await.unwrap();
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.starts_with("2 blobs that have a hold or a name"), "{refusal}");
+    rig.assert_names(&[("a", Some(0))]).await;
+    let told = rig.rebuild(losing_blobs()).await.unwrap();
     assert!(told.contains("reels/a") && told.contains("ada"), "{told}");
-    rig.assert_names(&[("a", None)]).await;
-    assert_eq!(open(db).await.cache().totals().0, 3);
+    rig.assert_names(&[("a", Some(99))]).await;
+    let ledger = open(db).await;
+    assert_eq!((ledger.cache().totals().0, ledger.cache().view().fleet.lost_blobs), (5, 2));
 }
 
-async fn a_bucket_that_was_deleted_after_its_names_were_pruned_stays_deleted(db: &Scratch) {
+async fn a_bucket_that_was_deleted_with_the_names_of_lost_blobs_stays_deleted(db: &Scratch) {
     let rig = Rig::start(db).await;
     rig.edit(&[]).await;
     rig.back_up().await;
     rig.edit(&[Put("a", 99)]).await;
     db.restore();
-    rig.rebuild(Consent::default()).await.unwrap();
+    rig.rebuild(losing_blobs()).await.unwrap();
     assert!(rig.has_bucket().await);
-    rig.edit(&[DeleteBucket]).await;
+    rig.edit(&[Delete("a"), DeleteBucket]).await;
 
     db.restore();
     let told = rig.rebuild(Consent::default()).await.unwrap();
     assert!(!rig.has_bucket().await, "the bucket is back");
-    assert!(told.contains("reels/a"), "{told}");
+    assert!(told.contains(&blob_id(99).to_string()), "{told}");
     rig.assert_names(&[("a", None)]).await;
+}
+
+/// Each has an earlier rebuild's hold too.
+async fn a_blob_that_was_let_go_since_the_backup_is_not_missed(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Put("a", 0), Hold(1, "ada")]).await;
+    rig.back_up().await;
+    rig.edit(&[Put("a", 2), Hold(1, "bo"), ReleaseAll(0), ReleaseAll(1)]).await;
+    for blob in 0..2 {
+        remove(&rig.archive, stripe_id(blob, 0)).await;
+    }
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    let ledger = open(db).await;
+    assert_eq!((ledger.cache().totals().0, ledger.cache().view().fleet.lost_blobs), (1, 0));
+}
+
+/// An old disk or a spare copy still has all of both.
+async fn a_blob_that_the_backup_has_as_deleted_comes_back_only_for_a_later_edit(db: &Scratch) {
+    let rig = Rig::start(db).await;
+    rig.edit(&[Grace(0), ReleaseAll(0), ReleaseAll(1)]).await;
+    sleep(Duration::from_millis(20)).await;
+    rig.ask(|txn| txn.delete_blobs(vec![blob_id(0), blob_id(1)]).boxed()).await;
+    rig.back_up().await;
+    rig.edit(&[Hold(1, "ada")]).await;
+    db.restore();
+    let told = rig.rebuild(Consent::default()).await.unwrap();
+    let ledger = open(db).await;
+    assert!(ledger.reader().blob(blob_id(0)).await.unwrap().is_none());
+    assert!(ledger.reader().blob(blob_id(1)).await.unwrap().is_some());
+    assert!(told.contains(&blob_id(0).to_string()), "{told}");
+}
+
+/// The node that alone had its row was left out of the first rebuild, and is back for the second.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overwrite_that_was_never_confirmed_deletes_no_name_when_its_blob_has_gone() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Put("a", 0)]).await;
+    rig.back_up().await;
+    let unconfirmed = rig.pages_of(&[Put("a", 1)], SECRET).await;
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.edit(&[ReleaseAll(1)]).await;
+    remove(&rig.archive, stripe_id(1, 0)).await;
+
+    unconfirmed.into_iter().for_each(|page| rig.archive.stores[0].add_edits(page).unwrap());
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.assert_names(&[("a", Some(0))]).await;
+}
+
+/// With a name whose rows are signed under a secret that neither the backup nor the file has.
+async fn with_rows_under_another_secret(db: &Scratch) -> (Rig<'_>, Secret) {
+    let (rig, other) = (Rig::start(db).await, Secret([6; 32]));
+    rig.edit(&[]).await;
+    rig.back_up().await;
+    for page in rig.pages_of(&[Put("a", 0)], other.clone()).await {
+        rig.archive.stores[1].add_edits(page).unwrap();
+    }
+    (rig, other)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edits_are_believed_under_every_join_secret_that_the_nodes_remember() {
+    let db = Scratch::sqlite();
+    let (rig, other) = with_rows_under_another_secret(&db).await;
+    for store in &rig.archive.stores {
+        let keys = vec![Notary::new(&other).public_key()];
+        store.record_memo(protocol::Memo { keys, ..store.memo() }).unwrap();
+    }
+    db.restore();
+    rig.rebuild(Consent::default()).await.unwrap();
+    rig.assert_names(&[("a", Some(0))]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_resumes_with_another_secret_collects_the_edits_again() {
+    let db = Scratch::sqlite();
+    let (rig, other) = with_rows_under_another_secret(&db).await;
+    rig.archive.put(crate::archive::made_up(stripe_id(9, 0), 0, 3..4)).await;
+    db.lose();
+    let refusal = rig.rebuild(Consent::default()).await.unwrap_err();
+    assert!(refusal.contains("--abandon-edits"), "{refusal}");
+    let refusal = rig.rebuild(abandoning()).await.unwrap_err();
+    assert!(refusal.contains("--abandon-fragments"), "{refusal}");
+
+    let (ledger, nodes) = (db.url(), rig.archive.addresses.clone());
+    let consent = Consent { fragments: true, ..Consent::default() };
+    let config = Config { ledger, nodes, settings: settings(PAGE_SIZE), consent };
+    let secrets = format!("{}\n{}", SECRET.reveal(), other.reveal()).parse::<Secrets>().unwrap();
+    assert!(!recover(config, &secrets, |_| {}).await.unwrap().lacks_edits);
+    rig.assert_names(&[("a", Some(0))]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edits_that_a_rebuild_went_on_without_stay_on_the_nodes_and_are_not_forgotten() {
+    let db = Scratch::sqlite();
+    let (rig, _) = with_rows_under_another_secret(&db).await;
+    db.lose();
+    rig.rebuild(abandoning()).await.unwrap();
+    rig.edit(&[Put("b", 0)]).await;
+    rig.vouch().await;
+    let ledger = open(&db).await;
+    let since = ledger.cache().commit_number();
+    let (expired_before, ..) = ledger.reader().edits(since, Default::default()).await.unwrap();
+    assert_eq!(expired_before, Default::default());
+    ledger.close().await;
+
+    let rebuilt = rebuild_with(&db, &rig.archive.addresses, Consent::default()).await;
+    let (report, told) = rebuilt.unwrap();
+    assert!(report.lacks_edits && told.contains("An earlier rebuild"), "{told}");
+}
+
+/// No later row shows that the revocation is missing.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_token_outlasts_a_rebuild_without_all_the_nodes_that_may_have_its_revocation() {
+    let db = Scratch::sqlite();
+    let rig = Rig::start(&db).await;
+    rig.edit(&[Create("ada", "stolen")]).await;
+    rig.back_up().await;
+    rig.edit(&[Revoke("ada")]).await;
+    db.restore();
+    let volumes = (0..16).map(protocol::Volume).collect();
+    let consent = Consent { volumes, fragments: true, ..losing_blobs() };
+    let (report, _) = rebuild_with(&db, &rig.archive.addresses[..1], consent).await.unwrap();
+    assert!(report.lacks_edits && rig.tokens(&["stolen"]).await.is_empty());
 }
 
 async fn a_name_from_another_history_keeps_its_bucket(db: &Scratch) {
@@ -426,6 +565,7 @@ async fn a_backup_from_before_there_was_a_record_is_a_gap(db: &Scratch) {
     rig.rebuild(Consent::default()).await.unwrap_err();
 
     let rig = Rig { db, archive: Archive::start().await };
+    rig.archive.add(0..3, distinct).await;
     rig.pages_of(&[Revoke("ada")], SECRET).await;
     upgrade();
     rig.edit(&[]).await;
@@ -478,7 +618,9 @@ async fn rows_expire_after_a_month_but_not_the_newest(db: &Scratch) {
         rig.vouch().await;
         let ledger = open(db).await;
         let since = ledger.cache().commit_number();
-        assert_eq!(ledger.reader().edits(since, Default::default()).await.unwrap().2.len(), left);
+        let (expired_before, _, rows) =
+            ledger.reader().edits(since, Default::default()).await.unwrap();
+        assert_eq!((expired_before, rows.len()), (rows[0].0, left));
         ledger.close().await;
     }
 }

@@ -2,8 +2,8 @@
 
 use ledger::testing::Scratch;
 use protocol::{
-    Axis, Epoch, HighWaterMark, Memo, PublicKey, Sealed, Shard, Slice, StripeId, Successors,
-    Volume, fleet::Profile,
+    Axis, DiskId, Epoch, HighWaterMark, Memo, PublicKey, Sealed, Shard, Slice, StripeId,
+    Successors, Volume, fleet::Profile,
 };
 use recovery::{Consent, Status};
 use store::Store;
@@ -16,6 +16,11 @@ use crate::{
 
 fn fragments() -> Consent {
     Consent { fragments: true, ..Consent::default() }
+}
+
+/// For tests of the list alone, whose archives have lost blobs.
+fn blobs_too() -> Consent {
+    Consent { blobs: true, ..fragments() }
 }
 
 /// With a ledger that has its blobs.
@@ -33,7 +38,7 @@ async fn it_changes_nothing_without_more_than_f_shards_unless_their_volumes_are_
     assert!(why.contains("node-0, node-1") && why.contains("--abandon-volumes 0,1,2,3 "), "{why}");
     assert_has(&db, 2).await;
 
-    let giving_up = |count| Consent { volumes: (0..count).map(Volume).collect(), ..fragments() };
+    let giving_up = |count| Consent { volumes: (0..count).map(Volume).collect(), ..blobs_too() };
     let why = rebuild_with(&db, &archive.addresses[2..], giving_up(3)).await.unwrap_err();
     assert!(why.contains("--abandon-volumes 3 "), "{why}");
     let (_, told) = rebuild_with(&db, &archive.addresses[2..], giving_up(4)).await.unwrap();
@@ -334,7 +339,7 @@ async fn nodes_that_never_heard_of_their_slices_are_not_missing() {
             store.remove(slice, store.held(slice, Axis::Primary)).await.unwrap();
         }
     }
-    rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
+    rebuild_with(&db, &archive.addresses, blobs_too()).await.unwrap();
 }
 
 /// Their empty mount points had joined the restored ledger before it was found out.
@@ -389,15 +394,15 @@ async fn nor_is_it_without_a_node_that_has_died_meanwhile_unless_that_is_beyond_
         ledger: db.url(),
         nodes: archive.addresses.clone(),
         settings: settings(Default::default()),
-        consent: fragments(),
+        consent: blobs_too(),
     };
     let first =
         async move { recovery::recover(config, &SECRET.into(), stop_once_taken_over).await };
     assert!(tokio::spawn(first).await.unwrap_err().is_panic());
 
-    let why = rebuild_with(&db, &archive.addresses[..2], fragments()).await.unwrap_err();
+    let why = rebuild_with(&db, &archive.addresses[..2], blobs_too()).await.unwrap_err();
     assert!(why.contains("lack 2 of the 4 shards"), "{why}");
-    assert!(rebuild_with(&db, &archive.addresses[..3], fragments()).await.unwrap().0.resumed);
+    assert!(rebuild_with(&db, &archive.addresses[..3], blobs_too()).await.unwrap().0.resumed);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -409,7 +414,7 @@ async fn it_names_what_it_gives_up() {
     remove(&archive, of_new).await;
     archive.put(encoded(&Sealed::new(vec![1; 100_000], None), of_old).into_iter().take(1)).await;
 
-    let (report, told) = rebuild_with(&db, &archive.addresses, fragments()).await.unwrap();
+    let (report, told) = rebuild_with(&db, &archive.addresses, blobs_too()).await.unwrap();
     assert_eq!(report.abandoned.some_blobs, [blob_id(1), blob_id(2)].into());
     for line in [
         format!("the backup's blob {}, with the names [] and holds [\"(rebuilt)\"]", blob_id(1)),
@@ -427,4 +432,70 @@ async fn the_keys_that_have_signed_certificates_need_no_backup() {
     store.record_memo(Memo { keys: vec![old], ..store.memo() }).unwrap();
     rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
     assert!(open(&db).await.cache().view().fleet.keys.contains(&old));
+}
+
+/// Nodes 0 and 1 are taking over from two leavers, which are listed with these marks and memos.
+async fn handoff_with_leavers(
+    memo_of_the_leavers: Memo,
+    disk_of: impl Fn(&Store) -> Option<DiskId>,
+) -> Result<(), String> {
+    let mut archive = Archive::start().await;
+    archive.add(0..1, content).await;
+    for node in 0..2 {
+        let name = format!("leaver-{node}");
+        let leaver = archive.add_node(&name, store::memory::MemoryDisk::new(0), 1 << 40).await;
+        leaver.record_memo(memo_of_the_leavers.clone()).unwrap();
+        archive.remember(node, &[&format!("node-{node}"), &name]);
+        let disks = disk_of(&leaver).map(|disk| (name, disk)).into_iter().collect();
+        archive.stores[node].record_memo(Memo { disks, ..archive.stores[node].memo() }).unwrap();
+    }
+    archive.set_commit_number(2);
+    rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_mount_point_does_not_stand_for_its_end_of_a_handoff() {
+    let why = handoff_with_leavers(Memo::default(), |_| None).await.unwrap_err();
+    assert!(
+        why.contains("lack 2 of the 4") && why.contains("leaver-0 (listed, but empty)"),
+        "{why}"
+    );
+
+    let memo = Memo { keys: vec![PublicKey([7; 32])], ..Memo::default() };
+    let why = handoff_with_leavers(memo.clone(), |it| Some(it.disk_id().next())).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4") && why.contains("on another disk"), "{why}");
+    handoff_with_leavers(memo, |it| Some(it.disk_id())).await.unwrap();
+}
+
+/// They had joined two changes ago, before their disks were mounted.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_does_not_answer_for_mount_points_that_once_joined() {
+    let (archive, db) = backed_up().await;
+    let epoch = open(&db).await.cache().view().fleet.epoch;
+    for store in &archive.stores[2..] {
+        store.record_memo(Memo { epoch, finished: epoch, ..store.memo() }).unwrap();
+    }
+    for store in &archive.stores[..2] {
+        store.record_memo(Memo { epoch: Epoch(2), ..Memo::default() }).unwrap();
+        for slice in store.slices() {
+            store.remove(slice, store.held(slice, Axis::Primary)).await.unwrap();
+        }
+    }
+    let why = rebuild_with(&db, &archive.addresses, blobs_too()).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4"), "{why}");
+}
+
+/// Every other node has heard of the switch, so only their own memos show that the volumes are old.
+#[tokio::test(flavor = "multi_thread")]
+async fn newcomers_that_missed_their_switch_do_not_stand_for_their_shards() {
+    let archive = Archive::start().await;
+    archive.add(0..1, content).await;
+    let old = Memo { epoch: Epoch(1), finished: Epoch(1), volumes: 16, ..Memo::default() };
+    archive.stores[..2].iter().for_each(|it| it.record_memo(old.clone()).unwrap());
+    for store in &archive.stores[2..] {
+        let slices = store.memo().slices;
+        store.record_memo(Memo { epoch: Epoch(2), slices, ..old.clone() }).unwrap();
+    }
+    let why = rebuild_with(&Scratch::sqlite(), &archive.addresses, fragments()).await.unwrap_err();
+    assert!(why.contains("lack 2 of the 4 shards"), "{why}");
 }

@@ -132,6 +132,7 @@ impl StandIns {
             process: 0,
             seal: None,
             earlier_mark: None,
+            disk: None,
         };
         loop {
             let (ledger, run) = (self.connect(), self.restarts.load(Relaxed));

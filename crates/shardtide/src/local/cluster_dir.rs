@@ -392,6 +392,12 @@ impl ClusterDir {
         Ok(())
     }
 
+    pub fn renew_token(&mut self) -> Result<()> {
+        self.token = new_token();
+        self.replace("token", self.token.as_bytes())?;
+        self.save()
+    }
+
     pub fn save(&self) -> Result<()> {
         let processes = self.state.processes.iter().enumerate().filter_map(|(index, process)| {
             Some(json!({

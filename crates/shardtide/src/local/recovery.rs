@@ -42,6 +42,14 @@ pub async fn recover_ledger(
     settings.delete_after = cluster_dir.shape().delete_after();
     let config = Config { ledger: cluster_dir.ledger(), nodes, settings, consent };
     let report = recover(config, &secret::read(&cluster_dir.secret_file())?, show).await?;
+    if !report.has_every_revocation && report.access.check(&cluster_dir.token).is_none() {
+        cluster_dir.renew_token()?;
+        let file = cluster_dir.dir.join("token");
+        eprintln!(
+            "The cluster's own token may have been revoked, so {} has a new one.",
+            file.display()
+        );
+    }
     bring_up(&mut cluster_dir, false).await?;
     match Coordinators::of(&cluster_dir)?.grant_token(&cluster_dir).await {
         // It has been revoked, and stays so.

@@ -411,3 +411,51 @@ fn every_acknowledged_edit_stands_and_no_refused_one(ledger: Ledger) {
     restore_and_rebuild(&db, &cluster);
     thread::scope(|scope| editors.iter().for_each(|editor| _ = scope.spawn(|| editor.check())));
 }
+
+/// Three of four disks don't mount, and the operator gives up what can't be read without them.
+#[test]
+fn what_a_rebuild_gives_up_is_not_denied_and_comes_back_with_its_disks() {
+    let (db, cluster) = up(Ledger::Sqlite, "");
+    let [blob, again, deleted] = [0; 3].map(|_| Blob::random(100_000));
+    [&blob, &again, &deleted].into_iter().for_each(|it| _ = cluster.put(it));
+    put(&cluster, "", "reels");
+    fs::write(cluster.path("master"), blob.bytes()).unwrap();
+    put(&cluster, &format!("-T {}", cluster.path("master").display()), "reels/master");
+    eventually("every node has all", || cluster.fsck().degraded == 0);
+    db.back_up();
+    let (old_token, disk) = (cluster.listing().token, |name: &String| cluster.path(name));
+    for name in nodes(1..4) {
+        cluster.snapshot(&name, &disk(&name));
+    }
+    cluster.wipe(&nodes(1..4));
+    kill_all(&cluster);
+    db.restore();
+    let volumes = Vec::from_iter((0..16).map(|it| it.to_string())).join(",");
+    let rebuild =
+        format!("ledger rebuild --dir cluster --abandon-fragments --abandon-volumes {volumes}");
+    cluster.run(&rebuild).fails(1, "--abandon-blobs");
+    cluster.run(&format!("{rebuild} --abandon-blobs")).ok();
+    // Only those disks may have had its revocation.
+    assert!(!works(&cluster, &old_token) && works(&cluster, &cluster.listing().token));
+
+    assert_eq!(cluster.status().lost_blobs.len(), 3);
+    cluster.await_finish();
+    assert_eq!((cluster.fsck().unreadable, cluster.status().margin_shards), (3, 1));
+    assert_eq!(cluster.get(&blob).status(), 503);
+    assert_eq!(s3_once(&cluster, "-I", "reels/master").0, 503);
+    cluster.put(&again);
+    cluster.read_back(std::slice::from_ref(&again));
+    cluster.run("retention --grace 0s").ok();
+    cluster.run(&format!("rm --all {}", deleted.id)).ok();
+    eventually("it is deleted", || cluster.get(&deleted).status() == 410);
+    assert_eq!(cluster.status().lost_blobs.len(), 1);
+    thread::sleep(2 * crate::harness::DEAD_AFTER);
+
+    // With node 0's fragments, one of those disks is enough.
+    cluster.swap_disk("node-1", &disk(&"node-1".into()));
+    kill_all(&cluster);
+    db.restore();
+    cluster.run(&format!("{rebuild} --abandon-blobs")).ok();
+    cluster.read_back(std::slice::from_ref(&blob));
+    assert_eq!(s3(&cluster, "-o /dev/null", "reels/master").0, 200);
+}

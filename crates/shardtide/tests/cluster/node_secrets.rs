@@ -424,6 +424,7 @@ fn a_retired_nodes_flood_stops_no_upload() {
         process: 0,
         seal: None,
         earlier_mark: None,
+        disk: None,
     });
     let joins = Arc::new(AtomicUsize::new(0));
     for victim in victims.flat_map(|it| vec![it; 16]) {

@@ -125,6 +125,7 @@ fn an_outsider_cannot_join_read_acknowledge_or_certify() {
             process: 1,
             seal: None,
             earlier_mark: None,
+            disk: None,
         };
         turned_away(outsider.peer(&coordinator).call(&join).await.err());
 

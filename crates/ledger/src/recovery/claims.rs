@@ -1,0 +1,134 @@
+//! Which blobs are still held or named, by the backup and the record of edits together.
+//!
+//! A rebuild must know that before it replaces anything, and so before the [replay](super::replay).
+//! So it goes through the record twice, and the first time only notes what the rows would do.
+
+use protocol::{ContentId, edits::Outcome};
+use serde::Serialize;
+use sqlx::{query_as, query_scalar};
+
+use super::Remains;
+use crate::{
+    Result, Text, blobs::no_stripes, decode, sql::sql, statement_batch::parse, walk::path,
+};
+
+pub const TABLES: &[&str] = &["found_blobs", "found_holds", "found_names"];
+
+/// Of a blob's holds, and of its names.
+const SHOWN: i64 = 100;
+
+/// Why a blob has to be recovered.
+pub struct Claim {
+    pub blob: ContentId,
+    pub holds: Vec<String>,
+    pub names: Vec<String>,
+}
+
+impl Remains {
+    /// These must come in the order of the record.
+    pub async fn note_claims(
+        &mut self,
+        outcomes: Vec<Outcome>,
+        progress: &impl Serialize,
+    ) -> Result<()> {
+        const BLOB: &str = "INSERT INTO found_blobs VALUES ($1) ON CONFLICT DO NOTHING";
+        const NAME: &str = "INSERT INTO found_names VALUES ($1, $2)
+                            ON CONFLICT (path) DO UPDATE SET blob = excluded.blob";
+        const HOLD: &str = "INSERT INTO found_holds VALUES ($1, $2, $3)
+                            ON CONFLICT (blob, holder) DO UPDATE SET stands = excluded.stands";
+        let mut db = self.begin_collecting().await?;
+        for outcome in outcomes {
+            outcome.claims().into_iter().for_each(|blob| _ = db.write_row(sql!(BLOB, blob.0)));
+            match outcome {
+                Outcome::Named { name, object, .. } => {
+                    db.write(sql!(NAME, path(&name.bucket, &name.key), object.blob.0));
+                }
+                Outcome::Unnamed { name } => {
+                    db.write(sql!(NAME, path(&name.bucket, &name.key), None::<i64>));
+                }
+                Outcome::Held { blob, holder } => {
+                    db.write(sql!(HOLD, blob.0, Text::new(&holder)?, 1));
+                }
+                Outcome::Dropped { blob, holder: Some(holder) } => {
+                    db.write(sql!(HOLD, blob.0, Text::new(&holder)?, 0));
+                }
+                Outcome::Dropped { blob, holder: None } => {
+                    db.write(sql!("UPDATE found_holds SET stands = 0 WHERE blob = $1", blob.0));
+                    db.write(sql!(
+                        "INSERT INTO found_holds SELECT blob, holder, 0 FROM holds WHERE blob = $1
+                         ON CONFLICT DO NOTHING",
+                        blob.0
+                    ));
+                }
+                _ => {}
+            }
+            db.send_if_long().await?;
+        }
+        self.commit_collected(db, progress).await
+    }
+
+    /// The next blobs that the backup or the record knows of, in order.
+    pub async fn known_blobs(
+        &mut self,
+        after: Option<ContentId>,
+        limit: usize,
+    ) -> Result<Vec<ContentId>> {
+        let select = query_scalar(
+            "SELECT * FROM (SELECT id FROM blobs WHERE id > $1 ORDER BY id LIMIT $2) AS old UNION
+             SELECT * FROM (SELECT blob FROM found_blobs WHERE blob > $1 ORDER BY blob LIMIT $2) AS later
+             ORDER BY 1 LIMIT $2",
+        );
+        let select = select.bind(after.map_or(vec![], |id| id.0.into())).bind(limit as i64);
+        let ids: Vec<Vec<u8>> = select.fetch_all(self.db()).await?;
+        ids.iter().map(|id| decode(id)).collect()
+    }
+
+    /// Gives `progress` the claims on these blobs, but for any that an earlier rebuild has given up.
+    pub async fn check_claims<P: Serialize>(
+        &mut self,
+        blobs: &[ContentId],
+        progress: impl FnOnce(Vec<Claim>) -> P,
+    ) -> Result<P> {
+        const HOLDS: &str = "SELECT holder FROM found_holds WHERE blob = $1 AND stands = 1
+            UNION SELECT holder FROM holds WHERE blob = $1 AND NOT EXISTS
+                (SELECT 1 FROM found_holds WHERE blob = $1 AND found_holds.holder = holds.holder)
+            LIMIT $2";
+        const NAMES: &str = "SELECT path FROM found_names WHERE blob = $1
+            UNION ALL SELECT path FROM objects WHERE blob = $1 AND NOT EXISTS
+                (SELECT 1 FROM found_names WHERE found_names.path = objects.path)
+            LIMIT $2";
+        let (mut db, mut claims) = (self.begin_collecting().await?, vec![]);
+        for &blob in blobs {
+            let is_lost =
+                sql!("SELECT 1 FROM blobs WHERE id = $1 AND stripes = $2", blob.0, no_stripes());
+            let selects = vec![sql!(HOLDS, blob.0, SHOWN), sql!(NAMES, blob.0, SHOWN), is_lost];
+            let found = db.exchange(selects).await?;
+            let holds = Vec::from_iter(parse(&found[0])?.into_iter().map(|(holder,)| holder));
+            let name = |(path,): (Vec<u8>,)| String::from_utf8_lossy(&path).into();
+            let names = Vec::from_iter(parse(&found[1])?.into_iter().map(name));
+            if found[2].is_empty() && holds.len() + names.len() > 0 {
+                claims.push(Claim { blob, holds, names });
+            }
+        }
+        let progress = progress(claims);
+        self.commit_collected(db, &progress).await?;
+        Ok(progress)
+    }
+
+    /// The blobs from one to another that the backup has as deleted, and that no later row holds or
+    /// names.
+    pub async fn deleted_blobs(
+        &mut self,
+        first: ContentId,
+        last: ContentId,
+    ) -> Result<Vec<ContentId>> {
+        let select = query_as(
+            "SELECT DISTINCT blob FROM found_manifests AS found WHERE blob >= $1 AND blob <= $2
+               AND (SELECT 1 FROM deletions WHERE blob = found.blob AND since_ms IS NULL) = 1
+               AND (SELECT 1 FROM found_blobs WHERE blob = found.blob) IS NULL",
+        );
+        let select = select.bind(first.0.to_vec()).bind(last.0.to_vec());
+        let rows: Vec<(Vec<u8>,)> = select.fetch_all(self.db()).await?;
+        rows.iter().map(|(id,)| decode(id)).collect()
+    }
+}

@@ -1,0 +1,122 @@
+//! Checking the result: every blob that still has a hold or a name must have been found.
+//!
+//! That needs no memo, so it holds whatever is wrong with the list of nodes or with their disks.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use ledger::{Claim, FoundManifest, Remains};
+use protocol::{
+    ContentId,
+    edits::{Row, RowId},
+};
+
+use crate::{
+    Consent, blobs,
+    progress::{Progress, Stage},
+};
+
+/// The next rows, without what no replay is to do.
+///
+/// A row that a later history has bypassed may never have been confirmed, and its blob been collected
+/// since. If its blob can't be found though at most f shards are missing, that is so, or else a later
+/// row has let the blob go. Either way it must not take the place of a value that was confirmed.
+pub async fn rows_after(
+    remains: &mut Remains,
+    progress: &Progress,
+    after: Option<RowId>,
+    tell: &(dyn Fn(String) + Sync),
+) -> Result<Vec<Row>> {
+    let mut rows = remains.rows_after(after).await?;
+    let is_bypassed = |id| {
+        let spans = &progress.bypassed;
+        spans.get(spans.partition_point(|it| it.end <= id)).is_some_and(|it| it.contains(&id))
+    };
+    for row in rows.iter_mut().filter(|row| progress.has_every_edit && is_bypassed(row.id)) {
+        for blob in BTreeSet::from_iter(row.outcomes.iter().filter_map(|it| it.claims())) {
+            let manifests = remains.manifests_of(blob).await?;
+            if whole(remains, &manifests).await?.is_empty() {
+                row.outcomes.retain(|it| it.claims() != Some(blob));
+                tell(format!(
+                    "Skipping an edit of {} that later ones went on without, for blob {blob}, which \
+                     is gone",
+                    row.id
+                ));
+            }
+        }
+    }
+    Ok(rows)
+}
+
+async fn whole(remains: &mut Remains, manifests: &[FoundManifest]) -> Result<BTreeSet<ContentId>> {
+    Ok(blobs::whole(manifests, remains.stripes_for(manifests).await?))
+}
+
+pub async fn note(
+    remains: &mut Remains,
+    before: &Progress,
+    after: Option<RowId>,
+) -> Result<Progress> {
+    let rows = rows_after(remains, before, after, &drop).await?;
+    let same = rows.last().map(|last| Stage::NotingClaims(Some(last.id)));
+    let progress = before.advanced(rows.len(), same, Stage::CheckingClaims(None));
+    let outcomes = rows.into_iter().flat_map(|row| row.outcomes).collect();
+    remains.note_claims(outcomes, &progress).await?;
+    Ok(progress)
+}
+
+/// Names each of the next blobs that is missing. A page is about this many stripes.
+pub async fn check(
+    remains: &mut Remains,
+    before: &Progress,
+    after: Option<ContentId>,
+    page: usize,
+    consent: &Consent,
+) -> Result<Progress> {
+    let (mut known, mut manifests) = (remains.known_blobs(after, page).await?, vec![]);
+    if !known.is_empty() {
+        manifests = remains.manifests(after, page).await?;
+    }
+    let ends = [known.last().copied(), manifests.last().map(|it| it.manifest.id)];
+    let end = ends.into_iter().flatten().min();
+    known.retain(|&id| Some(id) <= end);
+    manifests.retain(|it| known.binary_search(&it.manifest.id).is_ok());
+    let same = end.map(|end| Stage::CheckingClaims(Some(end)));
+    let mut progress = before.advanced(known.len(), same, Stage::Deciding);
+    let whole = whole(remains, &manifests).await?;
+    known.retain(|id| !whole.contains(id));
+    let checked = remains.check_claims(&known, |claims| {
+        for Claim { blob, holds, names } in claims {
+            (consent.tell)(format!(
+                "Can't put together blob {blob}, with the names {names:?} and holds {holds:?}"
+            ));
+            progress.missing_blobs += 1;
+            progress.some_missing_blob.get_or_insert(blob);
+        }
+        progress
+    });
+    Ok(checked.await?)
+}
+
+/// Refuses, unless the operator has given leave for all that is missing.
+pub fn decide(progress: &Progress, consent: &Consent) -> Result<()> {
+    let fragments = progress.some_fragment.filter(|_| !consent.fragments);
+    if let Some(example) = progress.some_missing_blob.filter(|_| !consent.blobs) {
+        bail!(
+            "{} blobs that have a hold or a name, such as {example}, can't be put together from these \
+             nodes. List every node that has data, with its disk mounted and well, and run it again. \
+             Only if they are lost for good, --abandon-blobs{} goes on, and keeps their holds and names",
+            progress.missing_blobs,
+            if fragments.is_some() { " with --abandon-fragments" } else { "" },
+        );
+    }
+    if let Some(example) = fragments {
+        bail!(
+            "{} stripes, such as {example}, have too few slivers on these nodes to be read. Either a \
+             node is missing from the list, or they are left from uploads that failed. If every node \
+             that still has data is listed, --abandon-fragments goes on, and has them deleted later",
+            progress.fragments,
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! Nodes that have retired, or that are left out half way, count for nothing.
+
+use ledger::testing::Scratch;
+use protocol::{Axis, Manifest, Memo, Purpose, Sealed, Shard, Slice, StripeId, Volume};
+use recovery::Consent;
+use store::{Sliver, Store, memory::MemoryDisk};
+
+use crate::{
+    archive::{Archive, blob_id, code, encoded, stripe_id},
+    open, rebuild, rebuild_with,
+};
+
+fn sealed() -> Sealed {
+    let manifest = Manifest { id: blob_id(0), size: 100_000, earlier: vec![] };
+    Sealed::new((0..100_000).map(|it| (it % 251) as u8).collect(), Some(&manifest))
+}
+
+/// How many of the blob's shards these stores have, in the rebuilt ledger's copy.
+async fn shards_on(db: &Scratch, stores: &[Store]) -> usize {
+    let blob = open(db).await.reader().blob(blob_id(0)).await.unwrap().unwrap();
+    let StripeId { volume, number } = blob.stripes[0].stripe.id;
+    let is_held = |&shard: &Shard| {
+        let has =
+            |it: &Store| Axis::BOTH.map(|axis| it.holds(Slice { volume, shard }, axis, number));
+        stores.iter().any(|it| has(it) == [true; 2])
+    };
+    (0..code().shards() as u16).map(Shard).filter(is_held).count()
+}
+
+/// Shards 0 and 1 have been handed over, but for a discarded copy, which has the lower number.
+async fn with_a_discarded_copy(capacity: u64) -> Archive {
+    let mut archive = Archive { stores: vec![], addresses: vec![] };
+    for node in 0..4 {
+        archive.add_node(&format!("node-{node}"), MemoryDisk::new(0), capacity).await;
+        archive.remember(node, &[&format!("node-{node}")]);
+    }
+    let (discarded, kept) =
+        (encoded(&sealed(), stripe_id(0, 0)), encoded(&sealed(), stripe_id(0, 1)));
+    archive.put(kept.clone()).await;
+    archive.put(discarded.iter().filter(|it| it.shard >= Shard(2)).cloned()).await;
+    for shard in [Shard(0), Shard(1)] {
+        let store = archive.add_node(&format!("gone-{shard}"), MemoryDisk::new(0), capacity).await;
+        let its = |it: &&Sliver| it.shard == shard;
+        let slivers = discarded.iter().chain(&kept).filter(its).cloned().collect();
+        store.put(slivers, Purpose::Upload).await.unwrap();
+        let slices = [(vec![], vec![Slice { volume: Volume(0), shard }])].into();
+        store.record_memo(Memo { slices, ..Memo::default() }).unwrap();
+    }
+    archive.set_commit_number(1);
+    archive
+}
+
+async fn assert_needs_no_retired_node(db: &Scratch, archive: &Archive) {
+    assert_eq!(shards_on(db, &archive.stores[..4]).await, 4);
+    let fleet = open(db).await.cache().view().fleet.clone();
+    for (member, share) in fleet.members.iter().zip(fleet.shares()) {
+        assert!(share.most_shards == 0 || member.profile.name.starts_with("node"), "{member:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_blob_and_no_slice_is_left_with_a_retired_node() {
+    let (archive, db) = (with_a_discarded_copy(1 << 40).await, Scratch::sqlite());
+    rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert_needs_no_retired_node(&db, &archive).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_in_a_fleet_that_is_too_full_for_any_plan() {
+    let (archive, db) = (with_a_discarded_copy(1000).await, Scratch::sqlite());
+    let (_, told) = rebuild_with(&db, &archive.addresses, Consent::default()).await.unwrap();
+    assert_needs_no_retired_node(&db, &archive).await;
+    assert!(told.contains("No plan fits"), "{told}");
+    let change = open(&db).await.cache().view().fleet.change().cloned().unwrap();
+    assert!((change.due - change.began).as_secs() >= 1, "{change:?}");
+}
+
+/// The stripe had just a quorum, with the node that is then left out.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_resumes_counts_nothing_for_a_node_that_has_gone() {
+    let (archive, db) = (Archive::start().await, Scratch::sqlite());
+    let slivers = encoded(&sealed(), stripe_id(0, 0));
+    archive.put(slivers.into_iter().filter(|it| it.shard != Shard(3))).await;
+    while rebuild(&db, &archive.addresses, 1).await.unwrap_err() < 5 {}
+    assert!(rebuild(&db, &archive.addresses[1..], usize::MAX).await.unwrap().resumed);
+    assert!(shards_on(&db, &archive.stores[1..]).await >= 3);
+}

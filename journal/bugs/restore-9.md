@@ -1,0 +1,13 @@
+# restore-9: the change that a rebuild began ran out of time, and gave up on every node
+
+**Found by** an independent test of the ledger's backup, restore and rebuild.
+
+**How it showed.** With 64,000 small blobs and one node lost, the change had 21 s where `epoch plan` gave 211 s. Most of that was gone when the coordinator started, and it finished by giving up on all nine living nodes.
+
+**Cause.** It was timed from the rebuild's start, and planned with no blobs and no disk rates. Each node's first join counted as a restart.
+
+**Fix.** It begins in the rebuild's last transaction, with the blobs that were found and the nodes' disk rates. A first join after a rebuild is no failure.
+
+**Test.** `the_change_begins_when_the_rebuild_ends`.
+
+**Cost.** None.
