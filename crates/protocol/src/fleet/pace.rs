@@ -22,6 +22,9 @@ const TIME_PER_BLOB: Duration = Duration::from_millis(3);
 const EDITS_RATE: f64 = 5e6;
 const LEDGERS_EDITS_RATE: f64 = 50e6;
 
+/// A week's change at a byte a second, so that a pause by a low rate can be undone.
+const LONGEST_BOUND_SECONDS: f64 = 1e14;
+
 /// The epoch that is planned for where operators start every change.
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -158,9 +161,12 @@ impl Fleet {
             let left = change.due.saturating_sub(now);
             let for_blobs = change.pace.for_blobs.min(left);
             let (left, for_edits) = (left - for_blobs, change.pace.for_edits.min(left - for_blobs));
-            let left = for_blobs.as_secs_f64()
-                + (left.as_secs_f64() * slower).max(for_edits.as_secs_f64());
-            change.due = now + fixed + Duration::from_secs_f64(left.min(f64::from(u32::MAX)));
+            let scaled = (left.as_secs_f64() * slower).min(LONGEST_BOUND_SECONDS);
+            let scaled = Duration::from_secs_f64(scaled).max(for_edits);
+            // Nothing tells how much of the fixed part is left. No rate shortens it, and it is in
+            // `left` already.
+            let left = if slower > 1.0 { scaled } else { left.min(scaled + fixed) };
+            change.due = change.due.min(now) + for_blobs + left;
         }
     }
 }
@@ -252,6 +258,21 @@ mod tests {
         let before = days(&fleet);
         fleet.set_repair_rate(Some(400 * MB), NOW);
         assert!((before / days(&fleet) - 2.0).abs() < 0.01);
+    }
+
+    #[test]
+    fn setting_the_same_rate_again_leaves_the_bound_and_so_does_a_pause() {
+        let (mut fleet, usage) = archive(16, Some(200 * MB));
+        fleet.switch(&fleet.plan_to_fit(&usage, NOW).unwrap(), NOW);
+        let due = |fleet: &Fleet| fleet.change().unwrap().due;
+        let told = due(&fleet);
+        for now in [NOW, told / 2, 2 * told] {
+            fleet.set_repair_rate(Some(200 * MB), now);
+            assert_eq!(due(&fleet), told);
+        }
+        fleet.set_repair_rate(Some(1000), NOW);
+        fleet.set_repair_rate(Some(200 * MB), NOW);
+        assert_eq!(due(&fleet).as_secs(), (told + fleet.fixed_time()).as_secs());
     }
 
     /// They will hold over f shards, so the change can't finish without them.
