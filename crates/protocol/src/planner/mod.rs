@@ -12,9 +12,12 @@ mod numbering;
 mod shares;
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use self::{shares::Shares, table::Table};
+use self::{
+    shares::{Limits, Shares},
+    table::Table,
+};
 use crate::{Code, NodeId, Shard};
 
 /// With about this many slices a node, one slice more or less is a small part of its share.
@@ -69,6 +72,11 @@ pub enum Unplannable {
          nodes, or wait until those are back"
     )]
     TooFewTakers,
+    #[error(
+        "one rack would hold so many shards that its loss would be the archive's: add nodes in \
+         other racks, or retire the failed ones to accept that"
+    )]
+    TooFewDomains,
 }
 
 /// The next holders, by volume and then by shard. `volumes` is empty for a new cluster, and more
@@ -80,17 +88,26 @@ pub fn plan(
 ) -> Result<Vec<Vec<NodeId>>, Unplannable> {
     let limit = node_limit(code, candidates.len(), volumes)?;
     // Others go over their shares only if those that may not gain leave no other way.
-    let attempt = |divide: &dyn Fn(&[Candidate]) -> Option<Shares>| {
+    let attempt_with = |divide: &dyn Fn(&[Candidate]) -> Option<Shares>, wanted| {
         let shares = divide(candidates)?;
-        plan_with(code, &shares, volumes).or_else(|| {
+        plan_with(code, &shares, volumes, wanted).or_else(|| {
             let capacity = |node: &Candidate| if node.may_gain { node.capacity } else { 0 };
             let others = candidates.iter().map(|it| Candidate { capacity: capacity(it), ..*it });
             let stretched = shares.stretched_to(divide(&others.collect::<Vec<_>>())?)?;
-            plan_with(code, &stretched, volumes)
+            plan_with(code, &stretched, volumes, wanted)
         })
     };
-    // Domains are held to f unless there are too few, or the small ones can't store that much.
-    attempt(&|nodes| Shares::by_domain(code, nodes))
+    // New volumes wait for a later change, rather than raise a domain's limit.
+    let wanted = volumes_wanted(code, candidates);
+    let can_wait = (1..wanted).contains(&volumes.len());
+    let attempt = |divide: &dyn Fn(&[Candidate]) -> Option<Shares>| {
+        attempt_with(divide, wanted).or_else(|| can_wait.then(|| attempt_with(divide, 0))?)
+    };
+    let within =
+        |domain| attempt(&|nodes| Shares::by_domain(code, nodes, Limits { domain, node: limit }));
+    domain_limits(code, candidates)
+        .into_iter()
+        .find_map(within)
         .or_else(|| attempt(&|nodes| Some(Shares::by_node(code, nodes, limit))))
         .ok_or_else(|| {
             let willing = Vec::from_iter(candidates.iter().map(|it| Candidate {
@@ -103,6 +120,20 @@ pub fn plan(
                 false => plan(code, &willing, volumes).err().unwrap_or(Unplannable::TooFewTakers),
             }
         })
+}
+
+/// The limits to try for a domain, in order. One of f can fail and stop nothing, and one of 2f and
+/// lose nothing. Past that no limit is of use.
+fn domain_limits(code: Code, candidates: &[Candidate]) -> BTreeSet<usize> {
+    let f = code.tolerance();
+    let domains = BTreeSet::from_iter(candidates.iter().map(|node| node.domain)).len();
+    let next = code.shards().div_ceil(domains).clamp(f + 1, 2 * f);
+    [f, next, (next + 2 * f) / 2, 2 * f].into()
+}
+
+fn volumes_wanted(code: Code, candidates: &[Candidate]) -> usize {
+    let (n, takers) = (code.shards(), candidates.iter().filter(|node| node.may_gain).count());
+    ((takers * SLICES_PER_NODE + n / 2) / n).clamp(1, MAX_VOLUMES)
 }
 
 /// The most shards of a volume that a node may get: f, unless the cluster is too small for that.
@@ -121,19 +152,22 @@ fn node_limit(code: Code, nodes: usize, volumes: &[Placement]) -> Result<usize, 
     Ok(f.max(n.div_ceil(nodes)))
 }
 
-fn plan_with(code: Code, shares: &Shares, volumes: &[Placement]) -> Option<Vec<Vec<NodeId>>> {
+/// Adds volumes until there are as many as `wanted`.
+fn plan_with(
+    code: Code,
+    shares: &Shares,
+    volumes: &[Placement],
+    wanted: usize,
+) -> Option<Vec<Vec<NodeId>>> {
     // The old volumes are balanced first and by themselves. Otherwise new nodes could be given
     // their whole share in empty slices, and relieve nobody.
     let balanced = balance(code, shares, volumes, 0)?;
-    let n = code.shards();
-    let takers = shares.nodes.iter().filter(|node| node.may_gain).count();
-    let wanted = ((takers * SLICES_PER_NODE + n / 2) / n).clamp(1, MAX_VOLUMES);
     if wanted <= volumes.len() {
         return Some(balanced);
     }
     let fresh = wanted - volumes.len();
     let bytes = volumes.iter().map(|volume| volume.slice_bytes).chain(std::iter::repeat(0));
-    let all = balanced.into_iter().chain(shares.deal(n, fresh)).zip(bytes);
+    let all = balanced.into_iter().chain(shares.deal(code.shards(), fresh)).zip(bytes);
     let all = all.map(|(holders, slice_bytes)| Placement {
         holders,
         previous_holders: vec![],

@@ -35,35 +35,42 @@ pub struct Domain {
     pub limit: usize,
 }
 
+/// The most shards of one volume that a share may be.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub domain: usize,
+    pub node: usize,
+}
+
 impl Shares {
-    /// By capacity, with no domain over f. `None` if there are too few domains for that.
-    pub fn by_domain(code: Code, candidates: &[Candidate]) -> Option<Shares> {
-        let (n, f) = (code.shards(), code.tolerance());
-        let sorted = sorted(candidates);
-        let weights: Vec<f64> = domains(&sorted).map(|of| of.iter().map(weight).sum()).collect();
-        (weights.len() * f >= n).then(|| {
-            let parts = divide(n, &weights, f).into_iter().zip(&weights).zip(domains(&sorted));
-            let shards = parts.flat_map(|((shards, total), nodes)| {
-                nodes.iter().map(move |node| shards * weight(node) / total)
-            });
-            Shares::new(code, &sorted, &shards.collect::<Vec<_>>())
+    /// By capacity, with no domain and no node over its limit. `None` if there are too few for that.
+    pub fn by_domain(code: Code, candidates: &[Candidate], limits: Limits) -> Option<Shares> {
+        let (n, sorted) = (code.shards(), sorted(candidates));
+        let of_domain = |nodes: &[Candidate]| {
+            (nodes.iter().map(weight).sum(), limits.domain.min(nodes.len() * limits.node))
+        };
+        let claims: Vec<(f64, usize)> = domains(&sorted).map(of_domain).collect();
+        (claims.iter().map(|(_, limit)| limit).sum::<usize>() >= n).then(|| {
+            let parts = divide(n as f64, &claims).into_iter().zip(domains(&sorted));
+            let shards = parts.flat_map(|(shards, nodes)| among(nodes, shards, limits.node));
+            Shares::new(code, &sorted, &shards.collect::<Vec<_>>(), limits.domain)
         })
     }
 
     /// By capacity, with no node over `limit`.
     pub fn by_node(code: Code, candidates: &[Candidate], limit: usize) -> Shares {
         let sorted = sorted(candidates);
-        let weights: Vec<f64> = sorted.iter().map(weight).collect();
-        Shares::new(code, &sorted, &divide(code.shards(), &weights, limit))
+        Shares::new(code, &sorted, &among(&sorted, code.shards() as f64, limit), usize::MAX)
     }
 
-    fn new(code: Code, sorted: &[Candidate], shards: &[f64]) -> Shares {
+    fn new(code: Code, sorted: &[Candidate], shards: &[f64], domain_limit: usize) -> Shares {
         let (f, mut end) = (code.tolerance(), 0);
         let domains = domains(sorted).map(|members| {
             let nodes = end..end + members.len();
             end = nodes.end;
             let share: f64 = shards[nodes.clone()].iter().sum();
-            Domain { nodes, limit: if ceil(share) <= f { f } else { ceil(share * (1.0 + LEEWAY)) } }
+            let limit = if ceil(share) <= f { f } else { ceil(share * (1.0 + LEEWAY)) };
+            Domain { nodes, limit: limit.min(domain_limit) }
         });
         let average = code.shards() as f64 / sorted.len() as f64;
         let share = |(node, &shards): (&Candidate, &f64)| {
@@ -122,19 +129,25 @@ fn weight(node: &Candidate) -> f64 {
     node.capacity.max(1) as f64
 }
 
-/// Divides `total` by weight, with what would exceed `limit` going to the others.
-fn divide(total: usize, weights: &[f64], limit: usize) -> Vec<f64> {
-    let mut lightest_first: Vec<usize> = (0..weights.len()).collect();
-    lightest_first.sort_by(|&a, &b| weights[a].total_cmp(&weights[b]));
+fn among(nodes: &[Candidate], shards: f64, limit: usize) -> Vec<f64> {
+    divide(shards, &Vec::from_iter(nodes.iter().map(|node| (weight(node), limit))))
+}
+
+/// Divides `total` among weights and their limits, with what would exceed one going to the others.
+fn divide(total: f64, claims: &[(f64, usize)]) -> Vec<f64> {
+    let pressure = |at: usize| claims[at].0 / claims[at].1 as f64;
+    let mut lightest_first: Vec<usize> = (0..claims.len()).collect();
+    lightest_first.sort_by(|&a, &b| pressure(a).total_cmp(&pressure(b)));
     let up_to = lightest_first.iter().scan(0.0, |sum, &at| {
-        *sum += weights[at];
+        *sum += claims[at].0;
         Some(*sum)
     });
     let up_to: Vec<f64> = up_to.collect();
 
-    let (mut parts, mut left) = (vec![0.0; weights.len()], total as f64);
+    let (mut parts, mut left) = (vec![0.0; claims.len()], total);
     for (&at, weight_left) in lightest_first.iter().zip(up_to).rev() {
-        parts[at] = (left * weights[at] / weight_left).min(limit as f64);
+        let (weight, limit) = claims[at];
+        parts[at] = (left * weight / weight_left).min(limit as f64);
         left -= parts[at];
     }
     parts

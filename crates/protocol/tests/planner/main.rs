@@ -202,6 +202,33 @@ fn a_year_of_churn_leaves_no_drift() {
     }
 }
 
+#[test]
+fn with_one_rack_too_few_a_large_one_gets_little_more_than_the_others() {
+    let mut fleet = Fleet::new(1000, 100);
+    (0..10).chain(0..10).chain([0; 6]).for_each(|rack| fleet.add(TB, Some(rack)));
+    fleet.change().unwrap();
+    fleet.nodes.retain(|_, (_, rack)| rack != "rack-9");
+    assert_eq!(fleet.change().unwrap().moved, 100);
+    assert_eq!(fleet.thickest_domain(), 112);
+}
+
+#[test]
+fn a_new_volume_waits_for_a_rack_that_is_in_maintenance() {
+    let mut fleet = Fleet::new(200, 20);
+    (0..10).for_each(|rack| fleet.add(TB, Some(rack)));
+    fleet.change().unwrap();
+    (0..20).for_each(|nth| fleet.add(TB, Some(nth % 10)));
+    let mut candidates = fleet.candidates();
+    assert_eq!(plan(fleet.code, &candidates, &fleet.volumes).unwrap().len(), 2);
+    for node in candidates.iter_mut().filter(|node| node.domain == "rack-0") {
+        (node.may_gain, node.is_pinned) = (false, true);
+    }
+    for holders in plan(fleet.code, &candidates, &fleet.volumes).unwrap() {
+        let racks = tally(holders.iter().map(|holder| &fleet.nodes[holder].1));
+        assert_eq!(racks.into_values().max(), Some(20));
+    }
+}
+
 proptest! {
     /// Each step retires some nodes, adds some of given sizes and racks, and refills the volumes.
     #[test]
@@ -227,7 +254,7 @@ proptest! {
             match fleet.change() {
                 Err(Unplannable::TooFewNodes { .. }) => prop_assert!(nodes * worst.max(f) < n),
                 Err(Unplannable::TooLittleSpace { add_bytes }) => prop_assert!(add_bytes > 0),
-                Err(Unplannable::TooFewTakers) => prop_assert!(false, "every node may gain"),
+                Err(Unplannable::TooFewTakers | Unplannable::TooFewDomains) => prop_assert!(false, "every node may gain"),
                 Ok(_) => {
                     prop_assert!(fleet.thickest_node() <= f.max(n.div_ceil(nodes).min(worst)));
                     for (id, (capacity, _)) in &fleet.nodes {
