@@ -241,7 +241,7 @@ All but the last two were replayed, and their causes are read from the log and t
 | seed | what it broke | why |
 | --- | --- | --- |
 | 11003603 | a rebuild went on without over f shards | [recovery-2h](bugs/recovery-2h.md), which is open |
-| 11002094, 11004119 | a healthy node was replaced | [E5d](bugs/E5d.md), which is open |
+| 11002094, 11004119 | a healthy node was replaced | [E5d](bugs/E5d.md), since fixed |
 | 11003677 | a rebuild with every node was refused | [recovery-2d](bugs/recovery-2d.md), which is open |
 | 11003030 | a release got 410 for a blob that the judge thought held | Probably a false alarm. The upload was never acknowledged, and the simulator's ending dropped its hold with a call that the history leaves out. That is inferred, and not seen |
 | 11004199 | an upload was refused within f | Probably a false alarm. A node that still couldn't join was counted as healed, and was given shards when its retirement was undone |

@@ -1,13 +1,16 @@
-# E5d: an advance during an outage that was noticed late replaces healthy nodes (open)
+# E5d: an advance around an outage that was noticed late replaced healthy nodes
 
-**Seen.** In seed 11002094 of f5fe1444, where dead-after is 2 s. The network split for 1.8 s, and then the only coordinator crashed. When it was back it called three nodes dead, and heard them again 0.3 s later.
-An operator's `epoch advance` fell between the two, and replaced them. Nothing was lost.
+**Found by** the simulator, in seeds 11002094 and 11004119 of f5fe1444.
 
-**Cause.** Probably a gap between [E5a](E5a.md) and [E5b](E5b.md). The outage was noticed only after the restart, so their silence seemed older than it, and they weren't taken to be cut off.
-`Fleet::diagnose` takes the coordinators' deaf time off a silence only outside an outage. That is read from the log and the code, and not proved.
+**How it showed.** In the first, the network split for 1.8 s of a dead-after of 2 s, and then the only coordinator crashed. When it was back it called three nodes dead, and an `epoch advance` replaced them 0.3 s before they were heard again.
+In the second a node was waiting for a frozen coordinator when the network split. It was replaced just after the outage, though its own silence had lasted only half of dead-after when that began. Nothing was lost.
 
-**Why it is open.** It was found too late to test a fix, and none was tried. Until then, don't advance while `status` warns that many nodes are in trouble.
+**Cause.** A node is excused for an outage unless its fault had lasted dead-after before it, and both ends of that were misjudged.
+During an outage its silence included the time in which the coordinators had heard nobody. And an outage was dated when it showed, which is half of dead-after from its beginning.
 
-**Test.** `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced` replays that seed, and is expected to fail. Any change to the code may give the seed another history, without fixing this.
+**Fix.** `Fleet::diagnose` takes the deaf time off a silence during an outage too, and `outage_behind` allows for the time that an outage takes to show.
 
-Seed 11004119 had no crash. The outage was declared over a second before the last node was back, and an `epoch advance --supersede` in that second replaced it. `nor_does_one_that_ends_before_the_last_node_is_back` replays that.
+**Tests.** `an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced`, `nor_does_one_that_begins_just_before_a_silence_has_lasted_dead_after`. They deal the evidence directly.
+The earlier tests replayed the two seeds, which any other change gives another history. Both seeds pass on d0dc5ecb with only this fix.
+
+**Cost.** A node that dies up to one and a half times dead-after before an outage shows waits for its end to be replaced, where that was once dead-after.

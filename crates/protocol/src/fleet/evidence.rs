@@ -311,9 +311,10 @@ impl Evidence {
         }
     }
 
-    /// The last outage, unless a fault that began then had lasted dead-after before it.
+    /// The last outage, unless a fault that began then had lasted dead-after before it. It takes
+    /// half of that for an outage to show.
     fn outage_behind(&self, since: Duration, dead_after: Duration) -> Option<Outage> {
-        self.outage.filter(|it| since + dead_after >= it.began)
+        self.outage.filter(|it| since + dead_after + dead_after / 2 >= it.began)
     }
 
     fn note_outage(&mut self, is_one: bool, now: Duration) {
@@ -407,10 +408,10 @@ impl Fleet {
             if !diagnosis.fault.may_be_the_network() && !is_stale {
                 continue;
             }
+            let since = record.silence_counts_from(*diagnosis);
             if !evidence.is_outage() {
-                let since = record.silence_counts_from(*diagnosis);
                 diagnosis.since = evidence.counts_from(since, dead_after);
-            } else if evidence.outage_behind(diagnosis.since, dead_after).is_some() {
+            } else if evidence.outage_behind(since, dead_after).is_some() {
                 self.cut_off.insert(node);
             }
         }

@@ -347,6 +347,39 @@ fn an_operators_change_in_a_partition_replaces_no_healthy_node() {
 }
 
 #[test]
+fn an_outage_that_a_crashed_coordinator_notices_late_gets_no_healthy_node_replaced() {
+    let mut watch = Watch::new();
+    (0..11).for_each(|_| watch.observe(|_| Behaviour::Silent));
+    watch.run(1, 5, Behaviour::Silent);
+    assert!(watch.evidence.is_outage());
+    assert_eq!(watch.replaced(), 0);
+}
+
+#[test]
+fn nor_does_one_that_begins_just_before_a_silence_has_lasted_dead_after() {
+    let mut watch = Watch::new();
+    watch.run(8, 1, Behaviour::Silent);
+    watch.run(8, 5, Behaviour::Silent);
+    watch.run(1, 1, Behaviour::Silent);
+    assert_eq!((watch.evidence.is_outage(), watch.replaced()), (false, 0));
+    watch.run(15, 1, Behaviour::Silent);
+    assert_eq!(watch.replaced(), 1);
+}
+
+#[test]
+fn no_failed_node_is_replaced_by_putting_over_2f_shards_in_one_rack() {
+    let mut watch = Watch::new();
+    // Racks of 8, 8 and 4 shards, where f is 4.
+    for (nth, member) in watch.fleet.members.iter_mut().enumerate() {
+        member.profile.domain = ["a", "a", "b", "b", "b", "b"].get(nth).unwrap_or(&"c").to_string();
+    }
+    watch.run(30, 2, Behaviour::Silent);
+    assert_eq!(watch.replaced(), 0);
+    watch.fleet.set_leaving(&["n0".into(), "n1".into()], true).unwrap();
+    assert_eq!(watch.replaced(), 2, "the operator may");
+}
+
+#[test]
 fn in_a_partition_a_change_still_replaces_the_retired_and_those_that_were_dead_before() {
     let mut watch = Watch::new();
     watch.run(30, 1, Behaviour::Silent);
