@@ -76,6 +76,10 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | | | **Fixed: lost or denied data** | | |
 | [heal-1](heal-1.md) | fixed | One rack's outage put over 2f shards in another | `with_one_rack_too_few_a_large_one_gets_little_more_than_the_others` | small racks fill sooner; a plan may take more tries |
 | [heal-2](heal-2.md) | fixed | A new volume put racks over f while one was in maintenance | `a_new_volume_waits_for_a_rack_that_is_in_maintenance` | the volume comes a change later |
+| [clients-1](clients-1.md), [clients-2](clients-2.md) | fixed | A request that had been retried took effect again, over a newer master | `writers_that_retry_are_linearizable_by_their_calls` | up to three rows an edit; a request more for a command; 503 for a slow write of a busy key |
+| [words-1](words-1.md) | fixed | Blobs on dead disks passed for saved | `what_lies_on_disks_that_fail_every_read_does_not_pass_for_saved` | a field; 503 for `HEAD` just after a rebuild |
+| [core-2](core-2.md), [words-2](words-2.md) | fixed | A fresh copy was dropped for one with no margin | `beyond_f_no_upload_is_confirmed_on_a_copy_that_is_not_safe` | beyond f, a round for each upload |
+| [clients-9](clients-9.md) | fixed | A refused `DeleteBucket` had aborted uploads | `a_buckets_uploads_are_abandoned_a_page_at_a_time` | none |
 | [life-2](life-2.md) | fixed | A grace ran out while no hold could be made | `a_hold_is_made_though_no_node_has_vouched_for_the_ledger` | an outage delays deletion; fields in two documents |
 | [life-3](life-3.md) | fixed | Two uptimes made SQLite's clock run fast | `coordinators_whose_uptimes_differ_do_not_make_the_clock_run_fast` | none |
 | [ledger-1](ledger-1.md) | fixed | After an empty object, boto3 took a failed upload for saved | `an_empty_object_leaves_boto3_and_the_aws_cli_no_status_for_their_next_upload` | a reconnect after an empty object |
@@ -121,6 +125,11 @@ IDs in one row are the same bug. Those like `store-2` come from the reviews of t
 | [A9](A9.md) | fixed | An upload was certified though its beginning was lost | `an_upload_whose_beginning_is_lost_is_not_certified_though_the_margin_is_whole` | a round for uploads of several stripes |
 | [D9b](D9b.md) | fixed | A node that a rebuild left out could join once its identity had rotted | `a_node_that_a_rebuild_left_out_stays_out_though_it_has_lost_its_mark` | a field in checkpoints and in `Join` |
 | | | **Fixed: wrong answers** | | |
+| [outside-4](outside-4.md), [s3-5](s3-5.md), [s3-7](s3-7.md) | fixed | A key's dates went back or repeated, or came too late | `test_an_upload_is_dated_by_its_beginning_but_never_before_the_keys_last_value` | a field; a row for each deleted key; a shared date satisfies no condition |
+| [s3-4](s3-4.md) | fixed | A conditional request took a lost object for saved | `a_blob_that_status_names_as_lost_does_not_pass_for_saved` | none |
+| [s3-6](s3-6.md) | fixed | A repeated completion was denied after another write | `test_a_completion_gets_the_same_answer_after_other_writes_of_its_key` | a call, and a row |
+| [cli-10](cli-10.md) | fixed | Finishing an upload again got 404 | `an_upload_that_is_finished_again_is_not_denied_while_its_blob_is_held` | none |
+| [clients-5](clients-5.md) | fixed | A resumed upload expired under its next part | `an_upload_does_not_expire_under_a_part_that_has_just_begun` | a read for each part |
 | [change-20](change-20.md) | fixed | A dead node that restarted counted as well, though nobody could call it | `a_dead_node_that_restarts_counts_as_well_only_if_it_can_be_called` | one probe when a dead node joins |
 | [E5a](E5a.md), E5 | fixed | An operator's change in a partition replaced healthy nodes | `an_operators_change_in_a_partition_replaces_no_healthy_node` | machines with over 2f shards that are off must be retired |
 | [E5b](E5b.md), E5 | fixed | A short outage of the coordinators added to a node's silence | `a_short_outage_of_the_coordinators_adds_to_no_nodes_silence` | a dead node is replaced that much later |

@@ -7,7 +7,8 @@ use protocol::{
     Call, Cause, Certificate, ContentId, Epoch, Moment, MultipartId, StripeId,
     catalog::{
         Answer, Bucket, CatalogError, CommitBlob, CommittedBlob, CreateBucket, DeleteBucket,
-        DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, Question, Reference, Source,
+        DeleteObjects, DropHolds, Duplicate, Edit, Idempotent, ListBlobs, Question, Reference,
+        Source,
     },
     edits::FindEdit,
     fleet::Fleet,
@@ -33,6 +34,13 @@ const SAVE_RETIREMENT_WITHIN: Duration = Duration::from_secs(5);
 /// A token that the ledger has lost is refused like one that was revoked.
 fn is_absence<T>(answer: &Answer<T>) -> bool {
     answer.as_ref().is_err_and(|&denial| denial.is_absence() || denial == CatalogError::Revoked)
+}
+
+fn before(ContentId(mut id): ContentId) -> Option<ContentId> {
+    let last = id.iter().rposition(|&byte| byte > 0)?;
+    id[last] -= 1;
+    id[last + 1..].fill(u8::MAX);
+    Some(ContentId(id))
 }
 
 impl Client {
@@ -221,7 +229,24 @@ impl Client {
             return Err(self.why_absent(id).await);
         };
         self.replicate_mark_of_the_only_ledger(moment.commit_number).await?;
-        self.check_not_lost(id).await
+        self.check_not_lost(id).await?;
+        self.check_is_safe(id).await
+    }
+
+    /// For the retry of an upload that is over. It has succeeded if the token holds its blob, and
+    /// that is as safe as a new upload would have to be.
+    pub async fn certificate_if_held(
+        self: &Arc<Self>,
+        id: ContentId,
+        holder: String,
+    ) -> Result<Option<Certificate>> {
+        // A blob's references show only its first holds.
+        let list = ListBlobs { holder: Some(holder), after: before(id) };
+        if self.ask_with_retries(&list).await?.first().is_none_or(|first| first.id != id) {
+            return Ok(None);
+        }
+        self.confirm_again(id).await?;
+        Ok(Some(self.certificate(id).await?))
     }
 
     pub async fn certificate(&self, id: ContentId) -> Result<Certificate> {

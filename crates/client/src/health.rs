@@ -87,6 +87,19 @@ impl Client {
         self.verdict_on(&old).await
     }
 
+    /// Fails in an emergency, if the blob would not outlast the loss of f more shards.
+    pub(crate) async fn check_is_safe(&self, id: ContentId) -> Result<()> {
+        if self.is_emergency()? {
+            let stripes = self.current_stripes(id).await?;
+            if !self.unsafe_among(&stripes, Age::Stored, Silent::HasNothing).await?.is_empty() {
+                let why =
+                    "the blob is on too few shards to be safe; upload it again, or wait for repair";
+                return Err(Error::unavailable(Cause::Nodes, why));
+            }
+        }
+        Ok(())
+    }
+
     /// It has none if it has been deleted since. Any blob that takes its place is new.
     async fn current_stripes(&self, id: ContentId) -> Result<Vec<StripeId>> {
         self.found.forget(id);

@@ -38,34 +38,36 @@ impl Batches {
 }
 
 pub fn routes(routes: Routes<Coordinator>) -> Routes<Coordinator> {
-    let routes = Vouchable(routes.call(Coordinator::new_key).call(Coordinator::stamp))
-        .call(Coordinator::commit_blob)
-        .call(Coordinator::edit::<DropHolds>)
-        .call(Coordinator::edit::<CreateBucket>)
-        .call(Coordinator::delete_bucket)
-        .call(Coordinator::delete_objects)
-        .call(Coordinator::edit::<BeginMultipart>)
-        .call(Coordinator::edit::<AddPart>)
-        .call(Coordinator::edit::<AbortMultipart>)
-        .call(|me, GetReferences(id)| {
-            me.consult(vec![Prefetch::blob(id), Prefetch::retention()], move |txn| {
-                txn.references(id).boxed()
-            })
+    let routes = Vouchable(
+        routes.call(Coordinator::new_key).call(Coordinator::stamp).call(Coordinator::completed),
+    )
+    .call(Coordinator::commit_blob)
+    .call(Coordinator::edit::<DropHolds>)
+    .call(Coordinator::edit::<CreateBucket>)
+    .call(Coordinator::delete_bucket)
+    .call(Coordinator::delete_objects)
+    .call(Coordinator::edit::<BeginMultipart>)
+    .call(Coordinator::edit::<AddPart>)
+    .call(Coordinator::edit::<AbortMultipart>)
+    .call(|me, GetReferences(id)| {
+        me.consult(vec![Prefetch::blob(id), Prefetch::retention()], move |txn| {
+            txn.references(id).boxed()
         })
-        .call(|me, ListBuckets| me.consult(vec![], |txn| txn.buckets().boxed()))
-        .call(|me, GetBucket(name)| me.bucket(name))
-        .call(|me, GetObject(name)| {
-            me.consult(vec![Prefetch::object(&name), Prefetch::bucket(&name.bucket)], |txn| {
-                object(txn, name).boxed()
-            })
+    })
+    .call(|me, ListBuckets| me.consult(vec![], |txn| txn.buckets().boxed()))
+    .call(|me, GetBucket(name)| me.bucket(name))
+    .call(|me, GetObject(name)| {
+        me.consult(vec![Prefetch::object(&name), Prefetch::bucket(&name.bucket)], |txn| {
+            object(txn, name).boxed()
         })
-        .call(Coordinator::get_multipart)
-        .call(Coordinator::peek_multipart)
-        .call(Coordinator::list_blobs)
-        .call(Coordinator::list_objects)
-        .call(Coordinator::list_multiparts)
-        .call(Coordinator::fixity)
-        .call(Coordinator::list_fixity);
+    })
+    .call(Coordinator::get_multipart)
+    .call(Coordinator::peek_multipart)
+    .call(Coordinator::list_blobs)
+    .call(Coordinator::list_objects)
+    .call(Coordinator::list_multiparts)
+    .call(Coordinator::fixity)
+    .call(Coordinator::list_fixity);
     routes.0.call(|me, GetRetention| me.consult(vec![], |txn| txn.retention().boxed()))
 }
 
@@ -140,7 +142,17 @@ impl Coordinator {
         // The first search of a bucket that has been emptied visits every name that it had, and marks
         // them as dead. So that one is made without the lock.
         self.ledger.reader().seek_first_object(&call.1.0).await?;
-        self.edit(call).await
+        let name = call.1.0.clone();
+        let answer = self.clone().edit(call).await?;
+        let mut has_more = answer.is_ok();
+        while has_more {
+            let name = name.clone();
+            let abandon = self.prove(vec![Prefetch::bucket(&name)], |txn| {
+                async move { txn.abandon_multiparts_in(&name).await }.boxed()
+            });
+            has_more = abandon.await?;
+        }
+        Ok(answer)
     }
 
     /// One of these is as much work as a hundred other edits, so uploads wait behind only a few.
@@ -150,6 +162,15 @@ impl Coordinator {
     ) -> Reply<Vec<Answer<()>>> {
         let _turn = if call.1.keys.len() > 1 { Some(self.batches.turn().await?) } else { None };
         self.clone().edit(call).await
+    }
+
+    async fn completed(self: Arc<Self>, call: GetCompleted) -> Result<Option<Object>, RpcError> {
+        let GetCompleted { id, name } = call;
+        let prefetches =
+            vec![Prefetch::object(&name), Prefetch::note(Note::of_completed(id, &name))];
+        let found = self
+            .prove(prefetches, move |txn| async move { txn.completed(id, &name).await }.boxed());
+        Ok(found.await?)
     }
 
     async fn bucket(self: Arc<Self>, name: String) -> Reply<()> {
@@ -166,9 +187,18 @@ impl Coordinator {
         Ok(self.ledger.reader().multipart(Some(now), get).await?.ok_or(CatalogError::NoSuchUpload))
     }
 
-    /// It comes before every part, so it takes no transaction unless the upload is not found.
+    /// It comes before every part, so it takes no transaction unless the upload is not found, or has
+    /// been idle and might expire while the part is arriving.
     async fn peek_multipart(self: Arc<Self>, peek: PeekMultipart) -> Reply<(Multipart, Vec<Part>)> {
-        self.with_cache(|_| ())?;
+        let (id, now) = (peek.id, self.with_cache(|cache| cache.now())?);
+        if self.ledger.reader().is_idle(id, now).await? {
+            self.ledger
+                .decide(move |txn| {
+                    txn.touch_multipart(id);
+                    Ok(())
+                })
+                .await?;
+        }
         let get = || GetMultipart { id: peek.id, after: 0, limit: 1 };
         match self.ledger.reader().multipart(None, get()).await? {
             Some(found) => Ok(Ok(found)),

@@ -274,6 +274,13 @@ fn to_coordinator(cluster: ClusterId) -> Vec<Vec<u8>> {
         spell(b'c', GetFsck { id: 1 }),
         spell(b'c', ListFscks {}),
         spell(b'c', NewKey {}),
+        spell(
+            b'c',
+            GetCompleted {
+                id: MultipartId([0; 16]),
+                name: Name { bucket: "b".into(), key: "k".into() },
+            },
+        ),
         spell(b'c', GetStamp { is_exact: true }),
         spell(b'c', ListFindings { id: 1, from: 0 }),
         edit(CancelFsck { id: 1 }),

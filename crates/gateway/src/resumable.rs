@@ -3,13 +3,16 @@
 //! One is named by its token and the blob's content ID. So a client needs to remember nothing:
 //! it hashes its file, and asks what has arrived.
 
+use std::sync::Arc;
+
 use axum::{
     extract::{Path, State},
     http::StatusCode,
     response::{IntoResponse, Response},
 };
+use client::Client;
 use protocol::{
-    Cause, ContentId, MultipartId, Stripe,
+    Cause, Certificate, ContentId, MultipartId, Stripe,
     catalog::{BeginMultipart, CatalogError, Multipart, Part, SavedPart},
     report::Saved,
 };
@@ -101,7 +104,7 @@ pub struct Finish {
 /// Make a blob of the parts, and hold it
 ///
 /// If one is missing or has been lost, the answer is 409. If they don't hash to the ID, it is 400
-/// and they are dropped.
+/// and they are dropped. If the upload is over and the token holds the blob, it is 200.
 #[utoipa::path(
     post, path = "/v1/uploads/{id}", params(("id" = ContentId, Path)),
     responses((status = 201, body = Saved), (status = 200, body = Saved, description = "It existed")),
@@ -112,20 +115,35 @@ pub async fn finish(
     Path(id): Path<ContentId>,
     Json(finish): Json<Finish>,
 ) -> Result<Response, Problem> {
-    let (client, upload) = (&gateway.client, upload_of(&writer, id));
+    let (certificate, created) = match make_blob(&gateway.client, &writer, id, finish).await {
+        // An earlier try may have made it.
+        Err(over @ client::Error::Denied(CatalogError::NoSuchUpload)) => {
+            (gateway.client.certificate_if_held(id, writer.0.name).await?.ok_or(over)?, false)
+        }
+        made => made?,
+    };
+    Ok(blobs::saved(&gateway, certificate, created))
+}
+
+async fn make_blob(
+    client: &Arc<Client>,
+    writer: &Writer,
+    id: ContentId,
+    finish: Finish,
+) -> client::Result<(Certificate, bool)> {
+    let upload = upload_of(writer, id);
     let (_, parts, _permit) = client.chosen_parts(upload, |it| it <= finish.parts).await?;
     if parts.len() != finish.parts as usize {
-        return Err(client::Error::from(CatalogError::NoSuchPart).into());
+        return Err(CatalogError::NoSuchPart.into());
     }
     let actual = client.identify(&parts).await?;
     if actual != id {
         // Nobody can tell which part is wrong, and a client that resumed would send none again.
         client.abort_multipart(upload).await?;
-        return Err(client::Error::WrongId { expected: id, actual }.into());
+        return Err(client::Error::WrongId { expected: id, actual });
     }
     let staged = client.assemble(upload, &parts, id).await?;
-    let (certificate, created) = staged.hold(writer.0.name).await?;
-    Ok(blobs::saved(&gateway, certificate, created))
+    staged.hold(writer.0.name.clone()).await
 }
 
 /// Drop the parts that this token has saved of a blob

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use protocol::{
-    Blob, MultipartId, RpcError,
+    Blob, MultipartId,
     catalog::{CatalogError, GetMultipart, Multipart, PAGE, Part},
 };
 use sqlx::query_as;
 
 use crate::{
-    Owner, Prefetch, Result, Txn,
+    Owner, Prefetch, Reader, Result, Txn,
     connection::SqlConnection,
     decode, encode,
     sql::sql,
@@ -19,6 +20,9 @@ use crate::{
 
 /// Uploads that one decision hides, since editors wait for its lock.
 const ABANDONED_AT_ONCE: i64 = 1024;
+
+/// The parts of a busy upload end more often than this, and so need no transaction to begin.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 /// An upload, and its first so many parts whose numbers are above `after`.
 pub async fn find(
@@ -38,6 +42,19 @@ pub async fn find(
     let [(upload, -1), parts @ ..] = &rows[..] else { return Ok(None) };
     let parts: Result<_> = parts.iter().map(|(part, _)| decode(part)).collect();
     Ok(Some((decode(upload)?, parts?)))
+}
+
+impl Reader {
+    /// Whether an upload has had no part for a while, as of this time on the ledger's clock.
+    pub async fn is_idle(&self, id: MultipartId, now: Duration) -> Result<bool> {
+        let before = now.saturating_sub(IDLE_AFTER).as_millis() as i64;
+        self.read(move |db| {
+            let select = query_as("SELECT touched_ms FROM multiparts WHERE id = $1");
+            let touched = select.bind(id.0.to_vec()).fetch_optional(db);
+            async move { Ok(touched.await?.is_some_and(|(ms,): (i64,)| ms < before)) }.boxed()
+        })
+        .await
+    }
 }
 
 impl Prefetch {
@@ -77,6 +94,12 @@ impl Txn {
             encode(multipart),
         );
         self.db.write_keys(insert).forget_about("multiparts", id.0);
+    }
+
+    /// Has the time until an upload expires begin again.
+    pub fn touch_multipart(&mut self, id: MultipartId) {
+        let touch = "UPDATE multiparts SET touched_ms = $2 WHERE id = $1 AND touched_ms >= 0";
+        _ = self.db.write_keys(sql!(touch, id.0, self.ms_ago(Duration::ZERO)));
     }
 
     pub async fn multipart(&mut self, id: MultipartId) -> Result<Multipart> {
@@ -138,9 +161,12 @@ impl Txn {
         self.drop_stripes_of_all(multiparts.into_iter().map(Owner::Multipart).collect()).await
     }
 
-    /// Hides a bucket's uploads, whose stripes then go by expiry. If they are many it hides some and
-    /// fails, and a retry hides more.
-    pub(crate) async fn abandon_multiparts_in(&mut self, bucket: &str) -> Result<()> {
+    /// Hides a bucket's uploads, whose stripes then go by expiry. It does nothing if the bucket
+    /// exists. If they are many it hides some, and says that there may be more.
+    pub async fn abandon_multiparts_in(&mut self, bucket: &str) -> Result<bool> {
+        if self.has_bucket(bucket).await? {
+            return Ok(false);
+        }
         let hidden = self.db.query::<()>(sql!(
             "UPDATE multiparts SET path = NULL, touched_ms = -1 WHERE id IN
              (SELECT id FROM multiparts WHERE path >= $1 AND path < $2 ORDER BY path LIMIT $3)
@@ -149,9 +175,10 @@ impl Txn {
             beyond(&path(bucket, "")),
             ABANDONED_AT_ONCE,
         ));
-        if hidden.await?.len() as i64 == ABANDONED_AT_ONCE {
-            return Err(RpcError::unavailable("the bucket's uploads are being aborted").into());
+        let hidden = hidden.await?.len() as i64;
+        if hidden > 0 {
+            self.changes();
         }
-        Ok(())
+        Ok(hidden == ABANDONED_AT_ONCE)
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::{
+    MultipartId, RpcError,
     catalog::{Attributes, Bucket, CatalogError, Name, Note, Object},
     edits::Outcome,
 };
@@ -20,9 +21,9 @@ use crate::{
 /// S3's own limit. They are listed in one answer.
 const MOST_BUCKETS: i64 = 10_000;
 
-/// How long a deleted name's date is remembered. An upload is dated by its beginning, and one in parts
-/// may take weeks.
-const DATE_KEPT_FOR: Duration = Duration::from_secs(31 * 24 * 3600);
+/// How long a name's former value is remembered, for its date or for a completion that is repeated.
+/// An upload is dated by its beginning, and one in parts may take weeks.
+const REMEMBERED_FOR: Duration = Duration::from_secs(31 * 24 * 3600);
 
 impl Prefetch {
     pub fn bucket(name: &str) -> Prefetch {
@@ -78,6 +79,10 @@ impl Txn {
         if self.has_bucket(&bucket.name).await? {
             return Err(CatalogError::BucketExists.into());
         }
+        if self.abandon_multiparts_in(&bucket.name).await? {
+            let why = "the uploads of an earlier bucket of that name are being aborted";
+            return Err(RpcError::unavailable(why).into());
+        }
         self.put_bucket(bucket);
         Ok(())
     }
@@ -91,16 +96,15 @@ impl Txn {
         ));
     }
 
+    /// The caller is to [abandon](Txn::abandon_multiparts_in) the rest of its uploads, if it had many.
     pub async fn delete_bucket(&mut self, name: &str) -> Result<()> {
         self.require_bucket(name).await?;
         if self.db.first::<()>(first_object_in(name)).await?.is_some() {
             return Err(CatalogError::BucketNotEmpty.into());
         }
-        self.changes();
-        self.abandon_multiparts_in(name).await?;
         self.record(Outcome::BucketDeleted { name: name.into() });
         self.db.write(sql!("DELETE FROM buckets WHERE name = $1", name.as_bytes()));
-        Ok(())
+        self.abandon_multiparts_in(name).await.map(drop)
     }
 
     pub async fn object(&mut self, name: &Name) -> Result<Option<(Object, Attributes)>> {
@@ -112,6 +116,14 @@ impl Txn {
         match self.object(name).await? {
             Some((object, _)) => Ok(Some(object)),
             None => self.noted(Note::of_deleted(name)).await,
+        }
+    }
+
+    /// The object that an upload has made under a name.
+    pub async fn completed(&mut self, upload: MultipartId, name: &Name) -> Result<Option<Object>> {
+        match self.object(name).await? {
+            Some((object, _)) if object.multipart == Some(upload) => Ok(Some(object)),
+            _ => self.noted(Note::of_completed(upload, name)).await,
         }
     }
 
@@ -145,7 +157,7 @@ impl Txn {
     pub async fn delete_object(&mut self, name: &Name) -> Result<()> {
         self.record(Outcome::Unnamed { name: name.clone() });
         if let Some((object, _)) = self.object(name).await? {
-            self.note_for(DATE_KEPT_FOR, Note::of_deleted(name), &object);
+            self.note_for(REMEMBERED_FOR, Note::of_deleted(name), &object);
         }
         self.remove_object(name).await
     }
@@ -159,6 +171,9 @@ impl Txn {
                 ))
                 .amend(&Prefetch::object(name), Vec::clear);
             self.reconsider(object.blob);
+            if let Some(upload) = object.multipart {
+                self.note_for(REMEMBERED_FOR, Note::of_completed(upload, name), &object);
+            }
         }
         Ok(())
     }

@@ -177,16 +177,22 @@ async fn a_buckets_uploads_are_abandoned_a_page_at_a_time(db: &Scratch) {
         Box::pin(async move {
             txn.create_bucket(&Bucket { name: "b".into(), created: SystemTime::UNIX_EPOCH })
                 .await?;
-            (0..1100).for_each(|serial| txn.begin_multipart(&multipart(serial)));
+            (0..2100).for_each(|serial| txn.begin_multipart(&multipart(serial)));
             Ok(())
         })
     })
     .await;
-    let delete = || ledger.transact(vec![], |txn| txn.delete_bucket("b").boxed());
-    assert!(matches!(delete().await, Err(Error::Refused(RpcError::Unavailable(_)))));
-    delete().await.unwrap();
-    let last = ledger.transact(vec![], |txn| txn.multipart(multipart(1099).id).boxed());
-    assert!(matches!(last.await, Err(Error::Denied(_))));
+    // The first try deletes the bucket, so no upload is abandoned for a deletion that is then refused.
+    ledger.transact(vec![], |txn| txn.delete_bucket("b").boxed()).await.unwrap();
+    let last = || ledger.transact(vec![], |txn| txn.multipart(multipart(2099).id).boxed());
+    assert!(last().await.is_ok());
+    let create = || {
+        let bucket = Bucket { name: "b".into(), created: SystemTime::UNIX_EPOCH };
+        ledger.transact(vec![], |txn| async move { txn.create_bucket(&bucket).await }.boxed())
+    };
+    assert!(matches!(create().await, Err(Error::Refused(RpcError::Unavailable(_)))));
+    create().await.unwrap();
+    assert!(matches!(last().await, Err(Error::Denied(_))));
 }
 
 async fn a_multipart_upload_cannot_outgrow_a_blob(db: &Scratch) {

@@ -6,7 +6,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::{FutureExt, TryFutureExt};
 use md5::{Digest, Md5};
 use protocol::catalog::{
-    CatalogError, Checksum, GetObject, Multipart, Naming, Object, Part, Reference,
+    CatalogError, Checksum, GetCompleted, Multipart, Naming, Object, Part, Reference,
 };
 use s3s::{
     S3Request, S3Response,
@@ -87,11 +87,14 @@ impl Archive {
 
     /// The object, if an earlier try of this request has made it.
     async fn completed(&self, target: &Target, request: &Request) -> Result<Option<Object>> {
-        match self.client.call_with_retries(&GetObject(target.name.clone())).await? {
-            Ok((object, _))
-                if object.multipart == Some(target.id) && is_asked(&object, request) =>
-            {
-                self.client.confirm_again(object.blob).await?;
+        let get = GetCompleted { id: target.id, name: target.name.clone() };
+        match self.client.call_with_retries(&get).await? {
+            Some(object) if is_asked(&object, request) => {
+                match self.client.confirm_again(object.blob).await {
+                    // Somebody has taken its name away since, and its grace is over.
+                    Err(client::Error::Denied(CatalogError::Deleted)) => {}
+                    confirmed => confirmed?,
+                }
                 Ok(Some(object))
             }
             _ => Ok(None),

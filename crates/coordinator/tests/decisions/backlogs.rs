@@ -7,7 +7,7 @@ use ledger::{
     Ledger, on_both_databases,
     testing::{Postgres, Scratch},
 };
-use protocol::{ContentId, catalog::*};
+use protocol::{ContentId, MultipartId, catalog::*};
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
@@ -114,4 +114,25 @@ async fn an_edit_passes_hundreds_of_batch_deletions(db: &Scratch) {
     // Those that were decided first found no bucket.
     let ahead = answers.iter().filter(|answer| answer.is_err()).count();
     assert!(ahead < 100, "it waited for {ahead}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upload_does_not_expire_under_a_part_that_has_just_begun() {
+    let db = Scratch::sqlite();
+    let [desk, _] = cluster(&db, NEVER).await;
+    let (id, began, attributes) =
+        (MultipartId([1; 16]), SystemTime::UNIX_EPOCH, Default::default());
+    let upload = Multipart { id, name: None, began, attributes, algorithm: None, composite: false };
+    desk.ask(&Idempotent::new(BeginMultipart(upload))).await.unwrap();
+    let pass_minutes = |minutes: u64| {
+        db.execute(&format!("UPDATE head SET clock_ms = clock_ms + {}", minutes * 60_000));
+        desk.ask(&GetStamp { is_exact: true })
+    };
+    pass_minutes(7 * 24 * 60 - 10).await;
+    desk.ask(&PeekMultipart { id }).await.unwrap();
+    let now = pass_minutes(20).await.key.issued();
+    let ledger = Ledger::open(&db.url(), desk.fleet().await).await.unwrap();
+    let expired = ledger.reader().expired(now, NEVER, desk.fleet().await.code, 100).await.unwrap();
+    assert!(expired.multiparts.is_empty());
+    desk.ask(&GetMultipart { id, after: 0, limit: 0 }).await.unwrap();
 }

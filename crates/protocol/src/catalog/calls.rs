@@ -173,6 +173,7 @@ calls! {
     87: ListMultiparts => Answer<Page<Multipart>>, Control;
     88: GetMultipart => Answer<(Multipart, Vec<Part>)>, Control;
     89: PeekMultipart => Answer<(Multipart, Vec<Part>)>, Control;
+    98: GetCompleted => Option<Object>, Control;
 }
 
 /// A call that reads the catalog for an editor. It can also be sent as a
@@ -379,6 +380,13 @@ pub struct GetMultipart {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeekMultipart {
     pub id: MultipartId,
+}
+
+/// The object that an upload in parts has made, even if its name has had other values since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCompleted {
+    pub id: MultipartId,
+    pub name: Name,
 }
 
 /// A walk through a bucket's keys, in the order of their bytes.

@@ -24,7 +24,7 @@ use serde_json::json;
 use super::CHUNK;
 use crate::{
     api::{Api, Gateway, cut_off, json, send, success},
-    failure::{is_conflict, is_not_found},
+    failure::{is_conflict, is_not_found, later},
 };
 
 /// A part's answer waits for the nodes' disks, and the others keep the network busy meanwhile.
@@ -63,8 +63,14 @@ pub async fn upload(
         outcome => outcome,
     };
     let saved = match outcome {
-        // The upload is over: an answer was lost, or the same file was being put twice.
-        Err(error) if is_not_found(&error) => hold(api, id).await?.ok_or(error)?,
+        // The upload is over: the same file was being put twice, or it has expired.
+        Err(error) if is_not_found(&error) => match hold(api, id).await? {
+            Some(saved) => saved,
+            None => upload.resume().await.map_err(|error| match is_not_found(&error) {
+                true => later(format!("{error:#}")),
+                false => error,
+            })?,
+        },
         saved => saved?,
     };
     let Certificate { id: certified, size: of_size, .. } = saved.certificate;

@@ -11,6 +11,8 @@ use std::{
 };
 
 use drill::{Access, Operator};
+use reqwest::Method;
+use serde_json::json;
 
 use crate::harness::{Blob, Cluster, SMALL, wait_for};
 
@@ -97,4 +99,16 @@ fn a_drill_gets_its_token_though_the_first_answer_is_lost() {
     let operator = Operator::new(env!("CARGO_BIN_EXE_shardtide").into(), access);
     let token = operator.create_token("bob", "read").unwrap();
     cluster.operate(&format!("ls --token {token}")).ok();
+}
+
+#[test]
+fn an_upload_that_is_finished_again_is_not_denied_while_its_blob_is_held() {
+    let (cluster, blob) = (Cluster::up(SMALL), Blob::random(1000));
+    let upload = format!("/v1/uploads/{}", blob.id);
+    let part = cluster.request(Method::PUT, &format!("{upload}/parts/1")).body(blob.bytes());
+    assert_eq!(part.send().unwrap().status(), 204);
+    let finish = || cluster.request(Method::POST, &upload).json(&json!({"parts": 1})).send();
+    assert_eq!([(); 2].map(|()| finish().unwrap().status()), [201, 200]);
+    cluster.operate(&format!("rm {}", blob.id)).ok();
+    assert_eq!(finish().unwrap().status(), 404);
 }

@@ -78,6 +78,14 @@ class Dates(Case):
             if_range = {"range": "bytes=2-", "if-range": known.strftime("%a, %d %b %Y %T GMT")}
             self.assertEqual(Signed("GET", f"/{self.bucket}/{key}", sha256(b""), if_range).send()[0], 200)
 
+    def test_a_completion_gets_the_same_answer_after_other_writes_of_its_key(self):
+        complete = self.begin("a")
+        etag = complete()["ETag"]
+        self.put("a", b"master")
+        self.assertEqual((complete()["ETag"], self.read("a")), (etag, b"master"))
+        self.s3.delete_object(**self.at("a"))
+        self.assertEqual((complete()["ETag"], self.keys()), (etag, []))
+
     def test_dates_do_not_run_into_the_future(self):
         for _ in range(10):
             self.put("a", os.urandom(8))

@@ -1,0 +1,30 @@
+# clients-1: a paused gateway carried out requests that had been retried elsewhere
+
+**Found by** an independent test of the clients.
+
+**How it showed.** One of two gateways behind HAProxy was paused for a minute. boto3 and the commands succeeded through the other, and went on to put masters. The gateway woke, read what lay in its sockets, and replaced or deleted those masters.
+
+**Cause.** The idempotency key was drawn when the request was read. Nothing said how old the request was, or tied it to its retry.
+
+**Fix.** Rule 9, in one place that every edit passes ([`Guard`](../../crates/coordinator/src/idempotency.rs)). Every `Edit` has to say what it is about. The ledger notes when each such thing was last edited, also by an edit that was
+refused or changed nothing, and refuses an edit that has been on its way since before that. "Since" comes from three places:
+
+- A command fetches the ledger's time first, in a transaction, and sends it. So its retry may be another process's, and no timing matters.
+- A gateway asks for the ledger's time four times a second, and notes it at a request's last byte. For 8 s an edit that was overtaken begins again. After that, that byte's time stands.
+  So it does for all that was read before a pause of over 2 s or in the 3 s after it, and for a body that stalled, whose rest may come from buffers. A pause shows on the gateway's clock, or as a leap of the ledger's.
+- AWS's SDKs send one ID with every try. The ledger notes the call's outcome under that, the token, the operation, the names and the bytes' ID, and gives it to any other try. No refusal is given again:
+  a try is decided anew, unless one with a higher number has been. A later try's stripes still replace a copy that has been lost since.
+
+Other designs that were weighed:
+
+- *Closing what waited during a pause* would refuse requests that undo nothing. Dating them from before the pause refuses only those that would.
+- *Being strict every time* starves a far writer of a busy key. So from its third beginning an edit may pass those of the next 0.1 s, doubling up to 3.2 s. That is a hole only if that very call is held up,
+  its gateway gives no answer, and a client with no ID has retried and written again within that time.
+- Holds don't overtake holds, nor drops drops, so uploads of the same bytes never refuse each other.
+
+**Out of any server's reach** is a request with no ID and no time that is held up before the gateway's machine has a byte of it. It is then byte for byte what a new request would be, and a new one must be carried out.
+A signature's date is by the client's clock, which may be 15 minutes off.
+
+**Test.** `writers_that_retry_are_linearizable_by_their_calls` (boto3, under a pause, a cut and lost answers), `a_command_that_was_given_up_undoes_nothing_wherever_it_was_held_up`, `a_gateway_that_was_paused_undoes_nothing_with_what_waited_in_its_sockets`, and `Tries` in tests/s3/test_order.py.
+
+**Cost.** Each edit reads and writes up to three more rows of `idempotency_keys`, which are kept for an hour. Each edit of a command takes one more request and transaction. A request that takes over 8 s from its last byte gets 503 if its key was written meanwhile. A new call, route, error, and variant in `Idempotent`; no migration.
